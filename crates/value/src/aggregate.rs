@@ -148,6 +148,12 @@ impl Aggregate {
         }
     }
 
+    /// Whether its result lists the values.
+    pub fn shows_order(self) -> bool {
+        use Operation::{Collect, Join, JsonArray, JsonObject, Stack};
+        matches!(self.operation, Join | Collect | Stack | JsonArray | JsonObject)
+    }
+
     /// The state before any row.
     pub fn start(self) -> Accumulator {
         Accumulator { aggregate: self, count: 0, state: State::Empty }

@@ -34,7 +34,7 @@ pub enum Value {
     Text(#[serde(deserialize_with = "read_text")] Text),
     /// `char(n)`: padded with spaces, which comparisons ignore.
     Char(Text),
-    Bytes(Arc<[u8]>),
+    Bytes(#[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")] Arc<[u8]>),
     Uuid([u8; 16]),
     /// Days since 2000-01-01. The extremes stand for the infinities.
     Date(i32),
@@ -271,6 +271,15 @@ pub(crate) fn folded(text: &str) -> impl Iterator<Item = u8> {
 
 fn read_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Text, D::Error> {
     Text::deserialize(deserializer).inspect(|text| step(text.len()))
+}
+
+/// As a sequence is encoded, but in one piece.
+fn write_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+    serde_bytes::ByteBuf::deserialize(deserializer).map(|bytes| bytes.into_vec().into())
 }
 
 /// Charges for a comparison.

@@ -4,16 +4,17 @@
 
 use shardline_value::Result;
 
+use super::repartition::{may_gain, plan_large};
 use super::{
     Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Obstacle, Operator,
-    Order, Plan, Route, Scan, SortKey, Stage, Write, only_draws,
+    Order, Plan, Repartition, Route, Scan, Slots, SortKey, Stage, Write, only_draws,
 };
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Table};
 use crate::system;
 
 #[derive(Clone, Debug, PartialEq)]
-enum Locus {
+pub(super) enum Locus {
     /// It needs no partition's rows, so any node gets the same answer.
     Anywhere,
     Coordinator,
@@ -25,17 +26,17 @@ enum Locus {
     },
 }
 
-struct Placed {
-    plan: Plan,
-    locus: Locus,
+pub(super) struct Placed {
+    pub plan: Plan,
+    pub locus: Locus,
 }
 
-pub fn distribute(database: &Database, plan: Plan) -> Result<Plan> {
-    Ok(place(database, plan)?.gathered())
+pub fn distribute(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
+    Ok(place(database, Some(slots), plan)?.gathered())
 }
 
 impl Placed {
-    fn gathered(self) -> Plan {
+    pub fn gathered(self) -> Plan {
         match self.locus {
             Locus::Partitions { route, .. } => {
                 self.plan.then(Operator::Gather(Box::new(Gather::new(route))))
@@ -45,7 +46,7 @@ impl Placed {
     }
 
     /// Whether all rows that are equal in the listed columns are in one place.
-    fn keeps_together(&self, is_listed: impl Fn(usize) -> bool) -> bool {
+    pub fn keeps_together(&self, is_listed: impl Fn(usize) -> bool) -> bool {
         match &self.locus {
             Locus::Anywhere | Locus::Coordinator => true,
             Locus::Partitions { route, key } => {
@@ -54,8 +55,17 @@ impl Placed {
         }
     }
 
+    /// Drops the rows that repeat, if an aggregation would ignore them.
+    pub fn without_repeats(self, aggregation: &Aggregation) -> Placed {
+        if !aggregation.calls.iter().all(|call| call.is_distinct) {
+            return self;
+        }
+        let width = self.plan.width;
+        self.under(Plan::leaf(Operator::Distinct((0..width).collect()), width), Some)
+    }
+
     /// Runs `top` where this runs. `moved` tells where it puts a column of its input.
-    fn under(mut self, top: Plan, moved: impl Fn(usize) -> Option<usize>) -> Placed {
+    pub fn under(mut self, top: Plan, moved: impl Fn(usize) -> Option<usize>) -> Placed {
         if let Locus::Partitions { key, .. } = &mut self.locus {
             *key =
                 key.iter().filter_map(|&(column, width)| Some((moved(column)?, width))).collect();
@@ -64,19 +74,40 @@ impl Placed {
     }
 }
 
-fn at_coordinator(top: Plan, inputs: Vec<Placed>) -> Placed {
+pub(super) fn at_coordinator(top: Plan, inputs: Vec<Placed>) -> Placed {
     let inputs = inputs.into_iter().map(Placed::gathered).collect();
     Placed { plan: Plan { inputs, ..top }, locus: Locus::Coordinator }
 }
 
-fn place(database: &Database, mut top: Plan) -> Result<Placed> {
+/// With `slots`, the largest parts that could be repartitioned are planned in that way too.
+fn place(database: &Database, mut slots: Option<&mut Slots>, mut top: Plan) -> Result<Placed> {
+    let large = match slots.take_if(|_| may_gain(database, &top)) {
+        Some(slots) => plan_large(database, slots, top.clone())?,
+        None => None,
+    };
+    share_out_limit(&mut top);
+    let inputs = std::mem::take(&mut top.inputs).into_iter();
+    let inputs = inputs.map(|input| place(database, slots.as_deref_mut(), input));
+    let mut usual = place_over(database, top, inputs.collect::<Result<_>>()?)?;
+    if let Some(large) = large.filter(|_| usual.locus == Locus::Coordinator) {
+        usual.plan = Repartition::IfLarge(large).over(usual.plan);
+    }
+    Ok(usual)
+}
+
+pub(super) fn share_out_limit(top: &mut Plan) {
     if let Operator::Order(order) = &top.operator
         && order.can_be_shared_out()
     {
         limit_branches(order, &mut top.inputs[0]);
     }
-    let inputs = std::mem::take(&mut top.inputs).into_iter().map(|input| place(database, input));
-    let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
+}
+
+pub(super) fn place_over(
+    database: &Database,
+    mut top: Plan,
+    mut inputs: Vec<Placed>,
+) -> Result<Placed> {
     if top.operator.exprs().into_iter().any(Expr::waits) {
         if let (Operator::Project(exprs), [input]) = (&top.operator, &mut inputs[..])
             && matches!(input.plan.operator, Operator::Expand(Generator::Series(_), _))
@@ -134,6 +165,7 @@ fn place(database: &Database, mut top: Plan) -> Result<Placed> {
         | Operator::Append
         | Operator::Guard(_)
         | Operator::Measure(_)
+        | Operator::Repartition(_)
         | Operator::Report { .. }
         | Operator::Intersect { .. }
         | Operator::Except { .. }
@@ -167,7 +199,7 @@ fn place_aggregate(aggregation: &Aggregation, width: usize, input: Placed) -> Pl
     if input.keeps_together(|column| column < groups) {
         input.under(top(Stage::Whole), |column| (column < groups).then_some(column))
     } else if aggregation.calls.iter().any(|call| call.is_distinct || !call.order.is_empty()) {
-        at_coordinator(top(Stage::Whole), vec![input])
+        at_coordinator(top(Stage::Whole), vec![input.without_repeats(aggregation)])
     } else {
         at_coordinator(top(Stage::Final), vec![input.under(top(Stage::Partial), |_| None)])
     }
@@ -240,7 +272,7 @@ fn limit_branches(order: &Order, plan: &mut Plan) {
     }
 }
 
-fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
+pub(super) fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
     let (left, right) = (&inputs[0], &inputs[1]);
     let is_narrowed_elsewhere = inputs.get(2).is_some_and(|n| n.locus == Locus::Coordinator);
     if !join.lateral.is_empty() || is_narrowed_elsewhere {

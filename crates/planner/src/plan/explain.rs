@@ -144,6 +144,7 @@ impl Explainer<'_> {
                 (false, true) => "Top-N Sort",
                 (false, false) => "Sort",
             },
+            Operator::Repartition(_) => "Repartition (if many rows would be gathered)",
             Operator::LockRows(_) => "Lock Rows",
             Operator::Values(_) => "Values",
             Operator::Measure(_) | Operator::Report { .. } => "Analyze",

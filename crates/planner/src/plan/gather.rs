@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterVersion;
 
-use super::{Expr, Intent, Naming, Op, Operator, Plan, Slot, Top, ValueRange, Walk};
+use super::{Expr, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Top, ValueRange, Walk};
 use crate::access::Need;
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Schema};
@@ -132,6 +132,16 @@ impl Gather {
             }
         };
         let mut variables = Vec::new();
+        input.visit_plans_mut(&mut |plan| match plan.as_repartition() {
+            Some(&Repartition::Unpack { parcels, .. }) => {
+                variables.push(parcels);
+                plan.inputs.clear();
+            }
+            Some(Repartition::Pack(hashing) | Repartition::Keep { hashing, .. }) => {
+                variables.push(hashing.pass)
+            }
+            _ => {}
+        });
         input.visit_exprs(&mut |expr| {
             if let Expr::Variable(slot) = expr {
                 variables.push(*slot);
@@ -162,6 +172,7 @@ impl Plan {
             gather.needs = needs.clone();
         }
         self.inputs.iter_mut().for_each(|input| input.require(needs));
+        self.plan_for_many_rows().into_iter().for_each(|it| it.require(needs));
         for expr in self.operator.exprs_mut() {
             expr.visit_mut(&mut |expr| {
                 if let Expr::Apply(Op::Subquery(subquery), _) = expr {

@@ -32,6 +32,7 @@ mod partitions;
 mod prune;
 mod pushdown;
 mod range;
+mod repartition;
 mod repeats;
 mod scan;
 mod search;
@@ -59,6 +60,7 @@ pub use naming::{Naming, PieceDigest};
 pub use page::{Top, Walk};
 pub use partitions::only_scan;
 pub use range::{Bound, Span, ValueRange, few_between};
+pub use repartition::{Hashing, Repartition, samples_for, source_of};
 use repeats::Kept;
 pub use repeats::{canonical, has_volatile_call};
 pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
@@ -138,6 +140,8 @@ pub enum Operator {
         lines: Vec<Line>,
         is_timed: bool,
     },
+    /// Since cluster version 4.
+    Repartition(Box<Repartition>),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -395,6 +399,7 @@ impl Plan {
     pub fn visit_plans_mut(&mut self, visitor: &mut dyn FnMut(&mut Plan)) {
         visitor(self);
         self.inputs.iter_mut().for_each(|input| input.visit_plans_mut(visitor));
+        self.plan_for_many_rows().into_iter().for_each(|it| it.visit_plans_mut(visitor));
         for expr in self.operator.exprs_mut() {
             expr.visit_mut(&mut |expr| {
                 if let Expr::Apply(Op::Subquery(subquery), _) = expr {
@@ -551,6 +556,10 @@ macro_rules! list_exprs {
                     let assigned = write.assignments.$iter().map(|(_, expr)| expr);
                     assigned.chain(&$($mut)? write.conditions).collect()
                 }
+                Operator::Repartition(role) => match &$($mut)? **role {
+                    Repartition::Pack(hashing) | Repartition::Keep { hashing, .. } => hashing.keys.$iter().collect(),
+                    _ => vec![],
+                },
                 Operator::System(_)
                 | Operator::Aggregate(_)
                 | Operator::Window(_)
@@ -605,7 +614,7 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];
     prune::prune(&mut plan, everything);
-    let mut plan = distribute::distribute(database, plan)?;
+    let mut plan = distribute::distribute(database, slots, plan)?;
     page::find_pages(&database.schema, slots, &mut plan);
     partitions::guard_partitions(database, &mut plan)?;
     Ok(plan)

@@ -61,6 +61,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
         | Operator::CommonTable(_)
         | Operator::System(_)
         | Operator::Measure(_)
+        | Operator::Repartition(_)
         | Operator::Report { .. }
         | Operator::Aggregate(_)
         | Operator::Window(_)

@@ -24,6 +24,7 @@ mod queues;
 mod range_locks;
 mod redefinitions;
 mod reference_locks;
+mod repartition;
 mod round_trips;
 mod sequences;
 mod splits;

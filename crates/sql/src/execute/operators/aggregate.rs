@@ -1,12 +1,15 @@
 //! Grouping, by a hash table. Groups come out in the order in which they were first seen.
 
-use rustc_hash::FxHashMap;
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
 use shardline_value::{Accumulator, Result, SqlError, Value};
 
 use super::Seen;
 use crate::execute::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::job;
 use crate::plan::{AggregateCall, Aggregation, Plan, SortKey, Stage};
+
+type Key = smallvec::SmallVec<[Value; 1]>;
 
 /// One aggregate of one group.
 struct State {
@@ -44,20 +47,15 @@ impl State {
         self.accumulator.merge(job::decode(bytes)?)
     }
 
-    async fn finish(mut self, run: &Run, call: &AggregateCall, stage: Stage) -> Flow<Value> {
-        if let Some((rows, _)) = self.held.as_deref_mut() {
-            let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
-            let by_arguments: Vec<_> = call.arguments.clone().map(ascending).collect();
-            let keys = if call.order.is_empty() { &by_arguments } else { &call.order };
-            for row in run.sort(std::mem::take(&mut rows.rows), keys).await? {
-                self.accumulator.add(&row[call.arguments.clone()])?;
-                breathe!(run);
-            }
+    async fn add_held(&mut self, run: &Run, call: &AggregateCall, mut rows: Buffer) -> Flow<()> {
+        let ascending = |column| SortKey { column, is_descending: false, nulls_first: false };
+        let by_arguments: Vec<_> = call.arguments.clone().map(ascending).collect();
+        let keys = if call.order.is_empty() { &by_arguments } else { &call.order };
+        for row in run.sort(std::mem::take(&mut rows.rows), keys).await? {
+            self.accumulator.add(&row[call.arguments.clone()])?;
+            breathe!(run);
         }
-        Ok(match stage {
-            Stage::Partial => Value::Bytes(job::encode(&self.accumulator).into()),
-            Stage::Whole | Stage::Final => self.accumulator.finish(&run.context())?,
-        })
+        Ok(())
     }
 }
 
@@ -70,21 +68,24 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let Aggregation { groups: width, calls, stage } = aggregation;
-        let start = || calls.iter().map(State::new).collect::<Vec<_>>();
-        let mut positions = Bulk(FxHashMap::<Row, usize>::default());
-        let mut groups = Bulk(Vec::from_iter((*width == 0).then(|| (Row::new(), start()))));
+        let (mut keys, mut states) =
+            (Bulk(IndexSet::<Key, FxBuildHasher>::default()), Bulk(Vec::new()));
+        if *width == 0 {
+            keys.insert(Key::new());
+            states.extend(calls.iter().map(State::new));
+        }
         // Rows often come in the order of their groups.
         let mut last = 0;
         let mut add = |row: &[Value]| {
             let (key, partials) = row.split_at(*width);
-            if groups.get(last).is_none_or(|(known, _)| known != key) {
-                last = positions.get(key).copied().unwrap_or(groups.len());
+            if *width > 0 && keys.get_index(last).is_none_or(|known| known[..] != *key) {
+                last = keys.get_index_of(key).unwrap_or_else(|| {
+                    states.extend(calls.iter().map(State::new));
+                    keys.insert_full(key.iter().cloned().collect()).0
+                });
             }
-            if last == groups.len() {
-                positions.insert(key.to_vec(), last);
-                groups.push((key.to_vec(), start()));
-            }
-            for (position, (state, call)) in groups[last].1.iter_mut().zip(calls).enumerate() {
+            let own = states[last * calls.len()..].iter_mut().zip(calls);
+            for (position, (state, call)) in own.enumerate() {
                 match stage {
                     Stage::Final => state.merge(&partials[position])?,
                     Stage::Whole | Stage::Partial => state.add(call, row)?,
@@ -93,16 +94,32 @@ impl Run {
             Ok(true)
         };
         self.stream(frame, input, &mut add).await?;
-        for group in groups.iter_mut() {
-            let (mut row, states) = std::mem::take(group);
-            for (state, call) in states.into_iter().zip(calls) {
-                row.push(state.finish(self, call, *stage).await?);
+        let mut row = Row::new();
+        for (group, key) in keys.iter().enumerate() {
+            row.clear();
+            row.extend_from_slice(key);
+            for (state, call) in states[group * calls.len()..].iter_mut().zip(calls) {
+                if let Some(held) = state.held.take() {
+                    state.add_held(self, call, held.0).await?;
+                }
+                let accumulator = std::mem::replace(&mut state.accumulator, call.aggregate.start());
+                row.push(match stage {
+                    Stage::Partial => encode(&accumulator),
+                    Stage::Whole | Stage::Final => accumulator.finish(&self.context())?,
+                });
             }
             if !sink(&row)? {
                 return Ok(false);
             }
-            breathe!(self, 4);
+            breathe!(self, 2);
         }
         Ok(true)
     }
+}
+
+fn encode(accumulator: &Accumulator) -> Value {
+    Value::Bytes(match postcard::to_slice(accumulator, &mut [0; 64]) {
+        Ok(bytes) => (*bytes).into(),
+        Err(_) => job::encode(accumulator).into(),
+    })
 }

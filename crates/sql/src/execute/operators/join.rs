@@ -8,7 +8,7 @@ use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
 use crate::execute::{Buffer, Bulk, Flow, Frame, ITEM_STEPS, Row, Run, Sink, breathe};
-use crate::plan::{Expr, Join, JoinKind, Operator, Plan};
+use crate::plan::{Expr, Join, JoinKind, Operator, Plan, Repartition};
 
 /// How many left rows have their matches looked up at once.
 const BATCH_ROWS: usize = 1000;
@@ -118,9 +118,16 @@ impl Run {
         let most_narrowed =
             if is_remote(&inputs[1]) { MOST_BATCHES * BATCH_ROWS } else { BATCH_ROWS };
         // Finding that the left side is big means starting it twice, which only a local scan makes cheap.
-        let may_flow = matches!(inputs[0].operator, Operator::Scan(_))
-            && join.lateral.is_empty()
-            && !join.conditions.iter().any(Expr::waits);
+        let can_flow = join.lateral.is_empty() && !join.conditions.iter().any(Expr::waits);
+        if can_flow
+            && matches!(
+                inputs[0].as_repartition(),
+                Some(Repartition::Keep { .. } | Repartition::Unpack { .. })
+            )
+        {
+            return self.join_big(frame, join, inputs, sink).await;
+        }
+        let may_flow = can_flow && matches!(inputs[0].operator, Operator::Scan(_));
         let mut left = Buffer::default();
         let mut keep = |row: &[Value]| {
             left.push(row.to_vec());

@@ -113,6 +113,7 @@ impl Run {
             Operator::Report { lines, is_timed } => {
                 Box::pin(self.report(frame, lines, *is_timed, &inputs[0], sink))
             }
+            Operator::Repartition(role) => self.repartition(frame, role, plan, sink),
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
             Operator::Write(write) => match (&write.action, &inputs[0].operator) {
                 (Action::UpdateInPlace, Operator::Scan(scan)) => {

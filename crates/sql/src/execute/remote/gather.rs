@@ -18,7 +18,9 @@ use crate::bail;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
 use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
 use crate::job::{self, Header, Job};
-use crate::plan::{Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Route, Stake};
+use crate::plan::{
+    Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Repartition, Route, Stake,
+};
 
 /// What the copies of one piece may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
@@ -88,7 +90,24 @@ impl Run {
                     if gather.top.is_none() {
                         self.lock_before_scans(frame, input).await?;
                     }
-                    self.gather_from(frame, gather, input, &partitions, sink).await
+                    if input.contains(&|it| {
+                        matches!(it.as_repartition(), Some(Repartition::Unpack { .. }))
+                    }) {
+                        return Box::pin(self.gather_repartitioned(frame, gather, input, sink))
+                            .await;
+                    }
+                    // Each such piece may hold many rows while it runs, and its node runs all that it is sent.
+                    let at_once = if input.as_repartition().is_some() {
+                        PARTITIONS_AT_ONCE.max(partitions.len() / 8)
+                    } else {
+                        usize::MAX
+                    };
+                    for some in partitions.chunks(at_once) {
+                        if !self.gather_from(frame, gather, input, some, sink).await? {
+                            return Ok(false);
+                        }
+                    }
+                    Ok(true)
                 });
             }
         };
@@ -214,7 +233,7 @@ impl Run {
         self.gather_replies(frame, input, includes_here, calls, sink).await
     }
 
-    async fn gather_replies(
+    pub(super) async fn gather_replies(
         &self,
         frame: &Frame<'_>,
         input: &Plan,

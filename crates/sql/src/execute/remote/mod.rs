@@ -2,6 +2,7 @@
 
 pub(super) mod access;
 pub(super) mod gather;
+mod repartition;
 
 use std::cell::Cell;
 use std::rc::Rc;

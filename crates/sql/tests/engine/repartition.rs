@@ -1,0 +1,50 @@
+//! A join or a grouping of many rows gives what it does at the coordinator.
+
+use crate::node::TestNode;
+use crate::splits::ask;
+use crate::{in_block, render};
+
+/// A tenth of the trips have no rider, and over half have the same one. Their notes take several passes.
+const TABLES: &str = "CREATE TABLE trips (id int PRIMARY KEY, rider bigint, stop int, note text);
+    CREATE TABLE riders (rider int PRIMARY KEY, city int);
+    CREATE TABLE cards (rider int PRIMARY KEY, kind int);
+    CREATE TABLE stops (id int PRIMARY KEY, stop int);
+    SELECT create_distributed_table('cards', 'rider', 100);
+    INSERT INTO trips SELECT n, CASE WHEN n % 10 > 3 THEN 7 WHEN n % 10 > 0 THEN n % 9000 END, n % 700, n::text
+        FROM generate_series(1, 70000) n;
+    INSERT INTO riders SELECT n, n % 14 FROM generate_series(5, 10000) n;
+    INSERT INTO cards SELECT n, n % 3 FROM generate_series(1, 12000, 2) n;
+    INSERT INTO stops SELECT n, n % 800 FROM generate_series(1, 1000) n";
+
+const QUERIES: [&str; 11] = [
+    "SELECT city, sum(id) FROM TRIPS JOIN riders USING (rider) GROUP BY 1 ORDER BY 1",
+    "SELECT count(*), count(id), count(city), max(wide) FROM WIDE FULL JOIN riders USING (rider)",
+    "SELECT count(*), count(id), max(wide) FROM cards LEFT JOIN WIDE USING (rider)",
+    "SELECT count(*), count(id), max(wide) FROM riders r LEFT JOIN (WIDE JOIN riders USING (rider)) USING (rider)",
+    "SELECT count(*), sum(id) FROM TRIPS WHERE NOT EXISTS (SELECT FROM riders r WHERE r.rider = t.rider)",
+    "SELECT sum(s.id * city), count(kind) FROM TRIPS JOIN stops s USING (stop) JOIN riders USING (rider) LEFT JOIN cards USING (rider)",
+    "SELECT note, stop, avg(rider) FROM TRIPS GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 3 OFFSET 2",
+    "SELECT count(DISTINCT note), count(*), max(DISTINCT note) FROM TRIPS",
+    "SELECT stop, count(DISTINCT note) FROM TRIPS GROUP BY 1 ORDER BY 1 LIMIT 3",
+    "SELECT stop, md5(string_agg(DISTINCT note, ',')), count(DISTINCT rider) FROM TRIPS GROUP BY 1 ORDER BY 1 LIMIT 3",
+    "SELECT count(*) FROM (SELECT DISTINCT id / 2 + stop, note FROM TRIPS) d",
+];
+
+#[test]
+fn repartitioning_changes_no_answer() {
+    let node = TestNode::start(4);
+    ask(&node, TABLES);
+    for query in QUERIES {
+        let text = |filter: &str| {
+            let wide = format!("(SELECT *, rpad(note, 220) wide FROM trips {filter}) t");
+            query
+                .replace("WIDE", &wide)
+                .replace("TRIPS", &format!("(SELECT * FROM trips {filter}) t"))
+        };
+        // A volatile plan cannot be sampled, so it keeps to the coordinator.
+        let usual = ask(&node, &text("WHERE random() < 2"));
+        assert!(ask(&node, &format!("EXPLAIN {}", text(""))).contains("Repartition"), "{query}");
+        assert_eq!(ask(&node, &text("")), usual, "{query}");
+        assert_eq!(render(&in_block(&node, &text(""))).trim_end(), usual, "{query}");
+    }
+}

@@ -11,6 +11,8 @@ use crate::render;
 const JOBS: usize = 60;
 /// Longer than any statement here takes, unless it waits for a lock.
 const A_WHILE: Duration = Duration::from_millis(300);
+/// The same, but twice this is still too short for an idle reader to give way.
+const A_MOMENT: Duration = Duration::from_millis(110);
 
 fn jobs(layout: &str) -> TestNode {
     let node = TestNode::with_peers(8, 2);
@@ -246,7 +248,7 @@ fn workers_wait_side_by_side_for_rows_that_were_only_read() {
             let mut workers = [(); 2].map(|()| node.node.client().begin(None));
             let one = NEXT.replace("LIMIT 2", "LIMIT 1");
             let mut claims = join_all(workers.iter_mut().map(|worker| node.step(worker, &one)));
-            assert!(node.wait_at_most(A_WHILE, &mut claims).is_none(), "{layout}: {read}");
+            assert!(node.wait_at_most(A_MOMENT, &mut claims).is_none(), "{layout}: {read}");
             drop(reader);
             let mut ids = Vec::from_iter(node.wait(claims).iter().map(render));
             ids.sort();
@@ -288,7 +290,7 @@ fn a_wait_for_a_reader_ends_when_that_takes_the_row_or_at_the_lock_timeout() {
         assert!(render(&node.run(&limited)).starts_with("ERROR 55P03"));
         let mut worker = node.node.client().begin(None);
         let mut claim = Box::pin(node.step(&mut worker, take));
-        assert!(node.wait_at_most(A_WHILE, &mut claim).is_none(), "{take}");
+        assert!(node.wait_at_most(A_MOMENT, &mut claim).is_none(), "{take}");
         assert_eq!(ask(&node, &mut reader, "DELETE FROM jobs WHERE id = 1"), "DELETE 1");
         assert!(render(&node.wait(claim)).starts_with(answer), "{take}");
     }
@@ -304,8 +306,10 @@ fn a_read_that_has_learnt_to_lock_exclusively_hides_no_row() {
         assert_eq!(ask(&node, &mut block, "DELETE FROM jobs WHERE id = 1"), "DELETE 1");
     }
     let mut reader = open(&node, read, "new");
-    open(&node, read, "waits");
-    open(&node, &take, "waits");
+    for text in [read, &take] {
+        let mut other = node.node.client().begin(None);
+        assert!(node.wait_at_most(A_MOMENT, node.step(&mut other, text)).is_none(), "{text}");
+    }
     assert_eq!(ask(&node, &mut reader, &format!("{read} FOR UPDATE")), "new");
     open(&node, &take, "SELECT 0");
 }

@@ -295,6 +295,15 @@ impl Cluster {
         self.job(async move |txn| Ok(txn.get(SPACE, key, mode).await?.unwrap_or_default().to_vec()))
     }
 
+    /// As `FOR SHARE`, so that its block does not give way to writers.
+    pub fn sharer(&self, key: &'static [u8]) -> Job {
+        self.job(async move |txn| {
+            txn.get(SPACE, key, Mode::Shared).await?;
+            txn.declare_row_lock(SPACE, key, Mode::Shared);
+            Ok(Vec::new())
+        })
+    }
+
     pub fn putter(&self, key: &'static [u8], row: &'static [u8]) -> Job {
         self.job(async move |txn| put(txn, key, row).await.map(|()| Vec::new()))
     }

@@ -1,6 +1,6 @@
 //! A block that has only read gives way to a writer, and goes on from a snapshot.
 
-use super::cluster::{Cluster, Job, NODES, Reply, SPACE, millis};
+use super::cluster::{Cluster, Job, NODES, Reply, millis};
 use crate::{Abort, Failure, Interactive, Mode, PartitionId};
 
 impl Cluster {
@@ -60,13 +60,7 @@ fn a_block_with_a_row_lock_anywhere_keeps_all_its_locks() {
         let cluster = &mut Cluster::start();
         let [read, locked] = [1, 2].map(|rank| cluster.partition_on(rank));
         let block = cluster.begin(read, cluster.getter(b"k", Mode::Shared));
-        let lock = cluster.job(async move |txn| {
-            txn.get(SPACE, b"k", mode).await?;
-            if mode == Mode::Shared {
-                txn.declare_row_lock(SPACE, b"k", mode);
-            }
-            Ok(Vec::new())
-        });
+        let lock = if mode.is_read() { cluster.sharer(b"k") } else { cluster.getter(b"k", mode) };
         let (block, _) = cluster.next_step(block, locked, lock);
         let writing = cluster.submit(read, cluster.putter(b"k", b"new"));
         cluster.run(millis(2000));

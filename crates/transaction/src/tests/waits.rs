@@ -154,7 +154,7 @@ fn a_change_of_the_schema_gets_its_turn_among_others_that_always_overlap() {
 fn a_waiter_that_has_long_had_its_way_yields_in_a_cycle() {
     let cluster = &mut Cluster::start();
     let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
-    let (read, write) = (cluster.getter(b"a", Mode::Shared), cluster.putter(b"a", b""));
+    let (read, write) = (cluster.sharer(b"a"), cluster.putter(b"a", b""));
     let first = cluster.begin(here, read.clone());
     cluster.submit(here, write.clone());
     cluster.run(millis(1500));
@@ -336,7 +336,7 @@ fn an_overdue_waiter_passes_a_waiting_whole_transaction_but_ends_no_block() {
 fn a_waiter_that_is_stuck_does_not_have_a_whole_transaction_run_again_for_ever() {
     let cluster = &mut Cluster::start();
     let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
-    let read = cluster.getter(b"a", Mode::Shared);
+    let read = cluster.sharer(b"a");
     let old = cluster.begin(here, cluster.putter(b"old", b""));
     let _reader = cluster.begin(here, read.clone());
     let writer = cluster.begin(there, cluster.putter(b"b", b""));

@@ -737,6 +737,7 @@ impl Run {
             && Some(columns[named]) == routing
             && table.bucket_width(columns[named]) == BucketWidth::ONE
             && let Some(values) = few_between(from, to)
+            && [true, false].iter().all(|&is_low| scan.rest_of_bound(table, is_low).is_empty())
         {
             let values = values.map(Value::Int).map(|value| (self.partition_of(&value), value));
             let wanted = values.filter(|(at, _)| index.is_some() || is_wanted(*at));

@@ -192,3 +192,54 @@ fn a_copy_in_pieces_is_one_statement() {
     let fired: String = client.query_one(fired, &[]).unwrap().get(0);
     assert_eq!(fired, format!("BEFORE 0, AFTER {ROWS}"));
 }
+
+#[test]
+fn a_user_without_rights_to_write_locks_nothing_until_that_has_cost_it_a_block() {
+    let cluster = Cluster::start(1);
+    let (mut gate, mut analyst) = (counters(&cluster), cluster.connect(0));
+    gate.batch_execute("CREATE ROLE analyst; GRANT SELECT ON t TO analyst").unwrap();
+    let mut is_locked =
+        || gate.batch_execute("SET lock_timeout = 50; UPDATE t SET n = n + 1").is_err();
+    analyst.batch_execute("SET SESSION AUTHORIZATION analyst").unwrap();
+    for first in ["ROLLBACK; BEGIN", "ROLLBACK; BEGIN; SELECT count(*) FROM pg_class"] {
+        analyst.batch_execute(first).unwrap();
+        let mut sum = || analyst.query_one("SELECT sum(n) FROM t", &[]).unwrap().get::<_, i64>(0);
+        let before = sum();
+        assert!(!is_locked());
+        assert_eq!(sum(), before);
+    }
+    let write = "CREATE TEMP TABLE notes AS TABLE t";
+    assert_loses(&mut analyst, write, SqlState::T_R_SERIALIZATION_FAILURE);
+    for sql in ["ROLLBACK", "BEGIN", "TABLE t", write, "COMMIT"] {
+        analyst.batch_execute(sql).unwrap();
+    }
+}
+
+#[test]
+fn a_user_who_can_write_by_a_function_or_another_role_gets_no_snapshot() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE ROLE caller; CREATE ROLE member NOINHERIT; CREATE ROLE writer ROLE member;
+        GRANT SELECT ON t TO PUBLIC; GRANT DELETE ON t TO writer;
+        CREATE FUNCTION clear() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM t';
+        REVOKE ALL ON FUNCTION clear FROM PUBLIC; GRANT EXECUTE ON FUNCTION clear TO caller";
+    counters(&cluster).batch_execute(setup).unwrap();
+    for (user, write) in
+        [("caller", "SELECT clear()"), ("member", "SET ROLE writer; DELETE FROM t")]
+    {
+        let mut client = cluster.connect(0);
+        for sql in
+            [&format!("SET SESSION AUTHORIZATION {user}"), "BEGIN", "TABLE t", write, "COMMIT"]
+        {
+            client.batch_execute(sql).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_idle_block_keeps_the_table_that_it_has_locked() {
+    let cluster = Cluster::start(1);
+    let (mut gate, mut holder) = (counters(&cluster), cluster.connect(0));
+    holder.batch_execute("BEGIN; LOCK t IN SHARE MODE").unwrap();
+    let write = "SET lock_timeout = 800; INSERT INTO t VALUES (3, 0)";
+    assert_loses(&mut gate, write, SqlState::LOCK_NOT_AVAILABLE);
+}

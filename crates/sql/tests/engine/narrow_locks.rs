@@ -17,7 +17,7 @@ const INDEXES: &str =
 const NEWCOMER: &str = r#"INSERT INTO t VALUES (1000, 1, 100, '2030-01-01', 'z', '{"kind": "payout", "order": 1000}', '{20}')"#;
 
 /// Those that [`NEWCOMER`] does not meet.
-const NARROW: [&str; 13] = [
+const NARROW: [&str; 12] = [
     "name LIKE 'n12%'",
     "name LIKE 'n1_3'",
     r"name LIKE 'n\12'",
@@ -30,9 +30,9 @@ const NARROW: [&str; 13] = [
     "tags @> '{3, 4}'",
     "'{3}' <@ tags",
     "tags && '{3, 4, NULL}'",
-    "tags @> NULL",
 ];
-const WIDE: [&str; 9] = [
+const WIDE: [&str; 10] = [
+    "tags @> NULL",
     "name LIKE '%9'",
     "name LIKE NULL",
     "(shop, id) >= (1, 100) AND shop <= 2",

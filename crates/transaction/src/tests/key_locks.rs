@@ -72,7 +72,12 @@ fn a_last_agent_updates_a_checked_row_and_waits_to_delete_it() {
     for checked in [0, 1] {
         let cluster = &mut Cluster::start();
         let (home, hot) = (cluster.partition_on(0), two_hot_rows(cluster));
-        let child = cluster.begin(hot[checked], cluster.getter(PARENT, Mode::Exists));
+        let check = cluster.job(async |txn| {
+            txn.get(SPACE, PARENT, Mode::Exists).await?;
+            txn.declare_row_lock(SPACE, PARENT, Mode::Exists);
+            Ok(Vec::new())
+        });
+        let child = cluster.begin(hot[checked], check);
         let [update, delete] = [false, true]
             .map(|deletes| cluster.calls(&hot.map(|it| (it, writer(cluster, deletes)))));
         let updating = cluster.submit(home, update);

@@ -18,8 +18,9 @@ const FILL: u8 = 6;
 const REFILL: u8 = 7;
 const FREE: u8 = 8;
 const COMMIT: u8 = 9;
-/// A `FILL` whose value goes on with the clock of its record.
-const DATED: u8 = 16;
+/// As `FILL` and `REFILL`, but the value goes on with the clock of its record.
+const DATED_FILL: u8 = 16;
+const DATED_REFILL: u8 = 17;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -36,8 +37,8 @@ pub enum Change<'a> {
 pub enum SlotChange<'a> {
     /// Replaces all but the first `kept` bytes. A slot with nothing in it is free.
     Write { kept: usize, rest: &'a [u8] },
-    /// Fills it with these bytes, and then the eight of its record's clock.
-    Dated(&'a [u8]),
+    /// The same, and then adds the eight bytes of its record's clock.
+    Dated { kept: usize, rest: &'a [u8] },
     /// Applies the rows that are staged in it, and frees it.
     Commit,
 }
@@ -126,7 +127,11 @@ impl Batch {
     pub fn dated(&mut self, fill: impl FnOnce(&mut Batch)) {
         let start = self.0.len();
         fill(self);
-        assert_eq!(std::mem::replace(&mut self.0[start], DATED), FILL);
+        self.0[start] = match self.0[start] {
+            FILL => DATED_FILL,
+            REFILL => DATED_REFILL,
+            _ => unreachable!("only a slot's value is dated"),
+        };
     }
 
     /// Gives its dated slots this date after all, for a record whose clock has moved on.
@@ -134,8 +139,8 @@ impl Batch {
     pub fn redate(&mut self, date: u64) {
         let mut dates = Batch::new();
         for change in changes(&self.0) {
-            if let Change::Slot(slot, SlotChange::Dated(value)) = change {
-                dates.write_slot(slot, value.len(), [&date.to_le_bytes()]);
+            if let Change::Slot(slot, SlotChange::Dated { kept, rest }) = change {
+                dates.write_slot(slot, kept + rest.len(), [&date.to_le_bytes()]);
             }
         }
         self.0.extend(dates.0);
@@ -266,12 +271,20 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
 #[inline(always)]
 fn split_slot_change(tag: u8, bytes: &[u8]) -> Option<(SlotChange<'_>, &[u8])> {
     let (kept, bytes) = match tag {
-        FILL => (0, bytes),
-        REFILL => varint::decode(bytes)?,
+        FILL | DATED_FILL => (0, bytes),
+        REFILL | DATED_REFILL => varint::decode(bytes)?,
         FREE => return Some((SlotChange::Write { kept: 0, rest: &[] }, bytes)),
         COMMIT => return Some((SlotChange::Commit, bytes)),
-        DATED => return split_field(bytes).map(|(value, rest)| (SlotChange::Dated(value), rest)),
+
         _ => return None,
     };
-    split_field(bytes).map(|(rest, bytes)| (SlotChange::Write { kept: kept as usize, rest }, bytes))
+    let (kept, (rest, bytes)) = (kept as usize, split_field(bytes)?);
+    Some((
+        if tag < DATED_FILL {
+            SlotChange::Write { kept, rest }
+        } else {
+            SlotChange::Dated { kept, rest }
+        },
+        bytes,
+    ))
 }

@@ -197,7 +197,9 @@ impl Rows {
         let slots = &mut self.slots[slot.space()];
         match change {
             SlotChange::Write { kept, rest } => slots.write(slot.index(), kept, rest, None),
-            SlotChange::Dated(value) => slots.write(slot.index(), 0, value, clock.or(Some(0))),
+            SlotChange::Dated { kept, rest } => {
+                slots.write(slot.index(), kept, rest, clock.or(Some(0)))
+            }
             SlotChange::Commit => {
                 let (staged, _) = split_staged(slots.get(slot.index()));
                 changes(staged).for_each(|change| apply(&mut self.trees, change));

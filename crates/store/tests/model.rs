@@ -216,10 +216,11 @@ proptest! {
                 }
                 (_, None) if kept % 4 == 1 && length > 0 => {
 batch = Batch::from(shardline_store::clock_header(number.into()).to_vec());
-batch.dated(|batch| batch.write_slot(slot, 0, [&bytes]));
+value.truncate(kept / 4);
+batch.dated(|batch| batch.write_slot(slot, value.len(), [&bytes]));
 let date = if number % 2 == 0 { number.into() } else { u64::MAX };
 if date == u64::MAX { batch.redate(date); }
-*value = [&bytes[..], &date.to_le_bytes()].concat();
+*value = [value, &bytes[..], &date.to_le_bytes()].concat();
 }
 (_, None) => {
                     batch.write_slot(slot, kept, [&bytes]);

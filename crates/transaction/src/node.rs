@@ -502,12 +502,8 @@ impl Node {
             state.forecast.expire(now);
         }
         if due(&self.swept_at, GIVE_UP) {
-            for primary in state.primaries.values_mut() {
-                primary.locks.trim();
-                primary.branches.trim();
-            }
             state.attempts.trim();
-            state.primaries.values_mut().for_each(|p| p.sweep_replies(&mut state.replication));
+            state.primaries.values_mut().for_each(|p| p.sweep(&mut state.replication));
             let primaries = state.primaries.values_mut();
             let forsaken: Vec<_> = primaries.flat_map(|p| p.forsaken_attempts(now)).collect();
             forsaken.into_iter().for_each(|attempt| state.abort(attempt, Abort::Canceled));

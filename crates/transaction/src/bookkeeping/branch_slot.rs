@@ -8,18 +8,22 @@
 //!
 //! Its age is left out. That orders only waiters, and a branch that is found in a slot takes no more locks.
 
-use shardline_replication::{PartitionId, encode_into};
+use shardline_replication::{Incarnation, PartitionId, encode_into};
 use shardline_store::varint::{self, Head};
 use shardline_store::{Batch, Space, split_staged};
 use smallvec::SmallVec;
 
 use super::Date;
+use super::names::Names;
 use super::prepared::Prepared;
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::LockMode::{self, Escrow, Exclusive, Exists, KeyShare, Shared, Update};
 use crate::locks::Target;
 use crate::participant::writes::Writes;
 use crate::{Claim, CommandId};
+
+/// In place of the number of the attempt's incarnation, which then follows.
+const UNNUMBERED: u8 = u8::MAX;
 
 /// A lock on a key, with its claims, has the place of its mode here for a tag.
 const MODES: [LockMode; 6] = [Escrow, Exists, KeyShare, Shared, Update, Exclusive];
@@ -43,12 +47,19 @@ pub(super) type Lock<'a> = (&'a Target, LockMode, &'a [Claim]);
 #[inline]
 pub(super) fn encode<'a>(
     (attempt, decider): (AttemptId, PartitionId),
+    name: Option<u8>,
     writes: &Writes,
     locks: impl Iterator<Item = Lock<'a>>,
     staged: &mut Batch,
     to: &mut Vec<u8>,
 ) {
-    varint::append::<32>(to, |head| attempt.put(head).number(decider.0));
+    varint::append::<32>(to, |head| {
+        let head = match name {
+            Some(name) => head.bytes([name]).number(attempt.number()),
+            None => attempt.put(head.bytes([UNNUMBERED])),
+        };
+        head.number(decider.0)
+    });
     let (mut implied, mut others) = (SmallVec::<[_; 4]>::new(), Vec::new());
     let mut additions = Some(0);
     for lock @ (target, mode, claims) in locks {
@@ -141,14 +152,23 @@ fn take_field<'a>(from: &mut &'a [u8]) -> Option<&'a [u8]> {
     from.split_off(..length)
 }
 
-pub(super) fn attempt_in(value: &[u8]) -> Option<AttemptId> {
-    postcard::from_bytes(split_staged(value).1).ok()
+fn take_attempt(names: &Names, from: &mut &[u8]) -> Option<AttemptId> {
+    let incarnation = match *from.split_off_first()? {
+        UNNUMBERED => Incarnation(u64::from_le_bytes(from.split_off(..8)?.try_into().ok()?)),
+        number => names.get(number)?,
+    };
+    Some(AttemptId::new(incarnation, varint::take(from)?))
 }
 
-pub(super) fn decode(value: &[u8]) -> Option<(AttemptId, Prepared<Writes, Target>)> {
+pub(super) fn attempt_in(names: &Names, value: &[u8]) -> Option<AttemptId> {
+    take_attempt(names, &mut split_staged(value).1)
+}
+
+pub(super) fn decode(names: &Names, value: &[u8]) -> Option<(AttemptId, Prepared<Writes, Target>)> {
     let (staged, rest) = split_staged(value);
-    let (rest, floor) = Date::split_off(rest)?;
-    let ((attempt, decider), mut items) = postcard::take_from_bytes(rest).ok()?;
+    let (mut items, floor) = Date::split_off(rest)?;
+    let attempt = take_attempt(names, &mut items)?;
+    let decider = PartitionId(varint::take(&mut items)? as u32);
     let (mut locks, mut updates, mut are_implied) = (Vec::new(), &[][..], true);
     let mut more: Option<(Writes, Vec<_>)> = None;
     while let Some(&tag) = items.split_off_first() {
@@ -175,7 +195,7 @@ pub(super) fn decode(value: &[u8]) -> Option<(AttemptId, Prepared<Writes, Target
 
 #[cfg(test)]
 mod tests {
-    use shardline_replication::{EpochNumber, Incarnation};
+    use shardline_replication::EpochNumber;
     use shardline_store::{Rows, Slot, SlotSpace, clock_header};
 
     use super::*;
@@ -229,8 +249,12 @@ mod tests {
             );
             let (mut staged, mut rest, mut batch, mut rows): (_, _, Batch, Rows) =
                 Default::default();
+            let name = Names::default()
+                .number_of(names.0.incarnation(), &mut batch)
+                .filter(|_| dice.bool());
             encode(
                 names,
+                name,
                 &writes,
                 held.iter().map(|it| (&it.0, it.1, &it.2[..])),
                 &mut staged,
@@ -243,7 +267,7 @@ mod tests {
             let clock = if date.is_records { date.timestamp.0 } else { 1 };
             rows.apply(&[&clock_header(clock), batch.as_bytes()].concat());
 
-            let (attempt, found) = decode(rows.slot(slot).unwrap()).unwrap();
+            let (attempt, found) = decode(&Names::load(&rows), rows.slot(slot).unwrap()).unwrap();
             assert_eq!(((attempt, found.decider), found.floor), (names, date.timestamp));
             assert!(
                 found.locks.len() == held.len() && held.iter().all(|it| found.locks.contains(it)),

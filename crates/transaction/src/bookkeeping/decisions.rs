@@ -1,9 +1,12 @@
 //! Logged decisions. A slot holds the attempt, who decided, the participants, any writes, and the timestamp.
+//!
+//! A decision overwrites one that is finished, if it can. That spares freeing the slot, and logging the
+//! attempt's incarnation again.
 
 use shardline_replication::{ClusterVersion, Incarnation, encode_into};
-use shardline_store::{Batch, Rows, varint};
+use shardline_store::{Batch, Rows, Slot, varint};
 
-use super::{DECISION_SLOTS, Date, SlotIndex};
+use super::{DECISION_SLOTS, Date, FreeSlots};
 use crate::coordinator::decision::Decision;
 use crate::ids::{AttemptId, DECISIONS};
 use crate::message::encode;
@@ -13,17 +16,21 @@ const AS_WRITTEN: &str = "a decision is as it was written";
 /// A shard's name differs from its incarnation only from this bit up.
 const SHARD_SHIFT: u32 = 16;
 
+/// A decision that is still logged: in this slot, or else in the tree.
+pub(crate) type Finished = (AttemptId, Option<Slot>);
+
 pub(crate) struct StoredDecisions {
-    index: SlotIndex<AttemptId>,
+    free: FreeSlots,
     buffer: Vec<u8>,
 }
 
-fn decode(value: &[u8]) -> Option<(AttemptId, Decision)> {
+fn decode((slot, value): (Slot, &[u8])) -> Option<(AttemptId, Decision)> {
     let (value, timestamp) = Date::split_off(value)?;
     let ((attempt, node, awaited), writes): ((AttemptId, u64, _), _) =
         postcard::take_from_bytes(value).ok()?;
     let node = Incarnation(node.rotate_left(SHARD_SHIFT) ^ attempt.incarnation().0);
     let mut decision = Decision::new(awaited, Stamp { node, timestamp });
+    decision.slot = Some(slot);
     if !writes.is_empty() {
         decision.writes = postcard::from_bytes(writes).ok()?;
     }
@@ -32,18 +39,14 @@ fn decode(value: &[u8]) -> Option<(AttemptId, Decision)> {
 
 impl StoredDecisions {
     pub fn load(rows: &Rows) -> StoredDecisions {
-        let attempt_in = |value: &[u8]| postcard::from_bytes(value).expect(AS_WRITTEN);
-        StoredDecisions {
-            index: SlotIndex::load(DECISION_SLOTS, rows, attempt_in),
-            buffer: Vec::new(),
-        }
+        StoredDecisions { free: FreeSlots::load(DECISION_SLOTS, rows), buffer: Vec::new() }
     }
 
     pub fn all(rows: &Rows) -> Vec<(AttemptId, Decision)> {
         let old = rows.tree(DECISIONS).range(&[], None);
         let old =
             old.map(|(key, row)| Some((AttemptId::from_key(key), postcard::from_bytes(row).ok()?)));
-        let new = rows.slots(DECISION_SLOTS).map(|(_, value)| decode(value));
+        let new = rows.slots(DECISION_SLOTS).map(decode);
         old.chain(new).collect::<Option<_>>().expect(AS_WRITTEN)
     }
 
@@ -53,10 +56,20 @@ impl StoredDecisions {
         batch: &mut Batch,
         version: ClusterVersion,
         attempt: AttemptId,
-        decision: &Decision,
+        decision: &mut Decision,
         is_records: bool,
+        finished: Option<Finished>,
     ) {
-        let Some(slot) = self.index.assign(attempt, version) else {
+        decision.slot = finished.and_then(|(_, slot)| slot);
+        let is_alike = finished.is_some_and(|(old, slot)| {
+            slot.is_some() && old.incarnation() == attempt.incarnation()
+        });
+        let kept = if is_alike { size_of::<Incarnation>() } else { 0 };
+        if decision.slot.is_none() {
+            finished.into_iter().for_each(|it| self.delete(batch, it));
+            decision.slot = self.free.are_allowed(version).then(|| self.free.take());
+        }
+        let Some(slot) = decision.slot else {
             return batch.put(DECISIONS, &attempt.key(), &encode(decision));
         };
         let Decision { awaited, stamp: Stamp { node, timestamp }, writes, .. } = decision;
@@ -68,11 +81,11 @@ impl StoredDecisions {
             encode_into(writes, value);
         }
         let date = Date { timestamp: *timestamp, is_records };
-        date.end(value, batch, |batch, value| batch.write_slot(slot, 0, [value]));
+        date.end(value, batch, |batch, value| batch.write_slot(slot, kept, [&value[kept..]]));
     }
 
-    pub fn delete(&mut self, batch: &mut Batch, attempt: AttemptId) {
-        match self.index.release(&attempt) {
+    pub fn delete(&mut self, batch: &mut Batch, (attempt, slot): Finished) {
+        match slot.inspect(|&slot| self.free.give_back(slot)) {
             Some(slot) => batch.free_slot(slot),
             None => batch.delete(DECISIONS, &attempt.key()),
         }
@@ -95,29 +108,38 @@ mod tests {
         let mut stored = StoredDecisions::load(&rows);
         for step in 0..1000 {
             let (mut batch, clock) = (Batch::new(), dice.u64(..));
-            if !open.is_empty() && dice.u8(..3) == 0 {
-                let (attempt, _) = open.remove(dice.usize(..open.len()));
-                stored.delete(&mut batch, attempt);
+            let finished = (!open.is_empty() && dice.bool())
+                .then(|| open.remove(dice.usize(..open.len())))
+                .map(|(it, _)| it);
+            if let Some(finished) = finished.filter(|_| dice.bool()) {
+                stored.delete(&mut batch, finished);
             } else {
                 let (attempt, is_records) =
-                    (AttemptId::new(Incarnation(dice.u64(..)), dice.u64(..)), dice.bool());
+                    (AttemptId::new(Incarnation(dice.u64(..2)), dice.u64(..)), dice.bool());
                 let timestamp = Timestamp(if is_records { clock } else { dice.u64(..) });
                 let stamp = Stamp { node: Incarnation(dice.u64(..)), timestamp };
                 let last = FinalWrites { writes: Bytes(vec![7; 9]), ..FinalWrites::default() };
-                let decision = match dice.bool() {
+                let mut decision = match dice.bool() {
                     true => Decision::replacing(vec![(PartitionId(300), last)], stamp),
                     false => Decision::new((0..dice.u32(1..200)).map(PartitionId).collect(), stamp),
                 };
-                stored.put(&mut batch, ClusterVersion::RELEASE_0_4, attempt, &decision, is_records);
-                open.push((attempt, encode(&decision)));
+                stored.put(
+                    &mut batch,
+                    ClusterVersion::RELEASE_0_4,
+                    attempt,
+                    &mut decision,
+                    is_records,
+                    finished,
+                );
+                open.push(((attempt, decision.slot), encode(&decision)));
             }
             rows.apply(&[&clock_header(clock), batch.as_bytes()].concat());
             if step % 50 == 49 {
                 let mut found = Vec::from_iter(
-                    StoredDecisions::all(&rows).iter().map(|(id, it)| (*id, encode(it))),
+                    StoredDecisions::all(&rows).iter().map(|(id, it)| ((*id, it.slot), encode(it))),
                 );
-                found.sort();
-                open.sort();
+                found.sort_by_key(|it| it.0.0);
+                open.sort_by_key(|it| it.0.0);
                 assert_eq!(found, open);
                 stored = StoredDecisions::load(&rows);
             }

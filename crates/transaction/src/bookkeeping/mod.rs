@@ -6,6 +6,7 @@
 
 mod branch_slot;
 pub(crate) mod decisions;
+mod names;
 pub(crate) mod prepared;
 pub(crate) mod replies;
 
@@ -20,43 +21,41 @@ use crate::table::Table;
 const PREPARED_SLOTS: SlotSpace = SlotSpace(0);
 const DECISION_SLOTS: SlotSpace = SlotSpace(1);
 const REPLY_SLOTS: SlotSpace = SlotSpace(2);
+const NAME_SLOTS: SlotSpace = SlotSpace(3);
 /// Of a buffer, from one use to the next.
 const KEPT_BYTES: usize = 2 << 10;
 
 /// Gives out the slots of one space. A freed slot is given out again at once, so the record that
 /// frees it must be appended before any that is built later.
-struct SlotIndex<K> {
+struct FreeSlots {
     space: SlotSpace,
-    slots: Table<K, Slot>,
     /// A bit for each slot that is in use. The lowest is given first, so that the pages of a burst are freed.
     used: Vec<u64>,
     /// The words before this one are full.
     first_open: usize,
 }
 
-impl<K: Copy + Eq + Hash> SlotIndex<K> {
-    fn load(space: SlotSpace, rows: &Rows, key_in: impl Fn(&[u8]) -> K) -> SlotIndex<K> {
-        let (mut slots, mut used) = (Table::default(), Vec::new());
-        for (slot, value) in rows.slots(space) {
+impl FreeSlots {
+    fn load(space: SlotSpace, rows: &Rows) -> FreeSlots {
+        let mut used = Vec::new();
+        for (slot, _) in rows.slots(space) {
             let word = (slot.index() / u64::BITS) as usize;
             used.resize(word + 1, 0);
             used[word] |= 1 << (slot.index() % u64::BITS);
-            slots.insert(key_in(value), slot);
         }
-        SlotIndex { space, slots, used, first_open: 0 }
+        FreeSlots { space, used, first_open: 0 }
     }
 
-    #[inline]
-    fn get(&self, key: &K) -> Option<Slot> {
-        self.slots.get(key).copied()
-    }
-
-    /// None while the cluster's version allows only the trees. A slot in use shows that it has risen,
+    /// Not while the cluster's version allows only the trees. A slot in use shows that it has risen,
     /// even if this shard has yet to hear.
     #[inline]
-    fn assign(&mut self, key: K, version: ClusterVersion) -> Option<Slot> {
-        let is_allowed = version >= ClusterVersion::RELEASE_0_4 || !self.used.is_empty();
-        let lowest_free = || loop {
+    fn are_allowed(&self, version: ClusterVersion) -> bool {
+        version >= ClusterVersion::RELEASE_0_4 || !self.used.is_empty()
+    }
+
+    #[inline]
+    fn take(&mut self) -> Slot {
+        loop {
             match self.used.get_mut(self.first_open) {
                 None => self.used.push(0),
                 Some(&mut u64::MAX) => self.first_open += 1,
@@ -66,17 +65,46 @@ impl<K: Copy + Eq + Hash> SlotIndex<K> {
                     return Slot::new(self.space, self.first_open as u32 * u64::BITS + bit);
                 }
             }
-        };
-        is_allowed.then(|| *self.slots.get_or_insert_with(key, lowest_free))
+        }
+    }
+
+    #[inline]
+    fn give_back(&mut self, slot: Slot) {
+        let word = (slot.index() / u64::BITS) as usize;
+        self.used[word] &= !(1 << (slot.index() % u64::BITS));
+        self.first_open = self.first_open.min(word);
+    }
+}
+
+/// Which key has which slot.
+struct SlotIndex<K> {
+    slots: Table<K, Slot>,
+    free: FreeSlots,
+}
+
+impl<K: Copy + Eq + Hash> SlotIndex<K> {
+    fn load(space: SlotSpace, rows: &Rows, key_in: impl Fn(&[u8]) -> K) -> SlotIndex<K> {
+        let mut slots = Table::default();
+        rows.slots(space).for_each(|(slot, value)| _ = slots.insert(key_in(value), slot));
+        SlotIndex { slots, free: FreeSlots::load(space, rows) }
+    }
+
+    #[inline]
+    fn get(&self, key: &K) -> Option<Slot> {
+        self.slots.get(key).copied()
+    }
+
+    /// None while only the trees are allowed.
+    #[inline]
+    fn assign(&mut self, key: K, version: ClusterVersion) -> Option<Slot> {
+        self.free
+            .are_allowed(version)
+            .then(|| *self.slots.get_or_insert_with(key, || self.free.take()))
     }
 
     #[inline]
     fn release(&mut self, key: &K) -> Option<Slot> {
-        let slot = self.slots.remove(key)?;
-        let word = (slot.index() / u64::BITS) as usize;
-        self.used[word] &= !(1 << (slot.index() % u64::BITS));
-        self.first_open = self.first_open.min(word);
-        Some(slot)
+        self.slots.remove(key).inspect(|&slot| self.free.give_back(slot))
     }
 }
 

@@ -5,6 +5,7 @@ use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::{Batch, Rows, split_staged};
 
 use super::branch_slot::{self, Lock};
+use super::names::Names;
 use super::{Date, KEPT_BYTES, PREPARED_SLOTS, SlotIndex};
 
 use crate::feed::Timestamp;
@@ -28,6 +29,7 @@ pub(crate) struct Prepared<W, T> {
 
 pub(crate) struct StoredBranches {
     index: SlotIndex<AttemptId>,
+    names: Names,
     /// Whether any may be in the tree.
     has_old: bool,
     // Only their buffers are kept.
@@ -35,16 +37,18 @@ pub(crate) struct StoredBranches {
     rest: Vec<u8>,
 }
 
-fn decode(value: &[u8]) -> (AttemptId, Prepared<Writes, Target>) {
-    branch_slot::decode(value).expect(AS_WRITTEN)
+fn decode(names: &Names, value: &[u8]) -> (AttemptId, Prepared<Writes, Target>) {
+    branch_slot::decode(names, value).expect(AS_WRITTEN)
 }
 
 impl StoredBranches {
     pub fn load(rows: &Rows) -> StoredBranches {
-        let attempt_in = |value: &[u8]| branch_slot::attempt_in(value).expect(AS_WRITTEN);
+        let names = Names::load(rows);
+        let attempt_in = |value: &[u8]| branch_slot::attempt_in(&names, value).expect(AS_WRITTEN);
         let index = SlotIndex::load(PREPARED_SLOTS, rows, attempt_in);
         StoredBranches {
             index,
+            names,
             has_old: !rows.tree(PREPARED).is_empty(),
             staged: Batch::new(),
             rest: Vec::new(),
@@ -55,7 +59,8 @@ impl StoredBranches {
         let old = rows.tree(PREPARED).range(&[], None).map(|(key, row)| {
             (AttemptId::from_key(key), postcard::from_bytes(row).expect(AS_WRITTEN))
         });
-        old.chain(rows.slots(PREPARED_SLOTS).map(|(_, value)| decode(value)))
+        let names = Names::load(rows);
+        old.chain(rows.slots(PREPARED_SLOTS).map(move |(_, value)| decode(&names, value)))
     }
 
     /// Logs a branch, in place of anything that it has logged before.
@@ -73,11 +78,20 @@ impl StoredBranches {
             let row = encode(&(decider, age, floor.timestamp, writes, Vec::from_iter(locks)));
             return batch.put(PREPARED, &attempt.key(), &row);
         };
-        branch_slot::encode((attempt, decider), writes, locks, &mut self.staged, &mut self.rest);
+        let name = self.names.number_of(attempt.incarnation(), batch);
+        branch_slot::encode(
+            (attempt, decider),
+            name,
+            writes,
+            locks,
+            &mut self.staged,
+            &mut self.rest,
+        );
         floor.end(&mut self.rest, batch, |batch, rest| {
             batch.stage(slot, self.staged.as_bytes(), rest)
         });
         self.staged.clear(KEPT_BYTES);
+
         if self.has_old && rows.get(PREPARED, &attempt.key()).is_some() {
             batch.delete(PREPARED, &attempt.key());
         }
@@ -93,7 +107,7 @@ impl StoredBranches {
     ) {
         let value = self.index.get(&attempt).and_then(|slot| rows.slot(slot));
         let mut logged = match (value, rows.get(PREPARED, &attempt.key())) {
-            (Some(value), _) => decode(value).1,
+            (Some(value), _) => decode(&self.names, value).1,
             (None, Some(row)) => postcard::from_bytes(row).expect(AS_WRITTEN),
             (None, None) => return,
         };
@@ -119,6 +133,13 @@ impl StoredBranches {
         let ((decider, age, _), after): ((PartitionId, Age, Timestamp), _) =
             postcard::take_from_bytes(row).expect(AS_WRITTEN);
         batch.put(PREPARED, &attempt.key(), &[&encode(&(decider, age, floor)), after].concat());
+    }
+
+    /// Drops the names of nodes that may be long gone, if nothing refers to them.
+    pub fn forget_names(&mut self, batch: &mut Batch, rows: &Rows) {
+        if self.index.slots.is_empty() {
+            self.names.clear(batch, rows);
+        }
     }
 
     pub fn delete(&mut self, batch: &mut Batch, attempt: AttemptId) {
@@ -171,6 +192,32 @@ mod tests {
         build(&mut StoredBranches::load(rows), &mut batch, rows);
         rows.apply(batch.as_bytes());
         batch.as_bytes().len()
+    }
+
+    #[test]
+    fn attempts_keep_their_names_through_terms_however_many_nodes_there_are() {
+        let (mut rows, head) =
+            (Rows::default(), (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into()));
+        for first in [0, 50, 20] {
+            let attempts =
+                Vec::from_iter((0..100).map(|it| AttemptId::new(Incarnation(first + it % 40), it)));
+            for &attempt in &attempts {
+                append(&mut rows, |it, batch, rows| {
+                    it.put(
+                        batch,
+                        (rows, ClusterVersion::RELEASE_0_4),
+                        attempt,
+                        head,
+                        &Writes::default(),
+                        [].into_iter(),
+                    )
+                });
+            }
+            assert_eq!(Vec::from_iter(StoredBranches::all(&rows).map(|it| it.0)), attempts);
+            append(&mut rows, |it, batch, _| {
+                attempts.iter().for_each(|&attempt| it.delete(batch, attempt))
+            });
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! Saved replies. A slot holds the key and then the row, and only the row is logged when it changes.
+//! Saved replies. A slot holds the key and then the row, which is logged from the first byte that changes.
 
 use shardline_replication::ClusterVersion;
-use shardline_store::{Batch, ROW_OVERHEAD, Rows, SLOT_OVERHEAD};
+use shardline_store::{Batch, ROW_OVERHEAD, Rows, SLOT_OVERHEAD, Slot};
 
 use super::{REPLY_SLOTS, SlotIndex};
 use crate::ids::REPLIES;
@@ -35,26 +35,36 @@ impl StoredReplies {
         }
     }
 
-    /// The row comes in parts. No harm is done if the batch is never appended.
+    /// `hint` remembers the key's slot. The row comes in parts. The batch need not be appended,
+    /// but must not be after a later one that has this key.
     #[inline]
     pub fn put(
         &mut self,
         batch: &mut Batch,
         (rows, version): (&Rows, ClusterVersion),
-        key: &ReplyKey,
-        row @ [a, b, c]: [&[u8]; 3],
+        (key, hint): (&ReplyKey, &mut Option<Slot>),
+        head: [u8; 8],
+        [a, b]: [&[u8]; 2],
     ) {
-        match self.0.assign(*key, version) {
-            Some(slot) if rows.slot(slot).is_some_and(|old| split(old).0 == key) => {
-                batch.write_slot(slot, key.len(), row);
+        let head_in = |slot| rows.slot(slot).map(split).filter(|old| old.0 == key)?.1.first_chunk();
+        let old = hint.and_then(head_in).or_else(|| {
+            *hint = self.0.assign(*key, version);
+            hint.and_then(head_in)
+        });
+        match (*hint, old) {
+            (Some(slot), Some(&old)) => {
+                let same = (u64::from_be_bytes(old) ^ u64::from_be_bytes(head)).leading_zeros()
+                    as usize
+                    / 8;
+                batch.write_slot(slot, key.len() + same, [&head[same..], a, b]);
             }
-            Some(slot) => {
+            (Some(slot), None) => {
                 if rows.get(REPLIES, key).is_some() {
                     batch.delete(REPLIES, key);
                 }
-                batch.write_slot(slot, 0, [key, a, b, c]);
+                batch.write_slot(slot, 0, [key, &head, a, b]);
             }
-            None => batch.put(REPLIES, key, &row.concat()),
+            (None, _) => batch.put(REPLIES, key, &[&head, a, b].concat()),
         }
     }
 

@@ -6,15 +6,17 @@
 //! participant never decides alone: it asks its coordinator, which after a failover is whoever leads
 //! that partition.
 
+use std::collections::hash_map::Entry;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
     Address, Destination, NodeId, PartitionId, Replication, ShardId, Time,
 };
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, Rows, Slot};
 
 use crate::Abort;
-use crate::bookkeeping::decisions::StoredDecisions;
+use crate::bookkeeping::decisions::{Finished, StoredDecisions};
 use crate::ids::{AttemptId, SHARES};
 use crate::last_agent::handover::Verdict;
 use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimary};
@@ -27,8 +29,8 @@ use crate::wire;
 pub(crate) struct Decisions {
     stored: StoredDecisions,
     open: FxHashMap<AttemptId, Decision>,
-    /// Decisions that are deleted with the next record.
-    finished: Vec<AttemptId>,
+    /// Each is overwritten by a later decision, or else deleted at the next tidying.
+    finished: Vec<Finished>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -41,12 +43,14 @@ pub(crate) struct Decision {
     /// None until it has been announced.
     #[serde(skip)]
     repeat_at: Option<Time>,
+    #[serde(skip)]
+    pub slot: Option<Slot>,
 }
 
 impl Decision {
     pub fn new(mut awaited: Vec<PartitionId>, stamp: Stamp) -> Decision {
         awaited.sort_unstable();
-        Decision { awaited, writes: Vec::new(), repeat_at: None, stamp }
+        Decision { awaited, writes: Vec::new(), repeat_at: None, slot: None, stamp }
     }
 
     pub fn replacing(writes: Vec<(PartitionId, FinalWrites)>, stamp: Stamp) -> Decision {
@@ -89,23 +93,23 @@ impl Decisions {
         replication: &Replication,
         batch: &mut Batch,
         attempt: AttemptId,
-        decision: Decision,
+        mut decision: Decision,
         is_records: bool,
     ) {
-        self.stored.put(batch, replication.version(), attempt, &decision, is_records);
+        self.stored.put(
+            batch,
+            replication.version(),
+            attempt,
+            &mut decision,
+            is_records,
+            self.finished.pop(),
+        );
         let earlier = self.open.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");
     }
 
     pub fn is_open(&self, attempt: AttemptId) -> bool {
         self.open.contains_key(&attempt)
-    }
-
-    #[inline]
-    pub fn forget_into(&mut self, batch: &mut Batch) {
-        while let Some(attempt) = self.finished.pop() {
-            self.stored.delete(batch, attempt);
-        }
     }
 }
 
@@ -138,8 +142,10 @@ impl Primary {
         for attempt in due.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
             self.announce(replication, attempt);
         }
-        if !self.decisions.finished.is_empty() {
-            self.append(replication, Batch::new(), false);
+        let (Decisions { finished, stored, .. }, mut batch) = (&mut self.decisions, Batch::new());
+        finished.drain(..).for_each(|it| stored.delete(&mut batch, it));
+        if !batch.is_empty() {
+            self.append(replication, batch, false);
         }
     }
 }
@@ -168,7 +174,7 @@ impl Acks {
 
     pub fn add(&mut self, replication: &Replication, ack: Ack) {
         let (node, due) =
-            (replication.route(ack.coordinator).primary.node, replication.now() + TIDY);
+            (replication.primary_peer(ack.coordinator).node, replication.now() + TIDY);
         let shard = self.shards.get(ack.coordinator.0 as usize).copied().unwrap_or_default();
         self.waiting
             .entry((node, shard))
@@ -298,7 +304,7 @@ impl State {
         let outcome = match primary.decisions.open.get(&attempt) {
             Some(decision) => decision.outcome_for(participant),
             // Everybody has acknowledged it, so this question is an old one.
-            None if primary.decisions.finished.contains(&attempt) => return,
+            None if primary.decisions.finished.iter().any(|it| it.0 == attempt) => return,
             None => Outcome::Abort,
         };
         let is_abort = matches!(outcome, Outcome::Abort);
@@ -313,13 +319,13 @@ impl State {
         else {
             return;
         };
-        let Some(Decision { awaited, .. }) = decisions.open.get_mut(&attempt) else { return };
+        let Entry::Occupied(mut open) = decisions.open.entry(attempt) else { return };
+        let awaited = &mut open.get_mut().awaited;
         if let Ok(rank) = awaited.binary_search(&participant) {
             awaited.remove(rank);
         }
         if awaited.is_empty() {
-            decisions.open.remove(&attempt);
-            decisions.finished.push(attempt);
+            decisions.finished.push((attempt, open.remove().slot));
         }
     }
 }

@@ -12,23 +12,32 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
-use shardline_store::{Batch, Rows};
+use shardline_replication::{
+    ClusterVersion, EpochNumber, Incarnation, NodeId, Peer, Replication, Time,
+};
+use shardline_store::{Batch, Rows, Slot};
 
 use crate::FinalOutcome;
 use crate::bookkeeping::replies::StoredReplies;
 use crate::ids::{AttemptId, FORGOTTEN_REPLIES, Key, REPLIES};
 use crate::message::{RequestId, encode};
 use crate::participant::primary::Primary;
+use crate::table::Table;
 
 use crate::timeouts::GIVE_UP;
 
 /// A longer reply is not saved at all, and one above the second size only while a resend is likely.
 const LARGEST_SAVED: usize = 1 << 20;
 const LARGEST_KEPT: usize = 1 << 10;
+/// A row starts with its request's number, little-endian, which leaves the eighth byte zero. Then come
+/// this and the reply, if that is saved.
+///
+/// Since cluster version 4 it may instead start with the number in seven bytes, big-endian, so that it
+/// begins as the slot's last did. The eighth is this, plus how many zeros are cut from the reply's end.
 const WITH_REPLY: u8 = 1;
+const MOST_ZEROS_CUT: usize = 16;
 const TOMBSTONES_KEPT: usize = 16;
 const MERGED_TOMBSTONE: &[u8] = &[];
 
@@ -36,7 +45,7 @@ pub(crate) struct Slots {
     stored: StoredReplies,
     seen: Vec<Seen>,
     /// Where each is among those, for the whole term.
-    places: FxHashMap<(Peer, u32), u32>,
+    places: Table<(Peer, u32), u32>,
     /// The requests that are not to commit in this term; see `outcome`.
     pub fenced: FxHashSet<RequestId>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
@@ -50,6 +59,7 @@ pub(crate) struct Seen {
     pub try_number: u32,
     /// Until it is answered.
     pub running: Option<Running>,
+    reply_slot: Option<Slot>,
 }
 
 impl Slots {
@@ -57,8 +67,8 @@ impl Slots {
         Slots {
             stored: StoredReplies::load(rows),
             seen: Vec::new(),
-            places: FxHashMap::default(),
             fenced: FxHashSet::default(),
+            places: Table::default(),
             expiring: FxHashSet::default(),
         }
     }
@@ -66,7 +76,7 @@ impl Slots {
     /// A request's slot, with its place.
     #[inline]
     pub fn slot_of(&mut self, id: RequestId) -> (u32, &mut Seen) {
-        let place = *self.places.entry(id.slot()).or_insert_with(|| {
+        let place = *self.places.get_or_insert_with(id.slot(), || {
             self.seen.push(Seen::default());
             self.seen.len() as u32 - 1
         });
@@ -124,7 +134,35 @@ fn gateway_in(key: &[u8]) -> Peer {
 }
 
 fn number_in(row: &[u8]) -> u64 {
-    u64::from_le_bytes(*row.first_chunk().expect("a reply starts with its number"))
+    match *row.first_chunk::<8>().expect("a reply starts with its number") {
+        head @ [.., 0] => u64::from_le_bytes(head),
+        head => u64::from_be_bytes(head) >> 8,
+    }
+}
+
+fn reply_in(row: &[u8]) -> Option<Vec<u8>> {
+    match &row[7..] {
+        [0, WITH_REPLY, reply @ ..] => Some(reply.to_vec()),
+        [tag @ WITH_REPLY..=u8::MAX, reply @ ..] => {
+            Some([reply, &vec![0; usize::from(tag - WITH_REPLY)]].concat())
+        }
+        _ => None,
+    }
+}
+
+/// In its parts.
+#[inline]
+fn row_of(number: u64, reply: &[u8], version: ClusterVersion) -> ([u8; 8], [&[u8]; 2]) {
+    if reply.len() > LARGEST_SAVED {
+        return (number.to_le_bytes(), [&[], &[]]);
+    } else if version < ClusterVersion::RELEASE_0_4 {
+        return (number.to_le_bytes(), [&[WITH_REPLY], reply]);
+    }
+    let zeros = reply
+        .last_chunk::<MOST_ZEROS_CUT>()
+        .map_or(0, |&end| u128::from_le_bytes(end).leading_zeros() / 8);
+    let head = number << 8 | u64::from(WITH_REPLY + zeros as u8);
+    (head.to_be_bytes(), [&[], &reply[..reply.len() - zeros as usize]])
 }
 
 impl RequestId {
@@ -168,8 +206,8 @@ impl RequestId {
                 || Tombstone::stored_in(rows, MERGED_TOMBSTONE)
                     .is_some_and(|it| first_epoch <= it.epoch)
         };
-        match row.map(|row| &row[8..]) {
-            Some([WITH_REPLY, reply @ ..]) => Saved::Reply(reply.to_vec()),
+        match row.map(reply_in) {
+            Some(Some(reply)) => Saved::Reply(reply),
             None if !may_be_deleted() => Saved::Nothing,
             Some(_) | None => Saved::Forgotten,
         }
@@ -208,13 +246,11 @@ impl Primary {
         request: RequestId,
         reply: &[u8],
     ) {
-        let number = &request.number.to_le_bytes()[..];
-        let row = match reply.len() <= LARGEST_SAVED {
-            true => [number, &[WITH_REPLY], reply],
-            false => [number, &[], &[]],
-        };
+        let (head, rest) = row_of(request.number, reply, replication.version());
+        let (place, _) = self.slots.slot_of(request);
         let stored = (self.rows(replication), replication.version());
-        self.slots.stored.put(batch, stored, &request.key(), row);
+        let hint = &mut self.slots.seen[place as usize].reply_slot;
+        self.slots.stored.put(batch, stored, (&request.key(), hint), head, rest);
     }
 
     pub fn has_later_reply(&self, replication: &Replication, request: RequestId) -> bool {
@@ -236,8 +272,14 @@ impl Primary {
             } else if !expired.contains(&(key, number)) {
                 self.slots.expiring.insert((key, number));
             } else if is_current {
-                let row = [&number.to_le_bytes()[..], &[], &[]];
-                self.slots.stored.put(&mut batch, (rows, replication.version()), &key, row);
+                let stored = (rows, replication.version());
+                self.slots.stored.put(
+                    &mut batch,
+                    stored,
+                    (&key, &mut None),
+                    number.to_le_bytes(),
+                    [&[], &[]],
+                );
             } else {
                 self.slots.stored.delete(&mut batch, &key);
                 let earlier =
@@ -280,6 +322,24 @@ impl Primary {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_saved_reply_of_either_version_reads_back() {
+        let mut dice = fastrand::Rng::with_seed(0);
+        let (mut rows, key, mut hint) = (Rows::default(), [1; 20], None);
+        let mut stored = StoredReplies::load(&rows);
+        for _ in 0..5000 {
+            let (number, mut batch) = (dice.u64(..) >> dice.u8(8..64), Batch::new());
+            let reply = [vec![dice.u8(..3); dice.usize(..20)], vec![0; dice.usize(..20)]].concat();
+            let version =
+                dice.choice([ClusterVersion::RELEASE_0_3, ClusterVersion::RELEASE_0_4]).unwrap();
+            let (head, rest) = row_of(number, &reply, version);
+            stored.put(&mut batch, (&rows, version), (&key, &mut hint), head, rest);
+            rows.apply(batch.as_bytes());
+            let row = stored.get(&rows, &key).unwrap();
+            assert_eq!((number_in(row), reply_in(row)), (number, Some(reply)));
+        }
+    }
 
     #[test]
     fn a_merged_tombstone_still_covers_the_requests_of_those_that_it_replaces() {

@@ -52,6 +52,11 @@ impl Primary {
     pub fn poll_branches(&mut self, replication: &mut Replication) {
         let (now, mut orphans) = (replication.now(), Vec::new());
         let is_contended = self.locks.has_waiters();
+        if now < self.next_poll && !is_contended {
+            return;
+        }
+        // A branch that opens or prepares from now on is due no sooner.
+        self.next_poll = now + POLL;
         for (&attempt, branch) in self.branches.iter_mut() {
             let (waited, delay) = (now - branch.since, branch.poll_delay(is_contended));
             let is_due = branch.watch.poll_at + delay <= now;
@@ -84,6 +89,12 @@ impl Primary {
                 }
                 _ => {}
             }
+            let due = match (branch.is_prepared(), branch.sender) {
+                (true, _) => branch.watch.poll_at,
+                (false, Some(_)) => branch.since + TIDY,
+                (false, None) => Time::NEVER,
+            };
+            self.next_poll = self.next_poll.min(due);
         }
         for attempt in orphans {
             replication.count("orphan_aborted");

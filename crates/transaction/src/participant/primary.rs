@@ -91,6 +91,8 @@ pub(crate) struct Primary {
     pub pins: Vec<Weak<RefCell<Pin>>>,
     pub tail: Weak<Tail>,
     pub waiting_move: Option<WaitingMove>,
+    /// No branch has to ask after its attempt before then, unless somebody waits for a lock.
+    pub(super) next_poll: Time,
     waiting: Waiting,
 }
 
@@ -166,6 +168,7 @@ impl Primary {
             pins: Vec::new(),
             tail: Weak::new(),
             waiting_move: None,
+            next_poll: Time::default(),
             waiting: Waiting::default(),
         };
         primary.resolve();
@@ -245,7 +248,7 @@ impl Primary {
         if let Some(date) = self.record_clock.take().filter(|&it| it != self.clock.get()) {
             batch.redate(date.0);
         }
-        self.decisions.forget_into(&mut batch);
+
         let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
         if let Some(tail) = self.tail.upgrade() {
             tail.borrow_mut().extend(batch.as_bytes());
@@ -261,6 +264,18 @@ impl Primary {
             self.ceiling_record = self.tip;
         }
         barrier
+    }
+
+    /// Frees what a burst, or a node that has gone, has left behind.
+    pub fn sweep(&mut self, replication: &mut Replication) {
+        self.locks.trim();
+        self.branches.trim();
+        self.sweep_replies(replication);
+        let mut batch = Batch::new();
+        self.prepared.forget_names(&mut batch, self.rows(replication));
+        if !batch.is_empty() {
+            self.append(replication, batch, false);
+        }
     }
 
     /// For an answer drawn from anything in the partition.

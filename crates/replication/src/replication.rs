@@ -127,7 +127,8 @@ impl Replication {
                 Ok(self.deliver(from, frame.addressing, frame.body))
             }
             Kind::Replication if same_cluster && self.receive_shipped(from, frame.body) => Ok(None),
-            _ => self.receive_other(from, frame),
+            // A new one, so that the usual frames can stay in registers.
+            _ => self.receive_other(from, Frame { encoded: &[], ..frame }),
         }
     }
 

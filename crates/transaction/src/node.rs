@@ -37,6 +37,7 @@ const TICK_A_BRANCH: Duration = Duration::from_micros(4);
 pub struct Node {
     shared: Shared,
     tasks: RefCell<Tasks>,
+    dealer: Arc<Dealer>,
     polled_at: Cell<Time>,
     poll_every: Cell<Duration>,
     tidied_at: Cell<Time>,
@@ -56,6 +57,7 @@ impl Node {
     pub fn from_seed(ShardSeed(replication, of_node): ShardSeed, engine: Rc<dyn Engine>) -> Node {
         let (tasks, now) =
             (RefCell::new(Tasks::new(replication.config().polls_per_turn)), replication.now());
+        let dealer = replication.dealer();
         let shared = Shared::new(State::new(replication, engine));
         shared.state().join_node(of_node);
         let [polled_at, tidied_at, swept_at] = [now; 3].map(Cell::new);
@@ -63,6 +65,7 @@ impl Node {
         Node {
             shared,
             tasks,
+            dealer,
             polled_at,
             poll_every: Cell::new(TICK),
             tidied_at,
@@ -88,7 +91,7 @@ impl Node {
 
     /// With several shards, each packet from another node must go through it.
     pub fn dealer(&self) -> Arc<Dealer> {
-        self.shared.state().replication.dealer()
+        self.dealer.clone()
     }
 
     pub fn log_queue(&self) -> Arc<LogQueue> {
@@ -444,7 +447,7 @@ impl Node {
         if shards == 1 {
             return self.receive(now, me.peer, packet);
         }
-        for (shard, part) in self.dealer().deal(packet)? {
+        for (shard, part) in self.dealer.deal(packet)? {
             match shard == me.shard {
                 true => self.receive(now, me.peer, &part)?,
                 false => self.for_siblings.borrow_mut().push_back((shard, part)),

@@ -149,7 +149,7 @@ impl History {
         std::iter::successors(next(after), move |&(_, end)| next(end))
     }
 
-    #[inline]
+    #[inline(always)]
     fn run_between(&self, after: RecordId, through: Lsn, room: usize) -> (RecordRun<'_>, RecordId) {
         let indexes = self.count_through(after.lsn)..self.count_through(through);
         let (epoch, (count, records)) = match indexes.is_empty() {

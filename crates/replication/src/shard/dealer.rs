@@ -11,6 +11,7 @@ use crate::net::packet::{Frame, split};
 use crate::shard::Local;
 use crate::{Malformed, NodeId, PartitionId, Recipient, ShardId};
 
+const USUAL_PART_BYTES: usize = 1000;
 const UNPOISONED: &str = "dealing does not panic";
 
 /// It changes only under the node's lock, but can be read without that.
@@ -92,7 +93,11 @@ impl Dealer {
         self.deal_frames(packet, |shard, header, frame| {
             match parts.iter_mut().find(|(it, _)| *it == shard) {
                 Some((_, part)) => part.extend_from_slice(frame),
-                None => parts.push((shard, [header, frame].concat())),
+                None => {
+                    let mut part = Vec::with_capacity(packet.len().min(USUAL_PART_BYTES));
+                    [header, frame].iter().for_each(|bytes| part.extend_from_slice(bytes));
+                    parts.push((shard, part));
+                }
             }
         })?;
         Ok(parts)

@@ -91,6 +91,7 @@ impl StoredBranches {
             batch.stage(slot, self.staged.as_bytes(), rest)
         });
         self.staged.clear(KEPT_BYTES);
+        writes.note_staged();
 
         if self.has_old && rows.get(PREPARED, &attempt.key()).is_some() {
             batch.delete(PREPARED, &attempt.key());

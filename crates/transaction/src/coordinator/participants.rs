@@ -194,7 +194,9 @@ impl Participant {
         self.answered < self.steps
     }
 
+    #[inline]
     pub(super) fn place_of_reply(&self, step: u32) -> Option<usize> {
+        self.replies.front()?;
         self.replies.binary_search_by_key(&step, |&(step, _)| step).ok()
     }
 

@@ -80,7 +80,6 @@ impl Primary {
     }
 
     /// Returns whether a branch is to go without a lock, and if so remembers that.
-    #[inline(always)]
     pub fn speculates(
         &mut self,
         replication: &mut Replication,

@@ -1,6 +1,7 @@
 //! What a transaction has written in one partition. It reaches the rows only when it commits.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,9 @@ pub(crate) struct Writes {
     sliced: usize,
     #[serde(skip)]
     latest_command: CommandId,
+    /// Whether its slot is known to have just the rows that it would stage. Whatever alters those clears it.
+    #[serde(skip)]
+    is_staged: Cell<bool>,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -154,7 +158,9 @@ impl Writes {
             index,
             sliced,
             latest_command,
+            is_staged,
         } = self;
+        is_staged.set(false);
         let is_plain = changes.capacity() <= FEW
             && dropped.capacity() + shadowed.capacity() + found.capacity() == 0
             && published.is_none()
@@ -249,6 +255,7 @@ impl Writes {
 
     #[inline(always)]
     pub fn set_by(&mut self, command: CommandId, key: Key, change: Change) {
+        self.is_staged.set(false);
         self.latest_command = self.latest_command.max(command);
 
         self.bytes += key.bytes().len();
@@ -256,10 +263,17 @@ impl Writes {
             self.bytes += row.len();
         }
         let replaces = if self.changes.is_empty() { None } else { self.replace(&key) };
-        let written = Written { key, change, replaces, is_replaced: false, command };
+        // Unlike `push`, this builds it in its place.
+        self.changes.extend(std::iter::once_with(|| Written {
+            key,
+            change,
+            replaces,
+            is_replaced: false,
+            command,
+        }));
+        let written = self.changes.last().expect("it was just added");
         self.event_bytes += written.event_bytes();
         self.new_event_bytes += written.event_bytes();
-        self.changes.push(written);
     }
 
     /// Before a key's next change is added. Returns where its last one is.
@@ -299,6 +313,7 @@ impl Writes {
 
     /// Leaves a key out of the commit.
     pub fn discard(&mut self, key: &Key) {
+        self.is_staged.set(false);
         if let Some(at) = self.position(key) {
             self.changes[at].is_replaced = true;
         }
@@ -313,6 +328,7 @@ impl Writes {
     }
 
     pub fn roll_back(&mut self, mark: usize) {
+        self.is_staged.set(false);
         while self.changes.len() > mark {
             let written = self.changes.pop().expect("it is not empty");
             self.event_bytes = self.event_bytes.saturating_sub(written.event_bytes());
@@ -410,6 +426,7 @@ impl Writes {
 
     /// Gives up the next of the engine's whole rows, for good. See `bulk`.
     pub fn take_slice(&mut self, bytes: usize) -> Option<Batch> {
+        self.is_staged.set(false);
         let mut slice = Batch::new();
         while slice.as_bytes().len() < bytes
             && let Some(Written { key, change, is_replaced, .. }) =
@@ -474,9 +491,15 @@ impl Writes {
         count
     }
 
-    /// Whether `stage_into` would give this batch.
+    /// Whether `stage_into` would give this batch, which is its slot's.
     pub fn stages_just(&self, batch: &[u8]) -> bool {
-        self.changes.iter().filter_map(Written::staged).eq(changes(batch))
+        let is_same = || self.changes.iter().filter_map(Written::staged).eq(changes(batch));
+        debug_assert!(!self.is_staged.get() || is_same());
+        self.is_staged.get() || is_same()
+    }
+
+    pub fn note_staged(&self) {
+        self.is_staged.set(true);
     }
 
     /// A number that sorts this key among those that it would give. None if it would not, or if that
@@ -541,10 +564,9 @@ impl Writes {
                 }
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 Change::Delete => batch.delete(key.space(), key.bytes()),
-                Change::Add(_) => {
-                    let row = change.applied_to(rows.get(key.space(), key.bytes()), engine);
-                    let row = row.expect("a claimed row stays");
-                    batch.put(key.space(), key.bytes(), &row);
+                Change::Add(deltas) => {
+                    let row = rows.get(key.space(), key.bytes()).expect("a claimed row stays");
+                    batch.put(key.space(), key.bytes(), &add(row, deltas, engine));
                 }
             }
         }

@@ -123,13 +123,12 @@ impl Txn {
             let hot_rows = branch.policy.hot_rows;
             if matches!(branch.state, BranchState::Snapshot(_)) && if_blocked == IfBlocked::Refuse {
                 return Ok(false);
-            } else if !primary.speculates(
-                node,
-                self.attempt,
-                target,
-                *mode,
-                self.lock_timeout.get(),
-            )? {
+            }
+            let may_speculate = branch.is_speculative() || primary.hot_keys.has_any();
+            let timeout = || self.lock_timeout.get();
+            if !(may_speculate
+                && primary.speculates(node, self.attempt, target, *mode, timeout())?)
+            {
                 if hot_rows == HotRows::SpeculateWithoutEscrow
                     || *mode == Mode::Escrow
                         && primary.counters.upgraded.contains(target.start(), node.now())

@@ -133,8 +133,8 @@ pub(super) fn take_bytes(from: &mut &[u8]) -> Option<Bytes> {
 /// Their count is a field of its own.
 #[inline(always)]
 pub(super) fn put_definers(definers: &[Space], to: &mut Vec<u8>) {
-    if !definers.is_empty() {
-        to.extend(definers.iter().flat_map(|definer| definer.0.to_le_bytes()));
+    for definer in definers {
+        to.extend_from_slice(&definer.0.to_le_bytes());
     }
 }
 

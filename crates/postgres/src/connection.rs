@@ -22,6 +22,7 @@ use crate::session::Session;
 use crate::startup::Login;
 use crate::stop::{Handled, Stop, finish};
 use crate::wire::{Closed, Frame, Message, Status};
+use crate::working_set::{Part, WorkingSet};
 
 pub struct Connection<'a> {
     pipeline: Pipeline<'a>,
@@ -62,7 +63,7 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn serve(mut self) -> Closed {
+    pub async fn serve(&mut self, working_set: &WorkingSet) -> Closed {
         let Pipeline { session, link: Link { output, .. }, .. } = &mut self.pipeline;
         session.alarm.listen(session.backend.interruption_check());
         output.encoding = session.settings.current.encoding;
@@ -71,13 +72,13 @@ impl<'a> Connection<'a> {
         }
         output.backend_key(session.backend.pid, session.backend.secret);
         output.ready(Status::Idle);
-        let Err(closed) = self.serve_messages().await;
+        let Err(closed) = self.serve_messages(working_set).await;
         self.pipeline.batch.abandon(&mut self.pipeline.link.output);
         self.pipeline.session.discard_temporary();
         closed
     }
 
-    async fn serve_messages(&mut self) -> Result<Infallible, Closed> {
+    async fn serve_messages(&mut self, working_set: &WorkingSet) -> Result<Infallible, Closed> {
         loop {
             match self.next()? {
                 Next::Receive => {
@@ -107,6 +108,10 @@ impl<'a> Connection<'a> {
                     }
                     if matches!(frame.tag, b'Q' | b'S' | b'F') {
                         self.ready();
+                        // Buffers seldom move once they have grown.
+                        if self.pipeline.session.statements.transaction % 16 == 3 {
+                            working_set.0.set(self.parts());
+                        }
                         // The answer to one transaction must not wait for the next.
                         self.pipeline.answers().flush().await?;
                     }
@@ -143,6 +148,13 @@ impl<'a> Connection<'a> {
             }
             return Ok(Next::Handle(frame));
         }
+    }
+
+    #[cold]
+    fn parts(&self) -> [Part; 5] {
+        let Pipeline { session, link, batch } = &self.pipeline;
+        let ([stream, input], output) = (link.socket.parts(), Part::start_of(link.output.bytes()));
+        [Part::of(&*session.backend), stream, input, output, Part::start_of(&batch.waiting)]
     }
 
     async fn run_batch(&mut self) -> Result<(), Closed> {

@@ -39,6 +39,7 @@ mod stop;
 mod tls;
 mod watch;
 mod wire;
+mod working_set;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -54,6 +55,7 @@ pub use retained::{retained_excess, set_room_for_connections};
 pub use tls::Tls;
 use tokio::net::TcpStream;
 use wire::Closed;
+use working_set::{Part, WorkingSet};
 
 /// Serves one client until it leaves. Spawn it on the node's thread. If `too_late` ends before the
 /// client has logged in, the connection is closed.
@@ -67,10 +69,15 @@ pub async fn serve(
         client.rest(rest).await;
         alarm.check()
     };
-    let conversation = Box::pin(converse(stream, frontend, alarm.clone(), Box::pin(too_late)));
+    let working_set = Rc::<WorkingSet>::default();
+    let shared = (alarm.clone(), working_set.clone());
+    let conversation = Box::pin(converse(stream, frontend, shared, Box::pin(too_late)));
+    let parts = [Part::of(&*working_set), Part::of(&*conversation), Part::of(&*alarm)];
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
     let mut run = pin!(shardline_fiber::run(conversation, pause));
     _ = poll_fn(|cx| {
+        parts.into_iter().for_each(Part::prefetch);
+        working_set.prefetch();
         clock::expire();
         run.as_mut().poll(cx)
     })
@@ -80,7 +87,7 @@ pub async fn serve(
 async fn converse(
     stream: TcpStream,
     frontend: Rc<Frontend>,
-    alarm: Rc<Alarm>,
+    (alarm, working_set): (Rc<Alarm>, Rc<WorkingSet>),
     too_late: Pin<Box<dyn Future<Output = ()>>>,
 ) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
@@ -94,7 +101,9 @@ async fn converse(
     };
     let closed = match login {
         Ok(login) => {
-            Connection::new(&frontend, &mut link, &alarm, login, [peer, own]).serve().await
+            Connection::new(&frontend, &mut link, &alarm, login, [peer, own])
+                .serve(&working_set)
+                .await
         }
         Err(closed) => closed,
     };

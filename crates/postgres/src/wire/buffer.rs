@@ -3,6 +3,8 @@
 use std::ops::{Deref, Range};
 use std::rc::Rc;
 
+use crate::working_set::Part;
+
 #[derive(Default)]
 pub struct Input {
     /// Shared with the message in hand, if there is one.
@@ -25,6 +27,10 @@ impl Input {
             buffer.drain(..std::mem::take(&mut self.start));
         }
         buffer.extend_from_slice(bytes);
+    }
+
+    pub fn part(&self) -> Part {
+        Part::of(&self.buffer[..])
     }
 
     /// Goes on in a buffer of just its own size, with some more bytes.

@@ -21,6 +21,7 @@ use super::{Frame, violation};
 use crate::clock;
 use crate::handshakes::HandshakeThread;
 use crate::retained::InTransit;
+use crate::working_set::Part;
 
 /// The longest message from a client that has not logged in.
 const STRANGER_MESSAGE_MAX: usize = 10_000;
@@ -108,6 +109,10 @@ impl Socket {
 
     pub fn tcp(&self) -> Option<&TcpStream> {
         self.stream.tcp()
+    }
+
+    pub fn parts(&self) -> [Part; 2] {
+        [Part::of(&*self.stream), self.input.part()]
     }
 
     /// Agrees to the client's request for TLS, and shakes hands.

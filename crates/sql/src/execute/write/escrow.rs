@@ -117,9 +117,10 @@ struct Line {
 
 impl Line {
     /// Keeps the values of the counter for which the line lies in `low..=high`.
+    #[inline(always)]
     fn confine(&mut self, low: i128, high: i128) {
-        let ends = [low, high].map(|end| (end - self.offset) * self.sign);
-        let (from, to) = if self.sign > 0 { (ends[0], ends[1]) } else { (ends[1], ends[0]) };
+        let (low, high) = (low - self.offset, high - self.offset);
+        let (from, to) = if self.sign > 0 { (low, high) } else { (-high, -low) };
         (self.min, self.max) = (self.min.max(from), self.max.min(to));
     }
 }
@@ -190,14 +191,26 @@ impl Claimant<'_> {
         Some(line)
     }
 
+    #[inline(always)]
     fn amount(&self, expr: &Expr, column: usize) -> Option<i128> {
-        self.units(&self.frame.eval(expr, self.row).ok()?, column)
+        match expr {
+            Expr::Constant(value) => self.units(value, column),
+            Expr::Variable(slot) => self.units(self.frame.registers().get(slot.0)?, column),
+            _ => self.units(&self.frame.eval(expr, self.row).ok()?, column),
+        }
     }
 
     /// A value in the units that a counter is stored in, if adding it would keep those units.
+    #[inline(always)]
     fn units(&self, value: &Value, column: usize) -> Option<i128> {
+        match (value, &self.row[column]) {
+            (Value::Int(value), Value::Int(_)) => Some(i128::from(*value)),
+            _ => self.numeric_units(value, column),
+        }
+    }
+
+    fn numeric_units(&self, value: &Value, column: usize) -> Option<i128> {
         let units = match (value, &self.row[column]) {
-            (Value::Int(value), Value::Int(_)) => i128::from(*value),
             (Value::Numeric(value), Value::Numeric(counter)) => {
                 let limits = self.relation.table.columns[column].ty.numeric_limits();
                 let keeps_scale = match limits {
@@ -216,6 +229,7 @@ impl Claimant<'_> {
     }
 }
 
+#[inline(always)]
 fn range_of(ty: Type) -> (i128, i128) {
     match ty.kind() {
         Kind::Int2 => (i16::MIN.into(), i16::MAX.into()),

@@ -12,7 +12,8 @@ use shardline_value::{Column, SqlError, Value};
 
 use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag, job};
 
-/// Most replies have nothing but outcomes, and each other field is then a zero.
+/// Most replies have nothing but outcomes, and each other field is then a zero. Since cluster version 4
+/// those are left out, which shortens the record of every payment.
 const NOTHING_ELSE: [u8; 8] = [0; 8];
 
 thread_local! {
@@ -68,24 +69,25 @@ impl Reply {
     /// The same, in the place of one that is empty.
     pub fn read(&mut self, bytes: &[u8]) {
         self.outcomes = SPARE.take();
-        if self.read_only_outcomes(Reader(bytes)).is_none() {
-            *self = Reply::default();
-            *self = Reply::decode_any(bytes);
+        let mut reader = Reader(bytes);
+        if self.read_outcomes(&mut reader).is_none() {
+            *self = SqlError::internal("malformed reply").into();
+        } else if !reader.0.is_empty() && reader.0 != NOTHING_ELSE {
+            self.read_rest(reader.0);
         }
     }
 
     #[inline(always)]
-    fn read_only_outcomes(&mut self, mut reader: Reader) -> Option<()> {
-        reader.0 = reader.0.strip_suffix(&NOTHING_ELSE)?;
+    fn read_outcomes(&mut self, reader: &mut Reader) -> Option<()> {
         let count = reader.count()?;
         self.outcomes.truncate(count);
         for position in 0..count {
             if position == self.outcomes.len() {
                 self.outcomes.push(Outcome::of(Tag::Select(0)));
             }
-            self.outcomes[position].read(&mut reader)?;
+            self.outcomes[position].read(reader)?;
         }
-        reader.0.is_empty().then_some(())
+        Some(())
     }
 
     /// Empties it, and leaves the allocations of one small result for the next that is read.
@@ -103,14 +105,17 @@ impl Reply {
     }
 
     #[cold]
-    fn decode_any(bytes: &[u8]) -> Reply {
-        let Ok((mut reply, rest)) = postcard::take_from_bytes::<Reply>(bytes) else {
-            return SqlError::internal("malformed reply").into();
+    fn read_rest(&mut self, bytes: &[u8]) {
+        // With a count of no outcomes, they are a whole reply.
+        let mut whole = vec![0];
+        shardline_fiber::extend_in_parts(&mut whole, bytes);
+        let Ok((mut rest, after)) = postcard::take_from_bytes::<Reply>(&whole) else {
+            return *self = SqlError::internal("malformed reply").into();
         };
-        if let Some(error) = &mut reply.error {
-            error.schema = postcard::from_bytes(rest).ok();
+        if let Some(error) = &mut rest.error {
+            error.schema = postcard::from_bytes(after).ok();
         }
-        reply
+        *self = Reply { outcomes: std::mem::take(&mut self.outcomes), ..rest };
     }
 }
 
@@ -202,8 +207,10 @@ impl ReplyWriter {
 
     /// For a reply that has only outcomes.
     #[inline]
-    pub fn finish(&mut self) -> Vec<u8> {
-        self.bytes.extend_from_slice(&NOTHING_ELSE);
+    pub fn finish(&mut self, version: ClusterVersion) -> Vec<u8> {
+        if version < ClusterVersion::RELEASE_0_4 {
+            self.bytes.extend_from_slice(&NOTHING_ELSE);
+        }
         self.take_with_count()
     }
 
@@ -328,12 +335,15 @@ mod tests {
             }
             let written = match rest.has_deferred_events {
                 true => writer.finish_with(&rest, ClusterVersion::RELEASE_0_4).unwrap(),
-                false => writer.finish(),
+                false => writer.finish(ClusterVersion(3)),
             };
             assert_eq!(written, job::encode(&Reply { outcomes, ..rest }));
             let mut read = Reply::decode(&written);
             assert_eq!(job::encode(&read), written);
             read.clear();
+            if let Some(short) = written.strip_suffix(&NOTHING_ELSE) {
+                assert_eq!(job::encode(&Reply::decode(short)), written);
+            }
         }
     }
 }

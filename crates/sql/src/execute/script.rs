@@ -150,7 +150,7 @@ impl Run {
         }
         if self.here.is_none() && job.steps.is_empty() && !job.is_only_step && !job.commits {
             Box::pin(self.validate_in_turn()).await.map_err(halt)?;
-            return Ok(ReplyWriter::new().finish());
+            return Ok(ReplyWriter::new().finish(self.txn.cluster_version()));
         }
         if let Some(backend) = self.session.backend() {
             if !backend.restart_step() {
@@ -616,7 +616,7 @@ impl Run {
             self.txn.show_reads();
         }
         match &script.rest {
-            None => Ok(script.outcomes.finish()),
+            None => Ok(script.outcomes.finish(self.txn.cluster_version())),
             Some(rest) => script.outcomes.finish_with(rest, self.txn.cluster_version()),
         }
     }

@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{
-    Address, Destination, EpochNumber, LogPosition, PartitionId, PrimaryLink, Replication,
+    Address, Destination, EpochNumber, LogPosition, Lsn, PartitionId, PrimaryLink, Replication,
 };
 use smallvec::SmallVec;
 
@@ -67,6 +67,11 @@ struct Step {
 struct Evidence {
     /// All that has been read there was written by then.
     written_by: Tick,
+    /// How far its log was durable at its last answer, and when that came. The gateway's own sightings
+    /// of a busy partition are seldom of just the age that a block needs.
+    last_answer: Option<(Lsn, Tick)>,
+    /// The last record that `written_by` accounts for.
+    seen: Option<Lsn>,
     /// It still led then. None if it has had work since.
     confirmed_at: Option<Tick>,
     /// How many of its steps may have read anything.
@@ -85,6 +90,19 @@ struct Question {
 }
 
 impl Evidence {
+    /// Takes the last record that the branch may have read, and when the gateway knew that to exist.
+    fn note_reads(&mut self, seen: Option<Lsn>, mut written_by: Tick) {
+        if let Some(seen) = seen {
+            if self.seen.replace(seen) == Some(seen) {
+                return;
+            }
+            if let Some((_, at)) = self.last_answer.filter(|&(durable, _)| seen <= durable) {
+                written_by = written_by.min(at);
+            }
+        }
+        self.written_by = self.written_by.max(written_by);
+    }
+
     fn conclude(&mut self) {
         if let Some(question) = self.question.take_if(|it| it.has_primary && it.has_backup) {
             self.confirmed_at = Some(question.asked_at);
@@ -197,7 +215,10 @@ impl Confirmations {
                 Some(LogPosition { seen, .. }) => sightings.written_by(partition, seen),
                 None => sightings.tick(),
             };
-            evidence.written_by = evidence.written_by.max(written_by);
+            evidence.note_reads(position.map(|it| it.seen), written_by);
+        }
+        if let Some(LogPosition { durable, .. }) = position {
+            evidence.last_answer = Some((durable, sightings.tick()));
         }
         let Some(question) = evidence.question.as_mut().filter(|it| it.step == done.step) else {
             return;

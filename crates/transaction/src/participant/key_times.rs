@@ -1,7 +1,7 @@
 //! When each of a partition's keys was last written.
 //!
-//! Keys share a fixed number of buckets by their hashes, so an answer may be later than the truth.
-//! That costs a wait or a second run, and is never wrong.
+//! Keys share a fixed number of buckets by their hashes. A bucket tells its latest key from all the
+//! others, so an answer may be later than the truth. That costs a wait or a second run, and is never wrong.
 
 use shardline_replication::Lsn;
 
@@ -11,26 +11,62 @@ const BUCKETS: usize = 512;
 
 /// Empty until it is first needed, so that an idle partition costs nothing.
 #[derive(Default)]
-pub(crate) struct KeyTimes(Vec<Lsn>);
+pub(crate) struct KeyTimes(Vec<Bucket>);
 
-#[inline]
-fn bucket(key: &Key) -> usize {
-    key.digest() as usize % BUCKETS
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    latest: Lsn,
+    digest: u32,
+    /// No key with another digest has been written in this many records up to the latest.
+    alone_for: u32,
 }
 
 impl KeyTimes {
+    /// Records must come in order.
     #[inline]
     pub fn write(&mut self, key: &Key, record: Lsn) {
         if self.0.is_empty() {
-            self.0 = vec![Lsn::default(); BUCKETS];
+            self.0 = vec![Bucket::default(); BUCKETS];
         }
-        self.0[bucket(key)] = record;
+        let digest = key.digest();
+        let bucket = &mut self.0[digest as usize % BUCKETS];
+        let so_far = if bucket.digest == digest { bucket.alone_for } else { 0 };
+        let alone_for = (record.0 - bucket.latest.0 + u64::from(so_far)).try_into();
+        *bucket = Bucket { latest: record, digest, alone_for: alone_for.unwrap_or(u32::MAX) };
     }
 
     /// The last record that may have written a key. A read of a quiet row then need not wait for
     /// other rows' syncs.
     #[inline]
     pub fn written_at(&self, key: &Key) -> Lsn {
-        self.0.get(bucket(key)).copied().unwrap_or_default()
+        let digest = key.digest();
+        let bucket = self.0.get(digest as usize % BUCKETS).copied().unwrap_or_default();
+        Lsn(bucket.latest.0 - if bucket.digest == digest { 0 } else { u64::from(bucket.alone_for) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_store::Space;
+
+    use super::*;
+
+    #[test]
+    fn no_answer_is_early_and_few_quiet_keys_seem_new() {
+        let key = |number: usize| Key::new(Space(16), &number.to_be_bytes());
+        let (mut dice, mut times) = (fastrand::Rng::with_seed(0), KeyTimes::default());
+        let (mut truth, mut record) = (vec![Lsn::default(); 5000], 0);
+        for write in 0..20_000 {
+            record += if write == 10_000 { 1 << 33 } else { dice.u64(..=2) };
+            let number = dice.usize(..if write % 2 == 0 { 10 } else { truth.len() });
+            times.write(&key(number), Lsn(record));
+            truth[number] = Lsn(record);
+            let asked = dice.usize(..truth.len());
+            assert!(times.written_at(&key(asked)) >= truth[asked]);
+        }
+        // About 60 keys are this new, and their buckets have a ninth of the others.
+        let recent = Lsn(record - 100);
+        let is_mistaken = |it: &usize| truth[*it] < recent && times.written_at(&key(*it)) >= recent;
+        assert!((0..truth.len()).filter(is_mistaken).count() < truth.len() / 40);
     }
 }

@@ -197,3 +197,27 @@ fn a_block_does_not_commit_once_a_snapshot_has_seen_its_read_overwritten() {
     (cluster.paused, cluster.held) = (None, Vec::new());
     assert_eq!(cluster.wait(millis(1000), committing), Err(Failure::Aborted(Abort::Lost(read))));
 }
+
+/// As an order reads its district, then prices all over the cluster, and then its warehouse's stock.
+#[test]
+fn a_busy_partitions_old_rows_do_not_have_the_others_confirm_again() {
+    for (key, is_new) in [(b"old" as &[u8], false), (b"early", false), (b"busy", true)] {
+        let cluster = &mut Cluster::start();
+        let [busy, quiet] = [1, 2].map(|rank| cluster.partition_on(rank));
+        drop(cluster.block_after(0, &[busy, quiet]));
+        for key in [b"early" as &[u8], b"old"] {
+            cluster.transact(busy, cluster.putter(key, b"row"));
+        }
+        let block = cluster.block_after(0, &[busy, quiet]);
+        // Other clients' blocks displace all that the gateway had heard by then.
+        for _ in 0..10 {
+            cluster.transact(busy, cluster.putter(b"busy", b"row"));
+            drop(cluster.block_after(0, &[busy]));
+            cluster.run(millis(250));
+        }
+        let before = cluster.count("step_reconfirmed");
+        let reading = cluster.query(block, busy, cluster.getter(key, Mode::Shared));
+        assert_eq!(cluster.wait(millis(100), reading).1.unwrap(), b"row");
+        assert_eq!(cluster.count("step_reconfirmed") - before, u64::from(is_new), "{key:?}");
+    }
+}

@@ -1,0 +1,91 @@
+//! A trip that asks the counter's two replicas at once, which is two hops in place of four.
+//!
+//! The backup is asked after every draw of the trip has begun. If it is still in the primary's epoch,
+//! no successor had given a number by then. The primary answers below a ceiling that is on both disks,
+//! so a successor's numbers are all later. As for a block's reads (`gateway::confirmations`), the
+//! primary must first have confirmed an answer itself over the same connection.
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Address, Destination, EpochNumber, PartitionId, PrimaryLink};
+
+use crate::Abort;
+use crate::gateway::rpc::Rpc;
+use crate::ids::AttemptId;
+use crate::message::{Body, Bytes, Message};
+use crate::state::{Shared, State};
+use crate::timeouts::backup_lag;
+
+/// The reply to `Body::Draw`.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Drawn {
+    pub first: u64,
+    pub term: EpochNumber,
+    pub is_confirmed: bool,
+}
+
+impl Shared {
+    /// Returns the first of `count` numbers.
+    pub(super) async fn ask_replicas(
+        &self,
+        partition: PartitionId,
+        counter: u64,
+        count: u64,
+        taker: AttemptId,
+    ) -> Result<u64, Abort> {
+        let link_now = || self.state().replication.link_to_primary(partition);
+        let Some(link) = link_now() else {
+            return self.ask_counter(partition, counter, count, taker).await;
+        };
+        let ask = async |count, attested| {
+            let body = Body::Draw { counter, count, taker, attested };
+            let reply = self.request_numbers(partition, body).await?;
+            postcard::from_bytes::<Drawn>(&reply).map_err(|_| Abort::Lost(partition))
+        };
+        let sightings = self.state().gateway.sightings.clone();
+        if sightings.borrow().is_proven(partition, link) {
+            let question = self.ask_backup(partition, link);
+            let Drawn { first, term, is_confirmed } = ask(count, Some(link.epoch)).await?;
+            let limit = backup_lag(&self.state().replication);
+            if is_confirmed {
+                return Ok(first);
+            } else if link_now() == Some(link)
+                && question.response(limit).await.is_some_and(|it| it == [1])
+            {
+                self.state().replication.count("draw_attested");
+                return Ok(first);
+            }
+            self.state().replication.count("draw_attestation_failed");
+            sightings.borrow_mut().prove(partition, None);
+            // The numbers need not become a gap, if the primary can confirm its term itself.
+            if ask(0, None).await?.term == term {
+                return Ok(first);
+            }
+        }
+        let first = ask(count, None).await?.first;
+        sightings.borrow_mut().prove(partition, Some(link));
+        Ok(first)
+    }
+
+    fn ask_backup(&self, partition: PartitionId, link: PrimaryLink) -> Rpc {
+        let question = self.expect_response();
+        self.state().replication.send_unaggregated(
+            Destination::partition_on(link.backup, partition),
+            &Message::IsCountersBackup { partition, epoch: link.epoch, number: question.number },
+        );
+        question
+    }
+}
+
+impl State {
+    pub fn on_is_counters_backup(
+        &mut self,
+        from: Address,
+        partition: PartitionId,
+        epoch: EpochNumber,
+        number: u64,
+    ) {
+        let answer = Bytes(vec![self.replication.is_backup_in(partition, epoch).into()]);
+        let response = Message::RpcResponse(from.peer.incarnation, number, answer);
+        self.replication.send_unaggregated(from, &response);
+    }
+}

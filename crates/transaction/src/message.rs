@@ -65,6 +65,12 @@ pub(crate) enum Message<'a> {
         attempt: AttemptId,
         step: u32,
     },
+    /// The same beside a `Body::Draw`, and answered by an `RpcResponse`. Since cluster version 4.
+    IsCountersBackup {
+        partition: PartitionId,
+        epoch: EpochNumber,
+        number: u64,
+    },
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -424,6 +430,14 @@ pub(crate) enum Body {
     Import(Box<Import>),
     /// Answered by a `FinalOutcome`. Since cluster version 4.
     Outcome(Box<crate::OutcomeId>),
+    /// As `Reserve`, but the primary need not confirm the `attested` epoch, about which the sender asks
+    /// the backup itself; see `counter::attest`. Since cluster version 4.
+    Draw {
+        counter: u64,
+        count: u64,
+        taker: AttemptId,
+        attested: Option<EpochNumber>,
+    },
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -261,6 +261,9 @@ impl Node {
             Message::IsBackup { partition, epoch, attempt, step } => {
                 state.on_is_backup(from, (attempt, partition, step), epoch);
             }
+            Message::IsCountersBackup { partition, epoch, number } => {
+                state.on_is_counters_backup(from, partition, epoch, number);
+            }
             Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {

@@ -261,6 +261,16 @@ impl RequestContext {
             (Saved::Nothing, Body::Reserve { counter, count, attempt }) => {
                 self.reserve(counter, count, attempt)?
             }
+            (Saved::Nothing, Body::Draw { counter, count, taker, attested }) => {
+                match self
+                    .with_primary(|it, node| it.draw(node, (counter, count, taker), attested))?
+                {
+                    Ok((drawn, barrier)) => {
+                        (Ok(encode(&drawn)), Decided { barrier, recorded: false })
+                    }
+                    Err(why) => self.ending(Err(Failure::Aborted(why)), false)?,
+                }
+            }
             (Saved::Nothing, Body::GiveBack { counter, taker, unused }) => {
                 self.with_primary(|primary, _| primary.take_back_numbers(counter, taker, unused))?;
                 // The answer states nothing, so it needs no confirmation.

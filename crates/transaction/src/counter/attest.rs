@@ -6,21 +6,45 @@
 //! primary must first have confirmed an answer itself over the same connection.
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Address, Destination, EpochNumber, PartitionId, PrimaryLink};
+use shardline_replication::{
+    Address, Barrier, Destination, EpochNumber, PartitionId, PrimaryLink, Replication,
+};
 
 use crate::Abort;
 use crate::gateway::rpc::Rpc;
 use crate::ids::AttemptId;
 use crate::message::{Body, Bytes, Message};
+use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
 use crate::timeouts::backup_lag;
 
 /// The reply to `Body::Draw`.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Drawn {
-    pub first: u64,
-    pub term: EpochNumber,
-    pub is_confirmed: bool,
+    first: u64,
+    term: EpochNumber,
+    is_confirmed: bool,
+}
+
+impl Primary {
+    /// Returns the reply, and what it must wait for.
+    pub fn draw(
+        &mut self,
+        node: &mut Replication,
+        (counter, count, taker): (u64, u64, AttemptId),
+        attested: Option<EpochNumber>,
+    ) -> Result<(Drawn, Barrier), Abort> {
+        let (first, record) = self.take_numbers(node, counter, count, taker)?;
+        let (barrier, is_confirmed) = match node.log_position(self.partition, record) {
+            // Since the backup attested, this primary may have been deposed, and then been told
+            // "abort" of a commit that closed the counter.
+            Some(it) if Some(it.epoch) == attested => {
+                (node.make_durable(self.partition, record.max(self.last_abort)), false)
+            }
+            _ => (node.read_index(self.partition, record), true),
+        };
+        Ok((Drawn { first, term: self.term, is_confirmed }, barrier))
+    }
 }
 
 impl Shared {

@@ -1,9 +1,11 @@
 //! Counters for sequences. A number is never given twice, and no rollback returns it.
 //!
 //! A counter lives in one partition, whose primary puts all draws in one order ([`owner`]). Each node
-//! batches its requests ([`trips`]), and each job keeps its draws in step with its locks ([`draw`]).
+//! batches its requests ([`trips`]) and sends them to both replicas ([`attest`]). Each job keeps
+//! its draws in step with its locks ([`draw`]).
 
 pub mod adders;
+pub mod attest;
 pub mod draw;
 pub mod owner;
 pub mod trips;
@@ -27,11 +29,15 @@ impl Shared {
         count: u64,
         attempt: AttemptId,
     ) -> Result<u64, Abort> {
+        let reply =
+            self.request_numbers(partition, Body::Reserve { counter, count, attempt }).await?;
+        reply.try_into().map(u64::from_le_bytes).map_err(|_| Abort::Lost(partition))
+    }
+
+    async fn request_numbers(&self, partition: PartitionId, body: Body) -> Result<Vec<u8>, Abort> {
         self.state().replication.count("counter_asked");
-        match self.request(partition, Body::Reserve { counter, count, attempt }).await {
-            Ok(reply) => {
-                reply.try_into().map(u64::from_le_bytes).map_err(|_| Abort::Lost(partition))
-            }
+        match self.request(partition, body).await {
+            Ok(reply) => Ok(reply),
             Err(Failure::Aborted(why @ (Abort::StaleCatalog | Abort::LockTimeout))) => Err(why),
             Err(_) => Err(Abort::Lost(partition)),
         }

@@ -25,14 +25,14 @@ struct Trip {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Taken {
+pub(crate) struct Taken {
     pub first: u64,
     /// The trip's own id, which is no transaction's.
     pub taker: AttemptId,
 }
 
 impl Shared {
-    pub(super) async fn take_by_next_trip(
+    pub(crate) async fn take_by_next_trip(
         &self,
         partition: PartitionId,
         counter: u64,
@@ -68,7 +68,7 @@ impl Shared {
                 return;
             }
             let taker = self.state().new_attempt_id();
-            let first = self.ask_counter(partition, counter, count, taker).await;
+            let first = self.ask_replicas(partition, counter, count, taker).await;
             let trip = &mut *trip.borrow_mut();
             trip.result = Some(first.map(|first| Taken { first, taker }));
             trip.wakers.drain(..).for_each(Waker::wake);

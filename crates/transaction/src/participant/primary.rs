@@ -62,7 +62,7 @@ pub(crate) struct Primary {
     pub tip: Lsn,
     /// The last that aborts a prepared branch. A deposed primary is also told "abort" of a commit that
     /// its successor has acknowledged. A backup may have attested before that, so such a read waits for this.
-    pub(super) last_abort: Lsn,
+    pub last_abort: Lsn,
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
     pub alterations: Alterations,

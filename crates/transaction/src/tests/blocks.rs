@@ -53,15 +53,7 @@ impl Cluster {
 #[test]
 fn an_attested_read_at_a_deposed_primary_does_not_miss_a_forgotten_commit() {
     let cluster = &mut Cluster::start();
-    let all = || (1..PARTITIONS).map(PartitionId);
-    let mut pairs = all().flat_map(|one| all().map(move |other| (one, other)));
-    let (participant, coordinator) = pairs
-        .find(|&(one, other)| {
-            let ([old, _, arbiter], [decider, backup, _]) =
-                (cluster.roles_in(one), cluster.roles_in(other));
-            decider == arbiter && backup != old
-        })
-        .unwrap();
+    let (participant, coordinator) = cluster.participant_and_coordinator_at_its_arbiter();
     let ([old, new, decider], gateway) = (cluster.roles_in(participant), NODES);
     let rows = [(coordinator, b"debit" as &[u8]), (participant, b"credit")];
     let write = |cluster: &Cluster, row| {

@@ -200,6 +200,10 @@ impl Cluster {
         self.in_flight.retain(|it| it.2 != to);
     }
 
+    pub fn lose_packets_between(&mut self, from: usize, to: usize) {
+        self.in_flight.retain(|it| (it.0, it.2) != (from, to));
+    }
+
     fn heat(&self) {
         for &(partition, key) in &self.hot {
             let client = self.client(self.primary_of(partition));
@@ -252,6 +256,19 @@ impl Cluster {
         let epoch = self.nodes[self.primary_of(partition)].routes()[partition.index()];
         let rank_of = |node| self.nodes.iter().position(|it| it.client().node() == node);
         Vec::from_iter(epoch.nodes().filter_map(rank_of)).try_into().unwrap()
+    }
+
+    /// The coordinator can go on without the participant's primary.
+    pub fn participant_and_coordinator_at_its_arbiter(&self) -> (PartitionId, PartitionId) {
+        let all = || (1..PARTITIONS).map(PartitionId);
+        let mut pairs = all().flat_map(|one| all().map(move |other| (one, other)));
+        pairs
+            .find(|&(one, other)| {
+                let ([old, _, arbiter], [decider, backup, _]) =
+                    (self.roles_in(one), self.roles_in(other));
+                decider == arbiter && backup != old
+            })
+            .unwrap()
     }
 
     /// Whether a coordinator has a commit that some participant has yet to acknowledge.

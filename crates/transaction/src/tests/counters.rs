@@ -2,8 +2,8 @@
 
 use shardline_replication::MemberState;
 
-use super::cluster::{Cluster, Job, millis};
-use crate::{Drawer, Halt, Mode, PartitionId, Txn};
+use super::cluster::{Cluster, Job, NODES, Pending, millis};
+use crate::{Abort, Drawer, Halt, Mode, PartitionId, Txn};
 
 const OWNER: usize = 3;
 
@@ -104,4 +104,104 @@ fn a_draw_after_a_lock_comes_after_those_of_the_last_holder() {
         assert!(cluster.wait(millis(1000), waiter).unwrap() > earlier.unwrap(), "{way}");
         assert_eq!(cluster.count("speculation_ended_by_draw"), u64::from(way == "hot"));
     }
+}
+
+/// A node that is neither of a partition's replicas, and so asks both.
+fn bystander(cluster: &Cluster, partition: PartitionId) -> usize {
+    (0..cluster.nodes.len()).find(|it| !cluster.roles_in(partition).contains(it)).unwrap()
+}
+
+/// One trip, with no transaction around it.
+fn trip(cluster: &mut Cluster, rank: usize, from: (u64, PartitionId), count: u64) -> Pending<u64> {
+    let shared = cluster.client(rank).0;
+    cluster
+        .spawn(async move { shared.take_by_next_trip(from.1, from.0, count).await.unwrap().first })
+}
+
+/// Proves the link, and gets the ceiling ahead. The next number is 101.
+fn warm_up(cluster: &mut Cluster, rank: usize, counter: (u64, PartitionId)) {
+    for count in [100, 1] {
+        let pending = trip(cluster, rank, counter, count);
+        cluster.wait(millis(100), pending);
+    }
+}
+
+#[test]
+fn a_trip_needs_no_word_between_the_replicas_and_loses_no_number_to_a_late_backup() {
+    let cluster = &mut Cluster::start();
+    let counter = counter(cluster);
+    let (asker, backup) = (bystander(cluster, counter.1), cluster.roles_in(counter.1)[1]);
+    warm_up(cluster, asker, counter);
+    for (link, number, limit) in [((OWNER, backup), 101, 4), ((backup, asker), 102, 30)] {
+        cluster.held = vec![link];
+        let pending = trip(cluster, asker, counter, 1);
+        assert_eq!(cluster.wait(millis(limit), pending), number);
+    }
+    assert_eq!(cluster.count("draw_attestation_failed"), 1);
+}
+
+/// The old primary and the asker hear only each other. The failover ends before the ceiling is lowered.
+#[test]
+fn a_deposed_primarys_number_is_not_taken() {
+    let cluster = &mut Cluster::start();
+    let counter = counter(cluster);
+    let (asker, [_, backup, arbiter]) =
+        (bystander(cluster, counter.1), cluster.roles_in(counter.1));
+    warm_up(cluster, asker, counter);
+    let pairs =
+        [OWNER, asker].map(|one| [backup, arbiter].map(|other| [(one, other), (other, one)]));
+    cluster.held = pairs.concat().concat();
+    cluster.paused = Some(asker);
+    (0..2).for_each(|_| cluster.nodes[backup].link_broken(cluster.client(OWNER).node()));
+    cluster.until(millis(50), |it| it.primary_of(counter.1) == backup);
+    let pending = trip(cluster, backup, counter, 1);
+    let earlier = cluster.wait(millis(1000), pending);
+    cluster.paused = None;
+    let pending = trip(cluster, asker, counter, 1);
+    cluster.run(millis(20));
+    assert_eq!(cluster.count("draw_attested") + cluster.count("draw_attestation_failed"), 2);
+    cluster.held.clear();
+    assert!(cluster.wait(millis(5000), pending) > earlier);
+}
+
+/// The draw is held up while a commit closes the counter, and the backup attests meanwhile. It then
+/// takes over and acknowledges that commit, so the old primary is told "abort".
+#[test]
+fn a_deposed_primary_does_not_draw_from_a_counter_whose_closing_was_forgotten() {
+    let cluster = &mut Cluster::start();
+    let (owner, coordinator) = cluster.participant_and_coordinator_at_its_arbiter();
+    let map = cluster.client(0).0.state().map();
+    let counter = ((0..).find(|&it| map.permanent_partition_of(it) == owner).unwrap(), owner);
+    let ([old, new, decider], asker) = (cluster.roles_in(owner), NODES);
+    cluster.add_node();
+    cluster.until(millis(500), |it| it.client(asker).partition_count() > 0);
+    warm_up(cluster, asker, counter);
+
+    let close =
+        cluster.job(async move |txn| Ok(txn.close_counter(counter.0).await?.to_be_bytes().into()));
+    let closing = cluster.spawn(cluster.client(decider).submit(coordinator, close));
+    cluster.until(millis(100), |it| it.has_decision(coordinator));
+    cluster.held = Vec::from_iter((0..=NODES).flat_map(|it| [(it, old), (old, it)]));
+    assert_eq!(cluster.wait(millis(100), closing).unwrap(), 101u64.to_be_bytes());
+    let shared = cluster.client(asker).0;
+    let drawing = cluster.spawn(async move {
+        shared.take_by_next_trip(counter.1, counter.0, 1).await.map(|it| it.first)
+    });
+    cluster.run(millis(4));
+
+    // So that it does not hear of the failover.
+    cluster.paused = Some(asker);
+    (0..2).for_each(|_| cluster.nodes[new].link_broken(cluster.client(old).node()));
+    cluster.until(millis(500), |it| !it.has_decision(coordinator));
+    cluster.lose_packets_between(decider, old);
+    cluster.held.retain(|&(from, to)| from != decider && to != decider);
+    cluster.until(millis(500), |it| it.count("doubt_ended_in_abort") > 0);
+    cluster.run(millis(2));
+    cluster.held.retain(|&(from, to)| from != asker && to != asker);
+    cluster.held.extend((0..NODES).filter(|&it| it != old).map(|it| (it, asker)));
+    cluster.run(millis(2));
+    cluster.paused = None;
+    cluster.run(millis(2));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(5000), drawing), Err(Abort::StaleCatalog));
 }

@@ -74,7 +74,7 @@ Compiling adds 0.6% to the planning of Kestrel's statements, and 1.7% to that of
 1. **A piece without a job.** Its `Run`, fiber and two boxes cost about 4,000 instructions, and its code under 1,000. The engine could first be asked to run it synchronously, and make a task only if a lock is held.
 2. **A fixed layout for jobs.** Serde takes about 1,500 instructions to decode a tap, and then the values are moved again. Statements still go as their text, which for a call is little longer than a digest.
 3. **Fewer instructions.** A tap runs 58, at 17 machine instructions each for the dispatch alone. The count, its test and `FOUND` could be one, and typed registers would spare the tags.
-4. Upserts, deletes, updates of indexed columns, writes with triggers and the arithmetic of escrow claims still use the general operators and evaluator. So `update_in_place` stays, for lists of keys and triggers.
+4. Deletes, updates of indexed columns, writes with triggers and the arithmetic of escrow claims still use the general operators and evaluator. So `update_in_place` stays, for lists of keys and triggers.
 
 ## Attack
 

@@ -12,7 +12,7 @@ use crate::catalog::{ForeignKey, KeyEnd};
 use crate::plan::{Credit, Expr, Write};
 
 /// The key that a foreign key refers to.
-struct Parent {
+pub(super) struct Parent {
     foreign_key: u32,
     space: Space,
     parts: Vec<Operand>,
@@ -54,7 +54,7 @@ impl Builder<'_> {
     }
 
     /// `None` unless all that the row needs is beside it, and takes one access each.
-    fn nearby_parents(&self, row: &NewRow, write: &Write) -> Option<Vec<Parent>> {
+    pub(super) fn nearby_parents(&self, row: &NewRow, write: &Write) -> Option<Vec<Parent>> {
         let (schema, table) = (&self.database.schema, &row.relation.table);
         let is_simple = row.relation.outdated.is_empty()
             && (row.whole.is_none() || row.relation.derived.is_empty())
@@ -85,7 +85,7 @@ impl Builder<'_> {
     }
 
     /// In the order in which the general write reports their failures.
-    fn write_here(&mut self, row: &Rc<NewRow>, parents: Vec<Parent>) {
+    pub(super) fn write_here(&mut self, row: &Rc<NewRow>, parents: Vec<Parent>) {
         let table = &row.relation.table;
         self.write_new(row, table.space, None);
         for (definition, index) in table.indexes.iter().zip(0..) {

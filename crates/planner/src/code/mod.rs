@@ -12,6 +12,7 @@ mod builder;
 mod expression;
 mod insert;
 mod statement;
+mod upsert;
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
@@ -250,6 +251,10 @@ pub enum Instruction {
     Encode { row: Rc<NewRow>, elsewhere: Label },
     /// The same for its entry in an index, if it has one there.
     EncodeEntry { row: Rc<NewRow>, index: u32, absent: Label },
+    /// As `Encode`, for a row that may not be inserted after all. So it also jumps if the row is refused.
+    Propose { row: Rc<NewRow>, otherwise: Label },
+    /// If the new row's key is taken, it goes on with just that key.
+    BranchIfFree(Label),
     /// Writes either, unless the key is taken.
     Insert { row: Rc<NewRow>, index: Option<u32> },
     ClearKey,
@@ -298,7 +303,8 @@ impl Instruction {
     fn visit_labels(&mut self, mut visit: impl FnMut(&mut Label)) {
         use Instruction::*;
         match self {
-            Jump(to) | BranchIfNoRow(to) | Found(to) => visit(to),
+            Jump(to) | BranchIfNoRow(to) | BranchIfFree(to) | Found(to) => visit(to),
+            Propose { otherwise, .. } => visit(otherwise),
             Branch { to, .. } | BranchIfKnown { to, .. } | Compare { to, .. } => visit(to),
             Key { absent, .. } | Decode { absent, .. } | EncodeEntry { absent, .. } => {
                 visit(absent)
@@ -347,6 +353,14 @@ pub struct Lookup {
     pub wants_key: bool,
     /// See [`Relation::stored_among`].
     pub stored: Box<[(usize, usize)]>,
+}
+
+impl Lookup {
+    fn new(relation: Rc<Relation>, scan: Scan, row: Registers) -> Rc<Lookup> {
+        let wants_key = relation.table.key.iter().any(|&column| scan.wanted[column]);
+        let stored = relation.stored_among(|column| scan.wanted[column]).collect();
+        Rc::new(Lookup { relation, scan, row, wants_key, stored })
+    }
 }
 
 /// Replaces some columns of the stored row.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use shardline_store::Mode;
 
 use super::builder::Builder;
-use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers};
+use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers, upsert};
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
@@ -25,6 +25,7 @@ enum Source<'p> {
     Read(Rc<Relation>, &'p Scan),
     Update(Rc<Relation>, &'p Write, &'p Scan),
     Insert(Rc<Relation>, &'p Write, &'p [Expr]),
+    Upsert(Rc<Relation>, &'p Write, &'p [Expr]),
 }
 
 struct Point<'p> {
@@ -77,7 +78,10 @@ impl<'p> Source<'p> {
                 Some(Source::Update(relation, write, scan))
             }
             (Action::Insert, _) => Some(Source::Insert(relation, write, input.as_row()?)),
-            _ => None,
+            _ => {
+                let values = input.as_row().filter(|it| upsert::is_by_key(&relation, write, it))?;
+                Some(Source::Upsert(relation, write, values))
+            }
         }
     }
 
@@ -86,7 +90,7 @@ impl<'p> Source<'p> {
         match self {
             Source::Values(_) => false,
             Source::Read(_, scan) => scan.mode != Mode::Shared || scan.intent == Intent::Share,
-            Source::Update(..) | Source::Insert(..) => true,
+            Source::Update(..) | Source::Insert(..) | Source::Upsert(..) => true,
         }
     }
 }
@@ -147,7 +151,7 @@ impl Builder<'_> {
                 let route = point.route.map(|value| self.value(value, &[]));
                 self.emit(Instruction::Enter { route, locks: point.source.locks(), otherwise });
             }
-            let row = self.point(point, wanted, end);
+            let row = self.point(point, wanted, [end, otherwise]);
             for (from, to) in row.into_iter().zip(first.iter()) {
                 self.emit(Instruction::Move { from, to });
             }
@@ -164,7 +168,12 @@ impl Builder<'_> {
         first
     }
 
-    fn point(&mut self, point: Point, wanted: Wanted, absent: Label) -> Vec<Operand> {
+    fn point(
+        &mut self,
+        point: Point,
+        wanted: Wanted,
+        exits @ [absent, _]: [Label; 2],
+    ) -> Vec<Operand> {
         let mut row = match point.source {
             Source::Values([Expr::Apply(Op::Routine(function), arguments)])
                 if point.stages.is_empty() && matches!(wanted, Wanted::Count { .. }) =>
@@ -176,6 +185,7 @@ impl Builder<'_> {
             Source::Read(relation, scan) => self.read(relation, scan, absent),
             Source::Update(relation, write, scan) => self.update(relation, write, scan, absent),
             Source::Insert(relation, write, exprs) => self.insert(relation, write, exprs),
+            Source::Upsert(relation, write, exprs) => self.upsert(relation, write, exprs, exits),
         };
         for stage in point.stages.into_iter().rev() {
             match stage {
@@ -192,9 +202,7 @@ impl Builder<'_> {
             self.emit(Instruction::Key { part, absent });
         }
         let row = self.temporaries(relation.width());
-        let wants_key = relation.table.key.iter().any(|&column| scan.wanted[column]);
-        let stored = relation.stored_among(|column| scan.wanted[column]).collect();
-        Rc::new(Lookup { relation, scan: scan.clone(), row, wants_key, stored })
+        Lookup::new(relation, scan.clone(), row)
     }
 
     /// The row that has just been read, if it meets the scan's conditions.
@@ -234,9 +242,22 @@ impl Builder<'_> {
         }
         self.emit(Instruction::Lock { space, mode: Mode::Update });
         let old = self.decode(&lookup, absent);
-        let mut new = old.clone();
+        let new = self.patch(relation, write, &old);
+        self.place(done);
+        // Nothing reads a counter that escrow has changed.
+        if write.escrow.is_some() { old } else { new }
+    }
+
+    /// Overwrites the row that has just been read, which `old` starts with.
+    pub(super) fn patch(
+        &mut self,
+        relation: Rc<Relation>,
+        write: &Write,
+        old: &[Operand],
+    ) -> Vec<Operand> {
+        let mut new = old[..relation.width()].to_vec();
         for (column, value) in &write.assignments {
-            new[*column] = self.value(value, &old);
+            new[*column] = self.value(value, old);
         }
         for (column, current) in &relation.labeled {
             if new[*column] != Operand::NULL {
@@ -248,9 +269,7 @@ impl Builder<'_> {
         let values = Box::from_iter(values);
         let not_null = relation.not_null.iter().filter_map(|&column| values[column]).collect();
         self.emit(Instruction::Patch(Box::new(Patch { relation, values, not_null })));
-        self.place(done);
-        // Nothing reads a counter that escrow has changed.
-        if write.escrow.is_some() { old } else { new }
+        new
     }
 
     /// Only passes a row. One that is not passed is checked in the general way, which has the errors.

@@ -93,8 +93,11 @@ pub enum Intent {
 impl Scan {
     /// A plan that reads all of a table.
     pub fn whole(table: &Table, mode: Mode) -> Plan {
-        let width = table.columns.len();
-        let scan = Scan {
+        Plan::leaf(Operator::Scan(Box::new(Scan::of_table(table, mode))), table.columns.len())
+    }
+
+    pub fn of_table(table: &Table, mode: Mode) -> Scan {
+        Scan {
             table: table.id,
             index: None,
             prefix: Vec::new(),
@@ -107,10 +110,9 @@ impl Scan {
             intent: Intent::Read,
             is_backward: false,
             limit: None,
-            wanted: vec![true; width],
+            wanted: vec![true; table.columns.len()],
             clause: None,
-        };
-        Plan::leaf(Operator::Scan(Box::new(scan)), width)
+        }
     }
 
     /// The lock that a locking clause takes on each row that it yields. The scan of an `UPDATE` or a

@@ -140,6 +140,13 @@ impl Machine<'_> {
                     jump_if!(!self.encode_entry(row, index), absent)
                 }
                 Instruction::Insert { ref row, index } => self.insert(row, index, code)?,
+                Instruction::Propose { ref row, otherwise } => {
+                    jump_if!(!matches!(self.encode(row, code), Ok(true)), otherwise)
+                }
+                Instruction::BranchIfFree(_) if self.is_present => {
+                    self.bytes.truncate(self.key_length)
+                }
+                Instruction::BranchIfFree(to) => next = to.position(),
                 Instruction::ClearKey => self.bytes.clear(),
                 Instruction::Require { ref row, space, foreign_key } => {
                     self.require_parent(row, space, foreign_key, code)?

@@ -3,6 +3,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 
 use anyhow::{Result, anyhow, bail};
 use bytes::{BufMut, BytesMut};
@@ -21,6 +22,10 @@ pub struct Client {
     input: BytesMut,
     output: BytesMut,
     pub uses_blocks: bool,
+    /// The names of the prepared statements, and what the call under way has yet to run of them.
+    statements: Vec<String>,
+    unsent: Range<usize>,
+    arguments: [i64; 3],
 }
 
 impl Client {
@@ -28,7 +33,9 @@ impl Client {
         let (stream, input, output) = (cluster.connect(rank)?, BytesMut::new(), BytesMut::new());
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
-        let mut client = Client { stream, input, output, uses_blocks: false };
+        let (statements, unsent, arguments) = Default::default();
+        let mut client =
+            Client { stream, input, output, uses_blocks: false, statements, unsent, arguments };
         frontend::startup_message([("user", "shardline")], &mut client.output)?;
         client.finish(cluster, Delay::Both).await?;
         Ok(client)
@@ -46,31 +53,36 @@ impl Client {
         self.finish(cluster, Delay::Both).await.map(drop)
     }
 
-    pub async fn prepare(&mut self, cluster: &mut Cluster, sql: &str) -> Result<()> {
-        frontend::parse("payment", sql, [BIGINT; 3], &mut self.output)?;
+    pub async fn prepare(&mut self, cluster: &mut Cluster, statements: &[&str]) -> Result<()> {
+        self.statements = Vec::from_iter((0..statements.len()).map(|it| format!("step_{it:02}")));
+        for (name, sql) in self.statements.iter().zip(statements) {
+            frontend::parse(name, sql, [BIGINT; 3], &mut self.output)?;
+        }
         frontend::sync(&mut self.output);
         self.finish(cluster, Delay::Both).await.map(drop)
     }
 
-    /// Sends a run of the prepared statement.
+    /// Starts a run of the prepared statements. Each is sent when the one before has been answered.
     pub fn call(&mut self, arguments: [i64; 3]) -> Result<()> {
+        (self.arguments, self.unsent) = (arguments, 1..self.statements.len());
         if self.uses_blocks {
             frontend::query("BEGIN", &mut self.output)?;
-            self.execute(arguments)?;
+            self.execute(0)?;
         }
-        self.execute(arguments)?;
+        self.execute(0)?;
         if self.uses_blocks {
             frontend::query("COMMIT", &mut self.output)?;
         }
         self.send()
     }
 
-    fn execute(&mut self, arguments: [i64; 3]) -> Result<()> {
+    fn execute(&mut self, number: usize) -> Result<()> {
+        let (name, arguments) = (&self.statements[number], self.arguments);
         let put = |argument, bytes: &mut BytesMut| {
             bytes.put_i64(argument);
             Ok(IsNull::No)
         };
-        frontend::bind("", "payment", [BINARY], arguments, put, [BINARY], &mut self.output)
+        frontend::bind("", name, [BINARY], arguments, put, [BINARY], &mut self.output)
             .map_err(|_| anyhow!("the arguments cannot be encoded"))?;
         frontend::execute("", 0, &mut self.output)?;
         frontend::sync(&mut self.output);
@@ -109,6 +121,10 @@ impl Client {
         while let Some(message) = Message::parse(&mut self.input)? {
             match message {
                 Message::ReadyForQuery(ready) if ready.status() == b'I' => return Ok(true),
+                Message::ReadyForQuery(_) if let Some(next) = self.unsent.next() => {
+                    self.execute(next)?;
+                    self.send()?;
+                }
                 Message::ErrorResponse(error) => {
                     let fields = error.fields().map(|it| Ok(it.value_bytes().to_vec()));
                     bail!("{}", String::from_utf8_lossy(&fields.collect::<Vec<_>>()?.join(&b' ')));

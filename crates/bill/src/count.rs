@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
-const STATEMENTS: [(&str, &str); 8] = [
+const STATEMENTS: [(&str, &str); 11] = [
     ("tap", "SELECT tap($1, $2, 1, 1)"),
     ("pay", "SELECT pay($1, $2, $3, 500)"),
     // These two meet on one row: in escrow, and through a last agent.
@@ -22,7 +22,13 @@ const STATEMENTS: [(&str, &str); 8] = [
     ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
     ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
     (BLOCK, "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1 RETURNING balance"),
+    // These are sent a statement at a time.
+    ("new-order", include_str!("../blocks/new-order.sql")),
+    ("payment", include_str!("../blocks/payment.sql")),
+    ("shuffle", include_str!("../blocks/shuffle.sql")),
 ];
+const SCHEMA_OF_BLOCKS: &str = include_str!("../blocks/schema.sql");
+const END: &str = ";\n";
 /// Its statement is run twice between `BEGIN` and `COMMIT`, and each is answered by itself.
 const BLOCK: &str = "block";
 /// The one statement that is not Kestrel's, and its workload.
@@ -43,11 +49,19 @@ pub async fn count(case: &str) -> Result<Counts> {
     let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
         .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
     let cluster = &mut Cluster::start().await?;
-    load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
+    let statements = Vec::from_iter(sql.split_terminator(END));
+    if statements.len() == 1 {
+        load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
+    } else {
+        let mut client = Client::connect(cluster, 0).await?;
+        for sql in SCHEMA_OF_BLOCKS.split_terminator(END) {
+            client.run(cluster, sql).await?;
+        }
+    }
     let mut clients = Vec::new();
     for rank in 0..CLIENTS {
         clients.push(Client::connect(cluster, rank).await?);
-        clients[rank].prepare(cluster, sql).await?;
+        clients[rank].prepare(cluster, &statements).await?;
         clients[rank].uses_blocks = name == BLOCK;
     }
     let mut rng = fastrand::Rng::with_seed(1);
@@ -78,15 +92,15 @@ pub async fn count(case: &str) -> Result<Counts> {
     let mut counts =
         Counts::from_iter(totals.map(|(what, all)| (what.into(), all as f64 / PAYMENTS as f64)));
 
-    // The first round waits for nothing. The client's own two hops take none.
+    // A statement's first round waits for nothing. The client's own two hops take none.
     for (what, delay, more) in [("hops", Delay::Network, 2), ("syncs", Delay::Disk, 0)] {
         let mut longest = 0;
         for _ in 0..LONE_PAYMENTS {
             clients[0].call(draw())?;
-            longest = longest.max(clients[0].finish(cluster, delay).await? - 1);
+            longest = longest.max(clients[0].finish(cluster, delay).await? - statements.len());
             clients.rotate_left(1);
         }
-        counts.insert(what.into(), (longest + more) as f64);
+        counts.insert(what.into(), (longest + more * statements.len()) as f64);
     }
     Ok(counts)
 }

@@ -1,0 +1,22 @@
+-- The keys and indexes of TPC-C, with few of its other columns, and the tables of `opposite-order`.
+CREATE TABLE warehouse (w bigint PRIMARY KEY, name text, tax numeric, ytd numeric(12, 2));
+CREATE TABLE district (w bigint, d bigint, name text, tax numeric, ytd numeric(12, 2), next_order bigint, PRIMARY KEY (w, d));
+CREATE TABLE customer (w bigint, d bigint, c bigint, name text, discount numeric, balance numeric(12, 2), PRIMARY KEY (w, d, c));
+CREATE TABLE history (w bigint, customers_w bigint, c bigint, amount numeric);
+CREATE TABLE orders (w bigint, d bigint, o bigint, c bigint, PRIMARY KEY (w, d, o));
+CREATE TABLE new_order (w bigint, d bigint, o bigint, PRIMARY KEY (w, d, o));
+CREATE TABLE order_line (w bigint, d bigint, o bigint, line int, item bigint, PRIMARY KEY (w, d, o, line));
+CREATE TABLE item (item bigint PRIMARY KEY, name text, price numeric);
+CREATE TABLE stock (w bigint, item bigint, quantity int, ytd int, PRIMARY KEY (w, item));
+CREATE INDEX ON customer (w, d, name);
+CREATE INDEX ON orders (w, d, c, o);
+CREATE INDEX ON history (w);
+CREATE INDEX ON history (customers_w);
+INSERT INTO warehouse SELECT w, 'name', 0.1, 0 FROM generate_series(0, 15) w;
+INSERT INTO district SELECT w, d, 'name', 0.1, 0, 1 FROM warehouse, generate_series(0, 9) d;
+INSERT INTO customer SELECT w, d, c, 'name', 0.1, 0 FROM district, generate_series(0, 100) c;
+INSERT INTO item SELECT i, 'name', 5 FROM generate_series(1, 10010) i;
+INSERT INTO stock SELECT w, item, 50, 0 FROM warehouse, item;
+CREATE TABLE bins (bin_id bigint PRIMARY KEY, items bigint NOT NULL, touches bigint NOT NULL);
+CREATE TABLE shuffles (request_id bigint PRIMARY KEY, kind text NOT NULL, bin_count int NOT NULL);
+INSERT INTO bins SELECT i, 1000000, 0 FROM generate_series(1, 20010) i;

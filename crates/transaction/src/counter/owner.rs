@@ -54,6 +54,14 @@ pub(crate) struct Counters {
     pub upgraded: UpgradedKeys,
 }
 
+#[cfg(test)]
+impl Counters {
+    /// As a slow clock would.
+    pub fn keep_in_use(&mut self, now: Time) {
+        self.in_use.values_mut().for_each(|it| it.used_at = now);
+    }
+}
+
 struct InUse {
     next: u64,
     /// The record that last raised the ceiling.

@@ -192,10 +192,21 @@ fn a_deposed_primary_does_not_draw_from_a_counter_whose_closing_was_forgotten() 
     // So that it does not hear of the failover.
     cluster.paused = Some(asker);
     (0..2).for_each(|_| cluster.nodes[new].link_broken(cluster.client(old).node()));
-    cluster.until(millis(500), |it| !it.has_decision(coordinator));
+    // Or its ceiling would come down, and the draw would have to log.
+    let keep_in_use = |cluster: &Cluster| {
+        let client = cluster.client(old);
+        client.0.state().primaries.get_mut(&owner).unwrap().counters.keep_in_use(cluster.now);
+    };
+    cluster.until(millis(500), |it| {
+        keep_in_use(it);
+        !it.has_decision(coordinator)
+    });
     cluster.lose_packets_between(decider, old);
     cluster.held.retain(|&(from, to)| from != decider && to != decider);
-    cluster.until(millis(500), |it| it.count("doubt_ended_in_abort") > 0);
+    cluster.until(millis(500), |it| {
+        keep_in_use(it);
+        it.count("doubt_ended_in_abort") > 0
+    });
     cluster.run(millis(2));
     cluster.held.retain(|&(from, to)| from != asker && to != asker);
     cluster.held.extend((0..NODES).filter(|&it| it != old).map(|it| (it, asker)));

@@ -49,4 +49,4 @@ A speculative run has skipped its hot row's lock.
 A number that is drawn before the hot row is reached is kept, as it would be in PostgreSQL, and such a transaction is as fast as before.
 
 To make the other order fast, the agent would have to fix the order early: give each speculative branch a place in the row's queue, draw for them in that order, and run them in it.
-A branch that is overtaken, by a real locker too, would be retried. That is not built.
+A branch that is overtaken, by a real locker too, would be retried. That [was built, and is not sound](hot-draws.md). The same entry halves the trip.

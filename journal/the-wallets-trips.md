@@ -37,11 +37,29 @@ The second gained nothing by itself: the trip for the card became one for `claim
 **Costs.** A repeated request is now a wrong assumption, and runs twice. Above about one in eight, the claim is waited for again. A tap sends 4,164 bytes where it sent 3,908, and allocates 534 times where it did 502, since more of its statements are shipped.
 Rates and latencies were not measured.
 
+## Instructions
+
+These are by an optimised build without LTO, from before the second rebuilding of the payment's path. The parts are from the profile.
+
+| Change | Instructions | Hops |
+|---|--:|--:|
+| The above | 679,000 | 20 |
+| `AT TIME ZONE` no longer parses the list of abbreviations | About 51,000 fewer | |
+| `ON CONFLICT` of one row by its primary key is compiled; a tap has two | About 26,000 fewer | |
+| [A draw asks both replicas at once](hot-draws.md) | | 2 fewer |
+| All | 603,000 | 18 |
+
+What is left is flat. A tap is 13.6 jobs, each encoded, decoded and set up, and its two entries still go through the general write.
+
+**A guess that a measurement did not support.** A third of all taps write one agency's partition. By its instructions that is 5% of all the work, which would make its shard twice as busy as the others among 24, and so the limit.
+[A patch](patches/reserved-shards.patch) gives such a primary its shard to itself, and passes its test. But on one crowded node of 8 shards, the busiest had only 1.09 times the mean of the samples in SQL and transactions, where that guess gives 1.3.
+A reserved shard would then be mostly idle, and its node's others busier. So it is not merged. A quiet run on 24 shards would settle it.
+
 ## Not built
 
 | Idea | Would save | What it needs |
 |---|---|---|
-| Use a number before its counter's backup has confirmed it, and wait for that only to answer or decide | 2 hops | A new rule, with a model. No error or notice may show the number earlier |
+| Draw before the deferred writes hold their locks | 2 hops, 6 messages | Each partition must show, with no clock, that nobody has held a conflicting lock since the draw |
 | Send a run of reads in one partition as one piece, with the computing between them | 2 hops | Knowing that `a.id` is `v_account`, and shipping part of a function |
 | Prepare with the writes that a draw waits for | Nothing here | The entries go to the same partitions afterwards |
 

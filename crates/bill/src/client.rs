@@ -30,15 +30,39 @@ pub struct Client {
 
 impl Client {
     pub async fn connect(cluster: &mut Cluster, rank: usize) -> Result<Client> {
+        Client::connect_with(cluster, rank, None).await
+    }
+
+    async fn connect_with(
+        cluster: &mut Cluster,
+        rank: usize,
+        option: Option<(&str, &str)>,
+    ) -> Result<Client> {
         let (stream, input, output) = (cluster.connect(rank)?, BytesMut::new(), BytesMut::new());
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
         let (statements, unsent, arguments) = Default::default();
         let mut client =
             Client { stream, input, output, uses_blocks: false, statements, unsent, arguments };
-        frontend::startup_message([("user", "shardline")], &mut client.output)?;
+        let options = [("user", "shardline")].into_iter().chain(option);
+        frontend::startup_message(options, &mut client.output)?;
         client.finish(cluster, Delay::Both).await?;
         Ok(client)
+    }
+
+    /// Makes a slot, and returns the socket that its changes will come by.
+    pub async fn subscribe(cluster: &mut Cluster, publication: &str) -> Result<TcpStream> {
+        let mut client =
+            Client::connect_with(cluster, 1, Some(("replication", "database"))).await?;
+        client
+            .run(cluster, "CREATE_REPLICATION_SLOT bill LOGICAL pgoutput NOEXPORT_SNAPSHOT")
+            .await?;
+        client.run(cluster, "SET wal_sender_timeout = 0").await?;
+        let options = format!("proto_version '1', publication_names '{publication}'");
+        let start = format!("START_REPLICATION SLOT bill LOGICAL 0/0 ({options})");
+        frontend::query(&start, &mut client.output)?;
+        client.send()?;
+        Ok(client.stream)
     }
 
     pub async fn run(&mut self, cluster: &mut Cluster, sql: &str) -> Result<()> {

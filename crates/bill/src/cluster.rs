@@ -98,6 +98,11 @@ impl Cluster {
         Ok(client)
     }
 
+    pub async fn round_after(&mut self, pause: Duration) -> Result<()> {
+        self.now = self.now + pause;
+        self.round(Delay::Disk).await
+    }
+
     /// Delivers what the last round has left waiting, and goes on until only such things are left.
     pub async fn round(&mut self, delay: Delay) -> Result<()> {
         self.now = self.now + ROUND;

@@ -9,6 +9,7 @@ use shardline_bench::workload::{Choice, Workload};
 use crate::archive::Shippers;
 use crate::client::Client;
 use crate::cluster::{Cluster, Delay, NODES, Traffic};
+use crate::consumer::Consumer;
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
@@ -33,6 +34,8 @@ const END: &str = ";\n";
 const BLOCK: &str = "block";
 /// The one statement that is not Kestrel's, and its workload.
 const WALLET: &str = "wallet";
+/// The statements that write no table of a variant's publication.
+const UNPUBLISHED: [&str; 2] = ["read", "update"];
 const OTHERS: i64 = 10_000;
 const RIDERS: i64 = 20_000;
 const CLIENTS: usize = 32 * NODES;
@@ -50,8 +53,13 @@ pub async fn count(case: &str) -> Result<Counts> {
         .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
     let cluster = &mut Cluster::start().await?;
     let statements = Vec::from_iter(sql.split_terminator(END));
+    let mut consumer = None;
     if statements.len() == 1 {
-        load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
+        let publication =
+            load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
+        if let Some(publication) = publication.filter(|_| !UNPUBLISHED.contains(&name)) {
+            consumer = Some(Consumer::start(cluster, &publication).await?);
+        }
     } else {
         let mut client = Client::connect(cluster, 0).await?;
         for sql in SCHEMA_OF_BLOCKS.split_terminator(END) {
@@ -67,7 +75,7 @@ pub async fn count(case: &str) -> Result<Counts> {
     let mut rng = fastrand::Rng::with_seed(1);
     let mut draw = || [rng.i64(2..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
     let mut shippers = if is_archived { Some(Shippers::start(cluster).await?) } else { None };
-    keep_busy(cluster, &mut clients, PAYMENTS / 2, &mut draw).await?;
+    keep_busy(cluster, &mut clients, consumer.as_mut(), PAYMENTS / 2, &mut draw).await?;
     if let Some(shippers) = &mut shippers {
         shippers.ship(cluster).await?;
     }
@@ -75,7 +83,7 @@ pub async fn count(case: &str) -> Result<Counts> {
     cluster.traffic = Traffic::default();
     heap::take_usage();
     counting_begins();
-    keep_busy(cluster, &mut clients, PAYMENTS, &mut draw).await?;
+    keep_busy(cluster, &mut clients, consumer.as_mut(), PAYMENTS, &mut draw).await?;
     // A node has had about as many payments as it has in a second of Kestrel's peak.
     if let Some(shippers) = &mut shippers {
         shippers.ship(cluster).await?;
@@ -105,7 +113,12 @@ pub async fn count(case: &str) -> Result<Counts> {
     Ok(counts)
 }
 
-async fn load(cluster: &mut Cluster, workload: &str, variant: Option<&str>) -> Result<()> {
+/// Returns the variant's publication.
+async fn load(
+    cluster: &mut Cluster,
+    workload: &str,
+    variant: Option<&str>,
+) -> Result<Option<String>> {
     let riders = (workload != WALLET).then_some(RIDERS);
     let (workload, variant) = (workload.into(), variant.map(String::from));
     let workload = Workload::open(&Choice { workload, variant, riders, define: vec![] })?;
@@ -119,17 +132,14 @@ async fn load(cluster: &mut Cluster, workload: &str, variant: Option<&str>) -> R
     for sql in &workload.setup {
         client.run(cluster, sql).await?;
     }
-    if workload.publication.is_some() {
-        let slot = "SELECT pg_create_logical_replication_slot('bill', 'pgoutput')";
-        client.run(cluster, slot).await?;
-    }
-    Ok(())
+    Ok(workload.publication)
 }
 
 /// Each client sends its next payment as soon as it has an answer, until so many are done.
 async fn keep_busy(
     cluster: &mut Cluster,
     clients: &mut [Client],
+    consumer: Option<&mut Consumer>,
     payments: usize,
     draw: &mut impl FnMut() -> [i64; 3],
 ) -> Result<()> {
@@ -146,7 +156,10 @@ async fn keep_busy(
             }
         }
     }
-    Ok(())
+    match consumer {
+        Some(consumer) => consumer.consume(cluster, payments).await,
+        None => Ok(()),
+    }
 }
 
 /// Callgrind is told to look out for these two. Their bodies differ, or they would be merged.

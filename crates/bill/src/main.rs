@@ -2,11 +2,13 @@
 //!
 //! Four real nodes run in one thread, from the client's socket to the bytes for the log and the
 //! peers. They move in lockstep on a virtual clock, so the counts are the same on a busy host. Left
-//! out are the kernel, the peers' sockets, the disk's thread, and a variant's reports and feed reader.
+//! out are the kernel, the peers' sockets, the disk's thread, and a variant's reports. Its publication
+//! is read through one slot, and trimmed.
 
 mod archive;
 mod client;
 mod cluster;
+mod consumer;
 mod count;
 mod heap;
 

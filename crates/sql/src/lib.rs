@@ -33,7 +33,7 @@ pub use execute::{Suspended, Unfetched};
 pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedRelation, FeedStream, feed_clock,
-    retain_for_ever, snapshot_job, snapshot_position, time_of, watch_delays_for_ever,
+    retain_for_ever, snapshot_job, snapshot_position, time_of, trim_feed, watch_delays_for_ever,
 };
 pub use job::CopyPiece;
 pub use parse::{

@@ -27,7 +27,7 @@ pub(crate) use merge::invalidated;
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};
 pub use outbox::{snapshot_job, snapshot_position};
-pub use retention::{FeedMetrics, retain_for_ever};
+pub use retention::{FeedMetrics, retain_for_ever, trim_feed};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use shardline_transaction::CommandId;

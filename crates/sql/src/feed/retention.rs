@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use shardline_fiber::guard;
 use shardline_transaction::feed::Timestamp;
 use shardline_transaction::{Client, PartitionId};
-use shardline_value::{Context, Result, SqlError};
+use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::history::History;
 use super::outbox::Losses;
@@ -152,6 +152,11 @@ async fn has_missed(
         return Ok(!spoilt.is_empty() && all.values().all(|it| spoilt.contains(&it.name)));
     };
     Ok(read.iter().any(|name| spoilt.contains(name)))
+}
+
+/// What a round does once its slots have all reached a position.
+pub async fn trim_feed(client: &Client, position: Lsn) {
+    trim(client, lsn::timestamp_before(position)).await;
 }
 
 /// Returns the furthest that any partition has trimmed all its events, and those of each table.

@@ -125,6 +125,9 @@ impl Experiment {
         cluster.log("bootstrapped");
         cluster.load(&workload, self.nodes)?;
         cluster.log("rows loaded");
+        if let Some(publication) = workload.publication.clone() {
+            cluster.on(self.nodes - 1, |machine| machine.follow(publication));
+        }
         let stored_before = cluster.stored(&workload)?;
         cluster.wait_until_healthy()?;
 

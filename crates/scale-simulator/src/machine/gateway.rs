@@ -65,13 +65,14 @@ struct Shared {
     seed: Cell<u64>,
     prepared: RefCell<FxHashMap<String, Prepared>>,
     responses: RefCell<Vec<(ConnectionId, Response)>>,
+    fed: Cell<u64>,
 }
 
 impl Gateway {
     pub fn new(client: Client, engine: SqlEngine, seed: u64) -> Gateway {
-        let (now, prepared, responses) = Default::default();
+        let (now, prepared, responses, fed) = Default::default();
         let shared =
-            Rc::new(Shared { client, engine, now, seed: seed.into(), prepared, responses });
+            Rc::new(Shared { client, engine, now, seed: seed.into(), prepared, responses, fed });
         let (sessions, woken, connections, hung_up) = Default::default();
         Gateway { sessions, woken, connections, hung_up, shared }
     }
@@ -86,6 +87,19 @@ impl Gateway {
             self.woken.wake_by_ref();
         }
         self.connections.get(&id).is_some_and(|sender| sender.unbounded_send(command).is_ok())
+    }
+
+    /// Reads a publication from now on, as a slot's sender does. Nothing trims the outboxes.
+    pub fn follow(&mut self, publication: String) {
+        let shared = self.shared.clone();
+        self.sessions
+            .push(Box::pin(async move { while follow(&shared, &publication).await.is_err() {} }));
+        self.woken.wake_by_ref();
+    }
+
+    /// How many transactions that has read since the last call.
+    pub fn take_fed(&self) -> u64 {
+        self.shared.fed.take()
     }
 
     pub fn hang_up(&mut self, id: ConnectionId, now: Duration) {
@@ -110,6 +124,20 @@ impl Gateway {
 
     pub fn take_responses(&self) -> Vec<(ConnectionId, Response)> {
         self.shared.responses.take()
+    }
+}
+
+async fn follow(Shared { client, fed, .. }: &Shared, publication: &str) -> Result<(), Failure> {
+    let snapshot = client.begin(None).step(sql::snapshot_job()).await.map_err(failed)?;
+    let position = sql::snapshot_position(&snapshot).map_err(rejected)?;
+    let (catalog, settings) = (client.fresh_catalog().await.map_err(failed)?, Default::default());
+    let feed =
+        sql::FeedStream::new(client, &catalog, &settings, vec![publication.into()], position);
+    let mut feed = feed.await.map_err(rejected)?;
+    loop {
+        let messages = feed.next_batch().await.map_err(rejected)?.messages;
+        let commits = messages.iter().filter(|it| matches!(it.1, sql::FeedMessage::Commit(_)));
+        fed.set(fed.get() + commits.count() as u64);
     }
 }
 

@@ -227,13 +227,21 @@ impl Machine {
         self.feed(Input::Request { connection, is_first: true, command });
     }
 
+    pub fn follow(&mut self, publication: String) {
+        if let Some(shard) = self.shard(ShardId::FIRST) {
+            shard.gateway.follow(publication);
+            self.wake(ShardId::FIRST);
+        }
+    }
+
     pub(super) fn incarnation(&self) -> Option<Incarnation> {
         self.process.as_ref().map(|process| process.me.incarnation)
     }
 
     pub(super) fn collect_counts(&mut self) {
         let Some(process) = &mut self.process else { return };
-        for Shard { node, counted, .. } in &mut process.shards {
+        for Shard { node, counted, gateway, .. } in &mut process.shards {
+            *self.usage.events.entry("read_from_feed").or_default() += gateway.take_fed();
             for (event, count) in node.counts() {
                 let before = counted.insert(event, count).unwrap_or(0);
                 *self.usage.events.entry(event).or_default() += count - before;

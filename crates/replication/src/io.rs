@@ -43,8 +43,8 @@ pub struct Config {
     pub aggregators: usize,
     /// With more nodes than this, they report to the balancer through collectors.
     pub max_direct_reporters: usize,
-    /// With more, shards ask the timestamp oracle for their tickets through relays.
-    pub max_partitions_without_relays: u32,
+    /// With more nodes than this, they ask the timestamp oracle for their tickets through relays.
+    pub max_direct_askers: usize,
     /// How many nodes outside an epoch its recovery hears from: all the others of a small cluster,
     /// and few enough that a large one can start cold. With none, there is no roll call either.
     pub onlookers: usize,
@@ -72,7 +72,7 @@ impl Config {
             aggregation_threshold: 14_000,
             aggregators: 8,
             max_direct_reporters: 20,
-            max_partitions_without_relays: 512,
+            max_direct_askers: 11,
             onlookers: 6,
             split_bytes: None,
         }

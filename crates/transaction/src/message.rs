@@ -16,6 +16,7 @@ use shardline_store::Space;
 use crate::catalog::locks::LockRequest;
 use crate::catalog::transfer::TransferMessage;
 use crate::catalog::{CatalogVersion, Definers};
+use crate::feed::exchange::TicketMessage;
 use crate::feed::{Timestamp, Width};
 use crate::ids::{Age, AttemptId, Key};
 use crate::locks::{Borrower, Owner, Target};
@@ -71,6 +72,8 @@ pub(crate) enum Message<'a> {
         epoch: EpochNumber,
         number: u64,
     },
+    /// Since cluster version 4.
+    Ticket(u64, TicketMessage),
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -420,8 +423,6 @@ pub(crate) enum Body {
         taker: AttemptId,
         unused: std::ops::Range<u64>,
     },
-    /// Answered by a new generation; see `feed::ticket`. Since cluster version 4.
-    Ticket,
     /// The catalog's row for the archive, or none to stop it. Since cluster version 4.
     SetArchive(Option<Bytes>),
     /// As `Split`, into so many children from this one on. Since cluster version 4.

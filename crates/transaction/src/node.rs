@@ -264,6 +264,7 @@ impl Node {
             Message::IsCountersBackup { partition, epoch, number } => {
                 state.on_is_counters_backup(from, partition, epoch, number);
             }
+            Message::Ticket(ticket, message) => state.on_ticket_message(from, ticket, message),
             Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
@@ -406,7 +407,7 @@ impl Node {
             let state = &mut *self.shared.state();
             state.release_cuts();
             state.end_quiescing();
-            let next = state.replication.turn();
+            let next = state.exchange_tickets().min(state.replication.turn());
             state.acks.flush(&mut state.replication);
             if !state.replication.has_pending() {
                 break next;
@@ -477,7 +478,6 @@ impl Node {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
             state.flow_control.borrow_mut().expire(2 * commit_time(&state.replication), now);
-            self.shared.fetch_wanted_tickets(state);
             state.settle_shares();
             state.poll_requests(None);
             state.poll_attempts(None);
@@ -493,6 +493,7 @@ impl Node {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drop_events()));
             }
             state.ask_for_floors();
+            state.tidy_tickets();
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }

@@ -118,7 +118,7 @@ impl World {
         // Nodes need not agree on it, and this way small clusters have deputies too.
         config.max_direct_reporters = self.rng.pick(&[1, config.max_direct_reporters]);
         if incarnation.0.is_multiple_of(4) {
-            config.max_partitions_without_relays = 1;
+            config.max_direct_askers = 1;
         }
         let mut replay = Replay::default();
         for write in host.disk.contents.writes() {

@@ -68,10 +68,8 @@ impl Shared {
         let gateway = from.peer;
         state.compare_ages(from, age);
         // A partition that is about to move may be waiting for those who need a stamp.
-        let finishing = matches!(
-            request.body,
-            Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. } | Body::Ticket
-        );
+        let finishing =
+            matches!(request.body, Body::Commit(_) | Body::Stamps { .. } | Body::WideStamps { .. });
         let age = if finishing { age } else { state.date(age) };
         let term = state.replication.term(here).filter(|&(first, latest)| {
             (first..=latest).contains(&request.epoch)
@@ -231,7 +229,6 @@ impl RequestContext {
             (Saved::Nothing, Body::WideStamps { above, widths }) => {
                 Box::pin(self.give_stamps(above, widths.into_iter())).await?
             }
-            (Saved::Nothing, Body::Ticket) => Box::pin(self.give_ticket()).await?,
             (Saved::Nothing, Body::Outcome(id)) => {
                 let outcome =
                     Box::pin(self.shared.settle_outcome(*id, (self.here, self.term))).await;
@@ -471,19 +468,6 @@ impl RequestContext {
                 self.ending(Err(Failure::Aborted(why)), false)
             }
         }
-    }
-
-    /// At the oracle or a relay; see `feed::ticket`.
-    async fn give_ticket(&self) -> Option<Ending> {
-        let (generation, barrier) = if self.here == PartitionId::SYSTEM {
-            let opened = self.shared.open_generation().await;
-            (Some(opened), self.with_primary(|primary, node| primary.vouch_for(node, opened))?)
-        } else {
-            (self.shared.relay_ticket().await, Barrier::default())
-        };
-        let answer = generation.map(|it| encode(&it));
-        let answer = answer.ok_or(Failure::Aborted(Abort::Lost(PartitionId::SYSTEM)));
-        Some((answer, Decided { barrier, recorded: false }))
     }
 
     /// The timestamp oracle; see `feed::order`.

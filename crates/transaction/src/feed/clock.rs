@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{Clock as Readings, ClusterVersion, PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
+use super::oracle::Generations;
 use super::ticket::{IN_USE, Numbers};
 use crate::ids::FEED;
 use crate::participant::primary::Primary;
@@ -101,8 +102,8 @@ impl Clock {
         Timestamp(self.readings.opened_through()).start_of_generation()
     }
 
-    pub(super) fn observe_opened(&self, generation: Timestamp) {
-        self.readings.observe_opened(generation.0);
+    pub(super) fn observe_opened(&self, Generations(first, last): Generations) {
+        self.readings.observe_opened(first.0, last.0);
     }
 
     /// For a partition whose term begins. Returns its ceiling.

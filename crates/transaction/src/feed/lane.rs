@@ -11,7 +11,7 @@ use crate::participant::primary::Primary;
 
 /// Not the first of a microsecond nor the last, where the oracle's stamps are.
 const SPANS_A_MICRO: u64 = (1 << LOGICAL_BITS) / Span::LENGTH - 2;
-const SPANS_A_GENERATION: u64 = SPANS_A_MICRO * Timestamp::GENERATION_MICROS;
+pub(super) const SPANS_A_GENERATION: u64 = SPANS_A_MICRO * Timestamp::GENERATION_MICROS;
 
 /// A run of timestamps that one commit has to itself. It takes the last if it has a ticket, or else
 /// the one before.

@@ -16,6 +16,7 @@
 
 pub(crate) mod clock;
 mod closing;
+pub(crate) mod exchange;
 pub(crate) mod floor;
 mod lane;
 mod marks;
@@ -46,6 +47,7 @@ use crate::Row;
 pub(crate) struct Feed {
     stamp_queue: order::StampQueue,
     pub tickets: ticket::Tickets,
+    exchange: exchange::Exchange,
     oracle: oracle::Oracle,
     /// The last generation that it knows to be open, and until when it leaves the time to the oracle.
     followed: Cell<(Timestamp, Time)>,
@@ -66,6 +68,7 @@ impl Default for Feed {
         Feed {
             stamp_queue: order::StampQueue::default(),
             tickets: ticket::Tickets::default(),
+            exchange: exchange::Exchange::default(),
             oracle: oracle::Oracle::default(),
             followed: Cell::default(),
             wall_offset: None,

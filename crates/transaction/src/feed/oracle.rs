@@ -6,22 +6,41 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Barrier, ClusterVersion, Replication, Time};
+use serde::{Deserialize, Serialize};
+use shardline_replication::{
+    Barrier, Clock as Readings, ClusterVersion, EpochNumber, Lsn, PartitionId, Replication, Time,
+};
 use shardline_store::Batch;
 
+use super::exchange::{Answer, Asker};
+use super::lane::SPANS_A_GENERATION;
 use super::{Timestamp, Width};
-use crate::participant::primary::Primary;
+use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
 use crate::state::{Shared, State};
-use crate::timeouts::TICK;
+use crate::timeouts::{TICK, TIDY};
+use crate::wire;
 
-/// Opening generations faster than they pass would take the clock away from the time of day.
 const GENERATION: Duration = Duration::from_micros(Timestamp::GENERATION_MICROS);
+/// Generations are opened more slowly than they pass, so a clock that is ahead returns to the time of day.
+const OPENING_PERIOD: Duration = Duration::from_micros(Timestamp::GENERATION_MICROS * 9 / 8);
 const MICROSECOND: Duration = Duration::from_micros(1);
 const BURST: Duration = Duration::from_millis(2);
 /// The first generation after a lull is this far ahead, so that it has reached the other shards before
 /// their physical clocks have passed it.
 const LEAD: Duration = Duration::from_millis(20);
+/// The ceiling is kept at least this far ahead, so that no ticket waits for a disk. That must cover
+/// `LEAD`, the time until it is next looked at, and a sync. A new oracle's clock jumps to it.
+const HEADROOM: Duration = TIDY.saturating_add(Duration::from_millis(50));
+/// An oracle that has had no request for this long stops writing to its log.
+const READY_FOR: Duration = Duration::from_secs(30);
+/// Each commit moves the clock on to a span of its own partition, and packets spread that. So the
+/// generations that are opened together need room for a long chain of commits.
+const SPANS_A_PARTITION: u64 = 32;
+
+/// The starts of the first and the last of some that are opened together.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+pub(crate) struct Generations(pub Timestamp, pub Timestamp);
 
 #[derive(Default)]
 pub(crate) struct Oracle {
@@ -32,9 +51,33 @@ pub(crate) struct Oracle {
     /// The end of its generation, until the shard pauses for a cut.
     shared_through: Timestamp,
     next_at: Time,
+    /// For tickets, each with the epoch that its backup has been asked to attest.
+    requests: Vec<(Asker, Option<EpochNumber>)>,
+    ready_until: Time,
 }
 
 impl Oracle {
+    pub(super) fn take_request(&mut self, asker: Asker, epoch: Option<EpochNumber>) {
+        self.requests.push((asker, epoch));
+    }
+
+    #[inline]
+    pub(super) fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Opens some above a timestamp, and above all that it has opened before.
+    fn open(&mut self, latest: Timestamp, partitions: u32, now: Time) -> Generations {
+        let count = (u64::from(partitions) * SPANS_A_PARTITION).div_ceil(SPANS_A_GENERATION);
+        let count = count.clamp(1, Readings::MOST_OPEN_GENERATIONS) as u32;
+        let is_after_lull = latest > self.opened.plus(TICK + count * OPENING_PERIOD);
+        let above = if is_after_lull { latest.plus(LEAD) } else { latest };
+        let first = above.max(self.opened).next_generation();
+        self.opened = first.plus((count - 1) * GENERATION);
+        self.next_at = self.next_at.max(now) + count * OPENING_PERIOD;
+        Generations(first, self.opened)
+    }
+
     /// Requests that have waited together share a generation.
     fn stamp(&mut self, above: Timestamp, width: Width, now: Time) -> Timestamp {
         let mut stamp = place_after(above.max(self.stamped), width);
@@ -71,25 +114,47 @@ impl Shared {
         }
         before
     }
-
-    /// Returns the start of a generation that was opened after the call.
-    pub(crate) async fn open_generation(&self) -> Timestamp {
-        let before = self.await_generation().await;
-        let state = &mut *self.state();
-        if state.feed.oracle.opened == before {
-            let latest = state.clock.get().max(state.physical_time());
-            let above = if latest > before.plus(TICK) { latest.plus(LEAD) } else { latest };
-            state.feed.oracle = Oracle {
-                opened: above.max(before).next_generation(),
-                next_at: state.feed.oracle.next_at.max(state.now()) + GENERATION,
-                ..state.feed.oracle
-            };
-        }
-        state.feed.oracle.opened
-    }
 }
 
 impl State {
+    /// Answers all the requests that have come, if more generations are due. Else returns when they will be.
+    pub(super) fn grant_tickets(&mut self) -> Time {
+        let (now, latest) = (self.now(), self.clock.get().max(self.physical_time()));
+        let (partitions, oracle) = (self.map().count(), &mut self.feed.oracle);
+        let Some(primary) = self.primaries.get_mut(&PartitionId::SYSTEM) else {
+            oracle.requests.clear();
+            return Time::NEVER;
+        };
+        if now + BURST < oracle.next_at {
+            return now + (oracle.next_at - (now + BURST));
+        }
+        let (generations, node) = (oracle.open(latest, partitions, now), &mut self.replication);
+        let covered_in = primary.epoch_covering(node, generations.1);
+        for (asker, attested) in oracle.requests.drain(..) {
+            if let Some(epoch) = attested.filter(|_| attested == covered_in) {
+                let answer = asker.message(Answer::Unconfirmed(epoch, generations));
+                wire::send(node, asker.address, &answer);
+            } else if !primary.is_backed_up() {
+                let answer = Box::new(asker.message(Answer::Confirmed(generations)));
+                let barrier = primary.vouch_for(node, generations.1);
+                primary.after(barrier, Then::Send(asker.address, answer));
+            }
+        }
+        oracle.ready_until = now + READY_FOR;
+        self.log_ceiling_ahead();
+        Time::NEVER
+    }
+
+    pub(super) fn log_ceiling_ahead(&mut self) {
+        let latest = self.clock.get().max(self.physical_time()).max(self.feed.oracle.opened);
+        if self.now() < self.feed.oracle.ready_until
+            && let Some(primary) = self.primaries.get_mut(&PartitionId::SYSTEM)
+            && primary.ceiling < latest.plus(HEADROOM)
+        {
+            primary.append_ceiling(&mut self.replication, latest.plus(HEADROOM + TIDY / 2));
+        }
+    }
+
     /// Stamps with so many microseconds to themselves, in generations that are never opened. They are
     /// above the one that was open when they were asked for. Also returns the start of the next, which
     /// is opened.
@@ -125,11 +190,32 @@ impl Primary {
     /// Once the barrier has passed, no later oracle starts below this timestamp, and none has yet.
     pub fn vouch_for(&mut self, replication: &mut Replication, given: Timestamp) -> Barrier {
         if given > self.ceiling {
-            let mut batch = Batch::new();
-            self.store_ceiling(given, &mut batch);
-            self.ceiling_record = self.append(replication, batch, false).lsn();
+            self.append_ceiling(replication, given);
         }
-        replication.read_index(self.partition, self.ceiling_record)
+        let is_covered = self.epoch_covering(replication, given).is_some();
+        let record = if is_covered { Lsn::default() } else { self.ceiling_record };
+        replication.read_index(self.partition, record)
+    }
+
+    /// Its epoch, if it has promised no later one, and a durable ceiling is not below this timestamp.
+    fn epoch_covering(&mut self, node: &Replication, given: Timestamp) -> Option<EpochNumber> {
+        let epoch = self.note_durable_ceiling(node);
+        epoch.filter(|_| given <= self.outbox.durable_ceiling)
+    }
+
+    fn note_durable_ceiling(&mut self, node: &Replication) -> Option<EpochNumber> {
+        let position = node.log_position(self.partition, Lsn::default())?;
+        if position.durable >= self.ceiling_record {
+            self.outbox.durable_ceiling = self.ceiling;
+        }
+        Some(position.epoch)
+    }
+
+    fn append_ceiling(&mut self, replication: &mut Replication, least: Timestamp) {
+        self.note_durable_ceiling(replication);
+        let mut batch = Batch::new();
+        self.store_ceiling(least, &mut batch);
+        self.ceiling_record = self.append(replication, batch, true).lsn();
     }
 }
 

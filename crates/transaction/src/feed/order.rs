@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId};
 
+use super::oracle::Generations;
 use super::{Timestamp, Width};
 use crate::message::Body;
 use crate::snapshot::Stamp;
@@ -73,7 +74,8 @@ impl Shared {
                 continue;
             };
             if let Some(last) = stamps.last().filter(|_| has_generations) {
-                self.state().clock.observe_opened(last.timestamp.next_generation());
+                let opened = last.timestamp.next_generation();
+                self.state().clock.observe_opened(Generations(opened, opened));
             }
             for (wish, stamp) in wishes.iter().filter_map(Weak::upgrade).zip(stamps) {
                 self.state().clock.observe(stamp.timestamp);

@@ -49,6 +49,8 @@ pub(crate) struct Outbox {
     pub(super) has_ticketed_commits: Cell<bool>,
     /// Whether the last run that it made as a last agent did.
     pub reruns_need_tickets: bool,
+    /// At the oracle: the last ceiling that it knows both its replicas to have.
+    pub(super) durable_ceiling: Timestamp,
 }
 
 /// Whether a node can take a transaction's events at no reader's cost.

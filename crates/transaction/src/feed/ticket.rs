@@ -5,24 +5,23 @@
 //! shard's request for a new generation. So a commit that has waited for one is above every ticketed
 //! commit that was decided before the request left.
 //!
-//! A shard numbers its tickets, and has one under way at a time. A writer needs one that left after it
+//! A shard numbers its tickets, and [`super::exchange`] fetches them. A writer needs one that left after it
 //! began, which is usually back before its votes are. It needs a later one only if something without a
 //! ticket may have come between it and an earlier commit: see [`super::marks`], and [`Tickets::on_cut`].
 
 use std::cell::Cell;
-use std::pin::pin;
+
 use std::task::Waker;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
 use shardline_replication::{ClusterVersion, PartitionId, Time};
 
+use super::oracle::Generations;
 use super::{Span, Timestamp};
 use crate::catalog::CatalogVersion;
-use crate::message::{Body, Done, Report};
+use crate::message::{Done, Report};
 use crate::snapshot::{Scope, Stamp};
-use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, TICK};
+use crate::state::State;
 use crate::{Abort, Txn};
 
 /// In place of a vote's clock, which the packet carries: a ticket from the transaction's beginning
@@ -32,10 +31,6 @@ pub(crate) const COVERED: Timestamp = Timestamp(0);
 pub(super) const IN_USE: Duration = Duration::from_millis(100);
 /// A commit whose tickets keep being outdated, by cuts or by a fast clock, asks for a stamp instead.
 const MOST_TICKETS: u32 = 3;
-/// A relay is mostly late because the oracle is, which it would only harm to ask directly.
-const RELAY_PATIENCE: Duration = Duration::from_millis(300);
-/// Between a shard's tickets in a cluster that has relays.
-const PACE: Duration = Duration::from_millis(2);
 
 /// The numbers of a shard's tickets, which its primaries share.
 #[derive(Default)]
@@ -43,6 +38,8 @@ pub(crate) struct Numbers {
     wanted: Cell<u64>,
     sent: Cell<u64>,
     answered: Cell<u64>,
+    /// Until then, a transaction is taken to need one before that is known.
+    expected_until: Cell<Time>,
 }
 
 impl Numbers {
@@ -58,17 +55,39 @@ impl Numbers {
     pub(super) fn want(&self, ticket: u64) {
         self.wanted.set(self.wanted.get().max(ticket));
     }
+
+    /// For a transaction that is about to wait for something else.
+    #[inline]
+    pub fn want_if_expected(&self, ticket: u64, now: Time) {
+        if now < self.expected_until.get() {
+            self.want(ticket);
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_any_awaited(&self) -> bool {
+        !self.has(self.wanted.get())
+    }
+
+    pub(super) fn is_next_wanted(&self) -> bool {
+        self.wanted.get() >= self.next()
+    }
+
+    pub(super) fn under_way(&self) -> u64 {
+        self.sent.get() - self.answered.get()
+    }
+
+    pub(super) fn take_next(&self) -> u64 {
+        self.sent.set(self.next());
+        self.sent.get()
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Tickets {
-    is_fetching: bool,
     waiters: Vec<(u64, Waker)>,
     /// What recent snapshots may read, and the first ticket after them.
     cut: Option<(Scope, u64)>,
-    expected_until: Time,
-    /// Until then it asks the oracle itself, since its relay has failed it.
-    direct_until: Time,
     /// What the engine last said of [`crate::Engine::needs_tickets`].
     needed: Option<(CatalogVersion, bool)>,
 }
@@ -109,118 +128,33 @@ impl Need {
 }
 
 impl State {
-    fn has_ticket_relays(&self) -> bool {
-        self.map().count() > self.replication.config().max_partitions_without_relays
-    }
-
-    /// Two levels, each of which hears from about the square root of the number of shards.
-    fn ticket_source(&self) -> PartitionId {
-        let relays = (self.map().count().isqrt() / 4).max(1);
-        let is_direct = !self.has_ticket_relays()
-            || self.now() < self.feed.tickets.direct_until
-            || self.primaries.keys().any(|it| it.0 <= relays);
-        let relay = || PartitionId(1 + (self.shard_name().0 % u64::from(relays)) as u32);
-        match is_direct || self.replication.is_primary_unreachable(relay()) {
-            true => PartitionId::SYSTEM,
-            false => relay(),
-        }
-    }
-
-    fn on_ticket(&mut self, ticket: u64, generation: Timestamp) {
-        self.clock.observe_opened(generation);
+    pub(super) fn on_ticket(&mut self, ticket: u64, generations: Generations) {
+        self.clock.observe_opened(generations);
         self.clock.tickets.answered.set(ticket);
         let served = self.feed.tickets.waiters.extract_if(.., |it| it.0 <= ticket);
         served.for_each(|(_, waker)| waker.wake());
     }
-}
 
-impl Shared {
-    pub(crate) fn fetch_wanted_tickets(&self, state: &mut State) {
-        let State { feed, clock, scheduler, .. } = state;
-        if !clock.tickets.has(clock.tickets.wanted.get())
-            && !std::mem::replace(&mut feed.tickets.is_fetching, true)
-        {
-            scheduler.spawn(Box::pin(self.clone().fetch_tickets()));
-        }
-    }
-
-    /// A task, which ends when no more are wanted.
-    async fn fetch_tickets(self) {
-        let numbers = self.state().clock.tickets.clone();
-        while !numbers.has(numbers.wanted.get()) {
-            let ticket = numbers.next();
-            numbers.sent.set(ticket);
-            let (source, sent_at, is_paced) = {
-                let state = &mut *self.state();
-                state.replication.count("tickets_fetched");
-                (state.ticket_source(), state.now(), state.has_ticket_relays())
-            };
-            let request = self.request(source, Body::Ticket);
-            let answer = match source {
-                PartitionId::SYSTEM => request.await.ok(),
-                _ => match select(request, pin!(self.sleep(RELAY_PATIENCE))).await {
-                    Either::Left((answer, _)) => answer.ok(),
-                    Either::Right(_) => None,
-                },
-            };
-            let now = self.state().now();
-            match answer.and_then(|it| postcard::from_bytes(&it).ok()) {
-                Some(generation) => self.state().on_ticket(ticket, generation),
-                None if source == PartitionId::SYSTEM => self.sleep(TICK).await,
-                None => self.state().feed.tickets.direct_until = now + FAILOVER,
-            }
-            if is_paced && now < sent_at + PACE {
-                self.sleep(sent_at + PACE - now).await;
-            }
-        }
-        self.state().feed.tickets.is_fetching = false;
-    }
-
-    /// Returns whether it has come in time. `check` is run before each wait, and may end them.
-    async fn await_ticket(
-        &self,
-        ticket: u64,
-        limit: Duration,
-        check: impl Fn(&mut State, &Waker) -> Result<(), Abort>,
-    ) -> Result<bool, Abort> {
-        self.state().clock.tickets.want(ticket);
-        self.fetch_wanted_tickets(&mut self.state());
-        let mut is_listed = false;
-        let outcome = self.within(limit, |state, waker| {
-            let checked = check(state, waker);
-            if checked.is_err() || state.clock.tickets.has(ticket) {
-                return Some(checked);
-            } else if !std::mem::replace(&mut is_listed, true) {
-                state.feed.tickets.waiters.push((ticket, waker.clone()));
-            }
-            None
-        });
-        Ok(outcome.await.transpose()?.is_some())
-    }
-
-    /// At a relay: answers another shard's request with a ticket of its own.
-    pub(crate) async fn relay_ticket(&self) -> Option<Timestamp> {
-        let ticket = self.state().clock.tickets.next();
-        self.state().replication.count("ticket_relayed");
-        let has_come = self.await_ticket(ticket, FAILOVER, |_, _| Ok(())).await;
-        (has_come == Ok(true)).then(|| self.state().clock.last_opened())
+    /// Housekeeping. Waiters look at their deadlines now, which spares each of them an alarm.
+    pub fn tidy_tickets(&mut self) {
+        let waiters = &mut self.feed.tickets.waiters;
+        waiters.drain(..).for_each(|(_, waker)| waker.wake());
+        self.log_ceiling_ahead();
     }
 }
 
 impl Txn {
     /// As the prepares leave: sends for a ticket beside them, if the commit is likely to need one.
     pub(crate) fn send_for_ticket(&self, need: Need, others_publish: bool) -> Result<(), Abort> {
-        let (own, publishes) = self.with_branch(|it| (it.floor.ticket, it.publishes()))?;
-        {
-            let state = self.shared.state();
-            let is_likely =
-                publishes || others_publish || state.now() < state.feed.tickets.expected_until;
-            if !is_likely || state.feed.tickets.needed.is_none_or(|(_, is_needed)| !is_needed) {
-                return Ok(());
-            }
-            state.clock.tickets.want(own.max(need.ticket));
+        if self.shared.state().feed.tickets.needed.is_none_or(|(_, is_needed)| !is_needed) {
+            return Ok(());
         }
-        self.shared.fetch_wanted_tickets(&mut self.shared.state());
+        let (own, publishes) = self.with_branch(|it| (it.floor.ticket, it.publishes()))?;
+        let (state, ticket) = (self.shared.state(), own.max(need.ticket));
+        match publishes || others_publish {
+            true => state.clock.tickets.want(ticket),
+            false => state.clock.tickets.want_if_expected(ticket, state.now()),
+        }
         Ok(())
     }
 
@@ -237,11 +171,20 @@ impl Txn {
         Ok(())
     }
 
+    /// Returns whether it has come in time.
     async fn await_ticket(&self, ticket: u64, limit: Duration) -> Result<bool, Abort> {
-        let is_alive = |state: &mut State, waker: &Waker| {
-            self.in_state(state, |it, _| it.branch(self.attempt).waker = Some(waker.clone()))
-        };
-        self.shared.await_ticket(ticket, limit, is_alive).await
+        let deadline = self.shared.state().now() + limit;
+        let outcome = self.shared.until(|state, waker| {
+            if state.clock.tickets.has(ticket) || state.now() >= deadline {
+                return Some(Ok(state.clock.tickets.has(ticket)));
+            }
+            state.clock.tickets.want(ticket);
+            state.feed.tickets.waiters.push((ticket, waker.clone()));
+            let is_alive =
+                self.in_state(state, |it, _| it.branch(self.attempt).waker = Some(waker.clone()));
+            is_alive.err().map(Err)
+        });
+        outcome.await
     }
 
     pub(super) fn needs_tickets(&self) -> bool {
@@ -290,7 +233,7 @@ impl Txn {
                     state.clock.observe(state.physical_time());
                     return Ok(state.stamp_at(lane.timestamp_after(state.clock.get(), false)));
                 }
-                state.feed.tickets.expected_until = state.now() + IN_USE;
+                state.clock.tickets.expected_until.set(state.now() + IN_USE);
                 if state.clock.tickets.has(ticket) {
                     let timestamp = lane.timestamp_after(state.clock.get(), true);
                     if state.clock.is_open(timestamp) {

@@ -117,6 +117,7 @@ impl Primary {
             }
             if grant == Grant::Queued || grant == Grant::Together && mode != LockMode::Shared {
                 self.contention.count(key.clone(), replication.now());
+                self.clock.tickets.want_if_expected(branch.floor.ticket, replication.now());
             }
         }
         Ok(grant)

@@ -30,6 +30,10 @@ enum Rule {
     Arrival,
     /// A new oracle starts above every generation that has been given.
     Ceiling,
+    /// A deposed oracle's answer counts only for a ticket that left before it was deposed.
+    Attested,
+    /// An answer serves the earlier tickets too, but no later one that is under way.
+    Numbered,
 }
 
 /// A generation, and a count within it.
@@ -63,12 +67,22 @@ struct Shard {
     clock: Clock,
     sent: u8,
     answered: u8,
-    /// Of the ticket under way: the sender's generation, and then the oracle's answer.
-    asked_at: u8,
-    granted: Option<u8>,
+    /// By number, from 1.
+    tickets: [Ticket; 2],
     holder: Option<usize>,
     mark: u8,
     after: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+enum Ticket {
+    #[default]
+    Idle,
+    Asked {
+        generation: u8,
+        may_reach_deposed: bool,
+    },
+    Granted(u8),
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -87,6 +101,8 @@ struct State {
     shards: [Shard; 3],
     txns: [Txn; 3],
     opened: u8,
+    /// The generation that a deposed oracle can still open below its ceiling.
+    deposed: Option<u8>,
     acknowledged: Timestamp,
     has_had_upset: bool,
     is_misordered: bool,
@@ -95,7 +111,11 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Advance(usize),
-    Ticket(usize),
+    /// A whole trip at once, which spares most of the states. Only shard 1 takes its steps one by one.
+    Fetch(usize),
+    Send,
+    Carry(usize),
+    ReachDeposed(usize),
     Unlock(usize),
     FastClock(usize),
     Snapshot(usize),
@@ -145,17 +165,32 @@ impl Bounds {
         Some(())
     }
 
-    fn advance_ticket(state: &mut State, at: usize) {
+    /// Returns the ticket's index.
+    fn send(&self, state: &mut State, at: usize) -> Option<usize> {
+        let shard = Some(&mut state.shards[at]).filter(|it| it.sent < Bounds::MOST_TICKETS[at])?;
+        let may_reach_deposed = state.deposed.is_none() || !self.keeps(Rule::Attested);
+        let (index, generation) = (usize::from(shard.sent), shard.clock.now.0);
+        shard.tickets[index] = Ticket::Asked { generation, may_reach_deposed };
+        shard.sent += 1;
+        Some(index)
+    }
+
+    /// To the oracle, or back.
+    fn carry(&self, state: &mut State, at: usize, index: usize) -> Option<()> {
         let shard = &mut state.shards[at];
-        if let Some(generation) = shard.granted.take() {
-            shard.clock = shard.clock.max(Clock { now: (generation, 0), is_open: true });
-            shard.answered = shard.sent;
-        } else if shard.answered < shard.sent {
-            state.opened = state.opened.max(std::mem::take(&mut shard.asked_at)) + 1;
-            shard.granted = Some(state.opened);
-        } else if shard.sent < Bounds::MOST_TICKETS[at] {
-            (shard.sent, shard.asked_at) = (shard.sent + 1, shard.clock.now.0);
+        match std::mem::take(&mut shard.tickets[index]) {
+            Ticket::Idle => return None,
+            Ticket::Asked { generation, .. } => {
+                state.opened = state.opened.max(generation) + 1;
+                shard.tickets[index] = Ticket::Granted(state.opened);
+            }
+            Ticket::Granted(generation) => {
+                shard.clock = shard.clock.max(Clock { now: (generation, 0), is_open: true });
+                let number = if self.keeps(Rule::Numbered) { index as u8 + 1 } else { shard.sent };
+                shard.answered = shard.answered.max(number);
+            }
         }
+        Some(())
     }
 
     fn unlock(&self, state: &mut State, at: usize) -> Option<()> {
@@ -197,7 +232,8 @@ impl Model for Bounds {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend((0..self.plans.len()).map(Advance));
-        actions.extend((0..3).flat_map(|at| [Ticket(at), Unlock(at)]));
+        actions.extend((0..3).map(Unlock).chain([Fetch(0), Send, Fetch(2)]));
+        actions.extend((0..2).flat_map(|index| [Carry(index), ReachDeposed(index)]));
         if self.may_upset && !state.has_had_upset {
             let upsets = |at| [FastClock(at), Snapshot(at), LoseMarks(at)];
             actions.extend((0..3).flat_map(upsets).chain([NewOracle]));
@@ -207,12 +243,21 @@ impl Model for Bounds {
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
         use Action::*;
         let mut state = last.clone();
-        state.has_had_upset |= !matches!(action, Advance(_) | Ticket(_) | Unlock(_));
+        state.has_had_upset |=
+            matches!(action, FastClock(_) | Snapshot(_) | LoseMarks(_) | NewOracle);
         match action {
             Advance(id) => self.advance(&mut state, id)?,
-            Ticket(1) => Bounds::advance_ticket(&mut state, 1),
-            // The other shards' take no time, which spares most of the states.
-            Ticket(at) => (0..3).for_each(|_| Bounds::advance_ticket(&mut state, at)),
+            Send => _ = self.send(&mut state, 1)?,
+            Carry(index) => self.carry(&mut state, 1, index)?,
+            Fetch(at) => {
+                let index = self.send(&mut state, at)?;
+                (0..2).try_for_each(|_| self.carry(&mut state, at, index))?;
+            }
+            ReachDeposed(index) => {
+                let ticket = &mut state.shards[1].tickets[index];
+                matches!(ticket, Ticket::Asked { may_reach_deposed: true, .. }).then_some(())?;
+                *ticket = Ticket::Granted(state.deposed?);
+            }
             Unlock(at) => self.unlock(&mut state, at)?,
             FastClock(at) => state.shards[at].clock = Clock { now: (10, 0), is_open: false },
             Snapshot(at) => self.snapshot(&mut state, at),
@@ -221,6 +266,7 @@ impl Model for Bounds {
                 shard.mark = if self.keeps(Rule::Arrival) { shard.sent + 1 } else { 0 };
             }
             NewOracle => {
+                state.deposed = Some(state.opened + 1);
                 state.opened = if self.keeps(Rule::Ceiling) { state.opened + 1 } else { 0 }
             }
         }

@@ -7,6 +7,16 @@ use crate::{Abort, Mode, PartitionId};
 /// when only one of the two is pinned. If it committed then, the other's pin alone would have it.
 #[test]
 fn a_narrow_pause_holds_a_commit_whose_coordinator_is_outside_it() {
+    commit_between_two_pins(0);
+}
+
+/// The same for a writer with so many events that the oracle stamps it, and so must hold it.
+#[test]
+fn a_paused_oracle_gives_no_stamp() {
+    commit_between_two_pins(crate::feed::Span::MOST_EVENTS + 1);
+}
+
+fn commit_between_two_pins(events: u32) {
     let cluster = &mut Cluster::start();
     let leader = cluster.primary_of(PartitionId::SYSTEM);
     // It must be able to commit while it hears nothing from the leader.
@@ -40,7 +50,13 @@ fn a_narrow_pause_holds_a_commit_whose_coordinator_is_outside_it() {
     // The pause does not hold one that writes neither, so it is narrow.
     let gateway = cluster.client(cluster.primary_of(outside));
     let write = cluster.putter(b"a", b"1");
-    let both = cluster.calls(&[(early, write.clone()), (late, write.clone())]);
+    let publish = cluster.job(async move |txn| {
+        (0..events).for_each(|_| txn.publish(b"event"));
+        Ok(Vec::new())
+    });
+    let publish = (events > 0).then_some((outside, publish));
+    let calls = publish.into_iter().chain([early, late].map(|it| (it, write.clone())));
+    let both = cluster.calls(&Vec::from_iter(calls));
     let [bystander, writer] = [write, both].map(|job| cluster.spawn(gateway.submit(outside, job)));
     let is_written = |it: &Cluster| {
         let client = it.client(laggard);

@@ -7,7 +7,7 @@ use super::cluster::{Cluster, Job, NODES, SPACE, millis, put};
 use crate::feed::{Position, Timestamp};
 use crate::{Mode, PartitionId, Txn};
 
-fn publisher(cluster: &Cluster, key: &'static [u8]) -> Job {
+pub(super) fn publisher(cluster: &Cluster, key: &'static [u8]) -> Job {
     cluster.job(async move |txn| {
         put(txn, key, b"new").await?;
         txn.publish(key);

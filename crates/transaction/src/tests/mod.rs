@@ -14,4 +14,5 @@ mod idle_readers;
 mod key_locks;
 mod moves;
 mod requests;
+mod tickets;
 mod waits;

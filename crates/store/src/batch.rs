@@ -21,6 +21,7 @@ const COMMIT: u8 = 9;
 /// As `FILL` and `REFILL`, but the value goes on with the clock of its record.
 const DATED_FILL: u8 = 16;
 const DATED_REFILL: u8 = 17;
+const DELETE_BELOW: u8 = 24;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -31,6 +32,8 @@ pub enum Change<'a> {
     Swap(Space, Space),
     /// Since cluster version 4.
     Slot(Slot, SlotChange<'a>),
+    /// All the keys below this one. Since cluster version 4.
+    DeleteBelow(Space, &'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -81,6 +84,10 @@ impl Batch {
 
     pub fn delete(&mut self, space: Space, key: &[u8]) {
         self.push(DELETE, space, [key]);
+    }
+
+    pub fn delete_below(&mut self, space: Space, key: &[u8]) {
+        self.push(DELETE_BELOW, space, [key]);
     }
 
     pub fn clear_space(&mut self, space: Space) {
@@ -258,6 +265,9 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
             Some((Change::Put(space, key, value), rest))
         }
         DELETE => split_field(rest).map(|(key, rest)| (Change::Delete(space, key), rest)),
+        DELETE_BELOW => {
+            split_field(rest).map(|(key, rest)| (Change::DeleteBelow(space, key), rest))
+        }
         CLEAR => Some((Change::Clear(space), rest)),
         SWAP => varint::decode(rest).map(|(other, rest)| (Change::Swap(space, Space(other)), rest)),
         _ if space.0 < Slot::END => {

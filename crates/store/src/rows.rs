@@ -220,6 +220,7 @@ impl Trees {
         match change {
             Change::Put(space, key, value) => self.edit(space, |tree| tree.put(key, value)),
             Change::Delete(space, key) => self.edit(space, |tree| tree.remove(key)),
+            Change::DeleteBelow(space, key) => self.edit(space, |tree| tree.remove_below(key)),
             Change::Clear(space) => self.edit(space, |tree| *tree = Tree::new()),
             Change::Swap(one, other) => {
                 let trees = [(one, self.get(other).clone()), (other, self.get(one).clone())];
@@ -240,10 +241,10 @@ impl Trees {
             Change::Delete(space, key) => self.edit(space, |tree| {
                 tree.remove_seeing(key, |old| opposites.put(space, key, old));
             }),
-            Change::Clear(space) => {
-                let at = opposites.as_bytes().len();
+            Change::Clear(space) | Change::DeleteBelow(space, _) => {
+                cleared.push((opposites.as_bytes().len(), self.get(space).clone()));
                 opposites.clear_space(space);
-                self.edit(space, |tree| cleared.push((at, std::mem::take(tree))));
+                self.apply(change);
             }
             Change::Swap(one, other) => {
                 opposites.swap_spaces(one, other);

@@ -20,6 +20,7 @@ enum Step {
         length: usize,
     },
     Remove(Bytes),
+    RemoveBelow(Bytes),
     /// All but one in `spared` of the rows in a range, so that nodes merge and vanish.
     Thin {
         from: Bytes,
@@ -53,6 +54,7 @@ fn step() -> impl Strategy<Value = Step> {
             Step::PutRun { prefix, count, stride, length: length % 4200 }
         }),
         5 => key().prop_map(Step::Remove),
+        1 => key().prop_map(Step::RemoveBelow),
         2 => (key(), 0..4000usize, 2..400usize)
             .prop_map(|(from, count, spared)| Step::Thin { from, count, spared }),
         3 => (key(), any::<bool>(), key(), any::<u64>()).prop_map(|(from, bounded, to, turns)| {
@@ -104,6 +106,10 @@ fn run(steps: Vec<Step>) {
         match step {
             Step::Put(key, length) => set(&mut model, key, Some(length)),
             Step::Remove(key) => set(&mut model, key, None),
+            Step::RemoveBelow(key) => {
+                tree.remove_below(&key);
+                model = model.split_off(&key);
+            }
             Step::PutRun { prefix, count, stride, length } => {
                 for suffix in (0..count).map(|index| index.wrapping_mul(stride).to_be_bytes()) {
                     set(&mut model, [&prefix, &suffix[..]].concat(), Some(length));
@@ -145,6 +151,10 @@ fn batch_of(edits: &[Edit], models: &mut BTreeMap<Space, Model>) -> Bytes {
             Some((key, Some(length))) => {
                 batch.put(space, key, &vec![number as u8; *length]);
                 model.insert(key.clone(), vec![number as u8; *length]);
+            }
+            Some((key, None)) if number % 8 == 7 => {
+                batch.delete_below(space, key);
+                *model = model.split_off(key);
             }
             Some((key, None)) => {
                 batch.delete(space, key);

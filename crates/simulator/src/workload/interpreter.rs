@@ -508,7 +508,7 @@ impl Run {
     async fn follow(&mut self, after: Position, most_bytes: usize) -> Result<(), Abort> {
         let is_past = after == Position::after(after.timestamp);
         self.txn.trim_events(Timestamp(after.timestamp.0.saturating_sub(u64::from(!is_past))))?;
-        let decoded = |Event { position, bytes, rows }| match rows {
+        let decoded = |Event { position, bytes, rows }: Event| match rows.map(|it| *it) {
             None => (position, decode(&bytes)),
             Some((before, after)) => {
                 let [before, after] = [before, after].map(|row| Some(decode(&row)));
@@ -525,9 +525,12 @@ impl Run {
         // Big pages are read as slots read them, and the others without waiting.
         if most_bytes > 1000 && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
             self.txn.await_closing(&[(self.at, after)]).await?;
-            closed = self.txn.closed_events(self.at, after, most_bytes);
+            closed = self.txn.closed_outbox(self.at, after);
         }
-        let found = closed.map_or_else(|| self.txn.events(after, most_bytes), |it| Ok(it.0))?;
+        let found = match closed {
+            Some(outbox) => outbox.events(after, most_bytes).map(Events::into_owned),
+            None => self.txn.events(after, most_bytes)?,
+        };
         self.report.page = found.map(page);
         Ok(())
     }

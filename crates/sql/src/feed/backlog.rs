@@ -11,7 +11,7 @@ use shardline_transaction::feed::Position;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::Lsn;
 
-use super::outbox::{Entry, Page, Selection};
+use super::page::{Entry, Selection};
 use super::{Operation, timestamp_before};
 use crate::catalog::Oid;
 
@@ -29,10 +29,10 @@ pub async fn is_caught_up(client: &Client, position: Lsn, tables: &BTreeSet<Oid>
         let has_none = async |partition| {
             let mut after = Position::after(timestamp_before(position));
             while after < end {
-                let selection = selection.clone();
-                let read = Operation::Read { after, most_bytes: PAGE_BYTES, selection };
-                let page = read.submit::<Option<Page>>(client, partition).await.ok()???;
-                if page.entries.iter().any(Entry::writes_row) {
+                let read =
+                    Operation::read(client, (partition, after), PAGE_BYTES, selection.clone());
+                let mut page = read.await.ok()???;
+                if page.take_all().ok()?.iter().any(Entry::writes_row) {
                     return None;
                 }
                 after = page.through;

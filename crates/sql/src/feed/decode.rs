@@ -6,11 +6,11 @@ use std::rc::Rc;
 
 use shardline_value::{Context, Lsn, Result, SqlError, Type};
 
-use super::outbox::{Selection, Share};
+use super::page::{Selection, Share};
 use crate::cache::{Database, Relation};
 use crate::catalog::{Oid, Operation, Published, Table};
 use crate::execute::{Frame, Row};
-use crate::plan::{Expr, Op};
+use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
 use crate::{bind, refuse};
 
@@ -245,7 +245,7 @@ impl Sent {
     /// The share that its filter confines it to.
     fn share(&self) -> Option<Share> {
         let [Rule { filter: Some(filter), .. }] = &self.rules[..] else { return None };
-        let [share, number] = arguments(filter, "=")? else { return None };
+        let (share, Comparison::Equal, number) = filter.readings().next()? else { return None };
         let [column, count] = arguments(share, "shardline_share")? else { return None };
         let constant = |it: &Expr| match it {
             Expr::Constant(value) => u32::try_from(value.as_int()?).ok(),

@@ -11,7 +11,7 @@ use shardline_transaction::{Catalog, Client, PartitionId};
 use shardline_value::Result;
 
 use super::merge::invalidated;
-use super::outbox::{Page, Selection};
+use super::page::Selection;
 use super::{Event, Operation};
 use crate::cache::Database;
 use crate::catalog::{Oid, RowChange, Schema, SchemaRows};
@@ -45,11 +45,10 @@ impl History {
         let end = Position::after(Operation::now(client).await?);
         let (mut after, mut later) = (Position::after(start), Vec::new());
         while after < end {
-            let selection = Selection::default();
-            let read = Operation::Read { after, most_bytes: PAGE_BYTES, selection };
-            let page = read.submit::<Option<Page>>(client, PartitionId::SYSTEM).await?;
-            let page = page.map(|it| it.ok_or_else(invalidated)).transpose()?;
-            for entry in page.iter().flat_map(|page| &page.entries) {
+            let cursor = (PartitionId::SYSTEM, after);
+            let page = Operation::read(client, cursor, PAGE_BYTES, Selection::default()).await?;
+            let mut page = page.map(|it| it.ok_or_else(invalidated)).transpose()?;
+            for entry in page.as_mut().map_or(Ok(Vec::new()), |it| it.take_all())? {
                 if let Event::Schema(changes) = entry.event()? {
                     later.push((entry.key.0, changes));
                 }

@@ -6,6 +6,7 @@
 //! Each shard is asked once for all its partitions, and answers when they have something new.
 
 use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Result, SqlError};
 
-use super::outbox::{Entry, Key, Operation, Page, Pages, Selection};
+use super::Operation;
+use super::page::{Entry, Key, Pages, Selection};
 use crate::error;
 
 /// Between polls of a partition that had nothing more, before cluster version 4.
@@ -43,6 +45,7 @@ pub struct Merge {
 }
 
 struct Source {
+    /// The next entry of each page.
     entries: VecDeque<Entry>,
     through: Position,
     has_more: bool,
@@ -61,7 +64,7 @@ impl Source {
     }
 
     fn is_short(&self, page_bytes: usize) -> bool {
-        self.entries.iter().map(Entry::bytes).sum::<usize>() < page_bytes / 2
+        self.entries.iter().map(Entry::bytes_left).sum::<usize>() < page_bytes / 2
     }
 
     /// The last timestamp of which it has fetched every event.
@@ -109,21 +112,27 @@ impl Merge {
     }
 
     /// `None` if it must `fetch` first.
-    pub fn next(&mut self) -> Option<Entry> {
-        loop {
-            self.heads.peek().filter(|Reverse(((next, ..), _))| *next <= self.resolved)?;
-            let Reverse((_, at)) = self.heads.pop()?;
-            let source = &mut self.sources[at];
-            let entry = source.entries.pop_front()?;
+    #[inline]
+    pub fn next(&mut self) -> Result<Option<Entry>> {
+        while let Some(mut head) = self.heads.peek_mut().filter(|it| it.0.0.0 <= self.resolved) {
+            let source = &mut self.sources[head.0.1];
+            let entry = match source.entries[0].next()? {
+                Some(next) => std::mem::replace(&mut source.entries[0], next),
+                None => source.entries.pop_front().expect("it was just seen"),
+            };
             match source.entries.front() {
-                Some(next) => self.heads.push(Reverse((next.key, at))),
-                None => self.resolved = self.resolved.min(source.resolved()),
+                Some(next) => head.0.0 = next.key,
+                None => {
+                    PeekMut::pop(head);
+                    self.resolved = self.resolved.min(source.resolved());
+                }
             }
             if self.skipped.is_none_or(|skipped| entry.key > skipped) {
                 self.last = Some(entry.key);
-                return Some(entry);
+                return Ok(Some(entry));
             }
         }
+        Ok(None)
     }
 
     /// The partitions that are running short, in groups that one request can serve.
@@ -167,8 +176,7 @@ impl Merge {
                     .submit(client, first)
                     .await;
             }
-            let read = Operation::Read { after, most_bytes, selection };
-            let page = read.submit::<Option<Page>>(client, first).await?;
+            let page = Operation::read(client, (first, after), most_bytes, selection).await?;
             Ok(page.map(|page| Pages(None, vec![(first, page)])))
         });
         let mut answers = answers.buffer_unordered(REQUESTS_AT_ONCE);
@@ -176,9 +184,9 @@ impl Merge {
             let Some(Pages(shard, pages)) = answer? else { continue };
             let mut partition_count = 0;
             for (partition, page) in pages {
-                let (page, source) =
+                let (mut page, source) =
                     (page.ok_or_else(invalidated)?, &mut self.sources[partition.index()]);
-                source.entries.extend(page.entries);
+                source.entries.extend(page.take_first()?);
                 (source.has_more, source.shard) = (page.is_full, shard);
                 source.through = page.through.max(source.through);
                 partition_count = page.partition_count.max(partition_count);

@@ -15,6 +15,7 @@ mod history;
 mod lsn;
 mod merge;
 mod outbox;
+mod page;
 mod retention;
 mod stream;
 
@@ -91,10 +92,14 @@ pub enum Change<'a> {
 
 /// The table of an encoded event, if it is a row's.
 pub(crate) fn table_of(event: &[u8]) -> Option<Oid> {
-    match postcard::from_bytes(event).ok()? {
-        (Order(..), Event::Row { table, .. }) => Some(table),
-        _ => None,
-    }
+    head_of(event).map(|(table, _)| table)
+}
+
+/// The same with its hash. It reads only the number of the variant, and those two fields.
+#[inline]
+fn head_of(event: &[u8]) -> Option<(Oid, Option<u32>)> {
+    let (Order(..), rest) = postcard::take_from_bytes(event).ok()?;
+    postcard::from_bytes(rest.strip_prefix(&[0])?).ok()
 }
 
 /// The table and the key of the row that an encoded event has written, if any.

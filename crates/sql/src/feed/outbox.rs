@@ -1,18 +1,19 @@
 //! The jobs that read and trim one partition's outbox.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use shardline_transaction::feed::{Position, Served, Timestamp};
+use shardline_transaction::feed::{Position, Timestamp};
 use shardline_transaction::{Client, Failure, PartitionId, Txn};
 use shardline_value::{Lsn, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Event, Order, position_after};
+use super::page::{Page, Pages, Selection};
+use super::position_after;
 use crate::catalog::Oid;
 use crate::execute::Flow;
 use crate::job::{self, Job};
@@ -60,9 +61,9 @@ impl Delivery {
             return Ok(false);
         }
         for (event, count) in filed.after(through).zip(1..) {
-            let changed = super::row_of(&event).filter(|it| it.0 == table);
+            let changed = super::row_of(event).filter(|it| it.0 == table);
             if changed.is_some_and(|(_, key)| keys.contains(key))
-                || super::rewrites(&event, table)
+                || super::rewrites(event, table)
                 || count > Self::MOST_EVENTS
             {
                 return Ok(false);
@@ -87,7 +88,7 @@ impl Written {
     pub async fn after(txn: &Txn, table: Oid, start: Timestamp) -> Flow<Written> {
         let (filed, mut hashes) = (txn.filed_events()?, BTreeSet::new());
         for (event, count) in filed.after(start).zip(1..) {
-            let changed = super::row_of(&event).filter(|it| it.0 == table);
+            let changed = super::row_of(event).filter(|it| it.0 == table);
             hashes.extend(changed.map(|(_, key)| xxh3_64(key)));
             if count % Delivery::EVENTS_A_TURN == 0 {
                 txn.rest(Duration::ZERO).await?;
@@ -109,72 +110,6 @@ impl Written {
 /// How far a partition is trimmed, and how far it has dropped the rows of single tables.
 pub type Losses = (Timestamp, Vec<(u32, Timestamp)>);
 
-/// The tables whose rows a reader wants. The partitions leave out the rest, so that several
-/// consumers can share a rate that one node could not take in.
-#[derive(Clone, Default, Deserialize, PartialEq, Serialize)]
-pub struct Selection(pub BTreeMap<Oid, Option<Share>>);
-
-/// The rows for which `shardline_share(distribution column, count) = number`.
-#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
-pub struct Share {
-    pub number: u32,
-    pub count: u32,
-}
-
-#[derive(Deserialize, Serialize)]
-pub struct Page {
-    pub entries: Vec<Entry>,
-    pub through: Position,
-    /// Whether more may be ready at once.
-    pub is_full: bool,
-    pub partition_count: u32,
-}
-
-/// Who has answered, and for which partitions. Since cluster version 4.
-#[derive(Deserialize, Serialize)]
-pub struct Pages(pub Option<u16>, pub Vec<(PartitionId, Option<Page>)>);
-
-/// An event's place in the whole feed.
-pub type Key = (Timestamp, u128, Order);
-
-#[derive(Deserialize, Serialize)]
-pub struct Entry {
-    pub key: Key,
-    bytes: ByteBuf,
-    /// For an addition, the row before and after.
-    pub rows: Option<(ByteBuf, ByteBuf)>,
-}
-
-impl Entry {
-    pub fn bytes(&self) -> usize {
-        size_of::<Key>()
-            + self.bytes.len()
-            + self.rows.as_ref().map_or(0, |(old, new)| old.len() + new.len())
-    }
-
-    pub fn writes_row(&self) -> bool {
-        super::row_of(&self.bytes).is_some()
-    }
-
-    pub fn event(&self) -> Result<Event<'_>> {
-        job::decode::<(Order, Event)>(&self.bytes).map(|(_, event)| event)
-    }
-}
-
-impl Selection {
-    fn has(&self, event: &Event) -> bool {
-        let Event::Row { table, .. } = event else { return true };
-        self.0.get(table).is_some_and(|share| share.is_none_or(|it| it.has(event)))
-    }
-}
-
-impl Share {
-    fn has(self, event: &Event) -> bool {
-        let Event::Row { hash: Some(hash), .. } = event else { return true };
-        hash.checked_rem(self.count) == Some(self.number)
-    }
-}
-
 impl Operation {
     fn to_job(&self) -> Vec<u8> {
         Job::Feed(Cow::Borrowed(self)).alone()
@@ -193,6 +128,18 @@ impl Operation {
         }
     }
 
+    /// The inner `None` is for events that have been dropped.
+    pub(super) async fn read(
+        client: &Client,
+        (partition, after): (PartitionId, Position),
+        most_bytes: usize,
+        selection: Selection,
+    ) -> Result<Option<Option<Page>>> {
+        let read = Operation::Read { after, most_bytes, selection };
+        let page = read.submit::<Option<Page<_>>>(client, partition).await?;
+        Ok(page.map(|it| it.map(Page::from_listed)))
+    }
+
     /// A timestamp above that of every transaction that has committed, and below any that is yet to begin.
     pub async fn now(client: &Client) -> Result<Timestamp> {
         let timestamp = Operation::Snapshot.submit(client, client.nearby()).await?.flatten();
@@ -201,24 +148,26 @@ impl Operation {
 
     pub async fn run(&self, txn: &Txn) -> Flow<Vec<u8>> {
         Ok(match self {
-            Operation::Read { after, most_bytes, selection } => {
-                let served = (txn.events(*after, *most_bytes)?, txn.dropped_topics()?);
-                job::encode_big(&page(served, *after, *most_bytes, selection)?, *most_bytes)
+            &Operation::Read { after, most_bytes, ref selection } => {
+                let (found, dropped) = (txn.events(after, most_bytes)?, txn.dropped_topics()?);
+                let page = selection.page(found, &dropped, after, most_bytes);
+                job::encode_big(&page.map(Page::into_listed).transpose()?, most_bytes)
             }
             &Operation::Pull { ref cursors, most_bytes, ref selection } => {
                 txn.await_closing(cursors).await?;
-                let mut pages = Vec::new();
+                let (mut pages, mut bytes) = (Vec::new(), 0);
                 for &(partition, after) in cursors {
-                    let Some(served) = txn.closed_events(partition, after, most_bytes) else {
-                        continue;
-                    };
-                    let page = page(served, after, most_bytes, selection)?;
+                    let Some(outbox) = txn.closed_outbox(partition, after) else { continue };
+                    let (found, dropped) =
+                        (outbox.events(after, most_bytes), outbox.dropped_topics());
+                    let page = selection.page(found, &dropped, after, most_bytes);
                     if page.as_ref().is_some_and(|it| it.is_full) {
                         txn.rest(Duration::ZERO).await?;
                     }
+                    bytes += page.as_ref().map_or(0, Page::bytes);
                     pages.push((partition, page));
                 }
-                job::encode(&Pages(Some(txn.client().shard().0), pages))
+                job::encode_big(&Pages(Some(txn.client().shard().0), pages), bytes)
             }
             Operation::Trim(through) => {
                 txn.trim_events(*through)?;
@@ -249,34 +198,4 @@ pub fn snapshot_job() -> Vec<u8> {
 pub fn snapshot_position(reply: &[u8]) -> Result<Lsn> {
     let late = || error!(ACTIVE_SQL_TRANSACTION, "a snapshot must be taken before any query");
     job::decode::<Option<Timestamp>>(reply)?.map(position_after).ok_or_else(late)
-}
-
-fn page(
-    (found, dropped): Served,
-    after: Position,
-    most_bytes: usize,
-    selection: &Selection,
-) -> Flow<Option<Page>> {
-    let Some(found) = found else { return Ok(None) };
-    let is_missed = |&(table, through): &(u32, Timestamp)| {
-        after < Position::after(through) && selection.0.contains_key(&Oid(table))
-    };
-    if dropped.iter().any(is_missed) {
-        return Ok(None);
-    }
-    let (mut entries, mut bytes) = (Vec::new(), 0);
-    for event in found.events {
-        bytes += event.bytes.len() + size_of::<Position>();
-        let (order, decoded) = job::decode(&event.bytes)?;
-        let key = (event.position.timestamp, event.position.transaction, order);
-        if selection.has(&decoded) {
-            entries.push(Entry {
-                key,
-                bytes: ByteBuf::from(event.bytes),
-                rows: event.rows.map(|(old, new)| (old.into_vec().into(), new.into_vec().into())),
-            });
-        }
-    }
-    let (through, partition_count) = (found.through, found.partition_count);
-    Ok(Some(Page { entries, through, is_full: bytes >= most_bytes / 4, partition_count }))
 }

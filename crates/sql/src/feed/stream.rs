@@ -10,7 +10,7 @@ use shardline_value::{Lsn, Result, SqlError};
 use super::decode::Decoder;
 use super::history::History;
 use super::merge::Merge;
-use super::outbox::Entry;
+use super::page::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
 use crate::cache::Database;
@@ -85,15 +85,18 @@ impl FeedStream {
     /// It may have no messages.
     pub async fn next_batch(&mut self) -> Result<FeedBatch> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_BYTES
-            && let Some(entry) = self.merge.next()
-        {
-            bytes += entry.bytes();
-            self.end_before(entry.key.0, &mut batch);
-            if let Some(message) = guard(|| self.decode(&entry))?? {
-                self.send(entry.key.0, message, &mut batch);
+        guard(|| {
+            while bytes < BATCH_BYTES
+                && let Some(entry) = self.merge.next()?
+            {
+                bytes += entry.bytes();
+                self.end_before(entry.key.0, &mut batch);
+                if let Some(message) = self.decode(&entry)? {
+                    self.send(entry.key.0, message, &mut batch);
+                }
             }
-        }
+            Ok::<_, SqlError>(())
+        })??;
         if bytes == 0 {
             self.merge.fetch().await?;
         }
@@ -149,10 +152,9 @@ impl FeedStream {
                     | Change::Withdrawal(old) => [stored(old), None],
                     Change::Addition(key) => {
                         let (old, new) = entry
-                            .rows
-                            .as_ref()
+                            .rows()
                             .ok_or_else(|| SqlError::internal("an addition has no values"))?;
-                        [old, new].map(|row| Some((&key[..], &row[..])))
+                        [old, new].map(|row| Some((&key[..], row)))
                     }
                 };
                 return self.decoder.row(table, operation, versions, is_expiry);

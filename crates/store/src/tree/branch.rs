@@ -105,6 +105,14 @@ impl Branch {
         }
     }
 
+    /// Returns the one in which the key belongs.
+    pub fn drop_children_before(&mut self, key: &[u8]) -> &mut Node {
+        let index = self.route(key);
+        self.children.drain(..index);
+        self.separators = self.separators.iter().skip(index).collect();
+        &mut self.children[0]
+    }
+
     fn join_with_next(&self, index: usize) -> Option<Node> {
         let between = self.separator(index)?;
         match (&self.children[index], &self.children[index + 1]) {

@@ -200,6 +200,10 @@ impl Leaf {
         }
     }
 
+    pub fn keep_from(&mut self, key: &[u8]) {
+        *self = Leaf::pack(&Vec::from_iter(self.rows().filter(|row| row.0 >= key)), Spare::Little);
+    }
+
     /// Only if the result has room to spare, or the next insert could split it again.
     pub fn join(&self, right: &Leaf) -> Option<Leaf> {
         (self.content() + right.content() <= MAX_CONTENT * 3 / 4).then(|| {

@@ -169,6 +169,22 @@ impl Tree {
             self.payload -= key.len() + old.len();
             see(old);
         });
+        self.shrink_root();
+    }
+
+    /// It drops whole leaves, and so costs a small part of what removing each row would.
+    pub fn remove_below(&mut self, key: &[u8]) {
+        let sizes = self.range(&[], Some(key)).map(|(key, value)| key.len() + value.len());
+        let (count, bytes) = sizes.fold((0, 0), |(count, bytes), size| (count + 1, bytes + size));
+        (self.len, self.payload) = (self.len - count, self.payload - bytes);
+        let first = self.range(key, None).next().map(|(key, _)| key.to_vec());
+        if let Some((root, first)) = self.root.as_mut().zip(first) {
+            root.keep_from(&first);
+        }
+        self.shrink_root();
+    }
+
+    fn shrink_root(&mut self) {
         if self.len == 0 {
             self.root = None;
         }
@@ -218,6 +234,14 @@ impl Node {
                 branch.adopt(index, siblings);
                 branch.split_if_overfull(is_last).into_iter().collect()
             }
+        }
+    }
+
+    /// The key must be present, so that no node is left empty.
+    fn keep_from(&mut self, key: &[u8]) {
+        match self {
+            Node::Leaf(leaf) => leaf.keep_from(key),
+            Node::Branch(branch) => Arc::make_mut(branch).drop_children_before(key).keep_from(key),
         }
     }
 

@@ -110,7 +110,9 @@ impl Draft {
                 BatchChange::Put(space, key, _) | BatchChange::Delete(space, key) => {
                     changed.entry(space).or_default().push((key, None));
                 }
-                BatchChange::Clear(space) | BatchChange::Swap(space, _) => spaces.push(space),
+                BatchChange::Clear(space)
+                | BatchChange::DeleteBelow(space, _)
+                | BatchChange::Swap(space, _) => spaces.push(space),
                 BatchChange::Slot(..) => {}
             }
         }
@@ -374,7 +376,7 @@ fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
                 writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
             }
             BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
-            BatchChange::Swap(..) | BatchChange::Slot(..) => {}
+            BatchChange::Swap(..) | BatchChange::Slot(..) | BatchChange::DeleteBelow(..) => {}
             BatchChange::Clear(space) => {
                 let prefix = space.0.to_be_bytes();
                 let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);

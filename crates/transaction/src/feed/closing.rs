@@ -4,16 +4,18 @@
 //! facts, which any number of readers can be given without a record or a confirmation each. A reader's
 //! request is its credit: it waits here, and is answered once there is something new.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_replication::{Barrier, PartitionId, Replication, Time};
+use shardline_store::Rows;
 
 use super::overflow::dropped_in;
 use super::read::read;
 use super::{Events, Position, Timestamp};
 use crate::participant::primary::Primary;
 use crate::timeouts::{FAILOVER, TICK};
-use crate::{Abort, Txn};
+use crate::{Abort, Engine, Txn};
 
 /// Between a partition's closings.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -31,8 +33,26 @@ pub(crate) struct Closing {
     next_at: Time,
 }
 
-/// A partition's next events, unless some have been trimmed, and its [`Txn::dropped_topics`].
-pub type Served = (Option<Events>, Vec<(u32, Timestamp)>);
+/// A pinned view of a partition's events, up to the timestamp that it has closed.
+pub struct ClosedOutbox {
+    rows: Rows,
+    closed: Closed,
+    engine: Rc<dyn Engine>,
+}
+
+impl ClosedOutbox {
+    /// Up to about so many bytes. None if some have been trimmed.
+    pub fn events(&self, after: Position, most_bytes: usize) -> Option<Events<&[u8]>> {
+        let Closed { resolved, partition_count } = self.closed;
+        let (events, through) = read(&self.rows, (after, resolved), most_bytes, &*self.engine)?;
+        Some(Events { events, through, partition_count })
+    }
+
+    /// See [`Txn::dropped_topics`].
+    pub fn dropped_topics(&self) -> Vec<(u32, Timestamp)> {
+        dropped_in(&self.rows).collect()
+    }
+}
 
 impl Primary {
     /// Returns how long to wait before asking again, unless it is closed beyond this position.
@@ -73,19 +93,13 @@ impl Txn {
         }
     }
 
-    /// Up to about so many bytes. None if this shard has closed nothing after the position.
-    pub fn closed_events(
-        &self,
-        partition: PartitionId,
-        after: Position,
-        most_bytes: usize,
-    ) -> Option<Served> {
+    /// None if this shard has closed nothing after the position.
+    pub fn closed_outbox(&self, partition: PartitionId, after: Position) -> Option<ClosedOutbox> {
         let state = self.shared.state();
         let primary = state.primaries.get(&partition)?;
-        let Closed { resolved, partition_count } = primary.outbox.closing.done?;
-        let rows = (after < Position::after(resolved)).then(|| primary.rows(&state.replication))?;
-        let found = read(rows, (after, resolved), most_bytes, &*state.engine);
-        let events = found.map(|(events, through)| Events { events, through, partition_count });
-        Some((events, dropped_in(rows).collect()))
+        let closed =
+            primary.outbox.closing.done.filter(|it| after < Position::after(it.resolved))?;
+        let rows = primary.rows(&state.replication).without_slots();
+        Some(ClosedOutbox { rows, closed, engine: state.engine.clone() })
     }
 }

@@ -17,10 +17,11 @@
 pub(crate) mod clock;
 mod closing;
 pub(crate) mod exchange;
+mod filing;
 pub(crate) mod floor;
 mod lane;
 mod marks;
-mod oracle;
+pub(crate) mod oracle;
 pub(crate) mod order;
 pub(crate) mod outbox;
 mod overflow;
@@ -33,7 +34,7 @@ pub(crate) mod width;
 use std::cell::Cell;
 
 pub use clock::Timestamp;
-pub use closing::Served;
+pub use closing::ClosedOutbox;
 pub use lane::{Lane, Span};
 pub use outbox::Room;
 pub use read::Filed;
@@ -58,6 +59,8 @@ pub(crate) struct Feed {
     pub siblings: siblings::Siblings,
     /// How many bytes of them small transactions have added since it held under twice that.
     events_over_limit: usize,
+    /// How many they may add before it looks again at how many it holds.
+    unchecked_events: usize,
     is_dropping_events: bool,
     /// It drops none before this; see `overflow`.
     keeps_events_until: Time,
@@ -75,6 +78,7 @@ impl Default for Feed {
             event_limit: 1 << 30,
             siblings: siblings::Siblings::default(),
             events_over_limit: 0,
+            unchecked_events: 0,
             is_dropping_events: false,
             keeps_events_until: Time::default(),
         }
@@ -87,7 +91,7 @@ impl Feed {
     }
 
     pub fn set_event_limit(&mut self, bytes: usize) {
-        self.event_limit = bytes;
+        (self.event_limit, self.unchecked_events) = (bytes, 0);
     }
 
     /// Returns false if a task is dropping events already.
@@ -113,18 +117,30 @@ impl Position {
 }
 
 #[derive(Clone, Debug)]
-pub struct Event {
+pub struct Event<B = Vec<u8>> {
     pub position: Position,
-    pub bytes: Vec<u8>,
+    pub bytes: B,
     /// For an addition: its row before and after, had all commits been applied in timestamp order.
-    pub rows: Option<(Row, Row)>,
+    pub rows: Option<Box<(Row, Row)>>,
 }
 
 #[derive(Clone, Debug)]
-pub struct Events {
-    pub events: Vec<Event>,
+pub struct Events<B = Vec<u8>> {
+    pub events: Vec<Event<B>>,
     /// The partition has no others up to here, and never will.
     pub through: Position,
     /// Any partition with a higher number has no events up to there either.
     pub partition_count: u32,
+}
+
+impl Events<&[u8]> {
+    pub fn into_owned(self) -> Events {
+        let Events { events, through, partition_count } = self;
+        let own = |it: Event<&[u8]>| Event {
+            position: it.position,
+            bytes: it.bytes.into(),
+            rows: it.rows,
+        };
+        Events { events: events.into_iter().map(own).collect(), through, partition_count }
+    }
 }

@@ -3,19 +3,23 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Replication, Time};
+use serde_bytes::Bytes;
+use shardline_replication::{ClusterVersion, PartitionId, Replication, Time, encode_into};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
 use super::closing::Closing;
+use super::filing::{
+    Addition, Commit, Published, commit_key, commits_from, event_key, index_in, oldest_in,
+    sliced_events, split_commit_key,
+};
 use super::marks::Marks;
 use super::overflow::forget_dropped;
 use super::shared::{forget_sizes, shared_bytes_in};
-use crate::ids::{AttemptId, COMMITS, EVENTS, Key, Row};
-use crate::message::{Bytes, encode};
+use crate::ids::{AttemptId, COMMITS, EVENTS, Key};
+use crate::message::encode;
 use crate::participant::primary::Primary;
-use crate::participant::writes::{Change, Deltas, Writes};
+use crate::participant::writes::{Change, Writes};
 use crate::state::State;
 use crate::timeouts::{FEED_GRACE, GIVE_UP, POLL};
 use crate::{Abort, Claim, Txn};
@@ -23,6 +27,7 @@ use crate::{Abort, Claim, Txn};
 const TRIMMED: &[u8] = b"trimmed";
 /// How many rows a partition deletes at a time.
 const SWEPT_AT_ONCE: usize = 8192;
+const KEPT_ROW_BYTES: usize = 512;
 /// A transaction is small if so many like it would fit in a node's limit.
 const SMALL_SHARE: usize = 64;
 /// A node that is short of memory divides its limit by this.
@@ -42,6 +47,8 @@ pub(crate) struct Outbox {
     pub overdue: Timestamp,
     /// About how much of it every reader needs.
     pub shared_bytes: usize,
+    /// Only its buffer is kept.
+    spare_row: Cell<Vec<u8>>,
     pub(super) closing: Closing,
     pub(super) marks: Marks,
     pub has_held_shares: bool,
@@ -70,66 +77,6 @@ impl Outbox {
             self.overdue = then;
         }
     }
-}
-
-/// An event as it is written.
-#[derive(Deserialize, Serialize)]
-pub(super) struct Published {
-    pub bytes: Bytes,
-    pub addition: Option<Addition>,
-}
-
-#[derive(Deserialize, Serialize)]
-pub(super) struct Addition {
-    pub key: Key,
-    /// All that the transaction had added to the row, before and after.
-    pub before: Deltas,
-    pub after: Deltas,
-    /// If the row is lent. Only its last agent then knows what it was.
-    pub row: Option<Bytes>,
-}
-
-/// A transaction's part in one partition's feed, filed by its timestamp and attempt.
-#[derive(Deserialize, Serialize)]
-pub(super) struct Commit {
-    /// Outcomes arrive out of order. Those that this one has overtaken are above the first of these,
-    /// and those that have overtaken it are below the second, which also gives the order of arrival.
-    pub resolved: Timestamp,
-    pub applied_at: Timestamp,
-    /// For each row of an addition: what it was when this was applied, and what was then added.
-    pub additions: Vec<(Key, Bytes, Deltas)>,
-    /// By index. A bulky transaction's are in `EVENTS` instead, where its slices have put them.
-    pub events: Vec<(u32, Bytes)>,
-}
-
-pub(super) fn commit_key(timestamp: Timestamp, transaction: u128) -> Vec<u8> {
-    [&timestamp.0.to_be_bytes()[..], &transaction.to_be_bytes()].concat()
-}
-
-pub(super) fn event_key(transaction: u128, index: u32) -> Vec<u8> {
-    [&transaction.to_be_bytes()[..], &index.to_be_bytes()].concat()
-}
-
-pub(super) fn index_in(event_key: &[u8]) -> u32 {
-    u32::from_be_bytes(*event_key.last_chunk().expect("an event's key"))
-}
-
-/// The commits from a key on, with their timestamps and transactions.
-pub(super) fn commits_from<'a>(
-    rows: &'a Rows,
-    from: &[u8],
-) -> impl Iterator<Item = (Timestamp, u128, Commit)> + use<'a> {
-    rows.tree(COMMITS).range(from, None).map(|(key, row)| {
-        let timestamp = u64::from_be_bytes(*key.first_chunk().expect("a commit's key"));
-        let transaction = u128::from_be_bytes(*key.last_chunk().expect("a commit's key"));
-        let commit = postcard::from_bytes(row).expect("a commit is as it was written");
-        (Timestamp(timestamp), transaction, commit)
-    })
-}
-
-pub(super) fn oldest_in(rows: &Rows) -> Option<Timestamp> {
-    let (key, _) = rows.tree(COMMITS).range(&[], None).next()?;
-    Some(Timestamp(u64::from_be_bytes(*key.first_chunk().expect("a commit's key"))))
 }
 
 pub(super) fn trimmed_in(rows: &Rows) -> Timestamp {
@@ -169,22 +116,29 @@ impl Txn {
             let undone = claims.iter().map(|claim| (claim.column, claim.delta.wrapping_neg()));
             let before = after.iter().copied().chain(undone).collect();
             writes.published.get_or_insert_default().extend(row.is_none().then(|| key.clone()));
-            Some(Addition { key, before, after, row })
+            Some(Box::new(Addition { key, before, after, row }))
         });
     }
 
     /// If the branch is gone, the job hears of it at its next read or at its commit.
-    fn write_event(&self, event: &[u8], addition: impl FnOnce(&mut Writes) -> Option<Addition>) {
-        let engine = self.shared.state().engine.clone();
+    fn write_event(
+        &self,
+        event: &[u8],
+        addition: impl FnOnce(&mut Writes) -> Option<Box<Addition>>,
+    ) {
+        let topic = self.shared.state().engine.topic(event);
         let _ = self.with_writes(|writes| {
-            let published = Published { bytes: Bytes(event.to_vec()), addition: addition(writes) };
+            let published = Published { bytes: Bytes::new(event), addition: addition(writes) };
             let key = Key::new(EVENTS, &event_key(self.id(), writes.mark() as u32));
             writes.published.get_or_insert_default();
             writes.event_count = writes.event_count.saturating_add(1);
             let before = writes.event_bytes();
-            writes.set(key, Change::Put(Row::from_vec(encode(&published))));
+            writes.set(key, Change::Put(published.encode()));
             let added = writes.event_bytes() - before;
-            *writes.topic_bytes.entry(engine.topic(event)).or_default() += added;
+            match writes.topic_bytes.iter_mut().rfind(|it| it.0 == topic) {
+                Some((_, bytes)) => *bytes += added,
+                None => writes.topic_bytes.push((topic, added)),
+            }
         });
     }
 
@@ -201,16 +155,29 @@ impl Txn {
         read.map(|it| it.1).sum::<usize>() as f64 * scale > (state.feed.event_limit / 2) as f64
     }
 
-    /// For the end of a job that may have published. Waits until this node has room for more events.
-    pub async fn wait_for_outbox(&self) -> Result<Room, Abort> {
+    /// For the end of a job that may have published. Returns how many bytes it must `wait_for_outbox`
+    /// to take, unless they surely fit.
+    #[inline]
+    pub fn doubtful_event_bytes(&self) -> Result<Option<usize>, Abort> {
         // A last agent's run holds a hot row, and its first run has waited already.
         if self.here().is_none() || self.rerun.is_some() {
-            return Ok(Room::Enough);
+            return Ok(None);
         }
-        let new = self.with_branch(|branch| branch.writes.take_new_event_bytes())?;
-        if new == 0 {
-            return Ok(Room::Enough);
+        let (new, own) =
+            self.with_branch(|it| (it.writes.take_new_event_bytes(), it.writes.event_bytes()))?;
+        let state = &mut *self.shared.state();
+        let left = state.feed.unchecked_events;
+        // So the transaction is small even if it has as many in each of the shard's partitions.
+        if new > 0 && own.max(new).saturating_mul(state.primaries.len().max(1)) > left {
+            return Ok(Some(new));
         }
+        state.feed.unchecked_events = left - new;
+        state.feed.siblings.unreported += new;
+        Ok(None)
+    }
+
+    /// Waits until this node has room for more events.
+    pub async fn wait_for_outbox(&self, new: usize) -> Result<Room, Abort> {
         let deadline = self.shared.state().now() + GIVE_UP;
         loop {
             {
@@ -228,6 +195,8 @@ impl Txn {
                 if held <= limit.saturating_mul(2) {
                     state.feed.events_over_limit = 0;
                 }
+                state.feed.unchecked_events =
+                    if held <= limit { state.part_of(limit / SMALL_SHARE) } else { 0 };
                 if is_small && state.feed.events_over_limit <= state.part_of(limit) {
                     state.feed.events_over_limit += new;
                     return Ok(Room::Enough);
@@ -282,40 +251,41 @@ impl Writes {
             .for_each(|all| all.retain(|it| replaced.binary_search(it).is_err()));
         self.rewrite_events(|event| {
             let mut event: Published = postcard::from_bytes(event).ok()?;
-            let Addition { key, row, .. } = event.addition.as_mut()?;
+            let Addition { key, row, .. } = event.addition.as_deref_mut()?;
             replaced.binary_search(key).ok()?;
-            *row = Some(Bytes(rows.get(key.space(), key.bytes())?.to_vec()));
+            *row = Some(crate::message::Bytes(rows.get(key.space(), key.bytes())?.to_vec()));
             Some(encode(&event))
         });
     }
 }
 
 impl Primary {
-    /// The row that files a commit's events, if it has any. `row_of` gives rows as they are before it.
-    pub fn filed<'a>(
+    /// Gives `put` the row that files a commit's events, if it has any. `row_of` gives rows as they are before it.
+    #[inline]
+    pub fn file<'a>(
         &self,
-        timestamp: Timestamp,
-        attempt: AttemptId,
+        (timestamp, attempt): (Timestamp, AttemptId),
         writes: &Writes,
         row_of: impl Fn(&Key) -> Option<&'a [u8]>,
-    ) -> Option<(Key, Vec<u8>)> {
-        let additions = writes.published.as_ref()?.iter().filter_map(|key| {
-            Some((
-                key.clone(),
-                Bytes(row_of(key)?.to_vec()),
-                writes.deltas(key).unwrap_or_default(),
-            ))
-        });
+        put: impl FnOnce(Space, &[u8], &[u8]),
+    ) {
+        let Some(added_to) = &writes.published else { return };
         assert!(timestamp > self.outbox.resolved, "nothing commits below the resolved timestamp");
-        let events = writes.events().map(|(key, row)| (index_in(key), Bytes(row.to_vec())));
-        let commit = Commit {
-            resolved: self.outbox.resolved,
-            applied_at: self.clock.tick(),
-            additions: additions.collect(),
-            events: events.collect(),
-        };
-        let key = commit_key(timestamp, u128::from_be_bytes(attempt.key()));
-        Some((Key::new(COMMITS, &key), encode(&commit)))
+        let (resolved, applied_at) = (self.outbox.resolved, self.clock.tick());
+        let (additions, events) = Default::default();
+        let mut commit = Commit { resolved, applied_at, additions, events };
+        for key in added_to {
+            let deltas = writes.deltas(key).unwrap_or_default();
+            commit.additions.extend(row_of(key).map(|row| (key.clone(), Bytes::new(row), deltas)));
+        }
+        writes.events().for_each(|(key, row)| commit.events.push((index_in(key), Bytes::new(row))));
+        let mut row = self.outbox.spare_row.take();
+        encode_into(&commit, &mut row);
+        put(COMMITS, &commit_key(timestamp, u128::from_be_bytes(attempt.key())), &row);
+        if row.capacity() <= KEPT_ROW_BYTES {
+            row.clear();
+            self.outbox.spare_row.set(row);
+        }
     }
 
     /// A branch that has yet to prepare will vote with the clock as it is then.
@@ -350,15 +320,26 @@ impl Primary {
     /// Deletes some of the trimmed commits.
     fn sweep_outbox(&mut self, replication: &mut Replication) {
         let (rows, mut batch) = (self.rows(replication), Batch::new());
-        let through = trimmed_in(rows);
-        let commits = rows.tree(COMMITS).range(&[], Some(&commit_key(through, u128::MAX)));
-        let garbage = commits.flat_map(|(key, _)| {
-            let transaction = u128::from_be_bytes(*key.last_chunk().expect("a commit's key"));
-            let (from, to) = (event_key(transaction, 0), event_key(transaction, u32::MAX));
-            let events = rows.tree(EVENTS).range(&from, Some(&to));
-            events.map(|(key, _)| (EVENTS, key)).chain([(COMMITS, key)])
-        });
-        garbage.take(SWEPT_AT_ONCE).for_each(|(space, key)| batch.delete(space, key));
+        let end = commit_key(trimmed_in(rows), u128::MAX);
+        let has_ranges = replication.version() >= ClusterVersion::RELEASE_0_4;
+        let (has_slices, mut room, mut last) = (!rows.tree(EVENTS).is_empty(), SWEPT_AT_ONCE, None);
+        for (key, _) in rows.tree(COMMITS).range(&[], Some(&end)) {
+            if has_slices {
+                for (key, _) in sliced_events(rows, split_commit_key(key).1, 0).take(room) {
+                    batch.delete(EVENTS, key);
+                    room -= 1;
+                }
+            }
+            if room == 0 {
+                break;
+            } else if !has_ranges {
+                batch.delete(COMMITS, key);
+            }
+            (room, last) = (room - 1, Some(key));
+        }
+        if let Some(last) = last.filter(|_| has_ranges) {
+            batch.delete_below(COMMITS, &[last, &[0]].concat());
+        }
         if !batch.is_empty() {
             replication.count("events_swept");
             self.append(replication, batch, false);

@@ -14,7 +14,7 @@ use shardline_replication::PartitionId;
 use shardline_store::{Batch, Rows};
 
 use super::Timestamp;
-use super::outbox::{Commit, Published, commit_key, commits_from, event_key, oldest_in};
+use super::filing::{Published, commit_key, commits_from, oldest_in, sliced_events};
 use crate::ids::{COMMITS, EVENTS, FEED};
 use crate::message::{Body, encode};
 use crate::participant::primary::Primary;
@@ -33,16 +33,7 @@ const OVERHEAD: usize = 64;
 type Weights = BTreeMap<u32, (usize, Timestamp)>;
 
 fn topic_of(event: &[u8], engine: &dyn Engine) -> Option<u32> {
-    let event: Published = postcard::from_bytes(event).expect("an event is as it was written");
-    engine.topic(&event.bytes.0)
-}
-
-pub(super) fn sliced_events(
-    rows: &Rows,
-    transaction: u128,
-) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let (from, to) = (event_key(transaction, 0), event_key(transaction, u32::MAX));
-    rows.tree(EVENTS).range(&from, Some(&to))
+    engine.topic(Published::decode(event).bytes)
 }
 
 /// The topics that have lost events, and up to which timestamp.
@@ -144,8 +135,8 @@ impl Shared {
     async fn weigh(&self, rows: &Rows, weights: &mut Weights) {
         let (engine, mut work) = (self.state().engine.clone(), 0);
         for (_, transaction, commit) in commits_from(rows, &[]) {
-            let inline = commit.events.iter().map(|(_, event)| &event.0[..]);
-            for event in sliced_events(rows, transaction).map(|(_, event)| event).chain(inline) {
+            let inline = commit.events.iter().map(|(_, event)| &event[..]);
+            for event in sliced_events(rows, transaction, 0).map(|(_, event)| event).chain(inline) {
                 if let Some(topic) = topic_of(event, &*engine) {
                     let (bytes, oldest) = weights.entry(topic).or_insert((0, commit.applied_at));
                     (*bytes, *oldest) =
@@ -205,7 +196,7 @@ impl Shared {
                 is_doomed
             };
             let (mut sliced, mut kept) = (0, 0);
-            for (key, event) in sliced_events(rows, transaction) {
+            for (key, event) in sliced_events(rows, transaction, 0) {
                 match is_doomed(&mut doomed, event) {
                     true => doomed.events.push(key.to_vec()),
                     false => kept += 1,
@@ -217,13 +208,13 @@ impl Shared {
                     (doomed, work) = Default::default();
                 }
             }
-            work += commit.events.iter().map(|(_, it)| it.0.len() + OVERHEAD).sum::<usize>();
-            commit.events.retain(|(_, event)| !is_doomed(&mut doomed, &event.0));
+            work += commit.events.iter().map(|(_, it)| it.len() + OVERHEAD).sum::<usize>();
+            commit.events.retain(|(_, event)| !is_doomed(&mut doomed, event));
             let is_needed = kept > 0 || !commit.events.is_empty();
             if commit.events.len() < count || !is_needed && sliced > 0 {
                 doomed
                     .commits
-                    .push((commit_key(timestamp, transaction), is_needed.then_some(commit)));
+                    .push((commit_key(timestamp, transaction), is_needed.then(|| encode(&commit))));
             }
             if work > BYTES_A_TURN {
                 append(&|rows| doomed.to_batch(rows)).await?;
@@ -256,7 +247,7 @@ struct Doomed {
     topics: BTreeMap<u32, Timestamp>,
     events: Vec<Vec<u8>>,
     /// Each with what is left of it.
-    commits: Vec<(Vec<u8>, Option<Commit>)>,
+    commits: Vec<([u8; 24], Option<Vec<u8>>)>,
 }
 
 impl Doomed {
@@ -270,7 +261,7 @@ impl Doomed {
         self.events.iter().for_each(|key| batch.delete(EVENTS, key));
         for (key, left) in self.commits.iter().filter(|it| rows.get(COMMITS, &it.0).is_some()) {
             match left {
-                Some(commit) => batch.put(COMMITS, key, &encode(commit)),
+                Some(commit) => batch.put(COMMITS, key, commit),
                 None => batch.delete(COMMITS, key),
             }
         }

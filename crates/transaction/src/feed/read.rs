@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use shardline_replication::Replication;
 use shardline_store::Rows;
 
-use super::outbox::{
-    Addition, Commit, Published, commit_key, commits_from, event_key, index_in, trimmed_in,
+use super::filing::{
+    Addition, Commit, Published, commit_key, commits_from, index_in, sliced_events,
 };
-use super::overflow::sliced_events;
+use super::outbox::trimmed_in;
 use super::{Event, Events, Position, Timestamp};
 use crate::ids::{EVENTS, Key, Row};
 use crate::participant::primary::Primary;
@@ -45,7 +45,7 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
     let (mut corrections, mut so_far) = (Corrections::default(), FxHashMap::<Key, Sums>::default());
     for (_, transaction, (key, row, deltas)) in &additions {
         let sums = so_far.entry(key.clone()).or_default();
-        corrections.insert((*transaction, key.clone()), (row.0.clone(), sums.clone()));
+        corrections.insert((*transaction, key.clone()), (row.to_vec(), sums.clone()));
         add_to(sums, deltas.iter().copied());
     }
     additions.sort_unstable_by_key(|&(applied_at, ..)| applied_at);
@@ -60,57 +60,66 @@ fn corrections(rows: &Rows, (from, to): (Timestamp, Timestamp)) -> Corrections {
 }
 
 /// Returns the events and how far it has got, unless it needs some that have been trimmed.
-pub(super) fn read(
-    rows: &Rows,
+pub(super) fn read<'a>(
+    rows: &'a Rows,
     (after, resolved): (Position, Timestamp),
     mut room: usize,
     engine: &dyn Engine,
-) -> Option<(Vec<Event>, Position)> {
+) -> Option<(Vec<Event<&'a [u8]>>, Position)> {
     let trimmed = trimmed_in(rows);
     (after >= Position::after(trimmed) || trimmed == Timestamp(0)).then_some(())?;
-    let (mut found, mut through) = (Vec::new(), Position::after(resolved).max(after));
+    let (mut events, mut additions) = (Vec::with_capacity(64), Vec::new());
+    let (mut through, has_slices) =
+        (Position::after(resolved).max(after), !rows.tree(EVENTS).is_empty());
     let mut window = (Timestamp(u64::MAX), Timestamp(0));
     let commits = commits_from(rows, &commit_key(after.timestamp, after.transaction));
-    'full: for (timestamp, transaction, commit) in commits.take_while(|it| it.0 <= resolved) {
-        if !commit.additions.is_empty() {
+    for (timestamp, transaction, commit) in commits {
+        if timestamp > resolved {
+            break;
+        } else if !commit.additions.is_empty() {
             window = (window.0.min(commit.resolved), window.1.max(commit.applied_at));
         }
-        let is_resumed = (timestamp, transaction) == (after.timestamp, after.transaction);
-        let from = event_key(transaction, if is_resumed { after.index } else { 0 });
-        let sliced = rows.tree(EVENTS).range(&from, Some(&event_key(transaction, u32::MAX)));
-        let inline = commit.events.iter().map(|(index, row)| (*index, &row.0[..]));
-        for (index, row) in sliced.map(|(key, row)| (index_in(key), row)).chain(inline) {
+        // Returns whether the page is now full.
+        let mut take = |index, row: &'a [u8]| {
             let position = Position { timestamp, transaction, index };
-            if position > after {
-                let published: Published =
-                    postcard::from_bytes(row).expect("an event is as it was written");
-                found.push((position, published));
-                room = room.saturating_sub(row.len() + OVERHEAD);
-                if room == 0 {
-                    through = position;
-                    break 'full;
-                }
+            if position <= after {
+                return false;
             }
+            let Published { bytes, addition } = Published::decode(row);
+            if let Some(addition) = addition {
+                additions.push((events.len(), addition));
+            }
+            events.push(Event { position, bytes: &bytes[..], rows: None });
+            room = room.saturating_sub(row.len() + OVERHEAD);
+            if room == 0 {
+                through = position;
+            }
+            room == 0
+        };
+        let is_resumed = (timestamp, transaction) == (after.timestamp, after.transaction);
+        let sliced = || sliced_events(rows, transaction, if is_resumed { after.index } else { 0 });
+        if has_slices && sliced().any(|(key, row)| take(index_in(key), row))
+            || commit.events.iter().any(|&(index, row)| take(index, row))
+        {
+            break;
         }
     }
 
     (window.0 >= trimmed).then_some(())?;
     let corrections = corrections(rows, window);
-    let events = found.into_iter().map(|(position, Published { bytes, addition })| {
-        let rows = addition.map(|Addition { key, before, after, row }| {
-            let corrected = || corrections[&(position.transaction, key)].clone();
-            let (row, correction) = row.map_or_else(corrected, |row| (row.0, Sums::new()));
-            let with = |deltas| {
-                let mut sums = correction.clone();
-                add_to(&mut sums, deltas);
-                let add = |row: Vec<u8>, (column, sum)| engine.add_to_counter(&row, column, sum);
-                Row::from_vec(sums.into_iter().filter(|&(_, sum)| sum != 0).fold(row.clone(), add))
-            };
-            (with(before), with(after))
-        });
-        Event { position, bytes: bytes.0, rows }
-    });
-    Some((events.collect(), through))
+    for (at, addition) in additions {
+        let (Addition { key, before, after, row }, event) = (*addition, &mut events[at]);
+        let corrected = || corrections[&(event.position.transaction, key)].clone();
+        let (row, correction) = row.map_or_else(corrected, |row| (row.0, Sums::new()));
+        let with = |deltas| {
+            let mut sums = correction.clone();
+            add_to(&mut sums, deltas);
+            let add = |row: Vec<u8>, (column, sum)| engine.add_to_counter(&row, column, sum);
+            Row::from_vec(sums.into_iter().filter(|&(_, sum)| sum != 0).fold(row.clone(), add))
+        };
+        event.rows = Some(Box::new((with(before), with(after))));
+    }
+    Some((events, through))
 }
 
 /// The events that a partition held at one instant, whether or not they were resolved.
@@ -122,15 +131,13 @@ impl Filed {
         self.1
     }
 
-    pub fn after(&self, timestamp: Timestamp) -> impl Iterator<Item = Vec<u8>> {
-        let bytes = |row: &[u8]| {
-            postcard::from_bytes::<Published>(row).expect("an event is as it was written").bytes.0
-        };
+    pub fn after(&self, timestamp: Timestamp) -> impl Iterator<Item = &[u8]> {
         let commits = commits_from(&self.0, &commit_key(timestamp, u128::MAX));
-        commits.flat_map(move |(_, transaction, commit)| {
-            let sliced = sliced_events(&self.0, transaction).map(move |(_, row)| bytes(row));
-            sliced.chain(commit.events.into_iter().map(move |(_, row)| bytes(&row.0)))
-        })
+        let rows = commits.flat_map(|(_, transaction, commit)| {
+            let sliced = sliced_events(&self.0, transaction, 0).map(|(_, row)| row);
+            sliced.chain(commit.events.into_iter().map(|(_, row)| &row[..]))
+        });
+        rows.map(|row| &Published::decode(row).bytes[..])
     }
 }
 
@@ -174,7 +181,7 @@ impl Txn {
             let (rows, partition_count) =
                 (primary.rows(replication), primary.map(replication).count());
             let (events, through) = read(rows, (after, resolved), most_bytes, &*engine)?;
-            Some(Events { events, through, partition_count })
+            Some(Events { events, through, partition_count }.into_owned())
         })
     }
 }

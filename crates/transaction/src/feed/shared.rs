@@ -7,7 +7,7 @@
 use shardline_store::{Batch, Rows};
 
 use super::Timestamp;
-use super::outbox::event_key;
+use super::filing::event_key;
 use crate::ids::{FEED, Key, Row};
 use crate::participant::writes::Change;
 use crate::timeouts::{GIVE_UP, POLL};

@@ -25,7 +25,7 @@ struct ShardEvents {
 pub(crate) struct Siblings {
     pub node: NodeEvents,
     pub held: usize,
-    unreported: usize,
+    pub(super) unreported: usize,
 }
 
 impl State {

@@ -400,9 +400,9 @@ impl Primary {
         }
         self.clock.observe(stamp.timestamp);
         let row_of = |key: &Key| rows.get(key.space(), key.bytes());
-        if let Some((key, commit)) = self.filed(stamp.timestamp, attempt, &branch.writes, row_of) {
-            batch.put(key.space(), key.bytes(), &commit);
-        }
+        self.file((stamp.timestamp, attempt), &branch.writes, row_of, |space, key, commit| {
+            batch.put(space, key, commit);
+        });
         match branch.is_prepared() {
             // A split follows the log by key, and cannot look into a slot.
             true if self.tail.strong_count() == 0 => {

@@ -86,7 +86,7 @@ pub(crate) struct Writes {
     new_event_bytes: usize,
     /// The size of all that were ever among them, by topic.
     #[serde(skip)]
-    pub topic_bytes: BTreeMap<Option<u32>, usize>,
+    pub topic_bytes: Vec<(Option<u32>, usize)>,
     /// What its claims will weigh in the records that cannot be sliced; see `bulk`.
     #[serde(skip)]
     pub claimed_bytes: usize,
@@ -163,13 +163,13 @@ impl Writes {
         is_staged.set(false);
         let is_plain = changes.capacity() <= FEW
             && dropped.capacity() + shadowed.capacity() + found.capacity() == 0
-            && published.is_none()
-            && topic_bytes.is_empty()
             && index.is_empty();
         if !is_plain {
             return *self = Writes::default();
         }
         changes.clear();
+        topic_bytes.clear();
+        *published = None;
         (
             *slices,
             *bytes,

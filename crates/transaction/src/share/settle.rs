@@ -101,11 +101,10 @@ impl Primary {
             let (writes, stamp): (Writes, Stamp) = postcard::from_bytes(&entry.0).ok()?;
             self.clock.observe(stamp.timestamp);
             self.show_pins(share, stamp, || writes.effects());
-            if let Some((at, commit)) =
-                self.filed(stamp.timestamp, *attempt, &writes, |_| Some(&row))
-            {
-                total.set(at, Change::Put(Row::from_vec(commit)));
-            }
+            let put = |space, at: &[u8], commit: &[u8]| {
+                total.set(Key::new(space, at), Change::Put(Row::from_slice(commit)));
+            };
+            self.file((stamp.timestamp, *attempt), &writes, |_| Some(&row), put);
             row = Change::Add(writes.deltas(key)?).applied_to(Some(&row), engine)?;
         }
         self.contention.count_many(key.clone(), additions.len() as u32, replication.now());

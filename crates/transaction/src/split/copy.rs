@@ -233,6 +233,8 @@ impl Split {
                     moved.clear_space(space);
                 }
                 Change::Clear(_) | Change::Swap(..) | Change::Slot(..) => {}
+                // Only outboxes have these, and they stay where they are.
+                Change::DeleteBelow(..) => {}
             }
             if kept.as_bytes().len() + moved.as_bytes().len() > self.step_bytes() {
                 self.write(std::mem::take(&mut kept), std::mem::take(&mut moved)).await?;

@@ -72,7 +72,7 @@ fn rows_that_replace_published_additions_go_into_slices() {
     let read = cluster.job(async |txn| {
         let events = txn.events(Default::default(), usize::MAX)?.unwrap().events;
         let rows = events.into_iter().flat_map(|it| it.rows);
-        Ok(rows.flat_map(|(before, after)| [before, after].concat()).collect())
+        Ok(rows.flat_map(|both| [both.0, both.1].concat()).collect())
     });
     cluster.run(millis(500));
     assert_eq!(cluster.transact(here, read), [0, 1].repeat(100));

@@ -24,12 +24,16 @@ impl Run {
 
     /// Ends a job, so that what it has published costs no slot its place.
     pub(crate) async fn wait_for_outbox(&self) -> Flow<()> {
-        let has_feed = !self.view.unscoped().schema.feed.history.is_empty();
-        let room = match has_feed {
-            true => Box::pin(self.txn.wait_for_outbox()).await?,
-            false => Room::Enough,
-        };
-        let error = match room {
+        if !self.view.unscoped().schema.feed.history.is_empty()
+            && let Some(bytes) = self.txn.doubtful_event_bytes()?
+        {
+            Box::pin(self.wait_for_room(bytes)).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_room(&self, bytes: usize) -> Flow<()> {
+        let error = match self.txn.wait_for_outbox(bytes).await? {
             Room::TooBig if Box::pin(self.is_too_big_for_slots()).await? => {
                 error!(PROGRAM_LIMIT_EXCEEDED, "transaction is too big for the change feed")
                     .with_detail("Its changes would take over half of a node's --max-feed-bytes.")

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use shardline_bench::workload::{Choice, Workload};
@@ -100,10 +101,16 @@ pub async fn count(case: &str) -> Result<Counts> {
     let mut counts =
         Counts::from_iter(totals.map(|(what, all)| (what.into(), all as f64 / PAYMENTS as f64)));
 
+    if consumer.is_some() {
+        // Tickets have fallen out of use while it read.
+        keep_busy(cluster, &mut clients, None, CLIENTS, &mut draw).await?;
+    }
     // A statement's first round waits for nothing. The client's own two hops take none.
     for (what, delay, more) in [("hops", Delay::Network, 2), ("syncs", Delay::Disk, 0)] {
         let mut longest = 0;
         for _ in 0..LONE_PAYMENTS {
+            // Rounds are so short that one client could reach the oracle's rate limit, and seem to wait for a sync.
+            cluster.round_after(Duration::from_millis(1)).await?;
             clients[0].call(draw())?;
             longest = longest.max(clients[0].finish(cluster, delay).await? - statements.len());
             clients.rotate_left(1);

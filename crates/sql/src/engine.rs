@@ -591,6 +591,10 @@ fn hash_of_any(
 
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
+        let job = match execute::Edits::from_job(job) {
+            Ok(edits) => return boxed(|| edits.serve(txn)),
+            Err(job) => job,
+        };
         // Simulated nodes share a thread, and must not take turns with each other's pieces.
         let group = txn.id() ^ (Rc::as_ptr(&self.0).addr() as u128) << 64;
         let (engine, own) = (self.clone(), txn.clone());

@@ -1,22 +1,15 @@
 //! Compiles the insert of one row. If its index entries and its parents are all in its own partition,
-//! each is a few instructions. Otherwise they must be sent together, and are left to the general write.
+//! each is a few instructions. Otherwise they must be sent together, which `Store` does.
 
 use std::rc::Rc;
 
 use shardline_store::{Mode, Space};
 
 use super::builder::Builder;
-use super::{Instruction, NewRow, Operand};
+use super::{Instruction, NewRow, Operand, Parent};
 use crate::cache::Relation;
 use crate::catalog::{ForeignKey, KeyEnd};
 use crate::plan::{Credit, Expr, Write};
-
-/// The key that a foreign key refers to.
-pub(super) struct Parent {
-    foreign_key: u32,
-    space: Space,
-    parts: Vec<Operand>,
-}
 
 impl Builder<'_> {
     pub fn insert(
@@ -39,13 +32,17 @@ impl Builder<'_> {
             }
             (row.operands(), has_steps.then_some(row))
         };
-        let row = NewRow { relation, values: values[..].into(), whole, credit: Credit::default() };
+        let stays = write.stays_beside_row(&self.database.schema, table);
+        let (parents, credit) = (self.parents(&relation, &values, has_steps), Credit::default());
+        let row = NewRow { relation, values: values[..].into(), whole, parents, credit };
         let (row, elsewhere, done) = (Rc::new(row), self.label(), self.label());
-        if let Some(parents) = self.nearby_parents(&row, write) {
+        if let Some(parents) = &row.parents {
             self.checks(row.relation.checks.iter(), &values);
-            self.emit(Instruction::Encode { row: row.clone(), elsewhere });
-            self.write_here(&row, parents);
-            self.emit(Instruction::Jump(done));
+            if stays {
+                self.emit(Instruction::Encode { row: row.clone(), elsewhere });
+                self.write_here(&row, parents);
+                self.emit(Instruction::Jump(done));
+            }
         }
         self.place(elsewhere);
         self.emit(Instruction::Store(row));
@@ -53,39 +50,46 @@ impl Builder<'_> {
         values
     }
 
-    /// `None` unless all that the row needs is beside it, and takes one access each.
-    pub(super) fn nearby_parents(&self, row: &NewRow, write: &Write) -> Option<Vec<Parent>> {
-        let (schema, table) = (&self.database.schema, &row.relation.table);
-        let is_simple = row.relation.outdated.is_empty()
-            && (row.whole.is_none() || row.relation.derived.is_empty())
-            && write.stays_beside_row(schema, table)
-            && !table
-                .indexes
-                .iter()
-                .any(|it| it.space.is_some() && it.is_deferrable() || it.is_inverted());
+    pub(super) fn parents(
+        &self,
+        relation: &Relation,
+        row: &[Operand],
+        has_steps: bool,
+    ) -> Option<Vec<Parent>> {
+        let (schema, table) = (&self.database.schema, &relation.table);
+        let is_simple = relation.outdated.is_empty()
+            && (!has_steps || relation.derived.is_empty())
+            && !table.is_reference()
+            && !table.indexes.iter().any(|it| it.excludes() || it.is_inverted())
+            && !table.indexes.iter().any(|it| it.space.is_some() && it.is_deferrable());
         is_simple.then_some(())?;
         let keys = table.foreign_keys.iter().zip(0..);
         let enforced = keys.filter(|(key, _)| schema.enforces(table, KeyEnd::Child(key.id)));
         enforced.map(|(key, position)| self.parent(row, key, position)).collect()
     }
 
-    fn parent(&self, row: &NewRow, key: &ForeignKey, foreign_key: u32) -> Option<Parent> {
+    fn parent(&self, row: &[Operand], key: &ForeignKey, foreign_key: u32) -> Option<Parent> {
         let parent = self.database.relation(key.parent).ok()?;
         let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index)?;
         let may_mix_nulls = key.matches_full && key.columns.len() > 1;
         let is_simple = parent.outdated.is_empty() && index.is_unique() && !may_mix_nulls;
-        (is_simple && !parent.table.is_reference()).then_some(())?;
+        (is_simple && parent.table.partitioning.is_none()).then_some(())?;
         let columns = if index.space.is_some() { &index.columns } else { &parent.table.key };
-        let parts = columns.iter().map(|column| {
+        let part = |column: &usize| {
             let position = key.parent_columns.iter().position(|it| it == column)?;
-            Some(row.values[key.columns[position]])
-        });
-        let space = index.space.unwrap_or(parent.table.space);
-        Some(Parent { foreign_key, space, parts: parts.collect::<Option<_>>()? })
+            Some(row[key.columns[position]])
+        };
+        let routing = parent.table.routing_column(index)?;
+        Some(Parent {
+            foreign_key,
+            space: index.space.unwrap_or(parent.table.space),
+            parts: columns.iter().map(part).collect::<Option<_>>()?,
+            route: (part(&routing)?, parent.table.bucket_width(routing)),
+        })
     }
 
     /// In the order in which the general write reports their failures.
-    pub(super) fn write_here(&mut self, row: &Rc<NewRow>, parents: Vec<Parent>) {
+    pub(super) fn write_here(&mut self, row: &Rc<NewRow>, parents: &[Parent]) {
         let table = &row.relation.table;
         self.write_new(row, table.space, None);
         for (definition, index) in table.indexes.iter().zip(0..) {
@@ -94,10 +98,10 @@ impl Builder<'_> {
             self.write_new(row, space, Some(index));
             self.place(absent);
         }
-        for Parent { foreign_key, space, parts } in parents {
+        for &Parent { foreign_key, space, ref parts, .. } in parents {
             let absent = self.label();
             self.emit(Instruction::ClearKey);
-            parts.into_iter().for_each(|part| self.emit(Instruction::Key { part, absent }));
+            parts.iter().for_each(|&part| self.emit(Instruction::Key { part, absent }));
             self.emit(Instruction::Lock { space, mode: Mode::Exists });
             self.emit(Instruction::Require { row: row.clone(), space, foreign_key });
             self.place(absent);

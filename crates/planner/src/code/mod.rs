@@ -24,7 +24,7 @@ use shardline_value::{Cast, Function, IntegerOperator, SqlError, SqlState, Value
 
 use crate::access::Need;
 use crate::cache::Relation;
-use crate::catalog::{FunctionId, Oid, Stamp};
+use crate::catalog::{BucketWidth, FunctionId, Oid, Stamp};
 use crate::plan::{Comparison, Credit, Escrow, Expr, Op, Scan, Slot};
 use crate::plpgsql::program::{CursorAction, Execute, FragmentId, Iteration, Raise, Source};
 
@@ -376,7 +376,18 @@ pub struct NewRow {
     pub values: Box<[Operand]>,
     /// The same side by side, if it has index entries or foreign keys.
     pub whole: Option<Registers>,
+    /// `None` unless each of its index entries and parents is one key of a distributed table.
+    pub parents: Option<Vec<Parent>>,
     pub credit: Credit,
+}
+
+/// The key that a foreign key refers to.
+pub struct Parent {
+    pub foreign_key: u32,
+    pub space: Space,
+    pub parts: Vec<Operand>,
+    /// The part that decides its partition.
+    pub route: (Operand, BucketWidth),
 }
 
 pub struct Catches {

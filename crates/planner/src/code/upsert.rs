@@ -46,9 +46,11 @@ impl Builder<'_> {
             relation: relation.clone(),
             values: proposed.operands().into(),
             whole: Some(proposed),
+            parents: self.parents(&relation, &proposed.operands(), true),
             credit: Credit::default(),
         });
-        let Some(parents) = self.nearby_parents(&row, write) else {
+        let stays = write.stays_beside_row(&self.database.schema, &relation.table);
+        let Some(parents) = row.parents.as_ref().filter(|_| stays) else {
             self.emit(Instruction::Jump(otherwise));
             return result.operands();
         };

@@ -38,6 +38,7 @@ pub use read::local_index::TermCounts;
 pub use read::scan::AFTER_ALL;
 pub use read::upgrades::Upgrades;
 pub use remote::access::Access;
+pub(crate) use remote::edits::Edits;
 pub use remote::gather::stop;
 pub use sequence::SequenceBlocks;
 pub use serve::run_job;

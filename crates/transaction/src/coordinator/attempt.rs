@@ -20,7 +20,7 @@ use crate::share::offer::ShareUse;
 use crate::snapshot::idle_readers::GivingWay;
 use crate::snapshot::reader::SnapshotUse;
 use crate::state::{State, tell};
-use crate::txn::commands::Commands;
+use crate::txn::commands::{Commands, EngineState};
 use crate::txn::deferred::Deferred;
 use crate::txn::engine_locks::EngineLocks;
 use crate::txn::long_runs::LongRun;
@@ -56,6 +56,7 @@ pub(crate) struct Attempt {
     pub schema: SchemaUse,
     pub participants: Participants,
     pub deferred: Deferred,
+    pub commands: Commands,
     pub snapshot: SnapshotUse,
     pub standing: Standing,
     pub(super) rare: Option<Box<Rare>>,
@@ -65,7 +66,7 @@ pub(crate) struct Attempt {
 #[derive(Default)]
 pub(crate) struct Rare {
     pub last_agent: Handover,
-    pub commands: Commands,
+    pub engine: EngineState,
     pub confirmations: Confirmations,
     pub shares: ShareUse,
     pub probes: WideProbes,
@@ -97,6 +98,7 @@ impl Attempt {
             schema: SchemaUse::default(),
             participants: Participants::default(),
             deferred: Deferred::default(),
+            commands: Commands::default(),
             snapshot: SnapshotUse::default(),
             standing: Standing::new(started_at),
             rare: None,

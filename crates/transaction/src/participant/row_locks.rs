@@ -28,6 +28,8 @@ const MOST_DECLARED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct RowLocks {
+    /// Most branches declare only the parent of one new row.
+    first: Option<(Key, LockMode)>,
     declared: BTreeMap<Key, LockMode>,
     overflowed: BTreeSet<Space>,
     /// Each has its own entry in the lock table, so these need no bound.
@@ -42,7 +44,9 @@ impl RowLocks {
         if mode.is_exclusive() && self.anticipated.remove(&key) {
             return;
         }
-        if self.declared.len() < MOST_DECLARED {
+        if self.first.is_none() {
+            self.first = Some((key, mode));
+        } else if self.declared.len() < MOST_DECLARED {
             self.declared.entry(key).and_modify(|held| *held = held.join(mode)).or_insert(mode);
         } else {
             self.overflowed.insert(key.space());
@@ -52,7 +56,10 @@ impl RowLocks {
     fn conflict_with(&self, target: &Target, mode: LockMode) -> bool {
         let following = self.declared.range(target.start()..);
         let mut within = following.take_while(|(key, _)| target.contains(key));
-        within.any(|(_, held)| held.conflicts_with(mode))
+        self.first
+            .as_ref()
+            .is_some_and(|(key, held)| target.contains(key) && held.conflicts_with(mode))
+            || within.any(|(_, held)| held.conflicts_with(mode))
     }
 }
 

@@ -48,16 +48,13 @@ impl CommandId {
     }
 }
 
-/// What an attempt carries from one command to the next.
+/// How many ids an attempt has given out. Each commit that publishes draws one.
 #[derive(Default)]
-pub(crate) struct Commands {
-    /// How many ids it has given out.
-    count: u64,
-    pub(super) engine: EngineState,
-}
+pub(crate) struct Commands(u32);
 
+/// What the engine carries from one command to the next.
 #[derive(Clone, Default)]
-pub(super) struct EngineState {
+pub(crate) struct EngineState {
     state: Option<Rc<dyn Any>>,
     /// What it has read of the schema. Like its locks, that outlasts a client's savepoint.
     reads: Option<Rc<dyn Any>>,
@@ -85,9 +82,8 @@ impl Txn {
     pub fn new_command(&self) -> Result<CommandId, Abort> {
         if self.leads {
             return self.with_attempt(|attempt, _| {
-                let commands = &mut attempt.make_rare().commands;
-                commands.count += 1;
-                CommandId(commands.count * COORDINATOR_STRIDE + 1)
+                attempt.commands.0 += 1;
+                CommandId(u64::from(attempt.commands.0) * COORDINATOR_STRIDE + 1)
             });
         }
         let latest = self.with_writes(|writes| writes.latest_command())?;
@@ -120,19 +116,19 @@ impl Txn {
 
     /// What the engine keeps from one step of a transaction to the next. Savepoints restore it.
     pub fn engine_state(&self) -> Option<Rc<dyn Any>> {
-        self.with_attempt(|it, _| it.rare()?.commands.engine.state.clone()).ok()?
+        self.with_attempt(|it, _| it.rare()?.engine.state.clone()).ok()?
     }
 
     /// The same, but it is kept when a client goes back to a savepoint.
     pub fn engine_reads(&self) -> Option<Rc<dyn Any>> {
-        self.with_attempt(|it, _| it.rare()?.commands.engine.reads.clone()).ok()?
+        self.with_attempt(|it, _| it.rare()?.engine.reads.clone()).ok()?
     }
 
     pub fn set_engine_reads(&self, reads: Option<Rc<dyn Any>>) {
-        let _ = self.with_attempt(|it, _| it.make_rare().commands.engine.reads = reads);
+        let _ = self.with_attempt(|it, _| it.make_rare().engine.reads = reads);
     }
 
     pub fn set_engine_state(&self, state: Rc<dyn Any>) {
-        let _ = self.with_attempt(|it, _| it.make_rare().commands.engine.state = Some(state));
+        let _ = self.with_attempt(|it, _| it.make_rare().engine.state = Some(state));
     }
 }

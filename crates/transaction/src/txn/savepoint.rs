@@ -35,8 +35,7 @@ impl Txn {
             savepoint.has_deferred_here = attempt.deferred.has_ops_here();
             savepoint.marks = attempt.participants.iter().map(|(&id, p)| (id, p.ops)).collect();
             savepoint.catalog = attempt.catalog.is_changed().then(|| attempt.catalog.clone());
-            savepoint.engine =
-                attempt.rare().map(|it| it.commands.engine.clone()).unwrap_or_default();
+            savepoint.engine = attempt.rare().map(|it| it.engine.clone()).unwrap_or_default();
         });
         for partition in self.rerun_partitions() {
             let mark = self.at(partition).with_writes(|writes| writes.mark() as u32);
@@ -63,7 +62,7 @@ impl Txn {
             let base = attempt.catalog.base.clone();
             attempt.catalog = savepoint.catalog.clone().unwrap_or_else(|| Draft::of(base.clone()));
             if let Some(rare) = attempt.rare_mut() {
-                rare.commands.engine = savepoint.engine.clone();
+                rare.engine = savepoint.engine.clone();
             }
             (base, savepoint.has_deferred_here || attempt.deferred.has_ops_here())
         }) else {

@@ -14,6 +14,7 @@ mod loops;
 mod raise;
 mod registers;
 mod rows;
+mod scatter;
 
 use std::mem::take;
 use std::rc::Rc;

@@ -10,7 +10,6 @@ use shardline_value::{Result, Value, key};
 
 use super::Machine;
 use super::registers::put;
-use crate::Settings;
 use crate::cache::Relation;
 use crate::catalog::{BucketWidth, Operation};
 use crate::execute::{Change, Flow, ShortRow};
@@ -164,6 +163,12 @@ impl Machine<'_> {
         Ok(())
     }
 
+    /// Either setting changes what is done about indexes and foreign keys.
+    pub(super) fn has_unusual_upkeep(&self) -> bool {
+        let settings = &self.run.session.assigned().current;
+        settings.is_replica || settings.is_sweep
+    }
+
     #[inline(never)]
     pub(super) fn encode(&mut self, row: &NewRow, code: &Code) -> Result<bool> {
         let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
@@ -172,9 +177,7 @@ impl Machine<'_> {
             BucketWidth::ONE => self.is_here(row.values[at], code),
             width => Some(run.partition_in(width, self.get(row.values[at], code))) == run.here,
         });
-        // Either changes what is done about indexes and foreign keys.
-        let is_unusual = |it: &Settings| it.is_replica || it.is_sweep;
-        if !is_here || row.whole.is_some() && is_unusual(&run.session.assigned().current) {
+        if !is_here || row.whole.is_some() && self.has_unusual_upkeep() {
             return Ok(false);
         }
         run.check_current(&self.frame, table.id)?;
@@ -242,6 +245,9 @@ impl Machine<'_> {
     }
 
     pub(super) async fn store_anywhere(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
+        if self.scatter(row, code).await? {
+            return Ok(());
+        }
         let values: ShortRow = self.copies(&row.values, code);
         let changes = [Change::insert(&values)];
         self.run.make_changes(&self.frame, &row.relation, &changes, &row.credit, false).await?;

@@ -542,7 +542,7 @@ impl Run {
         outcome.map(|()| replies)
     }
 
-    pub(super) fn may_defer(&self, credit: &Credit) -> bool {
+    pub(crate) fn may_defer(&self, credit: &Credit) -> bool {
         self.remote.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
     }
 
@@ -551,7 +551,7 @@ impl Run {
     }
 
     #[inline]
-    fn defer_encoded(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
+    pub(crate) fn defer_encoded(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
         self.note_finality(false);
         self.remote.deferrals_left.update(|left| left.saturating_sub(1));
         self.txn.defer_by(partition, hash, job);

@@ -1,6 +1,7 @@
 //! Work that a job sends to other partitions: accesses by key, and pieces of its plan.
 
 pub(super) mod access;
+pub mod edits;
 pub(super) mod gather;
 mod repartition;
 

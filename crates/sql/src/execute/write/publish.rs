@@ -125,13 +125,24 @@ impl Run {
         old: Option<&[u8]>,
         new: &[u8],
     ) -> Flow<()> {
+        self.txn.publish(&self.put_event(relation, key, old, new)?);
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn put_event(
+        &self,
+        relation: &Relation,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: &[u8],
+    ) -> Flow<Vec<u8>> {
         let stored = |row| (Bytes::new(key), Bytes::new(row));
         let change = match old {
             Some(old) => feed::Change::Update(stored(old), stored(new)),
             None => feed::Change::Insert(stored(new)),
         };
-        self.txn.publish(&self.row_event(relation, key, change)?);
-        Ok(())
+        self.row_event(relation, key, change)
     }
 
     #[cold]

@@ -1,0 +1,101 @@
+//! Defers the insert of a row that has index entries or parents in other partitions.
+
+use shardline_planner::code::{Code, NewRow};
+use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::{Abort, PartitionId};
+use shardline_value::key;
+use smallvec::SmallVec;
+
+use super::Machine;
+use crate::catalog::Operation;
+use crate::execute::Flow;
+use crate::execute::remote::edits::{Edit, Edits};
+
+/// A bigger row is left to the general write, which can pause.
+const MOST_BYTES: usize = 4 << 10;
+
+#[derive(Default)]
+struct Shares(SmallVec<[(PartitionId, Edits); 4]>);
+
+impl Machine<'_> {
+    /// Returns false, with nothing done, if it cannot be deferred.
+    pub(super) async fn scatter(&mut self, row: &NewRow, code: &Code) -> Flow<bool> {
+        let (run, mut shares) = (self.run, Shares::default());
+        self.share_out(row, code, &mut shares)?;
+        if shares.0.iter().all(|it| Some(it.0) == run.here) {
+            return Ok(false);
+        }
+        for (partition, edits) in shares.0 {
+            if Some(partition) != run.here {
+                run.defer_encoded(partition, None, edits.into_job());
+            } else if !edits.apply(&run.txn).await? {
+                return Err(Abort::Mispredicted.into());
+            }
+        }
+        row.credit.record(true);
+        Ok(true)
+    }
+
+    fn share_out(&mut self, row: &NewRow, code: &Code, shares: &mut Shares) -> Flow<()> {
+        let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
+        let is_checked = std::mem::take(&mut self.is_checked);
+        let (Some(parents), Some(whole), Some(distribution)) =
+            (&row.parents, row.whole, table.distribution_column())
+        else {
+            return Ok(());
+        };
+        if !run.may_defer(&row.credit)
+            || run.txn.cluster_version() < ClusterVersion::RELEASE_0_4
+            || self.has_unusual_upkeep()
+        {
+            return Ok(());
+        }
+        run.check_current(&self.frame, table.id)?;
+        let registers = self.frame.registers();
+        let (values, bytes) = (&registers[whole.range()], &mut self.bytes);
+        if !is_checked || relation.not_null.iter().any(|&at| values[at].is_null()) {
+            run.check_row(&self.frame, relation, values)?;
+        }
+        bytes.clear();
+        relation.append_key(values, bytes);
+        let key_end = bytes.len();
+        relation.append_row(values, bytes);
+        let row_end = bytes.len();
+        if row_end > MOST_BYTES {
+            return Ok(());
+        }
+        let mut push = |partition, edit, space, key: &[u8], value: &[u8]| {
+            let at = shares.0.iter().position(|it| it.0 == partition).unwrap_or_else(|| {
+                shares.0.push((partition, Edits::new(&run.txn)));
+                shares.0.len() - 1
+            });
+            shares.0[at].1.push(edit, space, key, value);
+        };
+        let partition_by = |column| run.partition_in(table.bucket_width(column), &values[column]);
+        let home = partition_by(distribution);
+        push(home, Edit::Insert, table.space, &bytes[..key_end], &bytes[key_end..]);
+        for index in table.indexes.iter().filter(|it| table.has_entry(it, values)) {
+            let Some((space, column)) = index.space.zip(table.routing_column(index)) else {
+                continue;
+            };
+            relation.append_index_key(index, values, bytes);
+            push(partition_by(column), Edit::Insert, space, &bytes[row_end..], &bytes[..key_end]);
+            bytes.truncate(row_end);
+        }
+        for parent in parents {
+            let parts = parent.parts.iter().map(|it| it.read(&registers, &code.constants));
+            if !parts.clone().any(|it| it.is_null()) {
+                parts.for_each(|part| key::encode(part, bytes));
+                let (route, width) = parent.route;
+                let partition = run.partition_in(width, route.read(&registers, &code.constants));
+                push(partition, Edit::Require, parent.space, &bytes[row_end..], &[]);
+                bytes.truncate(row_end);
+            }
+        }
+        if relation.published.contains(&Operation::Insert) {
+            let event = run.put_event(relation, &bytes[..key_end], None, &bytes[key_end..])?;
+            push(home, Edit::Publish, table.space, &[], &event);
+        }
+        Ok(())
+    }
+}

@@ -3,25 +3,36 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rustls::Connection;
 
 use super::frame;
 
+/// At most so much is left from earlier reads: part of a record, and what came with the handshake.
+const HELD_BY_TLS_BYTES: usize = 64 << 10;
+
 pub struct Wire {
     socket: TcpStream,
     tls: Option<Box<Mutex<Connection>>>,
+    /// Whether the last read of ciphertext may have left some behind.
+    has_more: AtomicBool,
 }
 
 impl Wire {
     pub fn new(socket: tokio::net::TcpStream, tls: Option<Connection>) -> io::Result<Wire> {
-        Ok(Wire { socket: socket.into_std()?, tls: tls.map(|tls| Box::new(Mutex::new(tls))) })
+        Ok(Wire {
+            socket: socket.into_std()?,
+            tls: tls.map(|tls| Box::new(Mutex::new(tls))),
+            has_more: false.into(),
+        })
     }
 
-    /// Whether a read that does not fill its buffer has taken all that had arrived.
+    /// Whether the last read, if it did not fill its buffer, has taken all that had arrived.
     pub fn reads_all_at_once(&self) -> bool {
-        self.tls.is_none()
+        !self.has_more.load(Relaxed)
     }
 
     /// Gives 0 if nothing has arrived. The end of the stream is an error.
@@ -37,14 +48,28 @@ impl Wire {
         }
     }
 
+    /// By itself, rustls would make a system call for every 4 kB, and one more to find that none is left.
     fn decrypt(&self, tls: &mut Connection, into: &mut [u8]) -> io::Result<usize> {
+        let (ciphertext_bytes, mut filled) = ((into.len() - HELD_BY_TLS_BYTES) / 2, 0);
+        let (plaintext, ciphertext) = into.split_at_mut(into.len() - ciphertext_bytes);
+        let read = (&self.socket).read(ciphertext);
+        let mut rest = &ciphertext[..*read.as_ref().unwrap_or(&0)];
+        self.has_more.store(!(1..ciphertext_bytes).contains(&rest.len()), Relaxed);
         loop {
-            match tls.reader().read(into) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                read => return read,
+            match tls.reader().read(&mut plaintext[filled..]) {
+                Ok(0) => {
+                    self.has_more.store(true, Relaxed);
+                    return Ok(filled);
+                }
+                Ok(count) => filled += count,
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                Err(_) if !rest.is_empty() => {
+                    tls.read_tls(&mut rest)?;
+                    tls.process_new_packets().map_err(frame::invalid)?;
+                }
+                Err(_) if filled > 0 => return Ok(filled),
+                Err(error) => return if read? == 0 { Ok(0) } else { Err(error) },
             }
-            tls.read_tls(&mut &self.socket)?;
-            tls.process_new_packets().map_err(frame::invalid)?;
         }
     }
 

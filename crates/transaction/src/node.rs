@@ -405,9 +405,10 @@ impl Node {
         let next = loop {
             self.run_ready();
             let state = &mut *self.shared.state();
+            let tickets_due_at = state.exchange_tickets();
             state.release_cuts();
             state.end_quiescing();
-            let next = state.exchange_tickets().min(state.replication.turn());
+            let next = state.replication.turn().min(tickets_due_at);
             state.acks.flush(&mut state.replication);
             if !state.replication.has_pending() {
                 break next;

@@ -21,9 +21,11 @@ pub struct Encoder {
 /// Writes one message in the frame that PostgreSQL calls `XLogData`.
 fn frame(output: &mut Output, lsn: Lsn, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
     output.copy_data(|body| {
-        body.put_u8(b'w');
-        [lsn.0, lsn.0, time_of(lsn) as u64].into_iter().for_each(|field| body.put_u64(field));
-        body.put_u8(tag);
+        let (mut head, fields) =
+            ([b'w'; 26], [lsn.0, lsn.0, time_of(lsn) as u64].map(u64::to_be_bytes));
+        head[1..25].copy_from_slice(fields.as_flattened());
+        head[25] = tag;
+        body.extend_from_slice(&head);
         write(body);
     });
 }

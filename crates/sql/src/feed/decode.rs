@@ -235,6 +235,9 @@ impl Sent {
                 && (rule.has_expiry || !is_expired)
                 && rule.filter.as_ref().map_or(Ok(true), passes)?
             {
+                if self.columns.iter().copied().eq(0..values.len()) {
+                    return Ok(Some(values));
+                }
                 let shown = self.columns.iter().map(|&column| std::mem::take(&mut values[column]));
                 return Ok(Some(shown.collect()));
             }

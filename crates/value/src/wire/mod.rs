@@ -51,7 +51,16 @@ fn write_quoted(text: &str, escape: fn(u8) -> u8, out: &mut Vec<u8>) {
 }
 
 /// Writes a number with leading zeros up to `width`.
+#[inline(always)]
 pub(crate) fn write_padded(number: u64, width: usize, out: &mut Vec<u8>) {
+    match (width, u8::try_from(number)) {
+        // Most fields of a timestamp.
+        (2, Ok(small @ ..100)) => out.extend_from_slice(&[b'0' + small / 10, b'0' + small % 10]),
+        _ => write_any_padded(number, width, out),
+    }
+}
+
+fn write_any_padded(number: u64, width: usize, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(number);
     out.extend(std::iter::repeat_n(b'0', width.saturating_sub(digits.len())));

@@ -202,6 +202,11 @@ impl Schema {
         all.flat_map(|it| it.publication.operations.iter().copied()).collect()
     }
 
+    /// Whether any of a table's publications takes the deletes that expiry makes.
+    pub fn publishes_expiry(&self, table: &Table) -> bool {
+        self.publications_of(table).any(|it| it.publication.has_expiry)
+    }
+
     pub fn replica_identity(&self, table: Oid) -> ReplicaIdentity {
         self.feed.identities.get(&table).copied().unwrap_or_default()
     }

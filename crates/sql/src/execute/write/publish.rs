@@ -164,6 +164,12 @@ impl Run {
         changes: &[Change<'_>],
         is_expiry: bool,
     ) -> Flow<Vec<(Place, Access)>> {
+        if is_expiry
+            && changes.iter().all(|it| it.new.is_none())
+            && !self.view.unscoped().schema.publishes_expiry(&relation.table)
+        {
+            return Ok(Vec::new());
+        }
         let (mut accesses, handover) = (Vec::new(), Handover::of(relation, changes));
         let is_split = handover.is_some();
 

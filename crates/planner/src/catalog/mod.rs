@@ -177,7 +177,10 @@ impl Schema {
             let published = |schema: &Schema| {
                 let all =
                     schema.tables.get(id).into_iter().flat_map(|it| schema.publications_of(it));
-                let all = Vec::from_iter(all.map(|it| (&it.publication.operations, it.member)));
+                let all =
+                    Vec::from_iter(all.map(|it| {
+                        (&it.publication.operations, it.publication.has_expiry, it.member)
+                    }));
                 codec::encode(&(all, schema.replica_identity(*id)))
             };
             if is_feed_altered && published(self) != published(later) {

@@ -152,7 +152,7 @@ impl State {
 impl Primary {
     /// For every record; returns whether it has. Slack saves most of these writes, but makes the next
     /// primary's clock jump ahead of the others'. So there is none while anybody reads the feed, except
-    /// at the oracle, where commits would wait for them with their locks held.
+    /// at the oracle, where commits would wait for them.
     pub fn raise_ceiling(&mut self, version: ClusterVersion, batch: &mut Batch) -> bool {
         let is_due = self.clock.get() > self.ceiling;
         if version >= ClusterVersion::RELEASE_0_4 && self.partition != PartitionId::SYSTEM {

@@ -36,7 +36,7 @@ const BLOCK: &str = "block";
 /// The one statement that is not Kestrel's, and its workload.
 const WALLET: &str = "wallet";
 /// The statements that write no table of a variant's publication.
-const UNPUBLISHED: [&str; 2] = ["read", "update"];
+const UNPUBLISHED: [&str; 3] = ["read", "update", BLOCK];
 const OTHERS: i64 = 10_000;
 const RIDERS: i64 = 20_000;
 const CLIENTS: usize = 32 * NODES;

@@ -39,7 +39,7 @@ Rates and latencies were not measured.
 
 ## Instructions
 
-These are by an optimised build without LTO, from before the second rebuilding of the payment's path. The parts are from the profile.
+These are by an optimised build without LTO, from before the second rebuilding of the payment's path. The first gain is from the profile, and the second is what remains of the difference.
 
 | Change | Instructions | Hops |
 |---|--:|--:|

@@ -27,7 +27,8 @@ Under go-tpc 1.0.12, with 4 warehouses and 24 clients on three real nodes, a tra
 | The gateway dated all of a branch's reads afresh at each statement, by sightings that other clients had since displaced | A block keeps its own last sighting of each participant, and dates nothing twice |
 | A key counted as written whenever another in its bucket was, and there are 512 buckets | A bucket tells its latest key from the others. With 60 recent keys, under a fortieth of the rest seem new, where a ninth did. That takes 4 kB more for each partition |
 
-The second also spares reads a wait for other rows' syncs. Each has a directed test. **go-tpc was not run again, so neither gain is counted by itself.**
+The second also spares reads a wait for other rows' syncs. Each has a directed test. With both, the same run of go-tpc had 5.1 for a transaction. That is one run each, on a crowded host, and neither gain was counted by itself.
+We did not trace the rest. Busy stock rows really are new, and an `INSERT` of several rows counts as a read.
 
 ## `opposite-order` is bound by its think time
 

@@ -11,6 +11,7 @@ use crate::history::Outcome;
 use crate::wire::Connection;
 
 const ROWS: i64 = 20_000;
+const TAGS: &str = "ARRAY[serial % 7, serial % 11]";
 
 pub const SCHEMA: [&str; 2] = [
     "CREATE TABLE crates (id bigint PRIMARY KEY, serial bigint NOT NULL, padding text)",
@@ -41,7 +42,12 @@ pub(crate) fn build(connection: &mut Connection, number: i64) -> Result<String, 
     }
     let (unique, how) =
         (["", "UNIQUE"][number as usize % 2], ["", "CONCURRENTLY"][number as usize / 2 % 2]);
-    client::message(connection, &format!("CREATE {unique} INDEX {how} {name} ON crates (serial)"))?;
+    let is_inverted = number % 3 == 1;
+    let definition = match is_inverted {
+        true => format!("INDEX {how} {name} ON crates USING gin (({TAGS}))"),
+        false => format!("{unique} INDEX {how} {name} ON crates (serial)"),
+    };
+    client::message(connection, &format!("CREATE {definition}"))?;
     sleep(Duration::from_millis(fastrand::u64(..300)));
     let digest = |order: &str| {
         format!(
@@ -49,7 +55,13 @@ pub(crate) fn build(connection: &mut Connection, number: i64) -> Result<String, 
              (SELECT id, serial FROM crates WHERE {order} >= 0 ORDER BY {order} LIMIT 1000000) AS found"
         )
     };
-    let (by_index, by_table) = (digest("serial"), digest("id"));
+    let tagged = |tags: &str| {
+        format!("SELECT count(*), sum(id), sum(serial) FROM crates WHERE ({tags}) && '{{1, 2}}'")
+    };
+    let (by_index, by_table) = match is_inverted {
+        true => (tagged(TAGS), tagged(&format!("{TAGS} || {TAGS}"))),
+        false => (digest("serial"), digest("id")),
+    };
     client::transact(connection, true, |open| {
         open.query("SET TRANSACTION READ ONLY")?;
         let is_used = open.query(&format!("EXPLAIN {by_index}"))?.concat().concat().contains(&name);

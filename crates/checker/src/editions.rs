@@ -277,6 +277,8 @@ impl Subject {
                 summary("bulk WHERE heap = 0"),
                 summary("bulk WHERE heap = 1"),
                 guard,
+                // It is repartitioned.
+                summary("bulk JOIN (SELECT id FROM bulk) AS again USING (id)"),
             ],
             Subject::Schema => vec![
                 "SELECT min(stamp), max(stamp), count(*), sum(id) FROM shapes WHERE stamp = shape()"
@@ -299,7 +301,7 @@ impl Subject {
             format!("{edition},{edition},{count},{sum}")
         };
         match (self, question) {
-            (Subject::Bulk, 0) => summary(edition * BULK_SHIFT, 1, BULK_ROWS),
+            (Subject::Bulk, 0 | 4) => summary(edition * BULK_SHIFT, 1, BULK_ROWS),
             (Subject::Bulk, 1 | 2) => {
                 summary(edition * BULK_SHIFT + question as i64 - 1, 5, BULK_ROWS / 5)
             }

@@ -17,7 +17,9 @@ use crate::access::{DATABASE_ID, Privilege};
 use crate::bind::Planned;
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
-use crate::execute::{self, Frame, Pool, SequenceBlocks, TermCounts, Upgrades, UsedObjects, boxed};
+use crate::execute::{
+    self, Frame, Pool, SequenceBlocks, TermCounts, Turns, Upgrades, UsedObjects, boxed,
+};
 use crate::plan::{Expr, Routing, Slot, Stake};
 use crate::script::Entry;
 use crate::{
@@ -67,6 +69,7 @@ struct Caches {
     upgrades: Upgrades,
     used_objects: Cache<Rc<UsedObjects>>,
     term_counts: TermCounts,
+    turns: Turns,
     sweeps: Sweeps,
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
@@ -566,6 +569,10 @@ impl SqlEngine {
 
     pub(crate) fn upgrades(&self) -> &Upgrades {
         &self.0.upgrades
+    }
+
+    pub(crate) fn turns(&self) -> &Turns {
+        &self.0.turns
     }
 
     pub(crate) fn term_counts(&self) -> &TermCounts {

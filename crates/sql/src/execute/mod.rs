@@ -23,6 +23,7 @@ mod sequence;
 mod serve;
 mod session;
 mod statement;
+mod turns;
 mod validate;
 mod wait;
 mod write;
@@ -45,6 +46,7 @@ pub use serve::run_job;
 pub use shardline_fiber::ITEM_STEPS;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};
+pub use turns::Turns;
 pub use validate::objects::UsedObjects;
 pub use write::Change;
 

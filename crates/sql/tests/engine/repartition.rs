@@ -43,7 +43,11 @@ fn repartitioning_changes_no_answer() {
         };
         // A volatile plan cannot be sampled, so it keeps to the coordinator.
         let usual = ask(&node, &text("WHERE random() < 2"));
-        assert!(ask(&node, &format!("EXPLAIN {}", text(""))).contains("Repartition"), "{query}");
+        // It measures only the usual plan.
+        assert!(
+            ask(&node, &format!("EXPLAIN ANALYZE {}", text(""))).contains("never executed"),
+            "{query}"
+        );
         assert_eq!(ask(&node, &text("")), usual, "{query}");
         assert_eq!(render(&in_block(&node, &text(""))).trim_end(), usual, "{query}");
     }

@@ -10,7 +10,7 @@ mod order;
 pub(super) mod page;
 mod window;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_transaction::Mode;
@@ -32,6 +32,7 @@ pub struct Pacing {
     /// The rows handled since the last pause.
     work: Cell<usize>,
     demand: Cell<lazy::Demand>,
+    turn: OnceCell<super::turns::Turn>,
 }
 
 /// How many rows of a set are made before those who pull them have a turn.
@@ -403,6 +404,9 @@ impl Run {
         self.pacing.work.set(0);
         Box::pin(async {
             self.txn.verify_assumptions().await?;
+            if self.pacing.turn.get().is_none() && self.txn.serves_snapshot() {
+                _ = self.pacing.turn.set(self.engine.turns().take(self.txn.id()).await);
+            }
             Ok(self.txn.pause().await?)
         })
     }

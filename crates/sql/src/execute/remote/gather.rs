@@ -85,33 +85,37 @@ impl Run {
                     .collect()
             }),
             Route::All | Route::Range(_) => {
-                return Box::pin(async move {
-                    let partitions = self.all_partitions()?;
-                    if gather.top.is_none() {
-                        self.lock_before_scans(frame, input).await?;
-                    }
-                    if input.contains(&|it| {
-                        matches!(it.as_repartition(), Some(Repartition::Unpack { .. }))
-                    }) {
-                        return Box::pin(self.gather_repartitioned(frame, gather, input, sink))
-                            .await;
-                    }
-                    // Each such piece may hold many rows while it runs, and its node runs all that it is sent.
-                    let at_once = if input.as_repartition().is_some() {
-                        PARTITIONS_AT_ONCE.max(partitions.len() / 8)
-                    } else {
-                        usize::MAX
-                    };
-                    for some in partitions.chunks(at_once) {
-                        if !self.gather_from(frame, gather, input, some, sink).await? {
-                            return Ok(false);
-                        }
-                    }
-                    Ok(true)
-                });
+                return Box::pin(self.gather_all(frame, gather, input, sink));
             }
         };
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
+    }
+
+    async fn gather_all(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let partitions = self.all_partitions()?;
+        if gather.top.is_none() {
+            self.lock_before_scans(frame, input).await?;
+        }
+        if input.contains(&|it| matches!(it.as_repartition(), Some(Repartition::Unpack { .. }))) {
+            return Box::pin(self.gather_repartitioned(frame, gather, input, sink)).await;
+        }
+        // A piece that packs rows may hold many, and under locks a shard runs all that it is sent at once.
+        let at_once = match input.as_repartition().is_some() && !self.is_on_snapshot() {
+            true => PARTITIONS_AT_ONCE.max(partitions.len() / 8),
+            false => usize::MAX,
+        };
+        for some in partitions.chunks(at_once) {
+            if !self.gather_from(frame, gather, input, some, sink).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The partitions of some buckets, or all if those were too many to list.

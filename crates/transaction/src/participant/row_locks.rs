@@ -116,7 +116,7 @@ impl Primary {
     pub fn has_only_read(&self, attempt: AttemptId) -> bool {
         let branch = &self.branches[&attempt];
         branch.writes.is_empty()
-            && branch.row_locks.as_ref().is_none_or(|it| it.declared.is_empty())
+            && branch.row_locks.as_ref().is_none_or(|it| it.first.is_none())
             && self.locks.held_by(attempt).all(|(target, mode)| {
                 let key = if let Target::Key(key) = target { Some(key) } else { None };
                 target.start().space() >= FIRST_ENGINE_SPACE && !branch.is_for_writing(key, mode)

@@ -149,7 +149,7 @@ fn change(feed::Change { relation, old, new, .. }: feed::Change) -> Change {
 }
 
 async fn connect(address: &str) -> Result<Consumer> {
-    Consumer::connect(address, "shardline", "shardline").await
+    Consumer::connect_with(address, "shardline", "shardline", crate::socket::tls_config()?).await
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {

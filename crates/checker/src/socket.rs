@@ -17,13 +17,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn negotiate(mut tcp: TcpStream, host: &str) -> io::Result<Socket> {
-        static CONFIG: LazyLock<Option<anyhow::Result<Arc<ClientConfig>>>> =
-            LazyLock::new(|| std::env::var("PGSSLROOTCERT").ok().map(trust));
-        let config = match &*CONFIG {
-            None => return Ok(Socket { tcp, tls: None }),
-            Some(Ok(config)) => config.clone(),
-            Some(Err(error)) => return Err(io::Error::other(format!("PGSSLROOTCERT: {error}"))),
-        };
+        let Some(config) = tls_config()? else { return Ok(Socket { tcp, tls: None }) };
         let (mut request, mut answer) = (BytesMut::new(), [0]);
         frontend::ssl_request(&mut request);
         tcp.write_all(&request)?;
@@ -48,6 +42,16 @@ impl Socket {
             Some(tls) => Stream::new(tls, &mut self.tcp).read(into),
             None => self.tcp.read(into),
         }
+    }
+}
+
+pub(crate) fn tls_config() -> io::Result<Option<Arc<ClientConfig>>> {
+    static CONFIG: LazyLock<Option<anyhow::Result<Arc<ClientConfig>>>> =
+        LazyLock::new(|| std::env::var("PGSSLROOTCERT").ok().map(trust));
+    match &*CONFIG {
+        None => Ok(None),
+        Some(Ok(config)) => Ok(Some(config.clone())),
+        Some(Err(error)) => Err(io::Error::other(format!("PGSSLROOTCERT: {error}"))),
     }
 }
 

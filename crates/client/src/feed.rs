@@ -1,6 +1,6 @@
 //! A consumer of the change feed: PostgreSQL's logical replication protocol, with `pgoutput`.
 //!
-//! It is for measuring and checking, so it has values only as text, and no TLS.
+//! It is for measuring and checking, so it has values only as text.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -60,7 +60,17 @@ pub struct Consumer {
 impl Consumer {
     /// The password, if one is asked for, is read from `PGPASSWORD`.
     pub async fn connect(address: &str, user: &str, database: &str) -> Result<Consumer> {
-        let mut wire = Wire::open(address, None).await?;
+        Consumer::connect_with(address, user, database, None).await
+    }
+
+    /// The same, and it may require TLS.
+    pub async fn connect_with(
+        address: &str,
+        user: &str,
+        database: &str,
+        tls: Option<Arc<rustls::ClientConfig>>,
+    ) -> Result<Consumer> {
+        let mut wire = Wire::open(address, tls.map(Into::into).as_ref()).await?;
         let password = std::env::var("PGPASSWORD").unwrap_or_default();
         let parameters = [("database", database), ("replication", "database")];
         wire.log_in(user, password.as_bytes(), &parameters).await?;

@@ -309,6 +309,7 @@ impl Replication {
     /// those were retransmissions.
     pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {
         self.consult(|Control { cx, .. }| {
+            cx.monitor.throttle.on_segments(to, sent, resent, cx.now);
             if let Some(member) = cx.directory.members().get(&to)
                 && cx.monitor.on_segments(&member.profile.machine, sent, resent, cx.now)
             {

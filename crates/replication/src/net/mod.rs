@@ -9,6 +9,7 @@ pub(crate) mod health;
 pub(crate) mod heartbeat;
 pub(crate) mod packet;
 pub(crate) mod probe_limiter;
+mod ramp;
 pub(crate) mod relay;
 pub(crate) mod routing;
 pub(crate) mod throttle;

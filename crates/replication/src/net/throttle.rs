@@ -1,6 +1,7 @@
 //! How fast snapshots may enter and leave this node.
 //!
-//! They keep to the configured rate, but the network may carry less. The loss and delay that follow
+//! They keep to the configured rate and to that of [their path](super::ramp), but the network may
+//! carry less. The loss and delay that follow
 //! look like a bad network, and slowing down for any loss would stall rebuilds on one. So the node
 //! experiments: before it reports itself degraded, it pauses its snapshots. If the symptoms go, they
 //! resume more slowly. If they stay, the snapshots resume and the node is degraded.
@@ -9,8 +10,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::Time;
+use super::ramp::Ramp;
 use crate::timeouts::{FAILOVER, REFRESH};
+use crate::{NodeId, Time};
 
 /// Rates are in bytes a second. A paused snapshot trickles, so that neither end gives it up.
 pub(crate) const TRICKLE: u64 = 2000;
@@ -28,7 +30,14 @@ const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Direction {
     In,
-    Out,
+    /// To this node.
+    Out(NodeId),
+}
+
+impl Direction {
+    fn is_out(self) -> bool {
+        self != Direction::In
+    }
 }
 
 /// Between lossy and clean there is a gap, and so there is between slow and quick.
@@ -44,6 +53,7 @@ pub(super) struct Symptoms {
 pub(crate) struct Throttle {
     /// The snapshots under way, and when each last had a chunk.
     flows: FxHashMap<u64, (Direction, Time)>,
+    ramps: FxHashMap<NodeId, Ramp>,
     /// The bytes in each direction since a recent time.
     counted: ([u64; 2], Time),
     /// The last throughput that was notable, and when.
@@ -67,8 +77,17 @@ impl Throttle {
     /// Returns whether the chunk is part of a notable load.
     pub fn on_chunk(&mut self, way: Direction, snapshot: u64, bytes: u64, now: Time) -> bool {
         self.flows.insert(snapshot, (way, now));
-        self.counted.0[way as usize] += bytes;
+        self.counted.0[usize::from(way.is_out())] += bytes;
+        if let Direction::Out(to) = way {
+            self.ramps.entry(to).or_insert_with(|| Ramp::new(now)).on_sent(bytes, now);
+        }
         bytes > TRICKLE && self.is_suspected(now)
+    }
+
+    pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32, now: Time) {
+        if let Some(ramp) = self.ramps.get_mut(&to) {
+            ramp.on_segments(sent, resent, now);
+        }
     }
 
     pub fn on_end(&mut self, snapshot: u64) {
@@ -81,8 +100,12 @@ impl Throttle {
             (rate as f64 * (now - at).div_duration_f64(LIMIT_DOUBLES_IN).powi(2).exp2()) as u64
         };
         let total = configured.min(self.limit.map_or(u64::MAX, grown));
-        let flows = self.flows.values().filter(|(other, _)| *other == way).count();
-        if self.pause.is_some() { 0 } else { total / flows.max(1) as u64 }
+        let ways = || self.flows.values().map(|&(other, _)| other);
+        let of_node = total / ways().filter(|it| it.is_out() == way.is_out()).count().max(1) as u64;
+        let ramp = if let Direction::Out(to) = way { self.ramps.get(&to) } else { None };
+        let on_path = ways().filter(|&it| it == way).count().max(1) as u64;
+        let of_path = ramp.map_or(u64::MAX, |it| it.rate() / on_path);
+        if self.pause.is_some() { 0 } else { of_node.min(of_path) }
     }
 
     /// Whether any symptom may be the snapshots' doing.
@@ -128,6 +151,7 @@ impl Throttle {
                 self.notable = Some((throughput, now));
             }
             self.counted = ([0; 2], now);
+            self.ramps.retain(|_, ramp| !ramp.is_outdated(now));
             self.flows.retain(|_, (_, at)| now - *at < FAILOVER);
         }
     }

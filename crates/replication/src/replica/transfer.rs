@@ -218,7 +218,7 @@ impl Transfers {
         {
             let to = transfer.want.to;
             let bytes = std::mem::take(&mut transfer.pacer.unmetered_bytes);
-            transfer.pacer.rates[0] = meter(cx, Direction::Out, to, transfer.snapshot, bytes);
+            transfer.pacer.rates[0] = meter(cx, Direction::Out(to), to, transfer.snapshot, bytes);
             let is_overtaken = |last: &Sent| cx.detector.answered_since(to, last.last_at).is_some();
             transfer.has_drained = transfer.unsynced.back().is_some_and(is_overtaken);
         }

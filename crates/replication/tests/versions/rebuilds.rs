@@ -41,9 +41,16 @@ impl Cluster {
     /// Refills node 1, while so many segments in a hundred are resent to it and to the others. Returns
     /// what it received in each 200 ms, until the cluster was whole or the node found itself degraded.
     fn refill([to_it, to_others]: [u32; 2]) -> (Cluster, Vec<u64>) {
+        Cluster::refill_at(RATE, |to, received| {
+            let has_begun = received.iter().sum::<u64>() > RATE;
+            if to == 1 && has_begun { to_it } else { to_others }
+        })
+    }
+
+    fn refill_at(rate: u64, resent: impl Fn(usize, &[u64]) -> u32) -> (Cluster, Vec<u64>) {
         let mut cluster = Cluster::with_rows(3);
         cluster.processes[1].log.clear();
-        cluster.start_with(1, 4, |config| Config { rebuild_rate: RATE, ..config });
+        cluster.start_with(1, 4, |config| Config { rebuild_rate: rate, ..config });
         let nodes = Vec::from_iter(cluster.processes.iter().map(|it| it.node.me().node));
         let mut received = Vec::new();
         while !cluster.is_whole() && !cluster.processes[1].node.is_degraded() {
@@ -56,10 +63,8 @@ impl Cluster {
                 }
             }
             received.push(bytes);
-            let has_begun = received.iter().sum::<u64>() > RATE;
             for (from, to) in (0..3).flat_map(|from| (0..3).map(move |to| (from, to))) {
-                let resent = if to == 1 && has_begun { to_it } else { to_others };
-                cluster.processes[from].node.on_segments(nodes[to], 100, resent);
+                cluster.processes[from].node.on_segments(nodes[to], 100, resent(to, &received));
             }
         }
         (cluster, received)
@@ -82,6 +87,19 @@ fn a_node_is_refilled_at_its_rate_however_many_send_and_whatever_is_lost_at_rand
         let before_and_after = 40 * STEP * received.len() as u32 - took;
         assert!(before_and_after < Duration::from_secs(3), "{received:?}");
     }
+}
+
+#[test]
+fn a_rebuild_finds_the_rate_of_a_narrow_path_without_flooding_it() {
+    // In each 200 ms.
+    const CARRIED: u64 = 1_200_000;
+    let (cluster, received) = Cluster::refill_at(50 * RATE, |to, received| {
+        let offered = received[received.len() - 1].max(CARRIED);
+        if to == 1 { (100 - 100 * CARRIED / offered) as u32 } else { 0 }
+    });
+    assert!(cluster.is_whole());
+    assert!(received.iter().all(|&bytes| bytes < CARRIED * 4 / 3), "{received:?}");
+    assert!(received.iter().any(|&bytes| bytes > CARRIED), "{received:?}");
 }
 
 #[test]

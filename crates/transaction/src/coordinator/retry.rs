@@ -15,11 +15,21 @@ use crate::{Abort, Failure, SchemaLocks};
 pub(crate) const REPAIR_AFTER: u32 = 10;
 /// After it has been stale so often, it holds off the changes of what it uses, or it could starve.
 pub(crate) const HOLD_AFTER: u32 = 3;
-/// After so many deadlocks it is no longer the victim of choice, or it could starve.
+/// After so many deadlocks lost to younger ones it is no longer the victim of choice, or it could starve.
 const CHEAP_RETRIES: u32 = 2;
 /// It then has to lock its hot rows, which holds up many, so one that speculates gets more, if
 /// they come soon enough.
 const CHEAP_SPECULATIONS: u32 = 6;
+/// The limit on all its deadlocks, since an older one may wait for it without being in the cycle.
+const MOST_CHEAP_RETRIES: u32 = 16;
+
+/// How an attempt stood when it lost a deadlock.
+struct Defeat {
+    has_speculated: bool,
+    /// Whether an older transaction was waiting for it.
+    was_in_the_way: bool,
+    is_overdue: bool,
+}
 
 /// The primaries that had a request's work when they were lost. The request itself may be what
 /// kills them, so after two of one partition it is not sent to a third.
@@ -52,6 +62,7 @@ pub(crate) struct Retries {
     /// Set if the next attempt is to begin by locking parts of the schema.
     pub schema_locks: Option<Box<SchemaLocks>>,
     deadlocks: u32,
+    lost_to_younger: u32,
     cheap_retries: u32,
     stale: u32,
     age: Age,
@@ -72,6 +83,7 @@ impl Retries {
             snapshot: None,
             may_snapshot: true,
             deadlocks: 0,
+            lost_to_younger: 0,
             cheap_retries: CHEAP_RETRIES,
             stale: 0,
             age,
@@ -85,12 +97,32 @@ impl Retries {
         self.stale > 0
     }
 
+    fn is_cheap_to_retry(&self) -> bool {
+        self.lost_to_younger < self.cheap_retries && self.deadlocks < MOST_CHEAP_RETRIES
+    }
+
+    fn lose_deadlock(&mut self, defeat: Defeat) {
+        self.deadlocks += 1;
+        // Locking would not let it win against an older one. And in a backlog all lose to those: if they
+        // locked, they would commit one at a time, and make the rest lose to them and lock in turn.
+        self.lost_to_younger += u32::from(!defeat.was_in_the_way);
+        if self.lost_to_younger > CHEAP_RETRIES && defeat.is_overdue {
+            self.cheap_retries = CHEAP_RETRIES;
+        } else if defeat.has_speculated {
+            self.cheap_retries = CHEAP_SPECULATIONS;
+        }
+        // Both take locks out of the job's order, which must not cost another transaction its own.
+        if !self.is_cheap_to_retry() {
+            (self.hot_rows, self.may_defer) = (HotRows::Lock, false);
+        }
+        self.may_defer &= self.deadlocks < self.cheap_retries;
+    }
+
     /// For a whole transaction's next attempt.
     pub fn policy(&self) -> Policy {
-        let is_cheap_to_retry = self.deadlocks < self.cheap_retries;
         Policy {
             hot_rows: self.hot_rows,
-            is_cheap_to_retry,
+            is_cheap_to_retry: self.is_cheap_to_retry(),
             is_read_only: false,
             is_degraded: false,
         }
@@ -105,6 +137,7 @@ impl Shared {
         why: Abort,
         retries: &mut Retries,
     ) -> Result<(), Failure> {
+        let has_speculated = why == Abort::Deadlock && self.state().has_speculated(id);
         let attempt = {
             let mut state = self.state();
             state.abort(id, why);
@@ -146,23 +179,16 @@ impl Shared {
             }
             // It keeps its age, and queues behind those that it was in a cycle with.
             Abort::Deadlock => {
-                retries.deadlocks += 1;
                 // What it waited before its first deadlock counts too.
                 let spent = self.state().age_clock().saturating_sub(retries.age.micros);
-                // Locking would not let it win against an older one. And in a backlog all are overdue:
-                // if they locked, they would commit one at a time and make the rest overdue too.
-                let was_in_the_way = attempt.as_ref().is_some_and(|it| it.has_held_up_older());
-                if retries.deadlocks > CHEAP_RETRIES
-                    && !was_in_the_way
-                    && Duration::from_micros(spent) > yielding_limit(&self.state().replication)
-                {
-                    retries.cheap_retries = CHEAP_RETRIES;
-                } else if attempt.is_some_and(|it| it.has_speculated()) {
-                    retries.cheap_retries = CHEAP_SPECULATIONS;
-                }
-                // Both take locks out of the job's order, which must not cost another transaction its own.
-                if retries.deadlocks >= retries.cheap_retries {
-                    (retries.hot_rows, retries.may_defer) = (HotRows::Lock, false);
+                retries.lose_deadlock(Defeat {
+                    has_speculated,
+                    was_in_the_way: attempt.is_some_and(|it| it.has_held_up_older()),
+                    is_overdue: Duration::from_micros(spent)
+                        > yielding_limit(&self.state().replication),
+                });
+                if !retries.is_cheap_to_retry() {
+                    self.state().replication.count("victim_given_priority");
                 }
                 // Or it could take a shared lock again, and close the same cycle before that has moved.
                 if retries.deadlocks > CHEAP_RETRIES {

@@ -82,6 +82,7 @@ impl Txn {
     ) -> Result<Option<Ending>, Abort> {
         let here = self.partition();
         let is_lender = self.with_branch(|branch| branch.is_speculative())?;
+        self.with_attempt(|attempt, _| attempt.note_speculation())?;
         // Its own fsync can overlap the others'. Should a hotter row turn up, it prepares again.
         let mut prepared = None;
         if !is_lender && let Some(best) = self.registrations()?.iter().map(|it| it.own).max() {

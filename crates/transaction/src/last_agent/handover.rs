@@ -2,9 +2,11 @@
 
 use crate::Halt;
 use crate::coordinator::attempt::{Attempt, Phase};
+use crate::ids::AttemptId;
 use crate::ids::Key;
 use crate::locks::Owner;
 use crate::participant::branch::Branch;
+use crate::state::State;
 
 /// How a delegated attempt has ended.
 pub(crate) enum Verdict {
@@ -24,7 +26,7 @@ pub(crate) struct Handover {
 }
 
 impl Attempt {
-    /// Whether any participant has said that it speculates.
+    /// Whether any participant has said that it speculates, or it has begun a last-agent commit.
     pub fn has_speculated(&self) -> bool {
         self.rare().is_some_and(|it| it.last_agent.has_speculated)
     }
@@ -34,13 +36,13 @@ impl Attempt {
         !std::mem::replace(&mut self.make_rare().last_agent.has_speculated, true)
     }
 
-    /// Whether an older transaction's deadlock probe has reached it since it began to speculate.
+    /// Whether an older transaction's deadlock probe has reached it.
     pub fn has_held_up_older(&self) -> bool {
         self.rare().is_some_and(|it| it.last_agent.has_held_up_older)
     }
 
     pub fn note_waiter(&mut self, waiter: Owner) {
-        if self.has_speculated() && waiter.age < self.age {
+        if waiter.age < self.age {
             self.make_rare().last_agent.has_held_up_older = true;
         }
     }
@@ -50,6 +52,16 @@ impl Attempt {
             self.make_rare().last_agent.verdict.get_or_insert(verdict);
             self.wake();
         }
+    }
+}
+
+impl State {
+    /// Whether any of an attempt's branches has, the one at its coordinator included.
+    pub fn has_speculated(&self, id: AttemptId) -> bool {
+        self.attempts.get(&id).is_some_and(|attempt| {
+            let own = || self.primaries.get(&attempt.coordinator?)?.branches.get(&id);
+            attempt.has_speculated() || own().is_some_and(|it| it.is_speculative())
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 mod blocks;
 mod bulk;
 pub(crate) mod cluster;
+mod convoys;
 mod counters;
 mod cuts;
 mod deposed;

@@ -205,16 +205,58 @@ fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
     assert_eq!(deleted.unwrap(), 200_000);
 }
 
-/// Under load, one node's writes or syncs begin to fail, as `limits/bad_disk.c` arranges.
-fn a_disk_goes_bad(fault: &str, message: &str) {
-    let cluster = Cluster::start(4);
-    let (library, marker) = (cluster.dir().join("bad_disk.so"), cluster.dir().join(fault));
+/// Returns what makes a command's nodes run with `limits/bad_disk.c`.
+fn bad_disks(cluster: &Cluster) -> impl Fn(Command) -> Command {
+    let library = cluster.dir().join("bad_disk.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/limits/bad_disk.c");
     succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
-    let on_bad_disk = |mut command: Command| {
+    move |mut command: Command| {
         command.env("LD_PRELOAD", &library).env("BAD_DISK_MARKERS", cluster.dir());
         command
+    }
+}
+
+#[test]
+fn disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else() {
+    const SIZE: u64 = 110 << 20;
+    let cluster = Cluster::start_with(3, &["--partitions", "24"]);
+    let on_small_disks = bad_disks(&cluster);
+    let resize = |bytes: u64| fs::write(cluster.dir().join("size"), bytes.to_string()).unwrap();
+    let restart = || {
+        (0..3).for_each(|node| cluster.kill(node));
+        succeed(&mut on_small_disks(cluster.command(&["start"])));
+        cluster.connect(0)
     };
+    create_table(&cluster);
+    resize(SIZE);
+    let mut client = restart();
+    let too_big = "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 250000) n";
+    assert_eq!(ask(&mut client, too_big), "53100");
+    let (rows, error) = fill(&mut client, 0);
+    assert_eq!(error.code(), Some(&SqlState::DISK_FULL), "{error:?}");
+
+    // Each node logs more than its disk holds.
+    for first in (0..rows).step_by(1000).cycle().take(200) {
+        let update = "UPDATE t SET filler = repeat(left(md5(random()::text), 10), 100)
+                      WHERE id BETWEEN $1 AND $1 + 999";
+        assert_eq!(client.execute(update, &[&first]).unwrap(), 1000);
+        for node in 0..3 {
+            let files = fs::read_dir(cluster.node_dir(node).join("log")).unwrap();
+            let used: u64 = files.filter_map(|it| Some(it.ok()?.metadata().ok()?.len())).sum();
+            assert!(used <= SIZE, "node {node} has taken {used} bytes");
+        }
+    }
+    let mut client = restart();
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), rows.to_string());
+    resize(2 * SIZE);
+    let more = "INSERT INTO t SELECT -n, 'x' FROM generate_series(1, 1000) n";
+    eventually("there is room", || client.batch_execute(more).is_ok());
+}
+
+/// Under load, one node's writes or syncs begin to fail.
+fn a_disk_goes_bad(fault: &str, message: &str) {
+    let cluster = Cluster::start(4);
+    let (on_bad_disk, marker) = (bad_disks(&cluster), cluster.dir().join(fault));
     cluster.kill(3);
     succeed(&mut on_bad_disk(cluster.command(&["restart", "--node", "3"])));
     cluster.wait();

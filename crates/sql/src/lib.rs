@@ -16,6 +16,7 @@ mod engine;
 mod execute;
 mod expiry;
 mod feed;
+mod full;
 mod job;
 mod reply;
 mod script;

@@ -1,35 +1,68 @@
-//! What a node knows of its own memory limit, and of its backups'.
+//! What a node knows of the room in its own memory and on its disk, and of its backups'.
 
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Destination, NodeId, PartitionId, ShardId, Time};
+use shardline_replication::{ClusterVersion, Destination, NodeId, PartitionId, ShardId, Time};
 
 use crate::Txn;
 use crate::message::Message;
 use crate::state::State;
 use crate::timeouts::FAILOVER;
 
+/// What a node's disk has room for, in bytes.
+#[derive(Clone, Copy)]
+pub struct DiskRoom {
+    pub for_log: u64,
+    /// For the writes of those that are still open.
+    pub for_transactions: u64,
+    /// Whether it can take no more rows.
+    pub is_short: bool,
+}
+
+impl DiskRoom {
+    pub const UNLIMITED: DiskRoom =
+        DiskRoom { for_log: u64::MAX, for_transactions: u64::MAX, is_short: false };
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Shortage {
+    Memory,
+    Disk,
+}
+
 pub(crate) struct Memory {
     is_short: bool,
     /// How far the node is below its limit.
     room: usize,
+    disk: DiskRoom,
     /// By how much rows have grown here since it, or a backup, has been at its limit.
     growth_while_short: usize,
     /// When each node last said that it is at its own.
-    short_backups: FxHashMap<NodeId, Time>,
+    short_backups: FxHashMap<NodeId, (Time, Shortage)>,
 }
 
 impl Default for Memory {
     fn default() -> Memory {
         let (is_short, growth_while_short, short_backups) = Default::default();
-        Memory { is_short, room: usize::MAX, growth_while_short, short_backups }
+        Memory {
+            is_short,
+            room: usize::MAX,
+            disk: DiskRoom::UNLIMITED,
+            growth_while_short,
+            short_backups,
+        }
     }
 }
 
 impl Memory {
     pub fn is_short(&self) -> bool {
         self.is_short
+    }
+
+    #[inline]
+    fn shortage(&self) -> Option<Shortage> {
+        self.is_short.then_some(Shortage::Memory).or(self.disk.is_short.then_some(Shortage::Disk))
     }
 
     pub fn room(&self) -> usize {
@@ -44,16 +77,31 @@ impl Memory {
 impl State {
     /// Zero if this node or the partition's backup is short of memory.
     pub fn memory_room_for(&self, partition: PartitionId) -> usize {
-        if self.memory.is_short || self.is_backup_short(partition) { 0 } else { self.memory.room }
+        let is_backup_short = self.shortage_of_backup(partition) == Some(Shortage::Memory);
+        if self.memory.is_short || is_backup_short { 0 } else { self.memory.room }
     }
 
     pub fn set_memory_short(&mut self, is_short: bool) {
         self.memory.is_short = is_short;
-        self.replication.set_memory_short(is_short);
+        self.replication.set_memory_short(self.memory.shortage().is_some());
+    }
+
+    pub fn set_disk_room(&mut self, room: DiskRoom) {
+        self.memory.disk = room;
+        self.replication.set_log_room(room.for_log);
+        self.set_memory_short(self.memory.is_short);
     }
 
     pub fn on_memory_short(&mut self, node: NodeId) {
-        self.memory.short_backups.insert(node, self.replication.now());
+        self.on_shortage(node, Shortage::Memory);
+    }
+
+    pub fn on_disk_short(&mut self, node: NodeId) {
+        self.on_shortage(node, Shortage::Disk);
+    }
+
+    fn on_shortage(&mut self, node: NodeId, shortage: Shortage) {
+        self.memory.short_backups.insert(node, (self.replication.now(), shortage));
         self.replication.hear_of_full(node);
     }
 
@@ -61,35 +109,56 @@ impl State {
     /// placement driver is told too, and moves no rows here.
     pub fn report_memory(&mut self) {
         let (now, me) = (self.now(), self.replication.me());
-        self.memory.short_backups.retain(|_, said_at| now - *said_at < FAILOVER);
-        if !self.memory.is_short && self.memory.short_backups.is_empty() {
+        self.memory.short_backups.retain(|_, (said_at, _)| now - *said_at < FAILOVER);
+        let shortage = self.memory.shortage();
+        if shortage.is_none() && self.memory.short_backups.is_empty() {
             self.memory.growth_while_short = 0;
         }
-        if self.memory.is_short && self.replication.shard() == ShardId::FIRST {
+        if shortage.is_some() && self.replication.shard() == ShardId::FIRST {
+            let is_of_disk = shortage == Some(Shortage::Disk)
+                && self.replication.version() >= ClusterVersion::RELEASE_0_4;
+            let notice = if is_of_disk { Message::DiskShort } else { Message::MemoryShort };
             let partitions = (0..self.replication.partition_count()).map(PartitionId);
             let routes = partitions.map(|partition| self.replication.route(partition));
             let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
             let driver = self.replication.route(PartitionId::SYSTEM).primary.node;
             for node in BTreeSet::from_iter(primaries.chain([driver])) {
-                self.send(Destination::every_shard_of(node), &Message::MemoryShort);
+                self.send(Destination::every_shard_of(node), &notice);
             }
         }
     }
 
     #[inline]
-    pub fn is_backup_short(&self, partition: PartitionId) -> bool {
-        let backup = || self.replication.route(partition).backup;
-        !self.memory.short_backups.is_empty()
-            && backup().is_some_and(|backup| self.memory.short_backups.contains_key(&backup.node))
+    fn shortage_of_backup(&self, partition: PartitionId) -> Option<Shortage> {
+        if self.memory.short_backups.is_empty() {
+            return None;
+        }
+        let backup = self.replication.route(partition).backup?;
+        self.memory.short_backups.get(&backup.node).map(|&(_, shortage)| shortage)
     }
 }
 
 impl Txn {
-    /// Whether the node, or this partition's backup, is at its memory limit, so that the job should
-    /// not add rows.
-    pub fn memory_is_short(&self) -> bool {
+    #[inline]
+    fn shortage(&self) -> Option<Shortage> {
         let (here, state) = (self.here(), self.shared.state());
-        state.memory.is_short || here.is_some_and(|partition| state.is_backup_short(partition))
+        state.memory.shortage().or_else(|| state.shortage_of_backup(here?))
+    }
+
+    /// Whether the node, or this partition's backup, has all the rows in memory that its limit or its
+    /// disk allows, so that the job should add none.
+    pub fn memory_is_short(&self) -> bool {
+        self.shortage().is_some()
+    }
+
+    /// Whether that is because of a disk.
+    pub fn disk_is_short(&self) -> bool {
+        self.shortage() == Some(Shortage::Disk)
+    }
+
+    /// How many bytes the open transactions of this node can commit without filling its disk.
+    pub fn disk_room(&self) -> usize {
+        self.shared.state().memory.disk.for_transactions as usize
     }
 
     /// Notes that a row grows though memory is short, and says by how much they all have.

@@ -74,6 +74,8 @@ pub(crate) enum Message<'a> {
     },
     /// Since cluster version 4.
     Ticket(u64, TicketMessage),
+    /// Since cluster version 4. Like `MemoryShort`, from a backup whose disk is nearly full.
+    DiskShort,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -481,6 +483,16 @@ pub(crate) enum HotRows {
     SpeculateWithoutEscrow,
     #[default]
     Lock,
+    /// Since cluster version 4. What a whole transaction tells its participants in place of `Lock`, so
+    /// that a move does not take it for an interactive one.
+    LockForWhole,
+}
+
+impl HotRows {
+    #[inline]
+    pub fn are_locked(self) -> bool {
+        matches!(self, HotRows::Lock | HotRows::LockForWhole)
+    }
 }
 
 /// One step of an attempt in one partition.

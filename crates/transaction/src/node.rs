@@ -266,6 +266,7 @@ impl Node {
             }
             Message::Ticket(ticket, message) => state.on_ticket_message(from, ticket, message),
             Message::MemoryShort => state.on_memory_short(from.peer.node),
+            Message::DiskShort => state.on_disk_short(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
@@ -563,6 +564,10 @@ impl Node {
 
     pub fn set_memory_short(&self, short: bool) {
         self.shared.state().set_memory_short(short);
+    }
+
+    pub fn set_disk_room(&self, room: crate::DiskRoom) {
+        self.shared.state().set_disk_room(room);
     }
 
     /// How many bytes of rows would bring the whole node to its memory limit.

@@ -29,4 +29,5 @@ pub use directory::set_aside;
 pub use error::Error;
 pub use log::{Log, Position};
 pub use manifest::{check_format, is_copied};
+pub use recycler::OVERHEAD_BYTES;
 pub use segment::Route;

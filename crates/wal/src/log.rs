@@ -144,6 +144,11 @@ impl Log {
         self.extents.iter().map(|extent| extent.length).sum()
     }
 
+    /// The size of its files, spare segments included.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.recycler.allocated_bytes().max(self.bytes())
+    }
+
     fn commit(&mut self, batches: &[impl AsRef<[u8]>]) -> Result<Position> {
         let header = Header::new(self.next_position, batches);
         self.make_room(header.frame_len())?;

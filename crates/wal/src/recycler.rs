@@ -10,6 +10,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -24,6 +26,8 @@ use crate::segment::{Route, Segment};
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
 const FIRST_LENGTH: u64 = 256 << 10;
 const FULL_LENGTH: u64 = 16 << 20;
+/// What a log needs besides its contents: a segment that is partly trimmed, one partly filled, and the next.
+pub const OVERHEAD_BYTES: u64 = 3 * FULL_LENGTH;
 const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;
 /// How much of an unwanted spare is freed at once. The disk then rests so many times as long as that took.
@@ -58,6 +62,7 @@ pub enum Request {
 pub struct RecyclerHandle {
     requests: Option<Sender<Request>>,
     prepared: Receiver<Result<Segment>>,
+    allocated_bytes: Arc<AtomicU64>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -99,11 +104,23 @@ impl Recycler {
         let (requests, inbox) = mpsc::channel();
         let (outbox, prepared) = mpsc::channel();
         let thread = thread::Builder::new().name("log recycler".into());
-        let thread = thread.spawn(|| self.serve(inbox, outbox)).context("start work on", &path)?;
-        Ok(RecyclerHandle { requests: Some(requests), prepared, thread: Some(thread) })
+        let allocated_bytes = Arc::new(AtomicU64::new(self.allocated_bytes()));
+        let reported = allocated_bytes.clone();
+        let serve = move || self.serve(inbox, outbox, &reported);
+        let thread = Some(thread.spawn(serve).context("start work on", &path)?);
+        Ok(RecyclerHandle { requests: Some(requests), prepared, allocated_bytes, thread })
     }
 
-    fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Segment>>) {
+    fn allocated_bytes(&self) -> u64 {
+        self.manifest.lengths.iter().sum::<u64>() + self.spares.len() as u64 * FULL_LENGTH
+    }
+
+    fn serve(
+        mut self,
+        inbox: Receiver<Request>,
+        outbox: Sender<Result<Segment>>,
+        allocated: &AtomicU64,
+    ) {
         let (mut has_failed, mut stamped_at) = (false, None);
         let unless_full = |saved: Result<()>| match saved {
             // The last manifest still holds, and the segments may have room.
@@ -138,6 +155,7 @@ impl Recycler {
                     self.start_at(segment, position).err().map(Err)
                 }
             };
+            allocated.store(self.allocated_bytes(), Relaxed);
             if let Some(reply) = reply {
                 has_failed = reply.is_err();
                 outbox.send(reply).expect("the handle outlives the thread");
@@ -189,6 +207,10 @@ impl Recycler {
 }
 
 impl RecyclerHandle {
+    pub fn allocated_bytes(&self) -> u64 {
+        self.allocated_bytes.load(Relaxed)
+    }
+
     pub fn request(&self, request: Request) {
         // Had the thread died, the next `poll` would say so.
         _ = self.requests.as_ref().map(|requests| requests.send(request));

@@ -126,7 +126,7 @@ impl PlacementDriver {
     pub fn hear_of_full(&mut self, cx: &Context, node: NodeId) {
         if self.full_at.insert(node, cx.now).is_none() {
             let node = cx.directory.members().get(&node).map(|it| &it.profile.name);
-            tracing::warn!(node, "a node is at its memory limit; no replica will move to it");
+            tracing::warn!(node, "a node is full; no replica will move to it");
             self.surveyed = None;
         }
     }

@@ -17,10 +17,11 @@ use crate::replica::Replicas;
 use crate::replica::transfer::slice_bytes;
 use crate::shard::Local;
 use crate::timeouts::TICK;
-use crate::{PartitionId, Time};
+use crate::{PartitionId, Replication, Time};
 
 /// The most that one turn adds, after a turn that wrote as much itself.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
+const LEAST_BYTES_BETWEEN: u64 = 4 << 20;
 /// About what each takes in the log.
 const ANCESTOR_BYTES: u64 = 16;
 
@@ -34,8 +35,10 @@ enum Subject {
 pub(crate) struct Checkpointer {
     /// Only on the first shard, which checkpoints it.
     directory: Option<RedoPoint>,
-    /// This shard's part of the node's rows.
-    share: f64,
+    /// How many bytes this shard checkpoints for each other byte in the node's log.
+    pace: f64,
+    /// The most that the disk can hold of the log, if that is known.
+    disk_bytes: Option<u64>,
     /// What is to be checkpointed, the oldest last.
     due: Vec<Subject>,
     /// The rows being written, and their replica's redo point once they are.
@@ -68,8 +71,9 @@ impl Checkpointer {
         let own: u64 = subjects.iter().map(|&(.., bytes)| bytes).chain(arriving).sum();
         row_bytes[cx.shard.index()] = own;
         let rows: u64 = row_bytes.iter().sum();
-        self.share = (own + 1) as f64 / (rows + 1) as f64;
-        let (limit, mut end) = (cx.config.checkpoint_bytes + 2 * rows, next.bytes);
+        let between = (cx.config.checkpoint_bytes + rows).min(self.room_beside(rows));
+        self.pace = (own + 1) as f64 / (rows.min(between) + 1) as f64;
+        let (limit, mut end) = (rows + between, next.bytes);
         let mut count = 0;
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
             end += bytes;
@@ -83,6 +87,13 @@ impl Checkpointer {
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
+    }
+
+    /// How many other bytes the disk can hold beside one checkpoint of the rows. Their padding is only
+    /// estimated, so they may take over twice as much. The floor keeps checkpoints from running for ever.
+    fn room_beside(&self, rows: u64) -> u64 {
+        let left = self.disk_bytes.unwrap_or(u64::MAX).saturating_sub(rows);
+        (left / 3).max(rows / 2 + LEAST_BYTES_BETWEEN)
     }
 
     pub fn is_writing(&self, partition: PartitionId) -> bool {
@@ -106,9 +117,9 @@ impl Checkpointer {
         }
         let (start, piece) = (cx.log.own_bytes(), slice_bytes(cx) as u64);
         // Paced one for one with other log bytes, so it keeps up with any load and at most doubles
-        // the writes. An idle node goes by time.
+        // the writes; faster only on a disk that is nearly full. An idle node goes by time.
         let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
-        let owed = (written as f64 * self.share) as u64;
+        let owed = (written as f64 * self.pace) as u64;
         if cx.now < self.wrote_at + 2 * TICK && owed < piece {
             return self.wrote_at + 2 * TICK;
         }
@@ -171,6 +182,13 @@ impl Checkpointer {
             }
         }
         true
+    }
+}
+
+impl Replication {
+    /// Checkpoints come more often if the log would otherwise grow beyond this.
+    pub fn set_log_room(&mut self, bytes: u64) {
+        self.checkpointer.disk_bytes = Some(bytes);
     }
 }
 

@@ -143,6 +143,7 @@ impl Snapshot {
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
+            (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", server.disk_space.is_short().into()),
         ];
         plain.extend(server.credentials.as_ref().map(|credentials| {
             let end = credentials.current().ends_at.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -256,7 +257,8 @@ fn encode_resilience(resilience: &Resilience, encoder: &mut DescriptorEncoder) -
     };
     let help = "Partitions that one such loss could stop, as counted by one node for the cluster";
     encode("loss_exposed_partitions", help, |it| it.exposed.into())?;
-    let help = "How far one such loss could take a node over its memory limit";
+    let help =
+        "How far one such loss could take a node over what its memory limit or its disk allows";
     encode("loss_memory_shortfall_bytes", help, |it| {
         it.shortfall.as_ref().map_or(0, |(_, bytes)| *bytes as i64)
     })

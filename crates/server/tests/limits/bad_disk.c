@@ -1,11 +1,16 @@
 /* Preloaded into a node. While $BAD_DISK_MARKERS/full exists, a write is cut short and then fails;
- * while $BAD_DISK_MARKERS/failing exists, every sync fails. */
+ * while $BAD_DISK_MARKERS/failing exists, every sync fails. If $BAD_DISK_MARKERS/size exists, each log
+ * seems to be alone on a disk of as many bytes as that file says. */
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,4 +38,23 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 
 int fdatasync(int file) {
     return is("failing") ? fail(EIO) : syscall(SYS_fdatasync, file);
+}
+
+int fstatvfs(int directory, struct statvfs *out) {
+    long left = LONG_MAX / 2;
+    char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s/size", getenv("BAD_DISK_MARKERS"));
+    FILE *size = fopen(path, "r");
+    if (size) {
+        fscanf(size, "%ld", &left);
+        fclose(size);
+    }
+    *out = (struct statvfs){.f_frsize = 1, .f_blocks = left};
+    DIR *files = fdopendir(openat(directory, ".", O_RDONLY));
+    struct stat about;
+    for (struct dirent *file; (file = readdir(files));)
+        left -= fstatat(directory, file->d_name, &about, 0) ? 0 : about.st_size;
+    closedir(files);
+    out->f_bavail = left > 0 ? left : 0;
+    return 0;
 }

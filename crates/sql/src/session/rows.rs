@@ -221,9 +221,7 @@ struct Rows<'a>(&'a Txn);
 impl Rows<'_> {
     fn check_room(&self) -> Result<()> {
         if self.0.memory_is_short() {
-            let detail =
-                "The node that would hold the lock or notification is at its memory limit.";
-            return Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(detail));
+            return Err(crate::full::no_room_for("the lock or notification", self.0));
         }
         Ok(())
     }

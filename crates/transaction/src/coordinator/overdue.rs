@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use shardline_replication::timeouts::FAILURE;
 use shardline_replication::{Destination, NodeId, PartitionId, Peer, Replication, Time};
 
 use super::attempt::{Attempt, Phase};
@@ -13,7 +14,7 @@ use super::participants::Participant;
 use crate::last_agent::handover::Verdict;
 use crate::message::{Message, ToPrimary, Work};
 use crate::state::State;
-use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, TIDY, fan_out, work_timeout};
+use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, fan_out, work_timeout};
 use crate::{Abort, wire};
 
 impl Attempt {
@@ -124,13 +125,37 @@ impl Participant {
             return None;
         }
         replication.probe(node);
-        // After a move it is the backup. After a failover it may not know, and would say nothing.
+        // After a move it is the backup, if only for a moment. After a failover it may not know that it
+        // has been replaced, and would say nothing.
         let is_copy = replication.route(partition).copies().any(|it| it.node == node);
-        let is_recent = replication.now() - self.heard_at < if is_copy { FAILOVER } else { TIDY };
+        if !is_copy {
+            replication.tell_of_successor(node, partition);
+        }
+        let patience = if is_copy { FAILOVER } else { FAILURE };
+        let is_recent = replication.now() - self.heard_at < patience;
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 
-    #[inline(always)]
+    /// Whether to disregard a node's word that the work is lost, which may answer a question and not
+    /// the work. While a replica changes shards, a question can overtake the work inside its node.
+    pub(super) fn doubts_loss(&mut self, node: &Replication, from: Peer, would_show: bool) -> bool {
+        let may_have_overtaken = would_show
+            && self.questions > 0
+            && self.answered == 0
+            && self.sent_to == Some(from)
+            && !node.is_suspect(from.node)
+            && node.now() - self.heard_at < FAILURE;
+        if self.stale_answers > 0 {
+            self.stale_answers -= 1;
+        } else if may_have_overtaken {
+            self.questions -= 1;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    #[inline]
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {
             // A cut can name a node that has only just joined.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Index;
 use std::rc::Rc;
 
-use shardline_replication::{Address, PartitionId, Peer, Replication, Time};
+use shardline_replication::{Address, ClusterVersion, PartitionId, Peer, Replication, Time};
 use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
@@ -13,7 +13,7 @@ use super::flow_control::FlowControl;
 use super::poller::Poller;
 use super::readers::UnloggedReaders;
 use crate::feed::ticket::Need;
-use crate::message::{Bytes, Finish, Message, Op, Outcome, Registration, ToPrimary, Work};
+use crate::message::{Bytes, Finish, HotRows, Message, Op, Outcome, Registration, ToPrimary, Work};
 use crate::participant::work::refusal;
 use crate::state::tell;
 use crate::timeouts::{POLL, TIDY, fan_out};
@@ -175,7 +175,7 @@ pub(crate) struct Participant {
     pub(super) later: Vec<Work>,
     /// How often its latest work has been asked after, and how many answers may yet come to questions
     /// about work that has since bounced.
-    pub(super) questions: u32,
+    pub questions: u32,
     pub(super) stale_answers: u32,
     /// By flow control, so that it is sent nothing at all.
     is_held_back: bool,
@@ -263,7 +263,13 @@ impl Attempt {
         participant.is_prepared |= participant.is_ready;
         (participant.heard_at, participant.poll_at) =
             (node.now(), node.now() + POLL + fan_out(breadth));
-        let (attempt, age, policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
+        let (attempt, age, mut policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
+        if policy.hot_rows == HotRows::Lock
+            && self.tries.is_some()
+            && node.version() >= ClusterVersion::RELEASE_0_4
+        {
+            policy.hot_rows = HotRows::LockForWhole;
+        }
         let cut = self.snapshot.cut().map(|cut| cut.id);
         let finish = match self.rare.as_deref_mut().filter(|_| self.coordinator.is_none()) {
             Some(rare) => rare.confirmations.on_send(

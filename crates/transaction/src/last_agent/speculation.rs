@@ -13,7 +13,7 @@ use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target, join, without_claims};
-use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
+use crate::message::{Bytes, Candidate, Registration, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::{Abort, CatalogVersion, Mode, Txn};
@@ -67,7 +67,7 @@ impl Primary {
     fn may_speculate(&self, attempt: AttemptId, key: &Key) -> bool {
         let branch = &self.branches[&attempt];
         matches!(branch.state, BranchState::Active)
-            && branch.policy.hot_rows != HotRows::Lock
+            && !branch.policy.hot_rows.are_locked()
             && !self.locks.is_exclusive(attempt, key)
             && self.locks.targets_of(attempt).len() < MOST_LOCKS / 2
     }

@@ -302,7 +302,7 @@ impl State {
                     position.map_or(Report::Nothing, Report::Position)
                 }
                 (_, Finish::Prepare { early: true, .. } | Finish::Lend { .. })
-                    if policy.hot_rows != HotRows::Lock && !step.work.omits_read_set =>
+                    if !policy.hot_rows.are_locked() && !step.work.omits_read_set =>
                 {
                     read_set()
                 }

@@ -8,7 +8,7 @@
 //!
 //! An interactive transaction is never cut off, since its client would see that. If younger ones are
 //! there when the older have gone, the partition is *closed* to new ones until those have ended too.
-//! That holds up their clients, so it lasts only for a while. Then the move yields to all that are
+//! That holds up their clients, so it lasts only for a while. Then the move yields to those that are
 //! there, as a waiter for a lock does, and next time closes the partition for twice as long. Each such
 //! round lasts as long as the transactions do, so the third closure is as long as the round before it.
 //!
@@ -33,6 +33,8 @@ const FIRST_CLOSURE: Duration = FAILOVER.checked_div(4).unwrap();
 
 pub(crate) struct WaitingMove {
     age: Age,
+    /// Its age towards interactive transactions, which it renews whenever it yields to them.
+    yields_below: Age,
     tried_at: Time,
     /// To transactions from this age on, until then.
     closed: Option<(Age, Time)>,
@@ -99,6 +101,7 @@ impl State {
         let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
         let new = WaitingMove {
             age: new_age,
+            yields_below: new_age,
             tried_at: now,
             closed: None,
             span: FIRST_CLOSURE,
@@ -117,20 +120,25 @@ impl State {
         let has_interactive =
             open().any(|(id, it)| would_show(id, it) && (!it.is_prepared() || it.task.is_some()));
         if has_interactive && waiting.closed.take_if(|&mut (_, until)| until <= now).is_some() {
-            (waiting.age, waiting.span) = (new_age, ENDLESS.min(2 * waiting.span));
+            (waiting.yields_below, waiting.span) = (new_age, ENDLESS.min(2 * waiting.span));
         }
 
         // A snapshot outlives the move, but not its node, which is about to be stopped if it is drained.
-        let mut pins = self.cuts.member.pinned_since(partition, waiting.age);
+        let mut pins = self.cuts.member.pinned_since(partition, waiting.yields_below);
         let mut is_held_up = now < self.cuts.member.moves_held_until
             || waiting.yielded_at.is_some_and(|(at, _)| now - at < FIRST_CLOSURE)
             || self.replication.is_leaving() && pins.any(|since| now - since < ENDLESS);
-        for (&attempt, branch) in open().filter(|(_, it)| !it.is_prepared() && it.age < waiting.age)
+        let goes_first = |id, it: &Branch| {
+            it.age < if would_show(id, it) { waiting.yields_below } else { waiting.age }
+        };
+        for (&attempt, branch) in open().filter(|(id, it)| !it.is_prepared() && goes_first(id, it))
         {
             let notice = Message::About(attempt, partition, ToCoordinator::HoldsUpMove);
             self.replication.send(branch.sender.unwrap_or(me), &notice);
             is_held_up = true;
         }
+        // An old whole transaction may have come meanwhile, and may stay for any time.
+        waiting.closed.take_if(|&mut (_, until)| is_held_up && until <= now);
         // A long closure is not to be spent on one that is idle. Only a move that now backs off may say
         // so: one that stays would be tried again for a notice to this node, and the turn never end.
         let is_closed = has_interactive && waiting.closed.is_some();

@@ -82,8 +82,7 @@ fn nor_does_it_hold_up_a_move_by_way_of_those_that_wait_for_it() {
 
 /// A node hears nothing of a move but by way of other nodes, so it sends work to the old primary, and
 /// learns of the new one before that work has come back.
-#[test]
-fn work_that_was_sent_by_an_old_route_goes_on_to_the_new_primary() {
+fn work_is_sent_by_an_old_route(meanwhile: fn(&mut Cluster, usize, PartitionId)) {
     let cluster = &mut Cluster::start();
     let moving = cluster.partition_on(DRAINED);
     let route = cluster.nodes[0].routes()[moving.index()];
@@ -110,9 +109,47 @@ fn work_that_was_sent_by_an_old_route_goes_on_to_the_new_primary() {
     cluster.until(millis(200), |it| {
         it.nodes[gateway].routes()[moving.index()].primary != route.primary
     });
-    cluster.run(millis(50));
+    meanwhile(cluster, gateway, moving);
     cluster.held.clear();
     assert_eq!(cluster.wait(millis(1000), rest), Ok(()));
+}
+
+#[test]
+fn work_that_was_sent_by_an_old_route_goes_on_to_the_new_primary() {
+    work_is_sent_by_an_old_route(|cluster, _, _| cluster.run(millis(50)));
+}
+
+#[test]
+fn so_it_does_if_the_old_primary_is_slow_and_has_given_up_its_replica() {
+    work_is_sent_by_an_old_route(|cluster, gateway, moving| {
+        cluster.run(millis(250));
+        let (route, old) =
+            (cluster.nodes[gateway].routes()[moving.index()], cluster.client(DRAINED));
+        assert!(route.copies().all(|it| it.node != old.node()));
+    });
+}
+
+/// The work waits for the shard that had the replica, and the question goes to the one that has it now.
+#[test]
+fn a_question_that_overtakes_a_blocks_work_within_a_node_does_not_end_the_block() {
+    let cluster = &mut Cluster::start();
+    let [first, second] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let block = cluster.begin(first, cluster.putter(b"a", b""));
+    cluster.held.push((0, 2));
+    let step = cluster.send_step(Some(block), second, cluster.putter(b"b", b""));
+    cluster.run(millis(20));
+    let (asker, attempt) = {
+        let gateway = cluster.client(0);
+        let state = &mut *gateway.0.state();
+        let attempt = state.attempts.values_mut().next().unwrap();
+        attempt.participants.enlist(second).questions += 1;
+        (state.replication.address(), attempt.id)
+    };
+    cluster.client(2).0.state().on_is_working(asker, second, attempt, 0);
+    cluster.run(millis(20));
+    cluster.held.clear();
+    let (block, reply) = cluster.wait(millis(100), step);
+    assert_eq!((reply, cluster.commit(block)), (Ok(Vec::new()), Ok(())));
 }
 
 #[test]
@@ -450,4 +487,78 @@ fn a_last_stamp_covers_no_later_commit_of_its_node() {
     cluster.wait(millis(100), writer).unwrap();
     let step = cluster.send_step(Some(report), other, read);
     assert_eq!(cluster.wait(millis(100), step).1, Err(Failure::Aborted(Abort::Lost(other))));
+}
+
+/// Clients whose whole transactions lock their rows, as after a draw from a sequence, and always overlap.
+fn start_lockers(cluster: &mut Cluster, partition: PartitionId, length: std::time::Duration) {
+    for (key, rank) in [b"x", b"y", b"z"].into_iter().zip(0..) {
+        let (write, coordinator) = (cluster.putter(key, b""), cluster.partition_on(1));
+        let job = cluster.job(async move |txn| {
+            txn.with_attempt(|it, _| it.policy.hot_rows = crate::message::HotRows::Lock)?;
+            txn.call(partition, write.clone()).await?;
+            txn.sleep(length).await?;
+            Ok(Vec::new())
+        });
+        let client = cluster.client(0);
+        cluster.spawn(async move {
+            client.rest(length * rank / 3).await;
+            loop {
+                client.submit(coordinator, job.clone()).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_move_does_not_take_whole_transactions_that_lock_for_blocks() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    start_lockers(cluster, moving, millis(3000));
+    cluster.run(millis(3000));
+    drain(cluster);
+    cluster.until(millis(6000), |it| it.primary_of(moving) != DRAINED);
+    assert_eq!(cluster.count("closed_for_move"), 0);
+}
+
+#[test]
+fn a_move_that_has_yielded_to_a_block_waits_for_no_more_whole_transactions() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    start_lockers(cluster, moving, millis(5000));
+    cluster.commit(older).unwrap();
+    cluster.run(millis(1000));
+    cluster.commit(inside).unwrap();
+    cluster.until(millis(300), |it| it.primary_of(moving) != DRAINED);
+}
+
+#[test]
+fn a_partition_opens_again_if_an_old_whole_transaction_comes_while_it_is_closed() {
+    let cluster = &mut Cluster::start();
+    let [moving, other] = [DRAINED, 1].map(|rank| cluster.partition_on(rank));
+    let gate = cluster.begin(other, cluster.putter(b"gate", b""));
+    let sleep = cluster.job(async |txn| Ok(txn.sleep(millis(5000)).await.map(|()| Vec::new())?));
+    let steps = [
+        (other, cluster.putter(b"gate", b"")),
+        (moving, cluster.putter(b"w", b"")),
+        (other, sleep),
+    ];
+    let whole = cluster.submit(other, cluster.calls(&steps));
+    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    drain(cluster);
+    cluster.run(millis(5000));
+    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    let closures = cluster.count("closed_for_move");
+    cluster.commit(older).unwrap();
+    cluster.until(millis(100), |it| it.count("closed_for_move") > closures);
+    cluster.commit(gate).unwrap();
+    cluster.commit(inside).unwrap();
+
+    cluster.run(millis(100));
+    let step = cluster.send_step(None, moving, cluster.putter(b"c", b""));
+    assert_eq!(cluster.wait(millis(400), step).1, Ok(Vec::new()));
+    assert_eq!(cluster.wait(millis(6000), whole), Ok(Vec::new()));
 }

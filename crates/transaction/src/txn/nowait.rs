@@ -81,7 +81,9 @@ impl Txn {
         }
         // A lock that it went without would have to be waited for at the commit.
         let is_speculative = self.with_branch(|branch| {
-            branch.policy.hot_rows = HotRows::Lock;
+            if !branch.policy.hot_rows.are_locked() {
+                branch.policy.hot_rows = HotRows::LockForWhole;
+            }
             branch.is_speculative()
         })?;
         if is_speculative {

@@ -42,7 +42,7 @@ pub(crate) enum Path {
 impl HotRows {
     /// An attempt that locks them may be an interactive one, whose client would see a loss.
     pub fn path(self) -> Path {
-        if self == HotRows::Lock { Path::Unaggregated } else { Path::Any }
+        if self.are_locked() { Path::Unaggregated } else { Path::Any }
     }
 }
 
@@ -332,7 +332,8 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) {
 fn read_work(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     let [must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, omits_read_set] =
         unpack_flags(from)?;
-    let kinds = [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock];
+    let kinds =
+        [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock, HotRows::LockForWhole];
     let (hot_rows, finish) =
         (*kinds.get(usize::from(*from.split_off_first()?))?, *from.split_off_first()?);
     let (attempt, age, base) = (Field::take(from)?, Field::take(from)?, Field::take(from)?);

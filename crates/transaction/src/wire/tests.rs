@@ -71,7 +71,12 @@ impl Dice {
             [(); 5].map(|()| self.0.bool());
         let prepare = Finish::Prepare { coordinator: self.partition(), early };
         let writes = Finish::PrepareWrites { coordinator: self.partition() };
-        let kinds = [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock];
+        let kinds = [
+            HotRows::Speculate,
+            HotRows::SpeculateWithoutEscrow,
+            HotRows::Lock,
+            HotRows::LockForWhole,
+        ];
         let hot_rows = self.0.choice(kinds).unwrap();
         let op = |it: &mut Dice| match it.0.bool() {
             _ if it.rarely() => Op::Unlock,

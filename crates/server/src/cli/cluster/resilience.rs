@@ -48,7 +48,7 @@ fn sentence(unit: &str, Outlook { exposed, shortfall }: &Outlook) -> String {
         }
         Some((node, bytes)) => format!(
             "It would survive the loss of any {unit}, but {node} could go {} over its memory \
-             limit, and refuse new rows.",
+             or disk, and refuse new rows.",
             ByteSize(*bytes)
         ),
     }

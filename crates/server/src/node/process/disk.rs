@@ -98,6 +98,7 @@ pub struct Disk {
 pub struct Progress {
     synced: AtomicU64,
     is_stamp_due: AtomicBool,
+    allocated_bytes: AtomicU64,
     pub syncs: AtomicU64,
     pub sync_micros: AtomicU64,
     pub bytes_written: AtomicU64,
@@ -112,7 +113,8 @@ impl Disk {
         cpus: Option<CpuSet>,
         wakers: Vec<Waker>,
     ) -> Result<Disk> {
-        let progress = Arc::<Progress>::default();
+        let allocated_bytes = log.allocated_bytes().into();
+        let progress = Arc::new(Progress { allocated_bytes, ..Progress::default() });
         let (queued, reported) = (queue.clone(), progress.clone());
         let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             affinity::pin_to(cpus);
@@ -140,6 +142,11 @@ impl Disk {
 
     pub fn synced(&self) -> WriteNumber {
         WriteNumber(self.progress.synced.load(Ordering::Acquire))
+    }
+
+    /// See [`Log::allocated_bytes`].
+    pub fn allocated_bytes(&self) -> u64 {
+        self.progress.allocated_bytes.load(Ordering::Relaxed)
     }
 
     pub fn progress(&self) -> &Progress {
@@ -191,6 +198,7 @@ fn write_groups(
         progress.syncs.fetch_add(1, Ordering::Relaxed);
         progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
         progress.bytes_written.fetch_add(bytes, Ordering::Relaxed);
+        progress.allocated_bytes.store(log.allocated_bytes(), Ordering::Relaxed);
         progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
     }
 }

@@ -71,7 +71,9 @@ impl Host for ShardHost {
         if let Some(server) = &self.server {
             node.set_cpu_steal(worst);
             server.peers.maintain(now);
-            memory.publish(server.memory.check(disk.synced(), memory.usage()));
+            let (usage, allocated) = (memory.usage(), disk.allocated_bytes());
+            let room = server.memory.check(disk.synced(), usage);
+            memory.publish(server.disk_space.restrict(room, allocated, usage.rows.unwrap_or(0)));
         }
         if let Some(room) = memory.room() {
             room.grant_to(node, self.granted.replace(room));

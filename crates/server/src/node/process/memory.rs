@@ -14,9 +14,11 @@ use std::thread;
 
 use parking_lot::Mutex;
 use shardline_replication::WriteNumber;
+use shardline_transaction::DiskRoom;
 use tracing::{info, warn};
 
 use super::capacity::Capacity;
+use super::control_groups;
 use crate::node::shard::{Budget, Heap, Room, Usage};
 use crate::tuning::huge_pages;
 
@@ -181,6 +183,7 @@ impl MemoryWatch {
             is_short: short,
             wants_rows: resident > limit / 8,
             heap: self.heap.get(),
+            disk: DiskRoom::UNLIMITED,
         }
     }
 
@@ -299,13 +302,7 @@ fn statements_limit(limit: u64) -> u64 {
 fn available() -> Option<u64> {
     let meminfo = fs::read_to_string("/proc/meminfo").ok()?;
     let kib: u64 = meminfo.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
-    Some((kib << 10).min(control_group_limit().unwrap_or(u64::MAX)))
-}
-
-fn control_group_limit() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
-    fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).ok()?.trim().parse().ok()
+    Some((kib << 10).min(control_groups::memory_limit().unwrap_or(u64::MAX)))
 }
 
 #[cfg(test)]

@@ -5,9 +5,11 @@ mod archiving;
 mod background;
 mod capacity;
 mod clients;
+mod control_groups;
 pub mod cores;
 mod directory;
 pub mod disk;
+mod disk_space;
 mod guards;
 mod handle;
 mod host;
@@ -42,6 +44,7 @@ use crate::peers::Peers;
 use crate::tuning::affinity::Affinity;
 use crate::{http, ports};
 use disk::Disk;
+use disk_space::DiskWatch;
 use host::Common;
 use memory::{Ledger, MemoryWatch};
 use restoring::{Restorer, Site};
@@ -54,6 +57,7 @@ pub struct Server {
     pub memory: MemoryWatch,
     pub archive: Arc<shardline_archive::Monitor>,
     pub restorer: Arc<Restorer>,
+    pub disk_space: DiskWatch,
     pub credentials: Option<crate::certs::Credentials>,
 }
 
@@ -150,6 +154,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         memory,
         archive: archiving::start(remotes.clone())?,
         restorer,
+        disk_space: DiskWatch::new(&directory.log())?,
     });
     let handle = Handle::start(server.clone(), &remotes);
     http::start(http_listener, handle, credentials.clone())?;

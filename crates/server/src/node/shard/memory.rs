@@ -1,7 +1,7 @@
 //! A shard's side of the memory limit: what it reports, and what it is told.
 
 use shardline_fiber::{Headroom, shard_share};
-use shardline_transaction::Node;
+use shardline_transaction::{DiskRoom, Node};
 
 use crate::tuning::{allocator, huge_pages};
 
@@ -65,6 +65,7 @@ pub struct Room {
     /// Whether the next [`Usage`] is to count them.
     pub wants_rows: bool,
     pub heap: Heap,
+    pub disk: DiskRoom,
 }
 
 /// The process's verdicts on its heap, of which each thread has a part.
@@ -82,6 +83,7 @@ impl Room {
         node.set_memory_room(shard_share(self.for_rows));
         node.set_row_capacity(self.row_capacity);
         node.set_memory_short(self.is_short);
+        node.set_disk_room(self.disk);
         let before = before.map(|it| it.heap).unwrap_or_default();
         if self.heap.has_grown && !before.has_grown {
             huge_pages::keep_ahead_of_this_thread();

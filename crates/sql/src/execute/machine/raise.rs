@@ -7,11 +7,12 @@ use crate::execute::Flow;
 use crate::plpgsql::program::Raise;
 use crate::{Severity, bail, error};
 
-const OUR_LIMITS: [SqlState; 4] = [
+const OUR_LIMITS: [SqlState; 5] = [
     SqlState::FEATURE_NOT_SUPPORTED,
     SqlState::PROGRAM_LIMIT_EXCEEDED,
     SqlState::STATEMENT_TOO_COMPLEX,
     SqlState::OUT_OF_MEMORY,
+    SqlState::DISK_FULL,
 ];
 
 /// Begins the context of an error with one of those codes that is a function's own.

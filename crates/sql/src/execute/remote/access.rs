@@ -631,12 +631,17 @@ impl Run {
     /// stop many small ones. This does, before they have everyone's writes refused.
     pub(crate) fn check_room_to_hold(&self, bytes: usize) -> Result<(), SqlError> {
         // So much is allowed on a full node too, where rows must still be deleted.
-        let allowed =
-            shardline_fiber::shard_share(shardline_fiber::memory_limit() / 8).max(16 << 20);
-        if bytes <= allowed || bytes / 4 <= self.txn.memory_room() {
+        let allowed = || shardline_fiber::shard_share(shardline_fiber::memory_limit() / 8);
+        let error = if bytes <= 16 << 20 {
             return Ok(());
-        }
-        Err(error!(OUT_OF_MEMORY, "out of memory")
+        } else if bytes > shardline_fiber::shard_share(self.txn.disk_room()) {
+            error!(DISK_FULL, "not enough disk space")
+        } else if bytes > allowed() && bytes / 4 > self.txn.memory_room() {
+            error!(OUT_OF_MEMORY, "out of memory")
+        } else {
+            return Ok(());
+        };
+        Err(error
             .with_detail(format!("Open transactions hold {} MiB on one node.", bytes >> 20))
             .with_hint("Work in smaller transactions."))
     }
@@ -645,9 +650,7 @@ impl Run {
         if !self.txn.memory_is_short() {
             return Ok(());
         }
-        Err(error!(OUT_OF_MEMORY, "out of memory")
-            .with_detail("The node that would hold the new rows, or their backup replica, is at its memory limit.")
-            .with_hint("Add nodes, or delete rows."))
+        Err(crate::full::no_room_for("the new rows, or their backup replica,", &self.txn))
     }
 }
 

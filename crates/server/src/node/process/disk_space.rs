@@ -1,0 +1,71 @@
+//! Tells the node when its disk is nearly full, so that it refuses new rows instead of stopping.
+//!
+//! The log reuses its own files, so free space alone says little. What counts is how many bytes of rows
+//! it could go on checkpointing, in those files and the free space together.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use shardline_transaction::DiskRoom;
+use tracing::{info, warn};
+
+use crate::node::shard::Room;
+
+/// A log usually takes two to three times its rows. The rest is for those of a neighbour that fails.
+const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
+
+pub struct DiskWatch {
+    directory: File,
+    is_short: Cell<bool>,
+}
+
+impl DiskWatch {
+    pub fn new(log_directory: &Path) -> io::Result<DiskWatch> {
+        Ok(DiskWatch { directory: File::open(log_directory)?, is_short: Cell::new(false) })
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.is_short.get()
+    }
+
+    /// None if the file system has no size, or does not tell.
+    #[expect(unsafe_code, reason = "rustix bypasses libc, where tests put in a smaller disk")]
+    fn free_bytes(&self) -> Option<u64> {
+        // SAFETY: it is a struct of integers, and the call writes to nothing else.
+        let (status, system) = unsafe {
+            let mut system: libc::statvfs = std::mem::zeroed();
+            (libc::fstatvfs(self.directory.as_raw_fd(), &mut system), system)
+        };
+        (status == 0 && system.f_blocks > 0)
+            .then(|| system.f_bavail.saturating_mul(system.f_frsize))
+    }
+
+    /// Lowers the room that memory leaves to what the disk can hold. `allocated` is for the log's files.
+    pub fn restrict(&self, room: Room, allocated: u64, rows: u64) -> Room {
+        let Some(free) = self.free_bytes() else { return room };
+        let for_log = free.saturating_add(allocated).saturating_sub(shardline_wal::OVERHEAD_BYTES);
+        let capacity = for_log / LOG_BYTES_PER_ROW_BYTE;
+        let is_short = rows >= capacity;
+        match (self.is_short.replace(is_short), is_short) {
+            (false, true) => {
+                warn!(free, rows, "the disk is nearly full; refusing writes that add data")
+            }
+            (true, false) => {
+                info!(free, rows, "the disk has room again; taking writes that add data")
+            }
+            _ => {}
+        }
+        // While they commit they are there twice, and the backup replicas take as much again.
+        let for_transactions = (for_log / 2).saturating_sub(rows) / 4;
+        Room {
+            row_capacity: room.row_capacity.min(capacity),
+            // The rows are all in the log, so those of a short one need not be counted.
+            wants_rows: room.wants_rows || allocated > capacity / 8,
+            disk: DiskRoom { for_log, for_transactions, is_short },
+            ..room
+        }
+    }
+}

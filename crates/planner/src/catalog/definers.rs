@@ -80,11 +80,14 @@ impl Schema {
     }
 
     /// What a bare name can find, by the name of its namespace. Routines have names of their own.
-    fn bare_names(&self) -> BTreeSet<(bool, &str, &str, Oid)> {
+    fn bare_names<'a>(
+        &'a self,
+        relations: impl Iterator<Item = (Oid, Oid, &'a str)>,
+    ) -> BTreeSet<(bool, &'a str, &'a str, Oid)> {
         let namespaces = self.namespaces.0.iter().filter(|it| !self.temporaries.contains_key(it.1));
         let namespaces = BTreeMap::from_iter(namespaces.map(|(name, &id)| (id, name.as_str())));
         let types = self.types.values().map(|it| (it.id, it.namespace, it.name.as_str()));
-        let others = self.relations().chain(types).map(|named| (false, named));
+        let others = relations.chain(types).map(|named| (false, named));
         let routines = self.routines.values().map(|it| (true, (it.id, it.namespace, &*it.name)));
         let all = others.chain(routines).filter_map(|(is_routine, (id, namespace, name))| {
             Some((is_routine, name, *namespaces.get(&namespace)?, id))
@@ -126,7 +129,7 @@ impl Redefinition<'_> {
             }
         }
         // An index is used by way of its table, but can also be named.
-        for table in old.tables.values() {
+        for table in old.tables_apart_from(new) {
             let later = || new.tables.get(&table.id).into_iter().flat_map(|it| it.all_indexes());
             let is_kept = |index: &Index| {
                 later().any(|it| it.id == index.id && it.name == index.name)
@@ -169,11 +172,18 @@ impl Redefinition<'_> {
                 self.numbers.extend(user.map(|role| Definer::Object(role.id).number()));
             }
         }
-        let (old, new) = (self.old.bare_names(), self.new.bare_names());
         // A namespace that a role may newly look into comes onto its path with all that it holds.
         let granted = self.new.access.grants.difference(&self.old.access.grants);
         let opened = granted.filter(|it| it.privilege == Privilege::Usage);
         let opened = BTreeSet::from_iter(opened.map(|it| self.new.namespace_name(it.object)));
+        let new = match opened.is_empty() {
+            true => {
+                self.new.bare_names(self.new.relations_with(self.new.tables_apart_from(self.old)))
+            }
+            false => self.new.bare_names(self.new.relations()),
+        };
+        let names = BTreeSet::from_iter(new.iter().map(|&(_, name, ..)| name));
+        let old = self.old.bare_names(self.old.relations().filter(|it| names.contains(it.2)));
         for entry @ &(is_routine, name, namespace, id) in &new {
             let is_new = !old.contains(entry);
             if !is_new && !opened.contains(namespace) {
@@ -315,7 +325,7 @@ fn users(schema: &Schema) -> BTreeMap<Oid, Vec<Oid>> {
 }
 
 /// Those of the first map that the second lacks, or has otherwise.
-fn changed<'a, T: Serialize>(
+pub(super) fn changed<'a, T: Serialize>(
     old: &'a BTreeMap<Oid, T>,
     new: &'a BTreeMap<Oid, T>,
 ) -> impl Iterator<Item = Oid> {

@@ -71,7 +71,9 @@ impl Locks {
         rows.iter().try_for_each(|row| locker.add_row(row))?;
         // Partitions and the two ends of a foreign key are changed together.
         old.tables_altered_by(new).into_iter().for_each(|id| locker.object(id, Mode::Exclusive));
-        for (within, kind, name) in old.names().symmetric_difference(&new.names()) {
+        for (within, kind, name) in
+            old.names_beside(new).symmetric_difference(&new.names_beside(old))
+        {
             if !name.is_empty() && !old.is_newer(*within) {
                 locker.locks.0.insert(Lock::Name(*within, *kind, name.clone()), Mode::Exclusive);
             }
@@ -249,9 +251,12 @@ impl Schema {
         }))
     }
 
-    fn names(&self) -> BTreeSet<(Oid, Names, String)> {
+    /// All but those of the tables that the two share.
+    fn names_beside(&self, other: &Schema) -> BTreeSet<(Oid, Names, String)> {
         let types = self.types.values().map(|it| (it.namespace, it.name.clone()));
-        let relations = self.relations().map(|(_, namespace, name)| (namespace, name.into()));
+        let relations = self
+            .relations_with(self.tables_apart_from(other))
+            .map(|(_, namespace, name)| (namespace, name.into()));
         let mut names = BTreeSet::from_iter(
             relations.chain(types).map(|(within, name)| (within, Names::RelationsAndTypes, name)),
         );

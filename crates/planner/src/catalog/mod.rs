@@ -23,6 +23,7 @@ mod rows;
 mod scope;
 mod sequence;
 mod table;
+mod tables;
 mod trigger;
 mod types;
 
@@ -50,6 +51,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_value::{Context, Result, key};
 pub use table::*;
+pub use tables::Tables;
 pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
@@ -91,7 +93,7 @@ pub struct Schema {
     pub temporaries: BTreeMap<Oid, u32>,
     /// The one that is this session's.
     pub temporary: Option<Oid>,
-    pub tables: BTreeMap<Oid, Table>,
+    pub tables: Tables,
     pub views: BTreeMap<Oid, View>,
     pub sequences: BTreeMap<Oid, Sequence>,
     pub routines: BTreeMap<Oid, Routine>,
@@ -172,7 +174,15 @@ impl Schema {
         let (mut altered, is_feed_altered) = (Vec::new(), !self.feed.is_same_as(&later.feed));
         // Each family is listed once, though all its members may name it.
         let mut families = BTreeSet::new();
-        for id in self.tables.keys().chain(later.tables.keys()) {
+        let mut touched = self.tables.unshared_with(&later.tables);
+        for (one, other) in [(self, later), (later, self)] {
+            let triggers = definers::changed(&one.triggers, &other.triggers);
+            let others = triggers.map(|id| one.triggers[&id].relation);
+            let others = others.chain(one.enabled_keys.keys().copied());
+            touched.extend(others.filter(|id| one.tables.contains_key(id)));
+            touched.extend(one.tables.keys().take_while(|_| is_feed_altered));
+        }
+        for id in &touched {
             let versions = [self, later].map(|schema| schema.tables.get(id));
             let published = |schema: &Schema| {
                 let all =
@@ -224,8 +234,17 @@ impl Schema {
     /// The spaces that a later schema has no use for, of those that this one uses or has yet to give.
     pub fn spaces_retired_by(&self, later: &Schema) -> Vec<Space> {
         let kept: BTreeSet<Space> = later.tables.values().flat_map(Table::spaces).collect();
-        let all = self.tables.values().flat_map(Table::spaces).chain(self.spaces_drawn_by(later));
+        let all = self
+            .tables_apart_from(later)
+            .flat_map(Table::spaces)
+            .chain(self.spaces_drawn_by(later));
         all.filter(|space| !kept.contains(space)).collect()
+    }
+
+    /// Its tables, less those that it shares with another schema.
+    fn tables_apart_from(&self, other: &Schema) -> impl Iterator<Item = &Table> + Clone {
+        let ids = Vec::from_iter(self.tables.unshared_with(&other.tables));
+        ids.into_iter().filter_map(|id| self.tables.get(&id))
     }
 
     /// The columns of a table or a view.

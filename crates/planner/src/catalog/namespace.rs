@@ -143,10 +143,20 @@ impl Schema {
 
     /// Tables, views, sequences and indexes share one set of names. Gives each one's namespace.
     pub fn relations(&self) -> impl Iterator<Item = (Oid, Oid, &str)> {
-        (self.tables.values().map(|table| (table.id, table.namespace, &table.name)))
+        self.relations_with(self.tables.values())
+    }
+
+    /// The same, but of the tables and their indexes only these.
+    pub(super) fn relations_with<'a>(
+        &'a self,
+        tables: impl Iterator<Item = &'a super::Table> + Clone,
+    ) -> impl Iterator<Item = (Oid, Oid, &'a str)> {
+        let indexes =
+            tables.clone().flat_map(|table| table.all_indexes().map(move |it| (table, it)));
+        (tables.map(|table| (table.id, table.namespace, &table.name)))
             .chain(self.views.values().map(|view| (view.id, view.namespace, &view.name)))
             .chain(self.sequences.values().map(|it| (it.id, it.namespace, &it.name)))
-            .chain(self.indexes().map(|(table, index)| (index.id, table.namespace, &index.name)))
+            .chain(indexes.map(|(table, index)| (index.id, table.namespace, &index.name)))
             .map(|(id, namespace, name)| (id, namespace, name.as_str()))
     }
 

@@ -234,7 +234,7 @@ mod tests {
             old.tables.insert(table.id, table);
         }
         let mut new = old.clone();
-        new.tables.retain(|id, _| id.0 >= COUNT / 2);
+        (0..COUNT / 2).for_each(|id| _ = new.tables.remove(&Oid(id)));
         let altered = old.tables_altered_by(&new);
         // Those that stay are altered too. The others are also listed for their own sake.
         assert_eq!(BTreeSet::from_iter(&altered), BTreeSet::from_iter(old.tables.keys()));

@@ -14,7 +14,7 @@ use shardline_fiber as fiber;
 use shardline_store::{Batch, FIRST_ENGINE_SPACE, Space, Tree};
 use shardline_value::{Result, SqlError};
 
-use super::{Feed, Oid, Schema, Scope, Table};
+use super::{Feed, Oid, Schema, Scope, Table, Tables};
 use crate::access::Access;
 use crate::{bail, codec};
 
@@ -194,6 +194,24 @@ impl<K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Ent
     }
 }
 
+impl Entries for Tables {
+    fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
+        save_tables(self.values(), prefix, rows);
+    }
+
+    fn load(&mut self, key: &[u8], row: &[u8]) -> Result<()> {
+        self.decode(codec::decode(key)?, row)
+    }
+
+    fn clear(&mut self) {
+        *self = Tables::default();
+    }
+}
+
+fn save_tables<'a>(tables: impl Iterator<Item = &'a Table>, prefix: (Oid, Part), rows: &mut Rows) {
+    rows.extend(tables.map(|it| (codec::encode(&(prefix, it.id)), codec::encode(it))));
+}
+
 impl<K: Ord + Serialize + DeserializeOwned> Entries for BTreeSet<K> {
     fn save(&self, prefix: (Oid, Part), rows: &mut Rows) {
         rows.extend(self.iter().map(|key| (codec::encode(&(prefix, key)), vec![1])));
@@ -350,22 +368,28 @@ impl Schema {
     }
 
     pub(super) fn to_rows(&self) -> Rows {
-        let mut rows = self.own_rows();
+        let mut rows = self.own_rows(None);
         rows.extend(Rows::clone(&self.others));
         rows
     }
 
-    fn own_rows(&self) -> Rows {
+    /// Leaves out the tables that it shares with another schema.
+    fn own_rows(&self, other: Option<&Schema>) -> Rows {
         let mut rows = Rows::new();
         for (database, part, entries) in parts!(self, &dyn Entries) {
-            entries.save((database, part), &mut rows);
+            match other.filter(|_| part == Part::Table) {
+                Some(other) => {
+                    save_tables(self.tables_apart_from(other), (database, part), &mut rows)
+                }
+                None => entries.save((database, part), &mut rows),
+            }
         }
         rows
     }
 
     pub fn changes_to(&self, later: &Schema) -> Vec<RowChange> {
         let [mut old, new] = match self.others == later.others {
-            true => [self, later].map(Schema::own_rows),
+            true => [self.own_rows(Some(later)), later.own_rows(Some(self))],
             false => [self, later].map(Schema::to_rows),
         };
         let mut changes = Vec::new();

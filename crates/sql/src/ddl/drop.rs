@@ -189,7 +189,12 @@ impl Editor<'_> {
                 schema.feed.forget(id);
                 schema.extensions.remove(&id);
                 self.dropped.extend(schema.tables.remove(&id).iter().flat_map(|it| it.spaces()));
-                for table in schema.tables.values_mut() {
+                let has_it = |table: &Table| {
+                    table.expiry.iter().any(|it| it.id == id)
+                        || table.checks.iter().any(|it| it.id == id)
+                        || table.foreign_keys.iter().any(|it| it.id == id)
+                };
+                for table in schema.tables.edit_where(has_it) {
                     table.expiry.take_if(|expiry| expiry.id == id);
                     table.checks.retain(|check| check.id != id);
                     table.foreign_keys.retain(|key| key.id != id);

@@ -221,7 +221,8 @@ impl Editor<'_> {
     /// Bounds hold the labels of enums, as rows do.
     pub(super) fn relabel_bounds(&mut self) -> Result<()> {
         let database = Database::draft(&self.schema);
-        for of in self.schema.tables.values_mut().filter_map(|it| it.partition_of.as_mut()) {
+        let partitions = self.schema.tables.edit_where(|it| it.partition_of.is_some());
+        for of in partitions.filter_map(|it| it.partition_of.as_mut()) {
             let key = bind::partition_key(&database, database.schema.table(of.parent)?)?;
             for (part, value) in of.bound.values_mut() {
                 *value = database.schema.layout(key[part].ty)?.read(value, &Default::default())?;

@@ -135,7 +135,7 @@ impl Editor<'_> {
         } else {
             let indexes = schema
                 .tables
-                .values_mut()
+                .edit_where(|table| table.all_indexes().any(|index| index.id == id))
                 .flat_map(|table| table.indexes.iter_mut().chain(&mut table.unused_indexes));
             indexes.filter(|index| index.id == id).for_each(|index| index.name = name.clone());
         }

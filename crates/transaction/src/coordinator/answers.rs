@@ -145,10 +145,10 @@ impl State {
         };
         attempt.participants.have_published |= publishes;
         let Some(participant) = attempt.participants.get_mut(&partition) else { return };
-        if matches!(done.result, Err(Halt::Abort(why)) if why == Abort::Lost(partition))
-            && participant.doubts_loss(&self.replication, from.peer, attempt.tries.is_none())
+        if participant.stale_answers > 0
+            && matches!(done.result, Err(Halt::Abort(why)) if why == Abort::Lost(partition))
         {
-            return;
+            return participant.stale_answers -= 1;
         }
         let has_more = !participant.later.is_empty();
         done.vote.into_iter().for_each(|clock| self.clock.observe(clock));

@@ -177,7 +177,7 @@ fn rights_for_loading(schema: &Schema) -> BTreeSet<(String, String)> {
 /// was once disabled. So these are added as `NOT VALID`, and this returns what tries to validate them.
 fn put_off_constraints(schema: &mut Schema) -> Vec<String> {
     let (database, mut validations) = (Database::draft(schema), Vec::new());
-    for table in schema.tables.values_mut() {
+    for table in schema.tables.edit_where(|_| true) {
         let original = &database.schema.tables[&table.id];
         let checks = table.checks.iter_mut().filter(|check| {
             !bind::check(&database, original, &check.condition).is_ok_and(|it| it.is_immutable())

@@ -14,8 +14,10 @@ An attempt asks after work that is overdue, and a primary that has no branch for
 
 ## Fix
 
-The former primary is asked for 0.6 s. It is also told of its successor, so one that was deposed unawares answers at once. And for as long, a block disregards a "lost" for its first work in a partition,
-if that may answer a question and the link is sound (`coordinator/overdue.rs`).
+The former primary is asked for 0.6 s. It is also told of its successor, so one that was deposed unawares answers at once. And for as long, a shard that has been handed a replica
+does not say that first work is lost (`coordinator/overdue.rs`, `shards.rs`).
+
+At first the gateway doubted every such answer from a sound link. The simulator failed seven seeds with waits of 0.7 s: the first answer to a node that has just started can really be lost.
 
 To send the work again would cover every such case, but work is sent at most once, and much rests on that.
 

@@ -90,6 +90,8 @@ pub enum Event {
     Advanced(PartitionId),
     /// A switchover is imminent. It waits for [`crate::Replication::end_quiescing`], or is postponed.
     Quiescing(PartitionId),
+    /// This shard has been handed the replica. The last one may still have earlier messages for it.
+    ChangedShards(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),
     /// An operator has accepted data loss: a partition is about to resume with stale or empty rows.

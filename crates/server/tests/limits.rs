@@ -238,7 +238,7 @@ fn disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else() {
     // Each node logs more than its disk holds.
     for first in (0..rows).step_by(1000).cycle().take(200) {
         let update = "UPDATE t SET filler = repeat(left(md5(random()::text), 10), 100)
-                      WHERE id BETWEEN $1 AND $1 + 999";
+                      WHERE id BETWEEN $1::bigint AND $1::bigint + 999";
         assert_eq!(client.execute(update, &[&first]).unwrap(), 1000);
         for node in 0..3 {
             let files = fs::read_dir(cluster.node_dir(node).join("log")).unwrap();

@@ -8,8 +8,10 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use rustc_hash::FxHashMap;
+use shardline_replication::timeouts::FAILURE;
 use shardline_replication::{
-    Config, Dealer, Incarnation, LogQueue, Replay, Replication, ShardId, Time,
+    Config, Dealer, Incarnation, LogQueue, PartitionId, Replay, Replication, ShardId, Time,
 };
 
 use crate::catalog::siblings::NodeCatalogs;
@@ -40,6 +42,21 @@ impl ShardSeed {
 
     pub fn log_queue(&self) -> Arc<LogQueue> {
         self.0.log_queue()
+    }
+}
+
+/// When this shard was last handed each replica. A question that it gets soon afterwards may have
+/// overtaken the work that it is about, which the last shard is going to return.
+#[derive(Default)]
+pub(crate) struct Handovers(FxHashMap<PartitionId, Time>);
+
+impl Handovers {
+    pub fn note(&mut self, partition: PartitionId, now: Time) {
+        self.0.insert(partition, now);
+    }
+
+    pub fn is_recent(&self, partition: PartitionId, now: Time) -> bool {
+        self.0.get(&partition).is_some_and(|&at| now - at < FAILURE)
     }
 }
 

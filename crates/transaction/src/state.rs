@@ -53,6 +53,7 @@ pub(crate) struct State {
     pub forecast: Forecast,
     /// Partitions that wait for their transactions to finish before they move, and since when.
     pub quiescing: Vec<(PartitionId, Time)>,
+    pub handovers: crate::shards::Handovers,
     pub is_driving_splits: bool,
     pub scheduler: Scheduler,
     pub ages: Ages,
@@ -77,6 +78,7 @@ impl State {
             offers: Offers::default(),
             forecast: Forecast::default(),
             quiescing: Vec::new(),
+            handovers: Default::default(),
             is_driving_splits: false,
             scheduler: Scheduler::default(),
             ages: Ages::default(),

@@ -8,7 +8,7 @@ use super::dealer::Role;
 use super::notices::Notice;
 use crate::control::Control;
 use crate::replica::Replica;
-use crate::{PartitionId, Replication, ShardId};
+use crate::{Event, PartitionId, Replication, ShardId};
 
 impl Control<'_> {
     /// At each tick. Returns whether a handover is under way.
@@ -77,6 +77,7 @@ impl Control<'_> {
         // Its last records may not be fsynced yet, and this shard must not say that they are.
         self.cx.follow_node_entry();
         self.replicas.insert(partition, replica);
+        self.cx.events.push_back(Event::ChangedShards(partition));
         self.cx.tick_soon();
     }
 }

@@ -136,25 +136,6 @@ impl Participant {
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 
-    /// Whether to disregard a node's word that the work is lost, which may answer a question and not
-    /// the work. While a replica changes shards, a question can overtake the work inside its node.
-    pub(super) fn doubts_loss(&mut self, node: &Replication, from: Peer, would_show: bool) -> bool {
-        let may_have_overtaken = would_show
-            && self.questions > 0
-            && self.answered == 0
-            && self.sent_to == Some(from)
-            && !node.is_suspect(from.node)
-            && node.now() - self.heard_at < FAILURE;
-        if self.stale_answers > 0 {
-            self.stale_answers -= 1;
-        } else if may_have_overtaken {
-            self.questions -= 1;
-        } else {
-            return false;
-        }
-        true
-    }
-
     #[inline]
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {

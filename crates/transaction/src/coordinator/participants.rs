@@ -175,7 +175,7 @@ pub(crate) struct Participant {
     pub(super) later: Vec<Work>,
     /// How often its latest work has been asked after, and how many answers may yet come to questions
     /// about work that has since bounced.
-    pub questions: u32,
+    pub(super) questions: u32,
     pub(super) stale_answers: u32,
     /// By flow control, so that it is sent nothing at all.
     is_held_back: bool,

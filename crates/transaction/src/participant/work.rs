@@ -175,7 +175,7 @@ impl State {
             if branch.pin().is_some_and(|pin| pin.borrow().is_confirmed()) {
                 self.send(from, &working);
             }
-        } else {
+        } else if step > 0 || !self.handovers.is_recent(partition, now) {
             self.send(from, &lost(id, partition, step));
         }
     }

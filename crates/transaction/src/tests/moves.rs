@@ -140,11 +140,10 @@ fn a_question_that_overtakes_a_blocks_work_within_a_node_does_not_end_the_block(
     cluster.run(millis(20));
     let (asker, attempt) = {
         let gateway = cluster.client(0);
-        let state = &mut *gateway.0.state();
-        let attempt = state.attempts.values_mut().next().unwrap();
-        attempt.participants.enlist(second).questions += 1;
-        (state.replication.address(), attempt.id)
+        let state = gateway.0.state();
+        (state.replication.address(), *state.attempts.keys().next().unwrap())
     };
+    cluster.client(2).0.state().handovers.note(second, cluster.now);
     cluster.client(2).0.state().on_is_working(asker, second, attempt, 0);
     cluster.run(millis(20));
     cluster.held.clear();

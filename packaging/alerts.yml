@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is refusing new rows."
           description: "Delete rows, drop a slot that is not read, or add nodes."
+      - alert: ShardlineDiskFull
+        expr: shardline_disk_nearly_full > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing new rows, since its disk is nearly full."
+          description: "Enlarge the disk, delete rows, or add nodes."
       - alert: ShardlineSlotLost
         expr: shardline_feed_slots_lost > 0
         labels: {severity: page}

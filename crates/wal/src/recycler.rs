@@ -112,7 +112,7 @@ impl Recycler {
     }
 
     fn allocated_bytes(&self) -> u64 {
-        self.manifest.lengths.iter().sum::<u64>() + self.spares.len() as u64 * FULL_LENGTH
+        self.manifest.lengths.iter().chain(self.spares.iter().map(|(length, _)| length)).sum()
     }
 
     fn serve(

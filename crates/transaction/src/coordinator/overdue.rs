@@ -136,7 +136,7 @@ impl Participant {
         (is_recent && !replication.is_unreachable(node)).then_some(node)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn deliver(&mut self, node: &mut Replication, partition: PartitionId, work: Work) {
         let is_in_vain = match self.snapshot_at {
             // A cut can name a node that has only just joined.

@@ -32,6 +32,7 @@ use crate::message::Op;
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
 use crate::participant::writes::Writes;
+use crate::runtime::slice_gate::Pass;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::state::Shared;
@@ -155,11 +156,11 @@ impl Txn {
                 let rows = primary.rows(replication);
                 primary.branch(self.attempt).writes.settle_replaced_additions(rows);
             })?;
-            while let Some(barrier) =
-                self.with_primary(|p, node| p.save_slice(node, self.attempt))?
-            {
-                Box::pin(self.shared.passed(self.partition(), barrier)).await?;
-                Box::pin(self.take_turn(Duration::ZERO)).await?;
+            loop {
+                let pass = Box::pin(self.shared.turn_for_slice()).await;
+                let saved = self.with_primary(|p, node| p.save_slice(node, self.attempt))?;
+                let Some(barrier) = saved else { break };
+                Box::pin(self.shared.await_slice(self.partition(), barrier, pass)).await?;
             }
         }
         Ok(())
@@ -172,6 +173,31 @@ impl Txn {
 }
 
 impl Shared {
+    async fn turn_for_slice(&self) -> Pass {
+        let (gate, number) = {
+            let scheduler = &mut self.state().scheduler;
+            (scheduler.slices.clone(), scheduler.next_number())
+        };
+        let pass = gate.enter(number).await;
+        self.next_free_turn().await;
+        pass
+    }
+
+    /// A partition whose backup is away holds up the others' slices only briefly.
+    async fn await_slice(
+        &self,
+        partition: PartitionId,
+        barrier: Barrier,
+        pass: Pass,
+    ) -> Result<(), Abort> {
+        let mut durable = std::pin::pin!(self.passed(partition, barrier));
+        if let Some(result) = self.timeout(POLL, &mut durable).await {
+            return result;
+        }
+        drop(pass);
+        durable.await
+    }
+
     /// Applies the slices of a branch that has committed, unless somebody is doing that already.
     /// Returns whether only its last record is left.
     pub async fn apply_slices(
@@ -180,7 +206,7 @@ impl Shared {
         attempt: AttemptId,
         stamp: Stamp,
     ) -> bool {
-        let mut is_mine = false;
+        let (mut is_mine, mut pass) = (false, None);
         loop {
             let barrier = {
                 let state = &mut *self.state();
@@ -195,13 +221,17 @@ impl Shared {
                 is_mine = true;
                 branch.watch.ask_at(state.replication.now() + POLL);
                 primary.apply_catalog(&mut state.replication, attempt, stamp);
-                primary.apply_slice(&mut state.replication, attempt, stamp)
+                // Everybody may be waiting for its catalog, so only the slices queue.
+                let must_queue = pass.is_none() && primary.branch(attempt).writes.slices > 0;
+                (!must_queue).then(|| primary.apply_slice(&mut state.replication, attempt, stamp))
             };
-            let Some(barrier) = barrier else { return true };
-            if self.passed(partition, barrier).await.is_err() {
-                return false;
+            if let Some(barrier) = barrier {
+                let Some((barrier, pass)) = barrier.zip(pass.take()) else { return true };
+                if self.await_slice(partition, barrier, pass).await.is_err() {
+                    return false;
+                }
             }
-            self.next_free_turn().await;
+            pass = Some(self.turn_for_slice().await);
         }
     }
 }

@@ -24,6 +24,7 @@ pub(crate) struct Scheduler {
     is_turn_due: Cell<bool>,
     /// Long jobs that have stepped aside.
     paused: VecDeque<Waker>,
+    pub slices: super::slice_gate::SliceGate,
     /// How many have gone on, in all.
     resumed: u64,
     alarms: BTreeMap<(Time, u64), Waker>,

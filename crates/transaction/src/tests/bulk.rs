@@ -351,3 +351,33 @@ fn a_drop_of_thousands_of_spaces_sends_its_ranges_to_one_partition_in_a_turn() {
     cluster.wait(millis(5000), pending).unwrap();
     assert!((bytes..2 * bytes).contains(&most), "{most} at once, of {bytes} for each");
 }
+
+#[test]
+fn a_shards_partitions_do_not_all_have_slices_on_their_way_at_once() {
+    let cluster = &mut Cluster::start();
+    let fill = cluster.job(async |txn| {
+        for key in 0..200_u8 {
+            put(txn, &[key], &[0; 100]).await?;
+        }
+        Ok(Vec::new())
+    });
+    let all = (0..PARTITIONS).map(|it| (PartitionId(it), fill.clone()));
+    let (mut block, job) = (cluster.client(0).begin(None), cluster.calls(&Vec::from_iter(all)));
+    let load = cluster.spawn(async move {
+        block.step(job).await?;
+        block.commit().await
+    });
+    let sliced = |cluster: &Cluster| {
+        let client = cluster.client(1);
+        let state = client.0.state();
+        let rows = state.primaries.values().map(|it| it.rows(&state.replication));
+        rows.filter(|it| !it.tree(crate::ids::SLICES).is_empty()).count()
+    };
+    cluster.until(millis(1000), |it| sliced(it) > 0);
+    cluster.held = vec![(0, 1), (2, 1), (3, 1)];
+    cluster.run(millis(20));
+    assert_eq!(sliced(cluster), 1);
+    cluster.until(millis(40), |it| sliced(it) == 2);
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), load), Ok(()));
+}

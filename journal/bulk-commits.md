@@ -25,3 +25,11 @@ so did an index on 3 million rows. An attempt gave up on a participant 30 ms aft
 payment and not a minute's work. An attempt now adds to its patience all that it has run beyond a second. After that
 both passed: `-s 100` on four nodes in 64 s on a quiet machine, and in 81 s on a busy one. That is two runs of two.
 `-s 20` passed six times of six on the busy one, with no failover.
+
+## One slice at a time
+
+A `COPY` of 10 million rows stalled every node for 0.4 to 0.7 s at its commit. Each partition paced only its own slices, so a node with 64 primaries and 64 backups could have 32 MB of them on their way.
+A shard now has one (`runtime/slice_gate.rs`), and a partition whose backup is away gives up its turn after 40 ms.
+
+That cause was found by reading, and **the stall has not been measured since**. The price is that a shard commits at most 256 KiB of bulk rows in each round trip and fsync.
+A partition's prepare record, and the freeing of its up to 130,000 locks, still take one turn each.

@@ -22,7 +22,7 @@ The same four nodes refused rows with 53100 at 90 MB each, and restarted in 1.4 
 
 ## Test
 
-`disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else`, in `server/tests/limits.rs`.
+`disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else`, in `server/tests/limits.rs`. It was not run without the fix.
 
 ## Cost
 

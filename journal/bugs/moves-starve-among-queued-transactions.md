@@ -20,6 +20,8 @@ To carry open branches over to the new primary would need no closure at all. It 
 
 ## Test
 
+`everything` with seed 41421, which had failed, was then whole after each of its 13 acts, now with TLS, at a load of over 100. Its drain took 4.8 s, and blocks waited 0.58 s at most in that act. The ledger still waited up to 1.6 s there, and 2.2 s with no fault.
+
 The last three tests of `transaction/src/tests/moves.rs`, one for each cause. All were seen to fail.
 
 ## Cost

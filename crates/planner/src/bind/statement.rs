@@ -51,6 +51,8 @@ pub struct Planned {
     pub plan: Option<Plan>,
     /// `None` unless the plan is of one row.
     pub code: Option<Code>,
+    /// Whether the whole transactions that begin with it have published, and stayed in one partition.
+    pub publishes_alone: crate::plan::Credit,
     /// The one for a cursor or a loop, if that differs. See `bind::recheck`.
     pub fetched: Option<Plan>,
     pub tag: Tag,
@@ -270,6 +272,7 @@ pub fn plan_statement(
         Code::of_statement(database, plan, &binder.needs, Slot(binder.slots.0), columns.is_some())
     });
     Ok(Planned {
+        publishes_alone: Default::default(),
         code,
         text: text.into(),
         calls_for_each_row: fetched.is_some()

@@ -192,6 +192,14 @@ impl Run {
             shown_under: Vec::new(),
         };
         self.begin_script(script, job)?;
+        let writer = script
+            .first
+            .as_ref()
+            .filter(|it| travels && it.footprint.changes_rows && self.may_publish())
+            .cloned();
+        if writer.as_ref().is_some_and(|it| it.publishes_alone.is_earned()) {
+            self.txn.await_ticket_before_locks().await?;
+        }
         if !is_whole {
             self.resume_deferred();
             if self.rely_on_uses() {
@@ -235,6 +243,9 @@ impl Run {
                 self.rely_on(is_outdated.then_some(Definer::Anything));
             }
             self.leave_block_open(script);
+        }
+        if let Some(writer) = writer {
+            writer.publishes_alone.record(self.txn.publishes_alone());
         }
         self.finish_script(script, &job.sequences, is_outdated)
     }

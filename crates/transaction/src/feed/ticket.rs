@@ -20,8 +20,10 @@ use super::oracle::Generations;
 use super::{Span, Timestamp};
 use crate::catalog::CatalogVersion;
 use crate::message::{Done, Report};
+use crate::participant::primary::Primary;
 use crate::snapshot::{Scope, Stamp};
 use crate::state::State;
+use crate::timeouts::FAILOVER;
 use crate::{Abort, Txn};
 
 /// In place of a vote's clock, which the packet carries: a ticket from the transaction's beginning
@@ -154,6 +156,28 @@ impl Txn {
         match publishes || others_publish {
             true => state.clock.tickets.want(ticket),
             false => state.clock.tickets.want_if_expected(ticket, state.now()),
+        }
+        Ok(())
+    }
+
+    /// At the end of a job: whether its first ticket will do, with no prepares to fetch that beside.
+    pub fn publishes_alone(&self) -> bool {
+        let is_first_enough = |it: &mut Primary, _: &mut _| {
+            let branch = &it.branches[&self.attempt];
+            branch.publishes() && it.ticket_for_locks(self.attempt) <= branch.floor.ticket
+        };
+        self.with_attempt(|it, _| it.participants.is_empty()) == Ok(true)
+            && !self.is_shadow()
+            && self.with_primary(is_first_enough) == Ok(true)
+    }
+
+    /// For a job that is expected to end so. It then commits as soon as it has run, as if it did not publish.
+    pub async fn await_ticket_before_locks(&self) -> Result<(), Abort> {
+        if self.rerun.is_none()
+            && self.cluster_version() >= ClusterVersion::RELEASE_0_4
+            && self.needs_tickets()
+        {
+            self.await_ticket(self.with_branch(|it| it.floor.ticket)?, FAILOVER).await?;
         }
         Ok(())
     }

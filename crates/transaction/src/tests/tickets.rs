@@ -155,3 +155,26 @@ fn a_failover_outdates_the_tickets_of_later_writers() {
         cluster.run(millis(3000));
     }));
 }
+
+#[test]
+fn a_writer_that_waits_before_it_locks_holds_up_no_reader() {
+    let (mut cluster, [primary, _, asker, _]) = start();
+    let (partition, client) = (cluster.partition_on(asker), cluster.client(asker));
+    let job = cluster.job(async |txn| {
+        txn.await_ticket_before_locks().await?;
+        super::cluster::put(txn, b"row", b"new").await?;
+        txn.publish(b"row");
+        Ok(vec![txn.publishes_alone().into()])
+    });
+    assert_eq!(cluster.transact(partition, job.clone()), [1]);
+    let [_, backup, _] = cluster.roles_in(partition);
+    cluster.held.extend((backup != primary).then_some((primary, asker)));
+    let writer = cluster.spawn(client.submit(partition, job));
+    cluster.run(millis(1));
+    let reader = cluster.spawn(client.submit(partition, cluster.getter(b"row", Mode::Shared)));
+    cluster.wait(millis(4), reader).unwrap();
+    assert!(!writer.is_done());
+    cluster.held.clear();
+    // The reader has marked the row, so the first ticket no longer does.
+    assert_eq!(cluster.wait(millis(100), writer).unwrap(), [0]);
+}

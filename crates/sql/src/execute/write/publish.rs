@@ -19,8 +19,12 @@ use crate::{error, job};
 impl Run {
     /// For a job that is sent on: where its events come among the transaction's.
     pub(crate) fn order_for_job(&self) -> Option<CommandId> {
-        let may_publish = !self.view.unscoped().schema.feed.publications.is_empty();
-        may_publish.then(|| self.txn.new_command().ok()).flatten()
+        self.may_publish().then(|| self.txn.new_command().ok()).flatten()
+    }
+
+    #[inline]
+    pub(crate) fn may_publish(&self) -> bool {
+        !self.view.unscoped().schema.feed.publications.is_empty()
     }
 
     /// Ends a job, so that what it has published costs no slot its place.

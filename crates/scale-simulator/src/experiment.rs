@@ -64,6 +64,9 @@ pub struct Experiment {
     /// A client leaves a node that has not answered in this long
     #[arg(long, default_value_t = 5000)]
     pub timeout_ms: u64,
+    /// Added to each round trip under the load, which is about 1.2 ms on quiet hosts
+    #[arg(long, default_value_t = 0)]
+    pub extra_round_trip_us: u64,
     #[command(flatten)]
     pub steal: Steal,
     /// KIND@FROM-UNTIL[:TARGET]. Kinds: kill, power-loss, pause, isolate, packet-loss,
@@ -147,8 +150,9 @@ impl Experiment {
                 .chain(self.avoid.clone())
                 .collect(),
         });
-        let shared = load.clone();
+        let (shared, delay) = (load.clone(), Duration::from_micros(self.extra_round_trip_us / 2));
         cluster.each(move |machine| {
+            machine.conditions().extra_delay = delay;
             if machine.id < nodes {
                 machine.set_steal(steal[machine.id]);
                 machine.start_load(shared.clone());

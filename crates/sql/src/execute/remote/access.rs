@@ -463,6 +463,14 @@ impl Run {
                 | Verb::Delete
                 | Verb::DeleteIf(_) => Mode::Exclusive,
             };
+            if matches!(verb, Verb::Delete)
+                && let Some(row) =
+                    self.txn.try_lock_row(space, &key, self.lock_mode(space, &key, None, mode))?
+            {
+                self.txn.delete_row(&row);
+                answers.push(Answer::Done);
+                continue;
+            }
             let latest = self.get(space, &key, mode).await?;
             match (&verb, &latest) {
                 (Verb::Put(new), Some(old)) => self.check_growth(old, new)?,

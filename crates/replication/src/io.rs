@@ -72,7 +72,7 @@ impl Config {
             aggregation_threshold: 14_000,
             aggregators: 8,
             max_direct_reporters: 20,
-            max_direct_askers: 11,
+            max_direct_askers: 20,
             onlookers: 6,
             split_bytes: None,
         }

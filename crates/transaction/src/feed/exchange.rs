@@ -120,7 +120,7 @@ impl Topology {
             nodes: nodes as u32,
             // Shards share their node's packets, so the oracle can serve more of them than of nodes.
             asks_first_shard: replication.shard() != ShardId::FIRST
-                && (nodes * shards > 3 * most || nodes > most),
+                && (nodes * shards > 2 * most || nodes > most),
             relays,
         }
     }

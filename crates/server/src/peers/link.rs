@@ -1,7 +1,7 @@
 //! One open connection to another node, used in both directions by all shards.
 //!
-//! No thread waits for another's system call. One that finds the socket being read or written
-//! leaves a note, and the thread that has it goes round once more.
+//! A thread that would read or write, and finds another doing the same, does not wait. It leaves a
+//! note, and the other goes round once more.
 
 use std::collections::VecDeque;
 use std::io;

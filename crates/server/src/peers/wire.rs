@@ -3,8 +3,8 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustls::Connection;
@@ -13,9 +13,12 @@ use super::frame;
 
 /// At most so much is left from earlier reads: part of a record, and what came with the handshake.
 const HELD_BY_TLS_BYTES: usize = 64 << 10;
+/// Several times as long as a call usually takes.
+const LONGEST_SPIN: Duration = Duration::from_micros(50);
 
 pub struct Wire {
     socket: TcpStream,
+    is_in_call: AtomicBool,
     tls: Option<Box<Mutex<Connection>>>,
     /// Whether the last read of ciphertext may have left some behind.
     has_more: AtomicBool,
@@ -26,6 +29,7 @@ impl Wire {
         Ok(Wire {
             socket: socket.into_std()?,
             tls: tls.map(|tls| Box::new(Mutex::new(tls))),
+            is_in_call: false.into(),
             has_more: false.into(),
         })
     }
@@ -37,10 +41,10 @@ impl Wire {
 
     /// Gives 0 if nothing has arrived. The end of the stream is an error.
     pub fn read(&self, into: &mut [u8]) -> io::Result<usize> {
-        let read = match &self.tls {
+        let read = self.in_turn(|| match &self.tls {
             None => (&self.socket).read(into),
             Some(tls) => self.decrypt(&mut tls.lock(), into),
-        };
+        });
         match read {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
@@ -75,6 +79,24 @@ impl Wire {
 
     /// Writes the bytes from `written` on, and advances that. After `WouldBlock`, call it again.
     pub fn write(&self, bytes: &[u8], written: &mut usize) -> io::Result<()> {
+        self.in_turn(|| self.write_rest(bytes, written))
+    }
+
+    /// A read and a write need the same lock in the kernel, which puts the loser to sleep, and that costs
+    /// far more than spinning until the other is done. Nothing else depends on the flag.
+    fn in_turn<T>(&self, call: impl FnOnce() -> T) -> T {
+        let mut since = None;
+        while (self.is_in_call.load(Relaxed) || self.is_in_call.swap(true, Relaxed))
+            && since.get_or_insert_with(Instant::now).elapsed() < LONGEST_SPIN
+        {
+            std::hint::spin_loop();
+        }
+        let result = call();
+        self.is_in_call.store(false, Relaxed);
+        result
+    }
+
+    fn write_rest(&self, bytes: &[u8], written: &mut usize) -> io::Result<()> {
         loop {
             let mut tls = self.tls.as_ref().map(|tls| tls.lock());
             while let Some(tls) = tls.as_mut().filter(|tls| tls.wants_write()) {

@@ -21,7 +21,7 @@ use tokio::time::{Sleep, sleep_until};
 use tracing::warn;
 
 use super::inbox::{Bundle, Inbox, Inboxes, Sorter};
-use super::polling::Polling;
+use super::polling::{self, Polling};
 use super::starvation::{StarvationWatch, ThreadTimes};
 use crate::peers::{self, Endpoint, Port, Receiver};
 
@@ -119,6 +119,7 @@ impl Driver {
     ) -> Infallible {
         let (mut starvation, mut polling) =
             (StarvationWatch::new(shares_machine), Polling::default());
+        polling::keep_naps_short();
         let (node, me) = (&self.node, self.node.me());
         let mut synced = WriteNumber(0);
         let mut next_maintenance = Instant::now();
@@ -166,7 +167,7 @@ impl Driver {
             self.take_input(&mut port).await;
             if !pause.is_zero() && !self.inbox.is_woken() {
                 let idle_since = Instant::now();
-                self.wait(&mut port, idle_since + polling.window(), due, timer.as_mut()).await;
+                self.wait(&mut port, polling.window(), due, timer.as_mut()).await;
                 polling.on_wait(idle_since.elapsed());
             }
         }
@@ -176,12 +177,14 @@ impl Driver {
     async fn wait(
         &self,
         port: &mut Port,
-        poll_until: Instant,
+        window: Duration,
         due: Instant,
         mut timer: Pin<&mut Sleep>,
     ) {
         port.flush(Duration::ZERO);
-        while Instant::now() < poll_until.min(due) {
+        let since = Instant::now();
+        while Instant::now() < due.min(since + window) {
+            polling::pause(since.elapsed());
             self.take_input(port).await;
             if self.inbox.is_woken() {
                 return;

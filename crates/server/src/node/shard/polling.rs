@@ -3,16 +3,23 @@
 //! In a virtual machine, waking a thread costs its waker some microseconds and takes tens, at each
 //! of a payment's hops. As with Linux's halt polling, a shard polls only while its waits have been
 //! short, so an idle node stays idle. It also stops while threads queue for the CPUs.
+//!
+//! Between looks it takes short naps, from which only its own timer wakes it. That is about as quick
+//! as spinning, and leaves the CPU to others.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use super::starvation::ThreadTimes;
 
-const WINDOW: Duration = Duration::from_micros(200);
-/// Each wait that polling would have ended earns a point, and each that it would not loses one.
+const WINDOW: Duration = Duration::from_millis(1);
+const NAP: Duration = Duration::from_micros(40);
+/// A nap costs about this much, so it spins for as long first.
+const SPIN: Duration = Duration::from_micros(20);
+/// Each wait of under half the window earns a point, and each other loses one.
 const MOST_CREDIT: u8 = 8;
-/// The CPUs are contended if the thread has queued for one for this part of the time that it has run.
-const CONTENDED: f32 = 0.05;
+/// The CPUs are contended if the thread has queued for one for this part of the time.
+const CONTENDED: f32 = 0.15;
 /// For so many checks from then on, it does not poll.
 const CHECKS_OFF: u8 = 10;
 /// A shard is saturated if it waits for less than this part of the time.
@@ -30,6 +37,18 @@ pub struct Polling {
     times: Option<ThreadTimes>,
 }
 
+/// By default Linux would let each nap of the calling thread last 50 µs longer.
+pub fn keep_naps_short() {
+    _ = rustix::thread::set_current_timer_slack(NonZero::new(1000));
+}
+
+/// Between two looks for input.
+pub fn pause(idle_for: Duration) {
+    if idle_for > SPIN {
+        std::thread::sleep(NAP);
+    }
+}
+
 impl Polling {
     pub fn window(&mut self) -> Duration {
         let polls = self.credit > MOST_CREDIT / 2 && self.checks_off == 0;
@@ -43,8 +62,7 @@ impl Polling {
 
     pub fn on_wait(&mut self, lasted: Duration) {
         self.waited += lasted;
-        self.credit = match lasted < 2 * WINDOW {
-            // One that was slept through includes the time to wake up.
+        self.credit = match lasted < WINDOW / 2 {
             true => MOST_CREDIT.min(self.credit + 1),
             false => self.credit.saturating_sub(1),
         };
@@ -55,7 +73,7 @@ impl Polling {
         self.checks_off = self.checks_off.saturating_sub(1);
         let times = std::mem::take(&mut self.has_polled).then(read).flatten();
         if let Some((then, now)) = std::mem::replace(&mut self.times, times).zip(times)
-            && now.queued - then.queued > (now.running - then.running).mul_f32(CONTENDED)
+            && now.queued - then.queued > elapsed.mul_f32(CONTENDED)
         {
             self.checks_off = CHECKS_OFF;
         }
@@ -81,9 +99,9 @@ mod tests {
             !polling.window().is_zero()
         };
         assert!(!polls_after(Duration::from_millis(5), 0, 2));
-        assert!(polls_after(WINDOW / 2, 0, 2));
-        assert!(!polls_after(WINDOW / 2, 50, 2));
-        assert!(polls_after(WINDOW / 2, 0, CHECKS_OFF));
+        assert!(polls_after(WINDOW / 4, 0, 2));
+        assert!(!polls_after(WINDOW / 4, 50, 2));
+        assert!(polls_after(WINDOW / 4, 0, CHECKS_OFF));
         assert!(!polls_after(Duration::from_millis(5), 0, 1));
     }
 }

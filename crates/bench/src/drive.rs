@@ -3,6 +3,7 @@
 //! Each thread has its own event loop, schedule and tally, so a transaction crosses no thread and
 //! costs one write and one read. Once a second the tallies are taken and added up.
 
+use std::cell::Cell;
 use std::iter::repeat_n;
 use std::pin::pin;
 use std::rc::Rc;
@@ -28,6 +29,11 @@ use crate::{Part, invariants, report};
 const CONNECTING_AT_ONCE: usize = 8;
 /// For a script with a rate of its own, so that one slow answer does not lower that rate.
 const CLIENTS_PER_EXTRA: usize = 4;
+/// A thread that ends so many transactions in a spell works in rounds during the next.
+const MANY: u32 = 100;
+const SPELL: Duration = Duration::from_millis(10);
+/// The kernel adds up to 50 µs.
+const ROUND: Duration = Duration::from_micros(100);
 
 /// The load to offer.
 #[derive(Clone, Debug, clap::Args)]
@@ -76,6 +82,7 @@ struct Driver {
     /// Whether it also runs the scripts that have a rate of their own.
     runs_extras: bool,
     tally: Arc<Mutex<Tally>>,
+    ended_in_spell: Cell<u32>,
 }
 
 pub async fn drive(
@@ -105,6 +112,7 @@ pub async fn drive(
             client_ids,
             runs_extras: leads && thread == 0,
             tally: Arc::new(Mutex::new(Tally::new(workload))),
+            ended_in_spell: Cell::new(0),
         };
         tallies.push(driver.tally.clone());
         let (connected, is_connected) = oneshot::channel();
@@ -222,6 +230,7 @@ impl Driver {
             duties.extend(repeat_n((schedule, Some(script)), clients));
         }
         duties.resize(clients.len(), (mix.clone(), None));
+        tokio::task::spawn_local(driver.clone().work_in_rounds_when_busy());
         let mut running = JoinSet::new();
         for (client, (schedule, only)) in clients.into_iter().zip(duties) {
             running.spawn_local(driver.clone().serve(client, schedule, only, start));
@@ -232,6 +241,23 @@ impl Driver {
         let unsent = mix.unsent().await;
         driver.tally.lock().expect("not poisoned").unsent += unsent;
         Ok(())
+    }
+
+    /// A server on the same machine pays for waking a client that waits in `epoll`, as it would not for
+    /// a distant one. So a busy thread sleeps by a timer instead. The delay counts in the latencies.
+    async fn work_in_rounds_when_busy(self: Rc<Self>) {
+        loop {
+            let end = Instant::now() + SPELL;
+            if self.ended_in_spell.take() < MANY {
+                tokio::time::sleep_until(end.into()).await;
+            }
+            while let Some(began) = Some(Instant::now()).filter(|now| *now < end) {
+                // The first finds the input, and the second lets it be dealt with.
+                tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+                std::thread::sleep(ROUND.saturating_sub(began.elapsed()));
+            }
+        }
     }
 
     /// The clients for the scripts with a rate of their own come first.
@@ -259,6 +285,7 @@ impl Driver {
         while let Some(due) = schedule.next().await? {
             let script = only.unwrap_or_else(|| client.rng.sample(&mix));
             let report = client.transact(script, timer.as_mut()).await;
+            self.ended_in_spell.update(|count| count + 1);
             self.count(script, report, due - start, start.elapsed());
         }
         Ok(())

@@ -317,6 +317,10 @@ impl Replica {
         self.leader.as_ref().is_some_and(|leader| !leader.is_quiescing())
     }
 
+    pub fn load(&self) -> u32 {
+        self.leader.as_ref().map_or(0, |leader| leader.load.rate)
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
     }
@@ -342,7 +346,7 @@ impl Replica {
             placement: epoch.placement(),
             state,
             bytes: self.history.as_ref().map_or(0, History::bytes),
-            load: self.leader.as_ref().map_or(0, |leader| leader.load.rate),
+            load: self.load(),
             durable: self.leader.as_ref().map(|leader| leader.durable),
             witnessed: self.leader.as_ref().map(|leader| leader.witness.acknowledged),
         })

@@ -4,6 +4,8 @@
 //! term by a switchover to itself, since the layer above keeps a term's locks in one shard. It goes
 //! while the next epoch is being chosen, or else stays and is tried again.
 
+use std::cmp::Reverse;
+
 use super::dealer::Role;
 use super::notices::Notice;
 use crate::control::Control;
@@ -30,12 +32,15 @@ impl Control<'_> {
             .is_some_and(|partition| self.hand_over_surplus(partition, Role::Backup))
     }
 
-    /// The last by number, so that the system partition stays.
+    /// The least busy, since a primary pauses, and the system partition last of all.
     fn surplus(&self, role: Role) -> Option<PartitionId> {
         self.dealer.better_shard(self.cx.shard, role)?;
         let steady = self.replicas.values().filter(|it| it.is_steady(&self.cx));
-        let free = steady.map(|it| it.partition).filter(|&it| !self.checkpointer.is_writing(it));
-        free.filter(|&it| Role::of(&self.cx, it) == role).max()
+        let free = steady.filter(|it| !self.checkpointer.is_writing(it.partition));
+        let fit = free.filter(|it| Role::of(&self.cx, it.partition) == role);
+        let rank =
+            |it: &&Replica| (it.partition != PartitionId::SYSTEM, Reverse(it.load()), it.partition);
+        fit.max_by_key(rank).map(|it| it.partition)
     }
 
     fn hand_over_surplus(&mut self, partition: PartitionId, role: Role) -> bool {

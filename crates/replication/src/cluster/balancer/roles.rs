@@ -12,6 +12,9 @@ use super::nodes::{Band, Node, Nodes, PerNode};
 const TOLERANCE: f64 = 0.08;
 /// A mean load below this counts as this, so that one client cannot stir up an idle cluster.
 const LEAST_MEAN_LOAD: f64 = 50.0;
+/// A partition is busy only with this part of a node's load. A hot row's work is batched and cached, so
+/// it takes far less time than its count suggests, and relieving a node of less would overload the others.
+const BUSY_SHARE: f64 = 1.0 / 3.0;
 /// How many swaps in a row may pass one primary's worth of work along to a node with room.
 const MAX_CHAIN: usize = 16;
 
@@ -38,9 +41,9 @@ pub fn assign(nodes: &Nodes, shards: &[Shard], mut roles: Vec<[Node; 2]>) -> Vec
             pair.reverse();
         }
     }
-    let weights = weigh(shards);
     // However busy a partition is, it can fill only one node.
     let one_node = shards.len().div_ceil(nodes.count());
+    let weights = weigh(shards, one_node);
     let total: usize = weights.iter().map(|weight| weight.least.min(one_node)).sum();
     let mut planner = Planner {
         roles,
@@ -58,12 +61,13 @@ pub fn assign(nodes: &Nodes, shards: &[Shard], mut roles: Vec<[Node; 2]>) -> Vec
     planner.roles
 }
 
-fn weigh(shards: &[Shard]) -> Vec<Weight> {
+fn weigh(shards: &[Shard], one_node: usize) -> Vec<Weight> {
     let total: f64 = shards.iter().map(|shard| f64::from(shard.load)).sum();
     let mean = (total / shards.len() as f64).max(LEAST_MEAN_LOAD);
+    let count = |ratio: f64| if ratio < one_node as f64 * BUSY_SHARE { 1 } else { ratio as usize };
     let weigh = |shard: &Shard| match f64::from(shard.load) / mean {
         ..2.0 => Weight::ORDINARY,
-        ratio => Weight { least: (ratio * 0.85) as usize, most: (ratio * 1.3) as usize },
+        ratio => Weight { least: count(ratio * 0.85), most: count(ratio * 1.3) },
     };
     shards.iter().map(weigh).collect()
 }

@@ -1,7 +1,9 @@
 //! What a log gives back after crashes, torn writes and damage.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -397,6 +399,40 @@ fn trimming_keeps_what_follows_and_recycles_the_rest() {
     }
     let lengths = segments(path).into_iter().map(|path| fs::metadata(path).unwrap().len());
     assert!(lengths.sum::<u64>() < 100 << 20);
+}
+
+#[test]
+fn short_segments_are_used_again_and_not_deleted() {
+    let directory = directory();
+    let path = directory.path();
+    let mut batches = long_log(path);
+    let files = Vec::from_iter(segments(path).iter().map(|it| fs::File::open(it).unwrap()));
+    open(path).unwrap().0.trim(1);
+    for seed in 0..12 {
+        batches.push(batch(seed, 500_000));
+        append(path, &batches[batches.len() - 1..]);
+    }
+    assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 1));
+    assert!(files[0].metadata().unwrap().len() >= 4 << 20);
+    let kept = replayed(path);
+    assert!(kept.len() > 12 && batches.ends_with(&kept));
+}
+
+#[test]
+fn spares_that_are_not_wanted_are_freed() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    (0..40).for_each(|seed| append(path, &[batch(seed, 240_000)]));
+    let before = segments(path).len();
+    let (mut log, _) = open(path).unwrap();
+    log.trim(1);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while segments(path).len() >= before {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    drop(log);
+    assert_eq!(replayed(path).last(), Some(&batch(39, 240_000)));
 }
 
 #[test]

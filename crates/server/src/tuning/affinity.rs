@@ -4,9 +4,8 @@
 //! many nodes on a machine that takes most of its time, yet the scheduler sees it as free. A node
 //! that lands there runs at a fraction of its speed, and every cross-shard payment feels it.
 //!
-//! A few nodes' disk threads run on that CPU, so that the end of a write wakes no other. Those of many
-//! nodes would not fit. Left to roam they interrupt whatever is running, so they share a few CPUs of
-//! their own.
+//! The disk threads of those nodes wake tens of thousands of times a second, each for microseconds.
+//! Left to roam they interrupt whatever is running, so they share a few CPUs of their own.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -16,9 +15,7 @@ use std::time::Duration;
 use rustix::fs::{major, minor};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// The disk threads of up to so many nodes fit beside the interrupts.
-const FEW_SHARERS: u32 = 4;
-/// From so many on, they are worth CPUs of their own.
+/// Fewer nodes on a disk than this do not wake often enough to matter.
 const MANY_SHARERS: u32 = 8;
 /// One CPU in this many is for the disk threads.
 const DISK_THREADS_SHARE: u32 = 16;
@@ -40,13 +37,8 @@ impl Affinity {
         if busy.is_empty() || busy.len() * 8 > count as usize {
             return Affinity::default();
         }
+        busy.iter().for_each(|&cpu| node.unset(cpu));
         let mut disk = CpuSet::new();
-        for cpu in busy {
-            if sharers <= FEW_SHARERS && node.is_set(cpu) {
-                disk.set(cpu);
-            }
-            node.unset(cpu);
-        }
         if (MANY_SHARERS..count).contains(&sharers) {
             let last_first = (0..CpuSet::MAX_CPU).rev().filter(|&cpu| node.is_set(cpu));
             for cpu in last_first.take((count / DISK_THREADS_SHARE) as usize).collect::<Vec<_>>() {

@@ -13,9 +13,9 @@ use std::time::Duration;
 use super::starvation::ThreadTimes;
 
 const WINDOW: Duration = Duration::from_millis(1);
-const NAP: Duration = Duration::from_micros(40);
-/// A nap costs about this much, so it spins for as long first.
-const SPIN: Duration = Duration::from_micros(20);
+const NAP: Duration = Duration::from_micros(25);
+/// Under load most waits are shorter than this, so it spins for as long first.
+const SPIN: Duration = Duration::from_micros(50);
 /// Each wait of under half the window earns a point, and each other loses one.
 const MOST_CREDIT: u8 = 8;
 /// The CPUs are contended if the thread has queued for one for this part of the time.

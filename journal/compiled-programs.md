@@ -6,6 +6,7 @@ A tap spent 39,100 of its 117,800 instructions in starting its job and running i
 The interpreter boxed a future for each block, call and operator, and compared scopes and checked rights before every expression, `IF NOT FOUND` included.
 
 **That budget is missed by three times.** They now take 17,700 and 34,600. All counts here are callgrind's, of an optimised build without LTO. Nothing was timed, since the host was crowded.
+[A later round](the-cost-of-a-statement.md) took about a third off.
 
 ## Options
 

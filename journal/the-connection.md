@@ -56,6 +56,7 @@ The second and third were read off the profile, and the first and fourth are wha
 No item is above a tenth. Reading the reply takes 1,700, the gateway's request 2,200, encoding the job 1,500, tokio and the two fibers 3,000, Bind 1,800, cutting and decoding three messages 1,700, and routing 900.
 
 A separate path for Bind, Execute and Sync together, with no portal, script or decoded reply, was estimated at 7,300. It was not built: statistics, the audit log and every later rule would have to be written in both.
+[A later round](the-cost-of-a-statement.md) took about a third off.
 
 ## Logins
 

@@ -9,11 +9,12 @@ use crate::epoch::recovery::spans_a_loss;
 use crate::log::Entry;
 use crate::log::backlog::{Backlog, MARK, SharedRun, is_marked, mark_in};
 use crate::log::run::RecordRun;
-use crate::message::Topic;
+
 use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
-use crate::shard::{Local, Outlet};
-use crate::{History, Incarnation, NodeId, PartitionId, RecordId, Replication};
+use crate::shard::Local;
+use crate::timeouts::GRACE;
+use crate::{History, Incarnation, PartitionId, RecordId, Replication};
 
 /// What a replica has that the archive may lack.
 pub struct Unarchived {
@@ -101,22 +102,18 @@ fn kept_runs(
     history.backlog.runs_after(after).cloned().chain(recent)
 }
 
-/// To a replica that begins at `base`, ahead of its rows. Those that have the records may all be gone
-/// before their next round, as when a node is drained and stopped.
-pub(crate) fn send_backlog(
-    cx: &mut Outlet,
-    to: NodeId,
-    partition: PartitionId,
-    history: &History,
-    base: RecordId,
-) {
-    if let Some((marked, _)) = history.rows().and_then(mark_in)
-        && !history.has_long_backlog()
-        && (history.contains(base) || base < history.base())
-    {
-        for run in kept_runs(history, marked, base).map_while(|run| run.up_to(base)) {
-            cx.tell(to, partition, Topic::Backlog(run.borrowed(), run.through));
-        }
+impl History {
+    /// What a log that begins at `base` must be given besides, unless that is too much for one turn.
+    /// Those that have it may all be gone before their next round, as when a node is drained and stopped.
+    pub(crate) fn unarchived_through(&self, base: RecordId) -> impl Iterator<Item = SharedRun> {
+        let archived = match self.rows() {
+            Some(rows) => mark_in(rows).map(|(marked, _)| marked),
+            None => (self.backlog.bytes() > 0).then(RecordId::default),
+        };
+        let is_own = self.contains(base) || base < self.base();
+        let archived = archived.filter(|_| is_own && !self.has_long_backlog());
+        let runs = archived.into_iter().flat_map(move |it| kept_runs(self, it, base));
+        runs.map_while(move |run| run.up_to(base))
     }
 }
 
@@ -161,9 +158,13 @@ impl Replica {
 /// At each tick: frees what has been archived, and then the largest backlog if they are too large.
 pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas) {
     let (mut bytes, mut largest) = (0, None::<&mut Backlog>);
-    let histories = replicas.values_mut().filter_map(|it| it.history.as_mut());
-    for history in histories.filter(|it| it.backlog.bytes() > 0) {
+    let histories =
+        replicas.values_mut().filter_map(|it| Some((it.history.as_mut()?, it.entered_at)));
+    for (history, entered_at) in histories.filter(|(it, _)| it.backlog.bytes() > 0) {
         history.trim_backlog();
+        if cx.now - entered_at > GRACE && history.rows().is_some_and(|it| !is_marked(it)) {
+            history.backlog = Backlog::default();
+        }
         bytes += history.backlog.bytes();
         if largest.as_ref().is_none_or(|it| it.bytes() < history.backlog.bytes()) {
             largest = Some(&mut history.backlog);

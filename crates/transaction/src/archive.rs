@@ -61,6 +61,19 @@ impl Client {
         (state.catalogs.latest.version, state.archive_setting())
     }
 
+    /// A shard that leads only new partitions is sent no catalog until they are filled.
+    pub async fn fetch_archive_setting(&self) -> (CatalogVersion, Option<Vec<u8>>) {
+        let is_left_out = {
+            let state = self.0.state();
+            state.primaries.keys().next().is_some() && state.mapped_primaries().next().is_none()
+        };
+        if is_left_out {
+            // Its caller asks again soon.
+            _ = self.fresh_catalog().await;
+        }
+        self.archive_setting()
+    }
+
     /// The cluster must be at version 4 or later.
     pub async fn set_archive(&self, setting: Option<Vec<u8>>) -> Result<(), Failure> {
         let row = setting.map(|it| Bytes(encode(&(ClusterId(self.cluster_id()), it))));

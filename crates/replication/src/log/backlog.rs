@@ -16,6 +16,8 @@ use crate::{Lsn, RecordId};
 /// Since cluster version 4.
 pub(crate) const MARK: Space = Space(14);
 const RUN_BYTES: usize = 16 << 10;
+/// A new partition keeps so much without a mark, since its node may have yet to hear of the archive.
+const NEWBORN_BYTES: usize = 4 << 20;
 
 #[inline]
 pub(crate) fn is_marked(rows: &Rows) -> bool {
@@ -98,9 +100,13 @@ impl Backlog {
         }
     }
 
-    /// Frees what the mark in these rows says is archived, or everything if they have none.
+    /// Frees what the mark in these rows says is archived, or everything if they will have none.
     pub fn trim(&mut self, rows: &Rows) {
         let archived = mark_in(rows).map(|(archived, _)| archived);
+        let is_whole = self.runs.front().is_some_and(|run| run.after == RecordId::default());
+        if archived.is_none() && is_whole && self.bytes <= NEWBORN_BYTES {
+            return;
+        }
         let is_needless = |run: &mut SharedRun| archived.is_none_or(|it| run.through <= it);
         while let Some(run) = self.runs.pop_front_if(is_needless) {
             self.bytes -= run.bytes();

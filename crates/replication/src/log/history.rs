@@ -290,7 +290,8 @@ impl History {
         if lsn > self.base.lsn {
             self.apply_committed();
             let base = self.id_at(lsn).expect("the commit point is in the tail");
-            if self.backlog.bytes() > 0 || self.rows.as_ref().is_some_and(is_marked) {
+            let is_newborn = self.base == RecordId::default();
+            if is_newborn || self.backlog.bytes() > 0 || self.rows.as_ref().is_some_and(is_marked) {
                 self.add_to_backlog(lsn);
             }
             self.tail.drop_front(self.count_through(lsn));

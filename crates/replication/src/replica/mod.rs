@@ -57,7 +57,7 @@ pub(crate) struct Replica {
     absentee: Option<readmission::Absentee>,
     recovery: Option<recovery::Recovery>,
     /// When this node learnt of the current epoch.
-    entered_at: Time,
+    pub entered_at: Time,
     /// Since when its partner has been suspected.
     suspected_at: Option<Time>,
     /// When its replica was last of use, and when it last got or asked for rows.
@@ -298,10 +298,8 @@ impl Replica {
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
         cx.log.append_tail(self.partition, history, commit_point);
-        if !history.has_long_backlog() {
-            for run in history.backlog.runs_after(RecordId::default()) {
-                cx.log.append(&Entry::Backlog(self.partition, run.borrowed(), run.through));
-            }
+        for run in history.unarchived_through(commit_point) {
+            cx.log.append(&Entry::Backlog(self.partition, run.borrowed(), run.through));
         }
         Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
     }

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use shardline_store::Rows;
 
-use crate::archive::send_backlog;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
@@ -307,7 +306,13 @@ impl Transfer {
         for Sent { chunk, last_at, .. } in self.unsynced.range_mut(first..) {
             *last_at = cx.now;
             if let Some(history) = history.filter(|_| chunk.index == 0) {
-                send_backlog(cx, self.want.to, self.want.partition, history, self.want.base);
+                for run in history.unarchived_through(self.want.base) {
+                    cx.tell(
+                        self.want.to,
+                        self.want.partition,
+                        Topic::Backlog(run.borrowed(), run.through),
+                    );
+                }
             }
             cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
         }

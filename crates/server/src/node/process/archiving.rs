@@ -48,7 +48,7 @@ impl Shards for Remotes {
     async fn setting(&self) -> Option<Vec<u8>> {
         let look = async |client: Client| {
             client.release_archive_marks();
-            client.archive_setting()
+            client.fetch_archive_setting().await
         };
         self.on_each(look).await.into_iter().max()?.1
     }

@@ -20,6 +20,7 @@ pub mod restoring;
 mod setup;
 pub mod standby;
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -75,7 +76,14 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let Setup { args, sockets, credentials, directory, config, memory_limit, cores } = setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
-    let start = |replay| ShardSeed::all(config.clone(), replay, cores, clock.time(Instant::now()));
+    let is_new = Cell::new(false);
+    let start = |replay| {
+        let mut config = config.clone();
+        if is_new.get() {
+            (config.is_copy, config.is_put_back) = (false, false);
+        }
+        ShardSeed::all(config, replay, cores, clock.time(Instant::now()))
+    };
     let restorer = Arc::new(Restorer::new(Site {
         node: profile.id(),
         directory: args.dir.clone(),
@@ -85,7 +93,13 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     }));
     let finish = |(replay, log): (_, shardline_wal::Log)| {
         info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
-        standby::await_promotion((replay, log), &config, &restorer, (sockets.http, &credentials))
+        standby::await_promotion(
+            (replay, log),
+            &config,
+            &restorer,
+            (sockets.http, &credentials),
+            &is_new,
+        )
     };
     let (route, sharers) = (args.log_route(), args.nodes_on_disk);
     let (mut others, log) =

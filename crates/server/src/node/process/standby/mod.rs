@@ -10,10 +10,13 @@
 mod store;
 mod tasks;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -91,16 +94,21 @@ pub struct Standby {
     leader: Mutex<Option<String>>,
     /// This node's last reading of the archive, for as long as it goes on reading.
     outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
+    was_asked_to_hold: AtomicBool,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
 }
 
 /// Returns the log once it is that of a cluster, which is at once unless it is a standby's.
+///
+/// It sets `is_new` if this process has taken part in the promotion. The log then cannot be an old copy,
+/// wherever its files have come from.
 pub fn await_promotion(
     (replay, log): (Replay, Log),
     config: &Config,
     restorer: &Arc<Restorer>,
     (address, credentials): (SocketAddr, &Option<Credentials>),
+    is_new: &Cell<bool>,
 ) -> Result<(Replay, Log)> {
     if !replay.is_draft() {
         return Ok((replay, log));
@@ -127,6 +135,7 @@ pub fn await_promotion(
         report: Mutex::new(report),
         leader: Mutex::default(),
         outlook: Mutex::default(),
+        was_asked_to_hold: AtomicBool::new(false),
         promotion: OnceLock::new(),
         outcome,
     });
@@ -135,6 +144,7 @@ pub fn await_promotion(
     tasks::start(&standby)?;
     let promoted = ended.recv()??;
     port.close();
+    is_new.set(standby.was_asked_to_hold.load(Relaxed));
     let restorer = restorer.clone();
     std::thread::spawn(move || restorer.discard());
     Ok(promoted)
@@ -193,6 +203,7 @@ impl Standby {
     /// The first phase of a promotion.
     pub fn hold(&self, without: &BTreeSet<NodeId>) -> Result<()> {
         self.store.lock().as_ref().context(PROMOTED)?.check_can_spare(without)?;
+        self.was_asked_to_hold.store(true, Relaxed);
         self.change(Store::hold)
     }
 

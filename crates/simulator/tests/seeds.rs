@@ -4,11 +4,11 @@
 use std::num::NonZero;
 
 use shardline_simulator::{
-    Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
-    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
-    SHARDED_SEEDS, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
-    slow_machine_among_starved,
+    ARCHIVED_SEEDS, Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
+    FIRST_FEED_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED,
+    FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED,
+    PIPELINED_SEEDS, RAISED_SEEDS, SHARDED_SEEDS, crowd_at_a_stranded_primary, report_orphaned,
+    reports_during_moves, scale, slow_machine_among_starved,
 };
 
 const LEAST_SEEDS: u64 = 2000;
@@ -186,6 +186,23 @@ fn every_promise_holds_with_several_shards_in_a_node() {
     let themes = (FIRST_HOT_SEED..=FIRST_RACE_SEED).step_by(FIRST_HOT_SEED as usize);
     for first in themes.chain([FIRST_THIRD_AWAY_SEED, PIPELINED_SEEDS, RAISED_SEEDS]) {
         run_theme(SHARDED_SEEDS + first, 30, &[]);
+    }
+}
+
+#[test]
+fn an_archive_restores_whole_transactions_with_all_that_they_read() {
+    let paths = ["restored with a transaction in doubt", "archive_backlog_inherited"];
+    run_theme(ARCHIVED_SEEDS, 150, &paths);
+    for first in [
+        FIRST_LAST_AGENT_SEED,
+        FIRST_CATALOG_SEED,
+        FIRST_FEED_SEED,
+        FIRST_SPLIT_SEED,
+        FIRST_SHARE_SEED,
+        PIPELINED_SEEDS,
+        SHARDED_SEEDS,
+    ] {
+        run_theme(ARCHIVED_SEEDS + first, 30, &paths);
     }
 }
 

@@ -7,6 +7,7 @@ mod feed;
 mod history;
 mod model;
 mod order;
+mod restore;
 mod sequence;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 pub use feed::{check_feed, feed_has_late_commit};
 pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
+pub use restore::check_restore;
 use shardline_transaction::{Abort, Failure, FinalOutcome};
 
 use crate::workload::program::{

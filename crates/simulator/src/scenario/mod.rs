@@ -15,6 +15,7 @@ mod plan;
 mod races;
 mod raise;
 mod reports;
+mod restores;
 mod scale;
 mod service;
 mod slowness;
@@ -34,8 +35,8 @@ use futures::future::{join, join_all};
 pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
-    FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
+    ARCHIVED_SEEDS, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED,
+    FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
     FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, Plan,
     RAISED_SEEDS, SHARDED_SEEDS,
 };
@@ -129,6 +130,8 @@ impl Scenario {
             true => self.bootstrap_and_finalize(&plan.machines).await?,
             false => self.bootstrap(&plan.machines).await?,
         }
+        let archived_from =
+            if plan.is_archived { Some(self.begin_archiving().await?) } else { None };
         self.rush();
         match plan.theme {
             Theme::Calm => self.calm(plan).await?,
@@ -163,7 +166,10 @@ impl Scenario {
             self.pull_hot_rows_away().await?;
         }
         self.heal().await?;
-        self.epilogue().await
+        match archived_from {
+            Some(first) => self.check_restores(first).await,
+            None => self.epilogue().await,
+        }
     }
 
     async fn bootstrap(&self, machines: &[usize]) -> Result<(), Violation> {

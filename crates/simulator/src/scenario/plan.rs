@@ -37,6 +37,8 @@ pub const RAISED_SEEDS: u64 = 2 * PIPELINED_SEEDS;
 /// Added to any of those, it gives a node one to four shards at each start. Some clusters are founded
 /// at the version before shards, and finalized under load.
 pub const SHARDED_SEEDS: u64 = 4 * PIPELINED_SEEDS;
+/// Added to any of those, it has the cluster archived, with times of day that are hours apart, and restored.
+pub const ARCHIVED_SEEDS: u64 = 8 * PIPELINED_SEEDS;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -75,6 +77,7 @@ pub struct Plan {
     /// Whether a raise takes the place of the theme.
     pub is_raised: bool,
     pub is_finalized_late: bool,
+    pub is_archived: bool,
     /// The machine of each founding node.
     pub machines: Vec<usize>,
     pub faults: Vec<Fault>,
@@ -95,6 +98,7 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let (is_archived, seed) = (seed >= ARCHIVED_SEEDS, seed % ARCHIVED_SEEDS);
         let (is_sharded, seed) = (seed >= SHARDED_SEEDS, seed % SHARDED_SEEDS);
         let (is_raised, seed) = (seed >= RAISED_SEEDS, seed % RAISED_SEEDS);
         let (pipelines, seed) = (seed >= PIPELINED_SEEDS, seed % PIPELINED_SEEDS);
@@ -152,6 +156,7 @@ impl Plan {
             theme,
             is_hot,
             is_raised,
+            is_archived,
             is_finalized_late: is_sharded && stormy && rng.chance(0.3),
             faults: if churning {
                 [rng.taste(&Fault::SHARP), Fault::SHARP.to_vec()].concat()
@@ -261,7 +266,10 @@ impl Plan {
         let think = millis(rng.pick(if stormy { &[1, 10, 600] } else { &[1, 5] }));
         let think = if race == Some(Race::IdleReader) { millis(1000) } else { think };
         tracing::info!("{plan:?}\n{parameters:?}\n{repertoire:?}, {clients} clients a node");
-        (plan, World::new(rng, parameters, Workload::new(repertoire, clients, rest, think)))
+        let mut world =
+            World::new(rng, parameters, Workload::new(repertoire, clients, rest, think));
+        world.has_shippers = is_archived;
+        (plan, world)
     }
 }
 

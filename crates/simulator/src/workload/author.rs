@@ -34,7 +34,7 @@ pub enum Motif {
 }
 
 /// The kinds of transaction that one run has.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Repertoire {
     pub partitions: u32,
     /// Rows in each table of each partition, at most.

@@ -3,6 +3,7 @@
 //! A run lasts seconds, and a full load all that time would make it slow. So clients trickle, and
 //! rush when the scenario says so, which is mostly just before a fault.
 
+mod archive;
 mod author;
 pub mod feed;
 mod footprint;
@@ -37,6 +38,7 @@ pub struct Workload {
     pub think: Duration,
     pub history: RefCell<History>,
     pub consumer: RefCell<feed::Consumer>,
+    pub archive: RefCell<archive::Archive>,
     /// Once set, clients finish what they have begun and leave.
     pub closed: Cell<bool>,
     /// How many more transactions are sent without a rest.
@@ -55,6 +57,7 @@ impl Workload {
             think,
             history: RefCell::default(),
             consumer: RefCell::default(),
+            archive: RefCell::default(),
             closed: Cell::new(false),
             hurried: Cell::new(0),
             resting: RefCell::default(),

@@ -29,6 +29,11 @@ pub struct Contents {
 }
 
 impl Contents {
+    pub fn of(writes: impl Iterator<Item = Vec<u8>>) -> Contents {
+        let writes = Vec::from_iter(writes.map(Rc::from));
+        Contents { needed: writes.len(), writes, ..Contents::default() }
+    }
+
     pub fn writes(&self) -> impl Iterator<Item = &[u8]> {
         self.writes.iter().map(|write| &write[..])
     }

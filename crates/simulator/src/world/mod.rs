@@ -85,7 +85,7 @@ pub struct Host {
     pub traffic: Traffic,
     /// Removed or lost, and never started again.
     pub gone: bool,
-    profile: Profile,
+    pub profile: Profile,
     process: Option<Process>,
     powered: bool,
     /// When it was last stopped, or zero.
@@ -102,6 +102,8 @@ pub struct World {
     pub release: Release,
     /// Whether it is then told its zone.
     pub has_zones: bool,
+    /// Whether its shards then ship to the archive.
+    pub has_shippers: bool,
     pub obstacles: Vec<Obstacle>,
     /// The counts of the processes that have ended, and the simulator's own.
     pub counts: Counts,
@@ -126,6 +128,7 @@ impl World {
             hosts: Vec::new(),
             release: Release::default(),
             has_zones: false,
+            has_shippers: false,
             obstacles: Vec::new(),
             counts: Counts::default(),
             ledger: None,

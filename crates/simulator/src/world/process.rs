@@ -134,13 +134,19 @@ impl World {
         };
         let count = NonZero::new(count).expect("a node has a shard");
         let seeds = ShardSeed::all(config, replay, count, clock.read(now));
+        let latest_clock = Rc::default();
         let shards = Vec::from_iter(seeds.into_iter().map(|seed| {
             let node = Node::from_seed(seed, Rc::new(Interpreter(self.workload.clone())));
-            if self.workload.repertoire.feed {
+            if self.workload.repertoire.feed || self.has_shippers {
                 // Times of day that are whole hours apart, or else the same.
                 node.set_wall_clock(now.as_micros() as u64 + incarnation.0 % 3 * 3_600_000_000);
             }
-            Shard::new(node)
+            let mut shard = Shard::new(node);
+            if self.has_shippers {
+                let session = self.workload.session(id, shard.node.client(), self.rng.fork());
+                shard.add_client(Box::pin(session.ship(Rc::clone(&latest_clock))));
+            }
+            shard
         }));
         host.powered = true;
         host.process = Some(Process {
@@ -188,6 +194,10 @@ impl World {
     pub fn spawn(&mut self, host: HostId, client: impl FnOnce(Session) -> Task<()>) {
         let open = self.shards(host).take_while(|it| it.takes_clients()).count();
         self.spawn_among(host, open, client);
+    }
+
+    pub fn spawn_on_first_shard(&mut self, host: HostId, task: Task<()>) {
+        self.spawn_among(host, 1, |_| task);
     }
 
     /// On one of its first so many shards, once that takes clients.

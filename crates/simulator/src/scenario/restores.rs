@@ -1,0 +1,105 @@
+//! A cluster is archived through its trouble. Then new ones are started from readings of the clock,
+//! and each must have whole transactions, with all that those read.
+
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use shardline_store::Rows;
+use shardline_transaction::PartitionId;
+use shardline_transaction::replication::{ClusterId, Genesis, Incarnation, Member, MemberState};
+
+use super::{PATIENCE, Scenario};
+use crate::Violation::{self, Stuck, Wrong};
+use crate::check::{self, AUDIT, Entry};
+use crate::rng::seconds;
+use crate::workload::program::Step;
+use crate::workload::{Repertoire, Workload};
+use crate::world::{Contents, World};
+
+const RESTORES: usize = 6;
+
+impl Scenario {
+    /// Returns a clock to which the cluster can be restored.
+    pub(super) async fn begin_archiving(&self) -> Result<u64, Violation> {
+        let ((reply, replied), host) = (oneshot::channel(), self.any_host());
+        let client = self.world().node(host).expect("the cluster is whole").client();
+        let set = async move { _ = reply.send(client.set_archive(Some(Vec::new())).await) };
+        self.world().spawn_on_first_shard(host, Box::pin(set));
+        let answer = self.within(PATIENCE, replied).await.and_then(Result::ok);
+        answer.ok_or(Stuck("the archive could not be set".into()))?;
+        self.await_archive().await
+    }
+
+    /// Returns a clock that it has, from after all that has happened so far. The first may be in a gap.
+    async fn await_archive(&self) -> Result<u64, Violation> {
+        let began = self.now();
+        while self.now() < began + PATIENCE {
+            let clock = self.world().nodes().map(|it| it.client().read_clock(0).clock).max();
+            for _ in 0..5 {
+                self.sleep(seconds(1)).await;
+                if let Some(clock) =
+                    clock.filter(|&it| self.workload.archive.borrow().rows_at(it).is_some())
+                {
+                    return Ok(clock);
+                }
+            }
+        }
+        Err(Stuck("the archive has not caught up".into()))
+    }
+
+    pub(super) async fn check_restores(&self, first: u64) -> Result<(), Violation> {
+        let last = self.await_archive().await;
+        let (archive, history) = (self.workload.archive.borrow(), self.workload.history.borrow());
+        archive.complaint.clone().map_or_else(|| archive.check_clocks(), Err).map_err(Wrong)?;
+        let last = last?;
+        archive.check_gaps(first).map_err(Wrong)?;
+        let clocks = archive.busy_clocks();
+        for clock in (0..RESTORES).filter_map(|_| self.rng.pick_any(&clocks)).chain([last]) {
+            let Some(partitions) = archive.rows_at(clock) else { continue };
+            tracing::info!("restoring to {clock}");
+            let restored = self.restore(&partitions);
+            let audit = restored.play(restored.audit_restored())?;
+            if restored.world().all_counts().get("prepared_locks_restored") > 0 {
+                self.count("restored with a transaction in doubt");
+            }
+            check::check_restore(&history, &audit, clock == last).map_err(Wrong)?;
+            self.count("restored");
+        }
+        Ok(())
+    }
+
+    /// A cluster of any size, with no clients.
+    fn restore(&self, partitions: &[Rows]) -> Scenario {
+        let repertoire = Repertoire { onlookers: false, ..self.workload.repertoire.clone() };
+        let founded_with = repertoire.founded_with.unwrap_or(repertoire.partitions);
+        let workload = Workload::new(repertoire, 0, Duration::ZERO, Duration::ZERO);
+        workload.closed.set(true);
+        let mut world = World::new(self.rng.fork(), self.world().parameters, workload);
+        world.parameters.split_bytes = None;
+        let hosts =
+            Vec::from_iter((0..self.rng.pick(&[1, 1, 1, 2, 3])).map(|it| world.add_host(it)));
+        let members = world.hosts.iter().map(|host| Member {
+            version: 1,
+            state: MemberState::Active,
+            incarnation: Incarnation(self.rng.bits()),
+            profile: host.profile.clone(),
+        });
+        let genesis =
+            Genesis::new(ClusterId(1), members.collect(), founded_with, partitions.len() as u32);
+        for host in &mut world.hosts {
+            let replica = |it: PartitionId| Genesis::replica(it, partitions[it.index()].clone());
+            let replicas = genesis.replicas_on(host.id).into_iter().flat_map(replica);
+            host.disk.contents = Contents::of(replicas.chain(genesis.founding(host.id)));
+        }
+        hosts.into_iter().for_each(|host| world.start(host));
+        Scenario::new(world)
+    }
+
+    /// Reads every row, and draws a number.
+    async fn audit_restored(&self) -> Result<Entry, Violation> {
+        self.until_whole(PATIENCE).await?;
+        let steps = vec![self.workload.repertoire.everywhere(&AUDIT), Step::Reserve(1)];
+        let audit = self.must_commit(self.any_host(), steps).await?;
+        Ok(self.workload.history.borrow().get(audit).clone())
+    }
+}

@@ -19,12 +19,14 @@ If both have written all the same, readers stop at the last clock that they shar
 That leaves a partition which the original had not shipped past the snapshot. The clone would continue it, beside the original's last second in the others, and restore half a payment.
 So a manifest names its writer's incarnation and those that it has known, and a volume counts only once every partition has been shipped by a process that knew its writer.
 
+A clone that has dropped its backlog in *every* partition that the original had shipped further contradicts nothing, and passes for the far side of a gap. Its word then closed the other partitions for the original's last instants.
+So a span that a gap follows is restored only as far as all partitions were closed by processes that its writer knew, or that came before it. After a real gap that can cost the second before it.
+
 ## What is left
 
-A clone that has dropped its backlog, or accepted a loss, in *every* partition that the original had shipped further, once the original has stopped. It can pass for a gap there,
-and the original's instants after the snapshot are then mixed. Volumes that do not count are never pruned.
+Volumes that do not count are never pruned.
 
 ## Tests and cost
 
-`crates/server/tests/archive/clones.rs` has a clone that starts later, and two that start at once. Both fail without the comparison. The rule of writers has only a unit test, in `lineage.rs`.
+`crates/server/tests/archive/clones.rs` has a clone that starts later, and two that start at once. Both fail without the comparison. The two rules of writers have only unit tests, in `lineage.rs`.
 A manifest grows by up to three ids for each epoch of a span, and by 10 bytes for each incarnation. A shipper reads every manifest once as it starts, and a restarted node's records count only once all the others have shipped again.

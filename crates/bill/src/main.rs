@@ -89,11 +89,12 @@ fn instructions(case: &str, directory: &Path) -> Result<f64> {
 }
 
 fn print(cases: &[String], columns: &[Counts]) {
-    println!("{:16}{}", "", String::from_iter(cases.iter().map(|case| format!("{case:>16}"))));
+    let width = cases.iter().fold(16, |width, case| width.max(case.len() + 2));
+    println!("{:16}{}", "", String::from_iter(cases.iter().map(|case| format!("{case:>width$}"))));
     for row in ROWS.into_iter().filter(|&row| columns[0].contains_key(row)) {
         let cell = |counts: &Counts| {
             let count = counts[row];
-            format!("{count:>16.*}", usize::from(count < 100.0 && count.fract() > 0.0))
+            format!("{count:>width$.*}", usize::from(count < 100.0 && count.fract() > 0.0))
         };
         println!("{row:16}{}", String::from_iter(columns.iter().map(cell)));
     }

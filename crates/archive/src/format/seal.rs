@@ -13,8 +13,8 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Salt};
 use serde::de::DeserializeOwned;
 
-/// The fastest of the ordinary levels.
-const LEVEL: i32 = 1;
+/// Compression is most of what archiving costs. Level 1 takes half as much again, to store 15% less.
+const LEVEL: i32 = -3;
 
 pub struct Key([u8; 32]);
 

@@ -51,7 +51,8 @@ fn a_bucket_is_written_pruned_and_restored_from_through_an_outage() {
         ]);
         command
     };
-    for cluster in [&source, &target] {
+    let standby = Cluster::unstarted();
+    for cluster in [&source, &target, &standby] {
         succeed(with_access(cluster.start_command()).args(["--nodes", "3", "--partitions", "6"]));
     }
     let archive = |place: &str| {
@@ -68,6 +69,7 @@ fn a_bucket_is_written_pruned_and_restored_from_through_an_outage() {
     assert!(!first.is_empty());
     eventually("old segments are deleted", || first.iter().all(|it| !it.exists()));
     succeed(archive(place).args(["--keep", "1h"]));
+    succeed(&mut with_access(tool("standby", &standby, "--from", place.as_ref())));
 
     drop(minio);
     run(
@@ -84,5 +86,13 @@ fn a_bucket_is_written_pruned_and_restored_from_through_an_outage() {
     assert!(error.contains("403"), "{error}");
     succeed(restore().args(["--as-of", &time]));
     assert_eq!(ask(&mut target.connect(0), COUNT), "20000");
+    await_success(restore().args([
+        "--check",
+        "--as-of",
+        &humantime::format_rfc3339_micros(lull()).to_string(),
+    ]));
+    super::standby::catch_up(&standby);
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "0");
     assert!(!source.messages(0).contains(PASSWORD));
 }

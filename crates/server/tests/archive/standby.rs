@@ -33,7 +33,7 @@ fn time_in(report: &str) -> SystemTime {
     humantime::parse_rfc3339_weak(time.expect(report).0).unwrap()
 }
 
-fn catch_up(standby: &Cluster) {
+pub fn catch_up(standby: &Cluster) {
     let time = SystemTime::now() + LEAD;
     eventually("the standby has caught up", || time_in(&standby.run(&["status"])) > time);
 }

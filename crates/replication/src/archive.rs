@@ -14,7 +14,7 @@ use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
 use crate::timeouts::GRACE;
-use crate::{History, Incarnation, PartitionId, RecordId, Replication};
+use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replication};
 
 /// What a replica has that the archive may lack.
 pub struct Unarchived {
@@ -102,16 +102,30 @@ fn kept_runs(
     history.backlog.runs_after(after).cloned().chain(recent)
 }
 
+/// A new partition that no split has begun to fill. In an outage it may be long without its mark.
+fn is_unfilled(rows: &Rows) -> bool {
+    rows.spaces().next().is_none()
+}
+
 impl History {
     /// What a log that begins at `base` must be given besides, unless that is too much for one turn.
     /// Those that have it may all be gone before their next round, as when a node is drained and stopped.
-    pub(crate) fn unarchived_through(&self, base: RecordId) -> impl Iterator<Item = SharedRun> {
+    pub(crate) fn unarchived_through(
+        &self,
+        base: RecordId,
+        version: ClusterVersion,
+    ) -> impl Iterator<Item = SharedRun> {
         let archived = match self.rows() {
+            Some(rows) if is_unfilled(rows) => (self.backlog.bytes() > 0
+                || self.base() == RecordId::default())
+            .then(RecordId::default),
             Some(rows) => mark_in(rows).map(|(marked, _)| marked),
             None => (self.backlog.bytes() > 0).then(RecordId::default),
         };
         let is_own = self.contains(base) || base < self.base();
-        let archived = archived.filter(|_| is_own && !self.has_long_backlog());
+        let archived = archived.filter(|_| {
+            is_own && !self.has_long_backlog() && version >= ClusterVersion::RELEASE_0_4
+        });
         let runs = archived.into_iter().flat_map(move |it| kept_runs(self, it, base));
         runs.map_while(move |run| run.up_to(base))
     }
@@ -162,7 +176,9 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas) {
         replicas.values_mut().filter_map(|it| Some((it.history.as_mut()?, it.entered_at)));
     for (history, entered_at) in histories.filter(|(it, _)| it.backlog.bytes() > 0) {
         history.trim_backlog();
-        if cx.now - entered_at > GRACE && history.rows().is_some_and(|it| !is_marked(it)) {
+        if cx.now - entered_at > GRACE
+            && history.rows().is_some_and(|it| !is_marked(it) && !is_unfilled(it))
+        {
             history.backlog = Backlog::default();
         }
         bytes += history.backlog.bytes();

@@ -306,7 +306,7 @@ impl Transfer {
         for Sent { chunk, last_at, .. } in self.unsynced.range_mut(first..) {
             *last_at = cx.now;
             if let Some(history) = history.filter(|_| chunk.index == 0) {
-                for run in history.unarchived_through(self.want.base) {
+                for run in history.unarchived_through(self.want.base, cx.log.version()) {
                     cx.tell(
                         self.want.to,
                         self.want.partition,

@@ -65,6 +65,8 @@ fn files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut all =
         Vec::from_iter(paths.flat_map(|it| if it.is_dir() { files(&it) } else { vec![it] }));
+    // An object that is being written has this in its name.
+    all.retain(|it| !it.to_str().unwrap().contains('#'));
     all.sort();
     all
 }
@@ -151,6 +153,29 @@ fn a_bad_piece_or_time_is_refused_by_name_and_nothing_is_changed() {
     assert!(files(target.dir()).iter().all(|it| !it.to_str().unwrap().contains("/log-")));
     succeed(&mut restore(&source, &target, time));
     assert_eq!(ask(&mut target.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_lost_volume_shows_and_is_mended_by_beginning_again() {
+    let source = start(3);
+    run(&source, CARDS);
+    succeed(&mut archive(&source));
+    let manifest = files(&place(&source).join("manifests")).remove(0);
+    assert!(succeed(archive(&source).args(["--keep", "1day"])).contains("keeps 1day"));
+    eventually("every node has a new volume", || {
+        files(&place(&source).join("manifests")).len() >= 6
+    });
+    fs::remove_dir_all(place(&source).join("segments").join(manifest.file_name().unwrap()))
+        .unwrap();
+    fs::remove_file(manifest).unwrap();
+    eventually("it shows", || {
+        source.run(&["status"]).contains("no recent instant can be restored")
+    });
+    assert!((0..3).any(|node| gauge(&source, node, "restorable_age_seconds") > Some(120)));
+
+    succeed(tool("backup", &source, "--to", &place(&source)).arg("--stop"));
+    succeed(&mut archive(&source));
+    succeed(tool("restore", &source, "--from", &place(&source)).arg("--check"));
 }
 
 #[test]

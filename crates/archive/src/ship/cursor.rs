@@ -31,7 +31,7 @@ impl Cursors {
         &mut self,
         shipments: Vec<Shipment>,
         bases: &[Base],
-        archive: u64,
+        run: u64,
         now: Instant,
     ) -> Vec<Part> {
         // A replica that has just changed shards may be in two shipments.
@@ -39,7 +39,7 @@ impl Cursors {
         let replicas = BTreeMap::from_iter(replicas.map(|it| (it.partition, it)));
         let (known, mut parts) = (std::mem::take(&mut self.0), Vec::new());
         for (partition, replica) in replicas {
-            let mut cursor = Cursor::resume(known.get(&partition), &replica, archive, now);
+            let mut cursor = Cursor::resume(known.get(&partition), &replica, run, now);
             bases.iter().filter(|it| it.partition == partition).for_each(|it| cursor.note_base(it));
             parts.extend(cursor.advance(&replica, now));
             self.0.extend((replica.leads || replica.has_more).then_some((partition, cursor)));
@@ -67,7 +67,7 @@ pub struct Cursor {
 /// What a mark tells the next node that leads the partition.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 struct Notes {
-    archive: u64,
+    run: u64,
     /// Every record after this one has been shipped. Some before it may not have been.
     unbroken_since: RecordId,
     /// When a base was last taken, if that was since then.
@@ -77,11 +77,11 @@ struct Notes {
 
 impl Cursor {
     /// Goes on from this node's own or from the partition's mark, whichever is further.
-    fn resume(own: Option<&Cursor>, replica: &Unarchived, archive: u64, now: Instant) -> Cursor {
+    fn resume(own: Option<&Cursor>, replica: &Unarchived, run: u64, now: Instant) -> Cursor {
         let (marked, notes) = &replica.mark;
-        let notes = postcard::from_bytes(notes).ok().filter(|it: &Notes| it.archive == archive);
+        let notes = postcard::from_bytes(notes).ok().filter(|it: &Notes| it.run == run);
         let known = [notes.map(|it| (*marked, it)), own.map(|it| (it.through, it.notes))];
-        let first = (RecordId::default(), Notes { archive, ..Notes::default() });
+        let first = (RecordId::default(), Notes { run, ..Notes::default() });
         let (through, notes) = known.into_iter().flatten().max_by_key(|it| it.0).unwrap_or(first);
         let current_at = own.map_or(now, |it| it.current_at);
         Cursor { through, notes, leads: replica.leads, row_bytes: replica.row_bytes, current_at }
@@ -94,7 +94,7 @@ impl Cursor {
     /// Moves past a replica's records, and returns those that are new.
     fn advance(&mut self, replica: &Unarchived, now: Instant) -> Option<Part> {
         let mut part = Part::new(replica.partition, self.through.max(replica.after));
-        for (id, record) in replica.runs.iter().flat_map(|run| run.records()) {
+        for (id, record) in replica.runs.iter().flat_map(|it| it.records()) {
             if id <= part.through {
                 continue;
             } else if id.lsn.0 == part.through.lsn.0 + 1 && !id.follows_a_loss_since(part.through) {

@@ -36,12 +36,14 @@ use samples::Samples;
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// What the cluster's catalog says of its archive.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub struct Setting {
     pub source: Source,
     pub keep: Duration,
     /// The id in its label.
     pub archive: u64,
+    /// New whenever archiving begins, so that it takes bases even if no node has noticed the stop before.
+    pub run: u64,
 }
 
 impl Setting {

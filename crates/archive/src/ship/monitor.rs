@@ -1,7 +1,7 @@
 //! What a shipper tells operators.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -33,6 +33,13 @@ pub struct Contents {
     /// Whether the last reaches past the time when this node began to ship.
     pub is_continued: bool,
     pub flaws: Vec<String>,
+}
+
+impl Contents {
+    /// That of the latest instant. Unlike the lag, it grows if a piece has been lost. With none it is years.
+    pub fn age(&self) -> Duration {
+        self.periods.last().map_or(Moment::default(), |it| it[1]).age()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]

@@ -42,7 +42,7 @@ impl<S: Shards> Shipper<'_, S> {
         let samples = self.samples.take(self.shards).await;
         let partitions = shipments.iter().map(|it| it.partition_count).max().unwrap_or(0);
         let has_more = shipments.iter().flat_map(|it| &it.partitions).any(|it| it.has_more);
-        let parts = cursors.advance(shipments, &bases, self.setting.archive, now);
+        let parts = cursors.advance(shipments, &bases, self.setting.run, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
             let manifest = self.current_manifest(volume, samples[0]).await;

@@ -151,6 +151,7 @@ impl Snapshot {
             (Gauge, "certificate_expiry_timestamp_seconds", help, end.as_secs())
         }));
         if let Some(archive) = server.archive.report() {
+            let age = archive.contents.as_ref().map_or(0, |it| it.age().as_secs());
             let gaps = archive.contents.map_or(0, |it| it.gaps + it.flaws.len());
             #[rustfmt::skip]
             plain.extend([
@@ -158,6 +159,7 @@ impl Snapshot {
                 (Gauge, "archive_failing", "1 while the archive cannot be used", (!archive.errors.is_empty()).into()),
                 (Gauge, "archive_partitions_awaiting_base", "Primaries that may not be restorable to the present", archive.awaiting_base as u64),
                 (Gauge, "archive_gaps", "Gaps and unreadable manifests, as counted by one node for the cluster", gaps as u64),
+                (Gauge, "archive_restorable_age_seconds", "Age of the latest instant that can be restored, as last read by one node for the cluster", age),
                 (Counter, "archive_written_bytes_total", "Bytes of segments and bases stored", archive.stored_bytes),
             ]);
         }

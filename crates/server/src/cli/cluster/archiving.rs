@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use shardline_archive::{Contents, Report, Setting, Source};
+use shardline_replication::MemberState;
 
 use super::survey::Survey;
 use super::target::{CommonArgs, Target};
@@ -16,6 +17,7 @@ use crate::text::count;
 
 pub const HEADING: &str = "Continuous archive";
 const DEFAULT_KEEP: Duration = Duration::from_hours(7 * 24);
+const STUCK_AFTER: Duration = Duration::from_mins(2);
 const LEAST_KEEP: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -68,15 +70,26 @@ pub fn backup(Backup { dump, continuous, keep, key_file, stop, common }: Backup)
     }
     if stop {
         set(None)?;
+        target.wait("stopping", |survey| {
+            // A drained node may not be sent the catalog.
+            let is_active = |name: &String| {
+                survey.members.get(name).is_some_and(|it| it.state == MemberState::Active)
+            };
+            let archiving = Reports::ask(&target.api, survey).0.into_keys().filter(is_active);
+            archiving.map(|name| format!("{name} still archives")).collect()
+        })?;
         println!("The cluster no longer archives. {place} keeps what it has.");
         return Ok(());
     }
 
     let archive = prepare(&target, &survey, &source)?;
-    let keep = keep.or(current.map(|it| it.keep)).unwrap_or(DEFAULT_KEEP);
-    set(Some(Setting { source, keep, archive }))?;
+    let (kept, run) = current
+        .filter(|it| it.archive == archive)
+        .map_or((DEFAULT_KEEP, getrandom::u64()?), |it| (it.keep, it.run));
+    let setting = Setting { source, keep: keep.unwrap_or(kept), archive, run };
+    set(Some(setting.clone()))?;
     target
-        .wait("archiving", |survey| Reports::ask(&target.api, survey).until_restorable(archive))?;
+        .wait("archiving", |survey| Reports::ask(&target.api, survey).until_restorable(&setting))?;
     Reports::ask(&target.api, &survey).describe().iter().for_each(|line| println!("{line}"));
     Ok(())
 }
@@ -127,11 +140,13 @@ impl Reports {
         let awaiting = (awaiting > 0)
             .then(|| format!("a base is awaited for {}", count(awaiting, "partition")));
         let flaws = self.contents().into_iter().flat_map(|it| it.flaws.clone());
-        errors.chain(flaws).chain(awaiting).collect()
+        let is_stuck = self.contents().is_some_and(|it| it.age() > STUCK_AFTER);
+        let stuck = is_stuck.then(|| "no recent instant can be restored".into());
+        errors.chain(flaws).chain(awaiting).chain(stuck).collect()
     }
 
-    fn until_restorable(&self, archive: u64) -> Vec<String> {
-        let is_current = self.setting().is_some_and(|it| it.archive == archive);
+    fn until_restorable(&self, setting: &Setting) -> Vec<String> {
+        let is_current = self.setting() == Some(setting);
         match is_current && self.contents().is_some_and(|it| it.is_continued) {
             true => Vec::new(),
             false => [self.problems(), vec!["nothing can be restored yet".into()]].concat(),

@@ -49,8 +49,11 @@ pub fn run(args: Args) -> ExitCode {
 
 fn serve(args: Args) -> Result<Infallible> {
     // One that has restarted itself has its session already.
-    if args.detach && rustix::process::getsid(None)? != rustix::process::getpid() {
-        rustix::process::setsid()?;
+    if args.detach
+        && let Err(error) = rustix::process::setsid()
+        && error != rustix::io::Errno::PERM
+    {
+        return Err(error.into());
     }
     let setup = Setup::claim(args)?;
     let (failures, failed) = std::sync::mpsc::channel();

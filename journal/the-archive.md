@@ -17,7 +17,7 @@ Once a second a thread asks each shard to close its partitions' clocks and hand 
 | How does a backup know what to keep? | The primary logs a *mark*, a row with the last archived record. Learners, replays and other shards get it with the rows | A message would need a twin for each of those |
 | Where is it kept? | In a backlog beside the tail, at one copy a record. The shipper shares its buffers | The tail's length and base steer readmission, checkpoints and snapshots |
 | And through a checkpoint? | It logs up to 4 MB of backlog | Holding the log back lets an absent archive fill the disk |
-| And a move? | A replica that has led ships the rest of what it has | Moves would wait for the archive |
+| And a move? | The backlog goes ahead of the snapshot, and a replica that has led ships the rest of what it has | Moves would wait for the archive. The second half alone [left gaps](bugs/a-drain-a-restart-or-a-split-leaves-a-gap-in-the-archive.md) |
 | What says that nothing more comes below a clock? | The last record's own clock, since clocks never fall along a log | A separate promise, which a former primary could not give |
 | Who knows the restorable point? | Whoever reads the manifests. Each has one writer | Gathering it up the tree of reports needs a message, and a fenced writer. A restore must read manifests anyway |
 | Which partitions must an instant have? | As many as the system partition's log had by then. A new one is marked as its first term begins, and so needs no base | Requiring all makes one late child spoil every earlier instant |
@@ -30,8 +30,8 @@ Bases are objects of 8 MB, not multipart uploads, whose leftovers no listing sho
 
 ## Time
 
-One fast clock drags every hybrid clock ahead, and once it is mended they all but stand still. Each segment has its node's time of day beside the clock. A time is found by bisecting up to seven nodes' segments, and taking the median.
-That is not enough by itself: a node that is an hour slow is the only one to have seen a time an hour ago. So half of those that were shipping at the resulting clock must agree.
+One fast clock drags every hybrid clock ahead, and once it is mended they all but stand still. Each segment has its node's time of day beside the clock, [ten times a second](bugs/a-restore-into-an-outage-is-early-or-late.md). A time is found by bisecting up to seven nodes' segments, and taking the median.
+That is not enough by itself: a node that is an hour slow is the only one to have seen a time an hour ago. So it must also be the median of those that were shipping at the resulting clock.
 Pruning counts back from the latest restorable instant by the same vote.
 
 ## Restoring
@@ -48,26 +48,48 @@ A node that has yet to switch is in another cluster, so it cannot be taken for o
 
 `--table` gives the same writes to a node in the tool. Dropping the other tables' rows outright would not do, because a prepared branch may add to one as it commits. So locked rows stay.
 
-## What is built, and how it was tried
+## How it is checked
 
-The format, both kinds of place, encryption, pruning, shipping, status and metrics, `restore --as-of`, `--check`, `--finish` and `--table`.
-`crates/server/tests/archive` runs payments through kills, a pause, added and removed nodes, power cuts, splits, one wrong clock and an absent archive. It checks an instant every 0.3 s, and restores a random one of each phase.
-`make test-s3` uses MinIO over plain HTTP. Certificates, an accepted loss, a slot and a base of several pieces were each tried once, and have no test.
+| Where | What |
+|---|---|
+| `crates/server/tests/archive` | The commands, damaged and missing pieces, clones, and an instant every 0.3 s through faults. `make test-s3` uses MinIO over plain HTTP |
+| The simulator | Its own shipper, on the nodes' real marks, backlogs and `Genesis`. No two records follow one, clocks never fall, no fault leaves a gap, and a restored world has a set of commits that is closed under what they read |
+| The checker | Cuts its history at a random instant, gives the second on either side an unknown outcome, closes it with the restored rows, and runs its usual checks. The feed, expiry and the models are left out |
 
-**No target has been measured,** since the host had a load of 100 to 200. There, a base of 800,000 rows was restorable 2 s after the command, and `--table` took 50 s for them, of which 9 s were CPU.
-No rule has been taken out to see a test fail.
+The simulator found no fault in the cut itself, and three causes of gaps. Without the clock on ordinary packets, its 21st seed restores a commit without one that it read.
+It does not run this crate's manifests, timeline or pruning. An accepted loss has only a unit test, and certificates were tried by hand.
+
+## What it costs
+
+Instructions a payment over four nodes, from `shardline-bill CASE+archive`, without LTO. Each node ships about 1,000 payments a segment. The kernel and encryption are not counted.
+
+| | `tap:production` | `pay:production` | 499 kB of Kestrel's records become |
+|---|---|---|---|
+| Zstandard level 1 | +10.6% | +11.3% | 170 kB, for 20.0 M instructions |
+| Level -1 | | | 177 kB, for 15.6 M |
+| **Level -3** | **+8.0%** (6,900) | **+9.0%** (17,200) | 199 kB, for 13.6 M |
+| Level -7 | | | 276 kB, for 11.3 M |
+
+Four fifths of level 1's cost were compression, which is on a thread of its own. No message, hop or sync is added.
+
+Real nodes, on a host with a load of about 90, with the archive and the logs in memory. Three nodes of two cores peaked at 7,400 `production` payments a second there, and ran at half of that.
+
+| | Target | Once measured |
+|---|---|---|
+| The archive's threads, of the nodes' CPU time | 10% | 1.3% |
+| Age of the restorable point, in 67 looks | 3 s | Median 0.6 s, worst 1.04 s |
+| The standby's lag | 5 s | Median 0.9 s, worst 1.5 s |
+| Promotion, with the archive gone | 10 s | 4.8 s, of which 4 are waiting for it |
+| Bases of 884 MB, from one node of four cores | 200 MB/s | 340 MB/s |
+| Fetching them into a new log | 200 MB/s | 230 MB/s; 100 MB/s with the restart and its replay |
+
+The effect on real throughput and p99 could not be told on that host, and nothing was timed against S3.
 
 ## What comes next
 
-1. **The simulator.** It does not archive yet. `Client::next_shipment` and `pin_for_archive` do no I/O, so a task can collect from them, and `Genesis` can start a second world from a random clock. Check that spans join, that no record
-   ever falls below a closed clock, and that the second world has a set of commits that is closed under what they read. Mutants: ship the tip, not the durable record; no backlog on followers; none in checkpoints; no `owes_archive`;
-   no `mark_if_new`; `partitions_logged` without the logged doubling; a span across a loss; acknowledgements without the clock.
-2. **The checker.** A `--beside archive` that restores to random instants under all its faults and workloads. Loans, shares, bulk loads and changes of schema have not been cut through on purpose.
-3. **The targets:** under 10% of throughput and p99, a point under 3 s old, and bases at 200 MB/s a node. Bases have no rate limit, and all are due at once at first. Each node cuts two at a time, and compresses its segments on one thread.
-4. **A kept archive** in `tests/kept`, and this crate's types in `tests/formats`, before format 1 is released. A later cluster version must be recorded in the manifests; `Genesis` writes version 4.
-5. What is left of [the standby](the-standby.md), and of [the guard against clones](bugs/a-clone-mixes-two-histories-in-one-archive.md).
-6. Smaller things:
-   - A restore fetches a segment for each second since the base, from each node that led its partitions. Merging old segments by partition would spare that.
-   - A hole that no shipper knows of, such as a deleted manifest, lasts until the next base. The node that reads the manifests should ask for one. `--stop` and `--continuous` do it by hand.
-   - `--table` could guess its spaces from the system partition and read once, load in parallel, and page by key instead of `OFFSET`.
-   - A restore compares rows' bytes with the memory limit, which is on resident memory.
+- A restore fetches a segment for each second since the base, from each node that led its partitions. Merging old segments by partition would spare that.
+- It also reads its rows twice, since it restarts on the log that it has written.
+- A hole that no shipper knows of, such as a deleted manifest, lasts until the next base. The node that reads the manifests should ask for one. `--stop` and `--continuous` do it by hand.
+- A later cluster version must be recorded in the manifests; `Genesis` writes version 4.
+- `--table` could guess its spaces from the system partition and read once, load in parallel, and page by key instead of `OFFSET`.
+- A restore compares rows' bytes with the memory limit, which is on resident memory.

@@ -29,6 +29,20 @@ Sequences needed no change. A ceiling is durable before its numbers leave, so it
 
 The time that promotion prints [is a lower bound](bugs/a-restore-names-a-later-time-than-it-has.md).
 
+## Many nodes
+
+At first each node read every manifest and asked every peer, twice a second. With 200 nodes and eight volumes each, that is 640,000 reads and 80,000 requests a second (by arithmetic).
+
+| Option | Against |
+|---|---|
+| Only conditional reads | Each node's latest manifest changes every second, so it stays quadratic |
+| The original publishes a summary | Another second of lag, and a fenced writer |
+| A tree | Each level adds a period, and needs its own repair |
+| **One node leads** | It answers four requests a second for each node |
+
+The leader is the first by name that answers. It rereads the manifests whose tags have changed, asks all peers, and tells each how far to apply and which segments to fetch. That is about 400 reads and 1,200 requests a second.
+A node that is far behind, or gets no answer, does as before. It has been run with four nodes at most.
+
 ## How it was tried
 
 `crates/server/tests/archive/standby.rs` has payments and draws through kills on both sides, nodes that end at different points, a deleted archive and a power cut; splits, trimming and catching up;
@@ -40,8 +54,8 @@ A repeated `promote` failed if the first decision came to light while it ran. It
 
 ## What comes next
 
-1. **No target has been measured:** neither a lag under 5 s at half the peak, nor a promotion under 10 s. If the archive is gone, 4 s of that are spent waiting for it. Neither S3 nor certificates have been tried with a standby.
-2. The simulator and the checker know nothing of it. Checkpoints have been cut short only by chance.
-3. Twice a second each node reads every manifest, and asks every peer. Hundreds of nodes need a tree, and conditional reads. Records are applied on one thread.
+1. [Its lag and its promotion](the-archive.md#what-it-costs) have been timed only on three nodes.
+2. The checker promotes one under load, but breaks only its original. Checkpoints have been cut short only by chance.
+3. Records are applied on one thread.
 4. It should cross a gap, and refill an emptied node, without `--reload`.
 5. The old cluster could fence itself if it found a mark in its archive. That would not help where it matters most, when it cannot reach the archive.

@@ -121,7 +121,7 @@ test-faults: build-checker
 	    --faults storm,add-and-kill,kill-all --expect-events split_finished -- --split-size 2MB
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 2000 --hot --read-only \
 	    --beside feed,functions,transfers --expect-events run_in_share -- --share-threshold 4
-	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 --restores 30 --may-refuse \
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 --wrong-clock --restores 20 --may-refuse \
 	    --beside ledger,transfers,schema,functions,sequences,copy,constraints,jobs,feed -- --share-threshold 4
 
 # A verdict on each promise, with a network namespace for each node. Needs root. ARGS=-h lists the plans.

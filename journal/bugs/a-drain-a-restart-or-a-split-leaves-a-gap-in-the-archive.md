@@ -11,7 +11,7 @@ When the simulator first archived, 52 of 150 ordinary seeds had a gap, and 46 of
 | A new replica began at its snapshot. Only the old ones had the records since the mark, and a drained node is stopped before its next round | They are sent ahead of the snapshot, and logged | None without a fault; 20 of 60 in all |
 | A checkpoint logged the backlog and the records after the commit point. Those that were committed but still in the tail were in neither | It logs all from the mark | 0 of 40; with splits, 8 of 40 |
 | A node that leads only new partitions is sent no catalog, so it knew of no archive | It asks for the catalog, and a new partition keeps its first 4 MB for 10 s without a mark | 1 of 35 with splits |
-| Such a partition failed over or restarted before any catalog could be had | While it is empty, its records are sent and logged without a mark | See [the archive](../the-archive.md) |
+| Such a partition failed over or restarted before any catalog could be had | While it is empty, its records are sent and logged without a mark | 0 of 60 with splits, and 0 of 330 others |
 
 A move could instead wait until the mark has passed its snapshot, but that adds 2 s to each step, and does nothing for a failover.
 A restarted node could ship what it has replayed, but that may be a rehearsal's disk.

@@ -19,15 +19,15 @@ use crate::record::Recorder;
 const PRECISION: Micros = 1_000_000;
 /// Nothing is demanded of the archive or the standby that is more recent.
 const MOST_LAG: Micros = 5_000_000;
-/// What `shardline restore` says of a gap, and of a time that wrong clocks have left in doubt.
-const REFUSALS: [&str; 2] = [", and from ", "cannot tell which commits"];
+/// What `shardline restore` says of a time that wrong clocks have left in doubt.
+const DOUBT: &str = "cannot tell which commits";
 
 #[derive(clap::Args)]
 pub struct Restores {
     /// Restore the cluster's archive to this many random instants of the run.
     #[arg(long, default_value_t = 0)]
     pub restores: usize,
-    /// Let as many again be refused, as the manual allows after faults that overlap.
+    /// Let as many again be refused, as the manual allows if every node was down after a fast clock.
     #[arg(long)]
     pub may_refuse: bool,
 }
@@ -93,8 +93,7 @@ impl Restores {
                 Err(error) => {
                     println!("{error}");
                     refused += 1;
-                    let is_allowed =
-                        self.may_refuse && REFUSALS.iter().any(|it| error.to_string().contains(it));
+                    let is_allowed = self.may_refuse && error.to_string().contains(DOUBT);
                     ensure!(is_allowed && refused <= self.restores, "{time} cannot be restored");
                 }
             }

@@ -160,6 +160,8 @@ fn a_lost_volume_shows_and_is_mended_by_beginning_again() {
     let source = start(3);
     run(&source, CARDS);
     succeed(&mut archive(&source));
+    // Until the marks tell of the bases, a new volume would take them again, and nothing would be lost.
+    await_success(&mut check(&source, SystemTime::now() + Duration::from_secs(2)));
     let manifest = files(&place(&source).join("manifests")).remove(0);
     assert!(succeed(archive(&source).args(["--keep", "1day"])).contains("keeps 1day"));
     eventually("every node has a new volume", || {

@@ -145,7 +145,8 @@ impl Run {
     #[inline(always)]
     pub(super) async fn script(&self, job: &mut ScriptJob<'_>) -> Result<Vec<u8>, Halt> {
         let halt = |stop: Stop| halt(&self.txn, stop);
-        if self.may_have_old_rights() {
+        // A fresh snapshot's own rights will do, and a later grant would not fit its rows.
+        if self.may_have_old_rights() && !self.txn.has_fresh_snapshot() {
             Box::pin(self.follow_rights()).await.map_err(halt)?;
         }
         if self.here.is_none() && job.steps.is_empty() && !job.is_only_step && !job.commits {

@@ -76,6 +76,7 @@ impl LateWriters {
 impl Attempt {
     pub fn note_idle(&mut self, now: Time) {
         self.make_rare().giving_way.idle_since = Some(now);
+        self.snapshot.is_fresh = false;
     }
 
     fn may_give_way(&self) -> bool {
@@ -173,6 +174,7 @@ impl Txn {
         let fetched = fetched.map(|it| (take(&mut it.snapshot), take(&mut it.catalog)));
         let attempt = state.attempts.get_mut(&self.attempt).ok_or(Abort::Canceled)?;
         let stage = &mut attempt.make_rare().giving_way.stage;
+        let is_in_step = !matches!(stage, Stage::UnderWay(_));
         if let Stage::UnderWay(Some(step)) = std::mem::replace(stage, Stage::KeepsLocks) {
             step.wake();
         }
@@ -180,6 +182,7 @@ impl Txn {
         if traded? {
             let fetched = fetched.filter(|(snapshot, _)| snapshot.cut().is_some());
             (attempt.snapshot, attempt.catalog) = fetched.ok_or(Abort::Canceled)?;
+            attempt.snapshot.is_fresh = is_in_step;
             attempt.participants = Default::default();
             attempt.deferred.allow(false);
             attempt.make_rare().giving_way.stage = Stage::Done;

@@ -85,6 +85,8 @@ pub(crate) struct SnapshotUse {
     cut: Option<Rc<Cut>>,
     /// Whether it can be run again on a snapshot.
     is_allowed: bool,
+    /// Whether the cut was made during the request at hand.
+    pub(super) is_fresh: bool,
     /// What that is to cover, if not the partitions that it has visited.
     scope: Option<Box<Scope>>,
 }
@@ -205,7 +207,12 @@ impl Txn {
         self.leads && self.with_attempt(|attempt, _| attempt.is_snapshot()) == Ok(true)
     }
 
-    /// The same for work that was sent on.
+    /// Whether its snapshot is of an instant of this very request.
+    pub fn has_fresh_snapshot(&self) -> bool {
+        self.with_attempt(|attempt, _| attempt.snapshot.is_fresh) == Ok(true)
+    }
+
+    /// As `reads_snapshot`, for work that was sent on.
     #[inline]
     pub fn serves_snapshot(&self) -> bool {
         let branches = &self.shared.state().cuts.branches;
@@ -276,7 +283,8 @@ impl Txn {
             drop(cut);
             cut = self.request_cut(scope).await?;
         }
-        self.read_cut(cut, scope).await
+        self.read_cut(cut, scope).await?;
+        self.with_attempt(|attempt, _| attempt.snapshot.is_fresh = true)
     }
 
     /// The same with a cut that another attempt, on any node, still has. This one can then outlive that.
@@ -305,7 +313,7 @@ impl Txn {
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");
             let (cut, scope) = (Some(cut), Some(Box::new(scope.clone())));
-            attempt.snapshot = SnapshotUse { cut, is_allowed: false, scope };
+            attempt.snapshot = SnapshotUse { cut, is_allowed: false, is_fresh: false, scope };
             attempt.deferred.allow(false);
         })?;
         if self.here().is_some() {

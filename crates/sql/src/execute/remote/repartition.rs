@@ -266,6 +266,8 @@ impl Run {
                 load(share);
                 calls.push(self.send(partition, &self.piece_job(frame, gather, piece, false)?)?);
                 in_flight += bytes;
+                // The network frees the message, so it would count against the statement for good.
+                shardline_fiber::disown(bytes);
                 shardline_fiber::step(bytes);
             }
             let mut wants_more = self.take_replies(frame, piece, calls, sink).await?;

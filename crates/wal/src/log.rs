@@ -26,6 +26,7 @@ pub struct Log {
     /// What is used of each untrimmed segment. The last is `current`'s.
     extents: VecDeque<Extent>,
     current: Segment,
+    current_since: Instant,
     /// Empty segments to follow `current`, in order.
     ready: VecDeque<Segment>,
     is_preparing: bool,
@@ -62,13 +63,14 @@ impl Log {
         extents.truncate(last_used + 1);
 
         let mut recycler = Recycler::new(directory, manifest, route)?;
-        let current = ready.pop_front().map_or_else(|| recycler.prepare(), Ok)?;
+        let current = ready.pop_front().map_or_else(|| recycler.prepare(|_| {}), Ok)?;
         if extents.is_empty() {
             extents.push(Extent::empty(current.number, next_position));
         }
         Ok(Log {
             extents: extents.into(),
             current,
+            current_since: Instant::now(),
             ready,
             is_preparing: false,
             next_position,
@@ -162,7 +164,8 @@ impl Log {
         let is_filling = extent.length >= (self.current.length / 4).min(SOON_FULL);
         if is_filling && self.ready.is_empty() && !self.is_preparing {
             self.is_preparing = true;
-            self.recycler.request(Request::Prepare);
+            let (grown, within) = (extent.length, self.current_since.elapsed());
+            self.recycler.request(Request::Prepare { grown, within });
         }
         Ok(header.position)
     }
@@ -180,7 +183,7 @@ impl Log {
             && let Some(next) = self.ready.pop_front()
         {
             self.extents.push_back(Extent::empty(next.number, self.next_position));
-            self.current = next;
+            (self.current, self.current_since) = (next, Instant::now());
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::Position;
 use crate::directory::Directory;
@@ -30,6 +30,12 @@ const FULL_LENGTH: u64 = 16 << 20;
 pub const OVERHEAD_BYTES: u64 = 3 * FULL_LENGTH;
 const FEW_SPARES: usize = 2;
 const MAX_SPARES: usize = 64;
+/// Zeroing goes in short writes, and each is synced. A commit's own sync flushes the disk's whole
+/// cache, and would otherwise wait for megabytes of zeros.
+const ZEROED_AT_ONCE: u64 = 256 << 10;
+/// They are spread out, so that few payments meet more than one, but go so many times as fast as the log.
+const ZEROING_LEAD: f64 = 4.0;
+const LONGEST_ZEROING_GAP: Duration = Duration::from_millis(8);
 /// How much of an unwanted spare is freed at once. The disk then rests so many times as long as that took.
 const FREED_AT_ONCE: u64 = 512 << 10;
 const REST_AFTER_FREEING: u32 = 9;
@@ -44,8 +50,8 @@ pub struct Recycler {
 }
 
 pub enum Request {
-    /// Make the next segment.
-    Prepare,
+    /// Make the next segment, for a log that has grown by so much in this time.
+    Prepare { grown: u64, within: Duration },
     /// Free some of a spare that is not wanted.
     Free,
     /// Stamp the manifest from now on, and at once if the disk has room.
@@ -81,7 +87,8 @@ impl Recycler {
         Ok(recycler)
     }
 
-    pub fn prepare(&mut self) -> Result<Segment> {
+    /// After each write of zeros it calls `rest` with the time that that took.
+    pub fn prepare(&mut self, mut rest: impl FnMut(Duration)) -> Result<Segment> {
         let number = self.manifest.segments().end;
         let path = self.directory.segment(number);
         if let Some((_, spare)) = self.spares.pop_last() {
@@ -90,8 +97,10 @@ impl Recycler {
         }
         let mut segment = Segment::open(path, number, self.manifest.salt(number), self.route)?;
         let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
-        if let Some(lacking @ 1..) = length.min(FULL_LENGTH).checked_sub(segment.length) {
-            segment.zero(segment.length, lacking)?;
+        while let Some(lacking @ 1..) = length.min(FULL_LENGTH).checked_sub(segment.length) {
+            let began = Instant::now();
+            segment.zero(segment.length, lacking.min(ZEROED_AT_ONCE))?;
+            rest(began.elapsed());
         }
         self.directory.sync()?;
         self.manifest.lengths.push(segment.length);
@@ -121,7 +130,7 @@ impl Recycler {
         outbox: Sender<Result<Segment>>,
         allocated: &AtomicU64,
     ) {
-        let (mut has_failed, mut stamped_at) = (false, None);
+        let (mut has_failed, mut stamped_at, mut waiting) = (false, None, None);
         let unless_full = |saved: Result<()>| match saved {
             // The last manifest still holds, and the segments may have room.
             Err(Error::DiskFull { .. }) => None,
@@ -129,9 +138,12 @@ impl Recycler {
         };
         // After a failure it does nothing more, but holds the lock for as long as the log is open.
         loop {
-            let received = match self.has_surplus() && !has_failed {
-                true => inbox.recv_timeout(self.rests_until - Instant::now()),
-                false => inbox.recv().map_err(RecvTimeoutError::from),
+            let received = match waiting.take() {
+                Some(request) => Ok(request),
+                None if self.has_surplus() && !has_failed => {
+                    inbox.recv_timeout(self.rests_until - Instant::now())
+                }
+                None => inbox.recv().map_err(RecvTimeoutError::from),
             };
             let request = match received {
                 Ok(request) => request,
@@ -141,7 +153,14 @@ impl Recycler {
             };
             let reply = match request {
                 _ if has_failed => None,
-                Request::Prepare => Some(self.prepare()),
+                Request::Prepare { grown, within } => {
+                    let gap = within.mul_f64(ZEROED_AT_ONCE as f64 / grown as f64 / ZEROING_LEAD);
+                    // It hurries once another request waits, or the log is closing.
+                    Some(self.prepare(|took| {
+                        let rest = gap.min(LONGEST_ZEROING_GAP).saturating_sub(took);
+                        waiting = waiting.take().or_else(|| inbox.recv_timeout(rest).ok());
+                    }))
+                }
                 Request::Free => self.free_some().err().map(Err),
                 Request::BeginStamping => unless_full(self.manifest.stamp_anew(&self.directory)),
                 Request::NoteSeal => unless_full(self.manifest.note_seal(&self.directory)),

@@ -12,9 +12,6 @@ use crate::frame::{self, BLOCK, Header, Salt};
 
 /// A longer frame takes several writes, and still one sync.
 const MAX_WRITE: usize = 4 << 20;
-/// Zeroing goes in short writes, and each is synced. A commit's own sync flushes the disk's whole
-/// cache, and would otherwise wait for megabytes of zeros.
-const ZEROING_WRITE: usize = 256 << 10;
 
 /// How writes reach the disk. Either way they count only once they are synced.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -86,13 +83,9 @@ impl Segment {
 
     /// Writes zeros over whole blocks and syncs them.
     pub fn zero(&mut self, start: u64, length: u64) -> Result<()> {
-        let end = start + length;
-        let mut zeros = Buffer::default();
-        for offset in (start..end).step_by(ZEROING_WRITE) {
-            self.write(offset, zeros.aligned((end - offset).min(ZEROING_WRITE as u64) as usize))?;
-            self.sync()?;
-        }
-        self.length = self.length.max(end);
+        self.write(start, Buffer::default().aligned(length as usize))?;
+        self.sync()?;
+        self.length = self.length.max(start + length);
         Ok(())
     }
 

@@ -20,6 +20,8 @@ use crate::shard::summaries::Summaries;
 use crate::timeouts::{HEARTBEAT, TICK};
 use crate::{ClusterId, ClusterVersion, Dealer, Epoch, EpochState, PartitionId, Peer, Time};
 
+const TICK_STAGGER_MICROS: u64 = 1000;
+
 /// All that is behind the node's lock.
 pub(crate) struct NodeState {
     pub common: Common,
@@ -276,7 +278,10 @@ impl Control<'_> {
         }
         let beat = HEARTBEAT.as_micros() as u64;
         let hurried = busy || self.cx.detector.is_decision_near(now);
-        self.cx.tick_at = if hurried { now + TICK } else { Time((now.0 / beat + 1) * beat) };
+        // Shards that ticked together would all stand still, in a queue for the node's lock.
+        let offset = TICK_STAGGER_MICROS * u64::from(self.cx.shard.0) % beat;
+        let next_beat = Time((now.0 + beat - offset) / beat * beat + offset);
+        self.cx.tick_at = if hurried { now + TICK } else { next_beat };
         self.cx.ticked_at = now;
     }
 }

@@ -98,7 +98,7 @@ pub async fn drive(
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let clients = load.clients as usize;
-    let threads = load.threads.map_or((cores / 4).clamp(1, 6), |n| n as usize).min(clients);
+    let threads = load.threads.map_or(cores.div_ceil(4).min(6), |n| n as usize).min(clients);
     let (announce_start, start) = watch::channel(None);
     let (mut drivers, mut tallies, mut connecting) = (JoinSet::new(), Vec::new(), Vec::new());
     for thread in 0..threads {

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::node;
+use crate::tuning::affinity::{self, Affinity};
 
 /// A sharded in-memory SQL database that speaks the PostgreSQL protocol.
 #[derive(Parser)]
@@ -35,7 +36,11 @@ pub fn run() -> anyhow::Result<ExitCode> {
         Command::Node(args) => Ok(node::run(*args)),
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
         Command::Certs(args) => certs::run(args).map(|()| ExitCode::SUCCESS),
-        Command::Bench(args) => shardline_bench::run(*args),
+        Command::Bench(args) => {
+            // The nodes may be on this machine, and probably on this disk.
+            affinity::pin_to(Affinity::choose(".".as_ref(), 1).node);
+            shardline_bench::run(*args)
+        }
         Command::Backup(args) => cluster::backup(args).map(|()| ExitCode::SUCCESS),
         Command::Standby(args) => cluster::standby(args).map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => cluster::restore(args).map(|()| ExitCode::SUCCESS),

@@ -229,7 +229,7 @@ fn the_node_with_a_busy_partition_gets_less_else_for_as_long_as_it_is_busy() {
 #[test]
 fn a_hot_partition_that_is_a_small_part_of_its_nodes_load_moves_nothing() {
     let mut cluster = Cluster::new(0..4, 256);
-    set_loads(&mut cluster, |partition| if partition == 5 { 42_000 } else { 2000 });
+    set_loads(&mut cluster, |partition| if partition == 5 { 60_000 } else { 2000 });
     assert_eq!(cluster.balance(), Cost::default());
 }
 

@@ -12,9 +12,11 @@ use super::nodes::{Band, Node, Nodes, PerNode};
 const TOLERANCE: f64 = 0.08;
 /// A mean load below this counts as this, so that one client cannot stir up an idle cluster.
 const LEAST_MEAN_LOAD: f64 = 50.0;
-/// A partition is busy only with this part of a node's load. A hot row's work is batched and cached, so
-/// it takes far less time than its count suggests, and relieving a node of less would overload the others.
-const BUSY_SHARE: f64 = 1.0 / 3.0;
+/// A hot row's work is batched and cached, so it takes far less time than its count suggests. The nodes
+/// of a small cluster have more than the usual number of partitions, and can bear one whose load is this
+/// share of that of the further ones. Relieving them of it would overload the others.
+const USUAL_PARTITIONS: usize = 16;
+const BEARABLE_SHARE: f64 = 2.0 / 3.0;
 /// How many swaps in a row may pass one primary's worth of work along to a node with room.
 const MAX_CHAIN: usize = 16;
 
@@ -64,7 +66,8 @@ pub fn assign(nodes: &Nodes, shards: &[Shard], mut roles: Vec<[Node; 2]>) -> Vec
 fn weigh(shards: &[Shard], one_node: usize) -> Vec<Weight> {
     let total: f64 = shards.iter().map(|shard| f64::from(shard.load)).sum();
     let mean = (total / shards.len() as f64).max(LEAST_MEAN_LOAD);
-    let count = |ratio: f64| if ratio < one_node as f64 * BUSY_SHARE { 1 } else { ratio as usize };
+    let bearable = one_node.saturating_sub(USUAL_PARTITIONS) as f64 * BEARABLE_SHARE;
+    let count = |ratio: f64| if ratio < bearable { 1 } else { ratio as usize };
     let weigh = |shard: &Shard| match f64::from(shard.load) / mean {
         ..2.0 => Weight::ORDINARY,
         ratio => Weight { least: count(ratio * 0.85), most: count(ratio * 1.3) },

@@ -26,8 +26,12 @@ use crate::state::State;
 use crate::timeouts::{FAILOVER, POLL, queueing_threshold};
 
 const ORACLE: PartitionId = PartitionId::SYSTEM;
-/// The oracle or a relay gets at most one request in this long from all other nodes together.
+/// The oracle gets at most one request in this long from all other nodes together.
 const NODE_REQUEST_GAP: Duration = Duration::from_micros(200);
+/// The same for a relay, and for the oracle behind relays. Either may have a large cluster's hot row
+/// as well, and so few packets to spare.
+const RELAY_REQUEST_GAP: Duration = Duration::from_micros(300);
+const RELAYED_REQUEST_GAP: Duration = Duration::from_micros(400);
 /// The same for a first shard and its siblings, whose requests need no packets.
 const SIBLING_REQUEST_GAP: Duration = Duration::from_micros(40);
 /// How many requests may follow another at once, after a lull.
@@ -191,7 +195,8 @@ impl State {
             if let Some(relay) = relay.filter(|_| overdue_for >= Some(POLL)) {
                 replication.probe(relay);
             }
-            (relay, NODE_REQUEST_GAP * relays.len() as u32)
+            let gap = if relay.is_some() { RELAY_REQUEST_GAP } else { RELAYED_REQUEST_GAP };
+            (relay, gap * relays.len() as u32)
         };
         match relay.map(|node| Destination::shard_of(node, ShardId::FIRST)) {
             Some(relay) => self.send(relay, &Message::Ticket(ticket, TicketMessage::AskRelay)),

@@ -5,6 +5,8 @@
 //! ends in time. But the writers make a node busy, and would then outrun it. So an old sweep that is
 //! deleting less than they write *hurries*: it rests less still, and takes more partitions at once.
 //! A backlog that no writer adds to is never hurried, and nor is a scan that finds little.
+//!
+//! Sweeps that overrun their period make the next start as if it were that much older.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -17,18 +19,28 @@ const REST_HALF_LIFE: Duration = Duration::from_secs(3);
 /// For how long after a partition has last been behind the others may be started early.
 const HURRY_LASTS: Duration = Duration::from_secs(1);
 
+/// At this age a sweep has all its lanes, and hardly rests.
+const LONGEST_HEAD_START: Duration = Duration::from_secs(24);
+
 pub struct Pace {
     began: Instant,
+    head_start: Duration,
     behind_at: Cell<Option<Instant>>,
 }
 
 impl Pace {
-    pub fn new(began: Instant) -> Pace {
-        Pace { began, behind_at: Cell::new(None) }
+    pub fn new(began: Instant, head_start: Duration) -> Pace {
+        Pace { began, head_start, behind_at: Cell::new(None) }
+    }
+
+    /// At the end of its sweep.
+    pub fn next_head_start(&self, now: Instant, period: Duration) -> Duration {
+        let overrun = (self.head_start + (now - self.began)).saturating_sub(period);
+        self.behind_at.get().map_or(Duration::ZERO, |_| overrun.min(LONGEST_HEAD_START))
     }
 
     fn multiple(&self, now: Instant) -> f64 {
-        FIRST_REST / (now - self.began).div_duration_f64(REST_HALF_LIFE).exp2()
+        FIRST_REST / (self.head_start + (now - self.began)).div_duration_f64(REST_HALF_LIFE).exp2()
     }
 
     /// After a transaction that was sent at the first instant.
@@ -56,12 +68,26 @@ mod tests {
     fn only_an_old_sweep_that_is_behind_its_writers_hurries() {
         let (began, took) = (Instant::now(), Duration::from_millis(64));
         let pace_at = |seconds, is_behind| {
-            let (pace, now) = (Pace::new(began), began + Duration::from_secs(seconds));
+            let (pace, now) =
+                (Pace::new(began, Duration::ZERO), began + Duration::from_secs(seconds));
             (pace.rest(now - took, now, is_behind).as_millis(), pace.lanes(now))
         };
         assert_eq!(pace_at(3, true), (512, 4));
         assert_eq!(pace_at(24, false), (64, 4));
         assert_eq!(pace_at(18, true), (16, 16));
         assert_eq!(pace_at(600, true), (0, 64));
+    }
+
+    #[test]
+    fn a_sweep_that_its_writers_kept_late_has_the_next_hurry_from_its_start() {
+        let (began, seconds) = (Instant::now(), Duration::from_secs);
+        let next_after = |head_start, took, is_behind| {
+            let pace = Pace::new(began, seconds(head_start));
+            pace.rest(began, began, is_behind);
+            (pace.lanes(began), pace.next_head_start(began + seconds(took), seconds(15)).as_secs())
+        };
+        assert_eq!(next_after(0, 60, true), (4, 24));
+        assert_eq!(next_after(0, 60, false), (4, 0));
+        assert_eq!(next_after(24, 9, true), (64, 18));
     }
 }

@@ -126,7 +126,7 @@ impl Sweeps {
 /// Run it on a fiber.
 pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
     let sweeps = engine.sweeps();
-    let (mut swept, mut due) = (Default::default(), Instant::now());
+    let (mut swept, mut due, mut head_start) = (Default::default(), Instant::now(), Duration::ZERO);
     loop {
         client.rest(IDLE_POLL).await;
         let Ok(Ok(mut tables)) = guard(|| expiring_tables(&engine, &client)) else { continue };
@@ -149,7 +149,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         sweeps.progress.borrow_mut().retain(|key, _| is_swept(key));
         sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
         let all = tables.iter().flat_map(|table| partitions.iter().map(move |&it| (table, it)));
-        let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began));
+        let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began, head_start));
         let lanes = (0..MOST_LANES).map(async |lane| {
             while all.borrow_mut().peek().is_some() {
                 let next = all.borrow_mut().next_if(|_| lane < pace.lanes(Instant::now()));
@@ -160,6 +160,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
             }
         });
         join_all(lanes).await;
+        head_start = pace.next_head_start(Instant::now(), PERIOD);
         let is_paused = tables.iter().any(|it| it.pause.is_some());
         if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
@@ -425,7 +426,12 @@ impl<'a> Sweep<'a> {
         };
         let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
         // A transaction that was held up by a failover says nothing about the load.
-        self.client.rest(rest.min(IDLE_POLL)).await;
+        let rest = rest.min(IDLE_POLL);
+        match self.is_behind() {
+            // Its next transaction takes turns with the long jobs anyway.
+            true => self.client.sleep(rest).await,
+            false => self.client.rest(rest).await,
+        }
         Some(ExpiryStep::answer_in(&Reply::decode(&reply)))
     }
 }

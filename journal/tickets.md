@@ -71,5 +71,4 @@ A request still lists each partition's position. A share still asks every shard,
 - Open: partitions never filter by share, in 0.3 either. `Sent::share` looks for a function named `=`, and the binder makes an `Op::Compare`. The reader filters, so answers are right.
 - Open: `make check-splits` did not finish on a host with six times its load. After `add-and-kill`, moves took 10 to 27 s each, and the cluster was not whole in time. It stalled at that step before lanes too.
 
-**A published tap can wait for two syncs,** so its ceiling in `crates/bill` went from one to two. By reading, the oracle logs a new ceiling only when a ticket has passed the last, every 20 ms, and that ticket waits for the record.
-Logging it ahead of need is not built.
+How tickets travel has since been [rebuilt](a-real-schema.md), which also settled the shares.

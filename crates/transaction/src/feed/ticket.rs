@@ -87,7 +87,7 @@ impl Numbers {
 
 #[derive(Default)]
 pub(crate) struct Tickets {
-    waiters: Vec<(u64, Waker)>,
+    waiters: Vec<(u64, PartitionId, Waker)>,
     /// What recent snapshots may read, and the first ticket after them.
     cut: Option<(Scope, u64)>,
     /// What the engine last said of [`crate::Engine::needs_tickets`].
@@ -134,13 +134,23 @@ impl State {
         self.clock.observe_opened(generations);
         self.clock.tickets.answered.set(ticket);
         let served = self.feed.tickets.waiters.extract_if(.., |it| it.0 <= ticket);
-        served.for_each(|(_, waker)| waker.wake());
+        if generations.0 == generations.1 {
+            return served.for_each(|(.., waker)| waker.wake());
+        }
+        // Spans are scarce, and commits use up fewest if they go round the partitions in order.
+        let mut served = Vec::from_iter(served.map(|(_, partition, waker)| (0, partition, waker)));
+        served.sort_by_key(|it| it.1);
+        for same in served.chunk_by_mut(|one, next| one.1 == next.1) {
+            same.iter_mut().zip(0..).for_each(|(it, round)| it.0 = round);
+        }
+        served.sort_by_key(|it| it.0);
+        served.into_iter().for_each(|(.., waker)| waker.wake());
     }
 
     /// Housekeeping. Waiters look at their deadlines now, which spares each of them an alarm.
     pub fn tidy_tickets(&mut self) {
         let waiters = &mut self.feed.tickets.waiters;
-        waiters.drain(..).for_each(|(_, waker)| waker.wake());
+        waiters.drain(..).for_each(|(.., waker)| waker.wake());
         self.log_ceiling_ahead();
     }
 }
@@ -203,7 +213,7 @@ impl Txn {
                 return Some(Ok(state.clock.tickets.has(ticket)));
             }
             state.clock.tickets.want(ticket);
-            state.feed.tickets.waiters.push((ticket, waker.clone()));
+            state.feed.tickets.waiters.push((ticket, self.partition(), waker.clone()));
             let is_alive =
                 self.in_state(state, |it, _| it.branch(self.attempt).waker = Some(waker.clone()));
             is_alive.err().map(Err)
@@ -264,6 +274,7 @@ impl Txn {
                         state.replication.count("commit_ticketed");
                         return Ok(state.stamp_at(timestamp));
                     }
+                    state.replication.count("clock_passed_ticket");
                     ticket = state.clock.tickets.next();
                 }
                 state.replication.count("commit_awaited_ticket");

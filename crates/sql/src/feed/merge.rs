@@ -163,7 +163,7 @@ impl Merge {
         let can_pull = client.cluster_version() >= ClusterVersion::RELEASE_0_4;
         if !is_behind {
             let interval = if can_pull { Duration::ZERO } else { POLL_INTERVAL };
-            client.rest(interval + REST_A_REQUEST * groups.len() as u32).await;
+            client.sleep(interval + REST_A_REQUEST * groups.len() as u32).await;
         }
         for (partition, _) in groups.iter().flatten() {
             let source = &mut self.sources[partition.index()];

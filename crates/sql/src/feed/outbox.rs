@@ -162,7 +162,8 @@ impl Operation {
                         (outbox.events(after, most_bytes), outbox.dropped_topics());
                     let page = selection.page(found, &dropped, after, most_bytes);
                     if page.as_ref().is_some_and(|it| it.is_full) {
-                        txn.rest(Duration::ZERO).await?;
+                        // Until the next turn. Among the long jobs it would fall behind the writers.
+                        txn.client().sleep(Duration::from_micros(1)).await;
                     }
                     bytes += page.as_ref().map_or(0, Page::bytes);
                     pages.push((partition, page));

@@ -192,7 +192,6 @@ impl Selection {
         for event in &events {
             let (Position { timestamp, transaction, .. }, encoded) =
                 (event.position, event.bytes.as_ref());
-            shardline_fiber::step(encoded.len());
             if self.has(encoded) {
                 let rows = event.rows.as_deref().map(|(old, new)| [&old[..], new]);
                 pack((timestamp, transaction), encoded, rows, &mut entries);

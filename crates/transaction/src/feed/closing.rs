@@ -89,7 +89,8 @@ impl Txn {
                 waits.max().filter(|_| now < deadline)
             };
             let Some(wait) = wait else { return Ok(()) };
-            self.take_turn(wait).await?;
+            self.shared.sleep(wait).await;
+            self.with_branch(|_| ())?;
         }
     }
 

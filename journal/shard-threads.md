@@ -73,6 +73,8 @@ Second sitting, just after `3d2b27cf`, with a faster engine: polling for 200 µs
 
 ## Not explained
 
+[A later entry](the-tail.md) traces the stalls, and changes the polling and the number of shards.
+
 - At a fixed 100,000 tx/s the second sitting had 3.8/116, 3.5/81 and 4.1/56, where the first had 3.7/15. At 220,000 it had 7.2/208, 7.8/322 and 7.1/82. No fsync or turn took over 10 ms in those runs.
   Each began just after the load had stepped up, so moves of replicas are one suspect, and the hot row is another.
 - User time for a payment doubles from 4 shards to 24. The profile is flat, and a turn's fixed work is under 1% of it. Smaller batches and shared physical cores are the guess.

@@ -41,6 +41,8 @@ Two ways to go lower were left alone. A protocol client of our own, in place of 
 save only that library's part of the remaining 39%. Several transactions in one packet would save more,
 but they would queue behind each other on a connection, and the waits would no longer be a user's.
 
+The first [was built later](the-tail.md).
+
 ## Counting waits honestly
 
 - Arrivals are a Poisson process, and any free client takes the next, so a stall is charged to everyone

@@ -118,9 +118,8 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
 
     #[inline(always)]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.get(key)?;
-        let place = self.last.get();
-        let (_, value) = self.cells[place].take()?;
+        let place = if self.is_last(key) { self.last.get() } else { self.probe(key) };
+        let (_, value) = self.cells.get_mut(place)?.take()?;
         self.len -= 1;
         if self.cells[self.wrap(place + 1)].is_some() {
             self.close_gap(place);

@@ -17,17 +17,29 @@ pub(crate) struct RecordRun<'a> {
     /// Each is a length and a batch.
     #[serde(with = "serde_bytes")]
     pub records: &'a [u8],
+    /// All of it as it was received, if that is at hand. A backup logs these bytes.
+    #[serde(skip)]
+    encoded: &'a [u8],
 }
 
 impl<'a> RecordRun<'a> {
     pub fn new(after: RecordId, epoch: EpochNumber, commit_point: Lsn, records: &'a [u8]) -> Self {
-        RecordRun { after, epoch, lag: after.lsn.0.wrapping_sub(commit_point.0) as i64, records }
+        RecordRun {
+            after,
+            epoch,
+            lag: after.lsn.0.wrapping_sub(commit_point.0) as i64,
+            records,
+            encoded: &[],
+        }
     }
 
     /// As postcard would.
     #[inline]
     pub fn encode(&self, to: &mut Vec<u8>) {
-        let RecordRun { after, epoch, lag, records } = *self;
+        let RecordRun { after, epoch, lag, records, encoded } = *self;
+        if !encoded.is_empty() {
+            return to.extend_from_slice(encoded);
+        }
         varint::append::<48>(to, |head| {
             let head = head.number(after.epoch.0).number(after.lsn.0).number(epoch.0);
             head.number((lag << 1 ^ lag >> 63) as u64).length(records.len())
@@ -36,13 +48,14 @@ impl<'a> RecordRun<'a> {
     }
 
     #[inline(always)]
-    pub fn decode(mut bytes: &'a [u8]) -> Option<RecordRun<'a>> {
-        let from = &mut bytes;
+    pub fn decode(bytes: &'a [u8]) -> Option<RecordRun<'a>> {
+        let from = &mut &*bytes;
         let after =
             RecordId { epoch: EpochNumber(varint::take(from)?), lsn: Lsn(varint::take(from)?) };
         let (epoch, zigzag) = (EpochNumber(varint::take(from)?), varint::take(from)?);
         let lag = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
-        Some(RecordRun { after, epoch, lag, records: varint::split_field(from)?.0 })
+        let (records, rest) = varint::split_field(from)?;
+        Some(RecordRun { after, epoch, lag, records, encoded: &bytes[..bytes.len() - rest.len()] })
     }
 
     pub fn commit_point(&self) -> Lsn {

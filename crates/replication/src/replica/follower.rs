@@ -105,8 +105,10 @@ impl Replica {
             return None;
         };
         if let Some((_, batch)) = run.iter().last() {
-            let commit_point = run.commit_point().min(last.lsn);
-            let logged = RecordRun::new(run.after, run.epoch, commit_point, run.records);
+            let logged = match run.commit_point() <= last.lsn {
+                true => run,
+                false => RecordRun::new(run.after, run.epoch, last.lsn, run.records),
+            };
             cx.log.append_run(self.partition, logged);
             if last > following.matched {
                 following.latest = Some((last, checksum_of(batch)));

@@ -133,8 +133,12 @@ impl Txn {
     /// A handle that can reach only this partition.
     #[inline]
     pub(crate) fn piece(&self) -> Txn {
-        let (command, lock_timeout) = Default::default();
-        Txn { leads: false, catalog: self.catalog(), command, lock_timeout, ..self.clone() }
+        let mut piece = self.clone();
+        (piece.leads, piece.command, piece.lock_timeout) = Default::default();
+        if self.leads || self.rerun.is_some() {
+            piece.catalog = self.catalog();
+        }
+        piece
     }
 
     /// For work at a participant that goes on beside its later steps. It must take no lock.

@@ -41,3 +41,17 @@ The simulator finds a wrong answer or a lost write for the mutants `both-halves`
 A vote is now built twice, and [the second had lost its definers](bugs/a-second-vote-forgets-its-definitions.md). It also loses an offer of shares that it was to pass on, which is only a hint.
 Reading found nothing else. A cut that comes after the early vote finds the branch prepared, and asks its coordinator, which then needs a later ticket.
 A client that hears before the primary does finds the rows locked at the participants, and applied at the coordinator.
+
+## Real processes, 2 ms apart
+
+The target for the cross-shard median is 9.5 ms, where 0.3 had 11.9 on a quiet host. Four nodes ran Kestrel at 500 a second for 6 s, with each link through a TCP relay. Its round trip measured 2.04 to 2.20 ms.
+**The host had a load of over 100 on 32 cores, and builds shared its disk**, so the nodes, the relay and the load ran at a raised priority. The first two rows ran in turn.
+
+| Cross-shard p50 in ms | Logs on the disk | Logs in memory |
+|---|---|---|
+| 0.3 | 24.6; 14.5; 23.6 | 10.5; 10.6; 10.8 |
+| 0.4, one core a node | 10.6; 9.0; 9.3 | 8.3; 9.2; 8.6, and apart 7.7; 8.5 |
+| 0.4, four cores a node | 10.7; 24.8; 13.0 | 9.0 |
+
+So the two hops that were saved show. The target was met in two runs of three with one core, and in none with four. Whether that is the disk's noise or a cost of the shards needs a quiet host.
+Earlier that day, a build from before [the slots were shortened](what-a-slot-need-not-say.md) had 13.8 on the disk and 10.2 in memory, beside 0.3's 12.5 in memory. At ordinary priority it had 18.2 on the disk, and 0.3 had 25.6.

@@ -1,7 +1,9 @@
-//! Exhaustive checks of the rules that make `BEGIN … COMMIT` cheap. Each model also runs without each
+//! Exhaustive checks of the rules that make `BEGIN … COMMIT` and draws cheap. Each model also runs without each
 //! of its rules, and must then break its promise.
 
 mod confirmations;
+mod dating;
+mod draws;
 mod readers;
 
 use std::fmt::Debug;

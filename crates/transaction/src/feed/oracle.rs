@@ -226,6 +226,28 @@ mod tests {
     use super::*;
     use crate::feed::Lane;
 
+    /// Only a cluster of over a thousand partitions opens several at once, and no seed has one.
+    #[test]
+    fn generations_that_are_opened_together_hold_no_stamp_and_precede_all_later_ones() {
+        let (mut dice, mut oracle) = (fastrand::Rng::with_seed(0), Oracle::default());
+        let (mut given, mut ranges) = (Timestamp(1 << 40), 0);
+        for _ in 0..5000 {
+            // Its own clock is usually behind what it has given.
+            let clock = Timestamp(given.0 - (20 << Readings::GENERATION_BITS))
+                .plus(dice.u32(..6000) * MICROSECOND);
+            if dice.bool() {
+                let stamp = oracle.stamp(clock.max(oracle.opened), Width::default(), Time(0));
+                assert!(stamp > given);
+                given = stamp.next_generation().end_of_generation();
+            } else {
+                let Generations(first, last) = oracle.open(clock, 1 << dice.u8(..16), Time(0));
+                assert!(given < first && first <= last);
+                (given, ranges) = (last.end_of_generation(), ranges + usize::from(first < last));
+            }
+        }
+        assert!(ranges > 500);
+    }
+
     #[test]
     fn no_commit_without_a_ticket_falls_within_a_stamp_of_the_oracle() {
         let (mut oracle, start) = (Oracle::default(), Timestamp(1 << 40));

@@ -140,6 +140,22 @@ fn a_trip_needs_no_word_between_the_replicas_and_loses_no_number_to_a_late_backu
     assert_eq!(cluster.count("draw_attestation_failed"), 1);
 }
 
+/// It may have been put back to a snapshot of its memory, which only its backup can find out.
+#[test]
+fn a_primary_that_has_connected_again_confirms_its_next_draw() {
+    let cluster = &mut Cluster::start();
+    let counter = counter(cluster);
+    let (asker, backup) = (bystander(cluster, counter.1), cluster.roles_in(counter.1)[1]);
+    warm_up(cluster, asker, counter);
+    cluster.held.push((OWNER, backup));
+    cluster.nodes[asker].on_hello(cluster.nodes[OWNER].hello()).unwrap();
+    let pending = trip(cluster, asker, counter, 1);
+    cluster.run(millis(20));
+    assert!(!pending.is_done());
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(100), pending), 101);
+}
+
 /// The old primary and the asker hear only each other. The failover ends before the ceiling is lowered.
 #[test]
 fn a_deposed_primarys_number_is_not_taken() {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use super::cluster::{Cluster, Job, NODES, SPACE, millis, put};
+use super::cluster::{Cluster, Job, NODES, SPACE, add, millis, put};
 use crate::feed::{Position, Timestamp};
 use crate::{Mode, PartitionId, Txn};
 
@@ -141,6 +141,59 @@ fn a_waiter_is_no_delay_of_a_feed_that_nobody_has_read() {
         assert_eq!(cluster.transact(prepared, is_late.clone()), [0]);
     }
     assert!(!waiter.is_done() && cluster.count("floor_raised") > 0);
+}
+
+/// Its slot has a claim without an addition, a floor that was raised, and a name that sweeps must keep.
+#[test]
+fn a_prepared_addition_holds_the_feed_and_commits_once_through_a_failover() {
+    for (rolls_back, publishes) in [(false, false), (true, false), (true, true)] {
+        let cluster = &mut Cluster::start();
+        let [here, there, awaited] = [0, 1, 2].map(|rank| cluster.partition_on(rank));
+        cluster.transact(here, cluster.calls(&[(there, cluster.putter(b"till", &[0]))]));
+        let idle = cluster.begin(awaited, cluster.putter(b"row", b""));
+        let credit = cluster.job(async move |txn| {
+            add(txn, b"till").await?;
+            let savepoint = txn.savepoint();
+            if rolls_back {
+                add(txn, b"till").await?;
+                txn.roll_back(&savepoint);
+            }
+            if publishes {
+                txn.publish(b"credit");
+            }
+            Ok(Vec::new())
+        });
+        let jobs = [(there, credit), (awaited, cluster.putter(b"row", b"new"))];
+        let payment = cluster.job(async move |txn| {
+            jobs.iter().for_each(|(partition, job)| txn.defer(*partition, job.clone()));
+            Ok(Vec::new())
+        });
+        let resolved = |cluster: &mut Cluster| {
+            let read = cluster.job(async |txn| {
+                let found = txn.events(Position::default(), 1000)?.unwrap();
+                Ok(found.through.timestamp.0.to_le_bytes().into())
+            });
+            Timestamp(u64::from_le_bytes(cluster.transact(there, read).try_into().unwrap()))
+        };
+        let sweep = |cluster: &Cluster| {
+            let client = cluster.client(cluster.primary_of(there));
+            let state = &mut *client.0.state();
+            state.primaries.get_mut(&there).unwrap().sweep(&mut state.replication);
+        };
+        sweep(cluster);
+        let (paying, first) = (cluster.submit(here, payment), resolved(cluster));
+        cluster.until(millis(2000), |it| it.count("floor_raised") > 1);
+        sweep(cluster);
+        let raised = resolved(cluster);
+        cluster.paused = Some(1);
+        cluster.until(millis(10_000), |it| it.primary_of(there) != 1);
+        let inherited = resolved(cluster);
+        assert!(first < raised && raised <= inherited && !paying.is_done());
+        drop(idle);
+        cluster.wait(millis(20_000), paying).unwrap();
+        assert_eq!(cluster.transact(there, cluster.getter(b"till", Mode::Shared)), [1]);
+        assert!(!publishes || fed_at(cluster, there) > inherited);
+    }
 }
 
 /// Expiry goes on searching from there, perhaps at the next primary.

@@ -52,6 +52,7 @@ The target for the cross-shard median is 9.5 ms, where 0.3 had 11.9 on a quiet h
 | 0.3 | 24.6; 14.5; 23.6 | 10.5; 10.6; 10.8 |
 | 0.4, one core a node | 10.6; 9.0; 9.3 | 8.3; 9.2; 8.6, and apart 7.7; 8.5 |
 | 0.4, four cores a node | 10.7; 24.8; 13.0 | 9.0 |
+| The same later, in turn with 0.3 | 19.1; 10.5; 13.3, against 17.9; 15.6; 17.0 | |
 
 So the two hops that were saved show. The target was met in two runs of three with one core, and in none with four. Whether that is the disk's noise or a cost of the shards needs a quiet host.
 Earlier that day, a build from before [the slots were shortened](what-a-slot-need-not-say.md) had 13.8 on the disk and 10.2 in memory, beside 0.3's 12.5 in memory. At ordinary priority it had 18.2 on the disk, and 0.3 had 25.6.

@@ -22,7 +22,7 @@ use lexer::{Kind, Lexer};
 pub use literals::lift_literals;
 pub use name::{PG_TEMP, QualifiedName, names_in};
 use pg_raw_parse::Node;
-pub use redact::redacted;
+pub use redact::{Bookmark, redacted};
 pub use replication::{ReplicationCommand, SlotSnapshot, copied_table};
 use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
 use tree::Tree;
@@ -50,6 +50,7 @@ pub struct Query {
 pub struct Source {
     text: String,
     pub key: Vec<u8>,
+    pub bookmark: Bookmark,
     is_ddl: bool,
     is_lock: bool,
 }
@@ -59,7 +60,13 @@ impl Query {
         let verb = Lexer::new(text).next();
         let is_ddl = verb.is_some_and(|verb| verb.is_any(&["create", "alter", "drop", "do"]));
         let is_lock = verb.is_some_and(|verb| verb.is_any(&["lock"]));
-        let source = Source { text: text.into(), key: statement_key(text, types), is_ddl, is_lock };
+        let source = Source {
+            text: text.into(),
+            key: statement_key(text, types),
+            bookmark: Bookmark::default(),
+            is_ddl,
+            is_lock,
+        };
         Query { source: Rc::new(source), literals: Vec::new() }
     }
 

@@ -6,6 +6,9 @@ use super::lexer::{Kind, Lexer};
 
 const LONGEST: usize = 4096;
 
+/// Kept beside a text: a hash of its redacted form, and where its statistics were last found.
+pub type Bookmark = std::cell::Cell<(u64, u32)>;
+
 /// With a parameter for each constant, and without comments, since either may be a secret. The bodies
 /// of functions are constants too. A long text is cut short.
 pub fn redacted(text: &str) -> String {

@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::hmac;
 use shardline_sql::{
-    Assignment, DATABASE, Identity, MOST_SESSIONS, REPLICATION_ROLE, Role, SUPERUSER, Scopes, Seat,
-    Settings, Subscriber, Verifier, boolean,
+    AUDIT_TARGET, Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, SUPERUSER,
+    Scopes, Seat, Settings, Subscriber, Verifier, boolean,
 };
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
@@ -99,8 +99,8 @@ impl Startup<'_> {
         engine.learn_cluster_time(&self.frontend.client, &settings).await;
         let mut scopes = Scopes::new(Rc::new(settings));
         let mut set = |name: &str, value: &str, is_stored: bool| {
-            // Only a superuser can have stored the role for replication, so it needs no check.
-            if !Assignment::depends_on_roles(name) || is_stored && name == REPLICATION_ROLE {
+            // Only a superuser can have stored one of those, so it needs no check.
+            if !Assignment::depends_on_roles(name) || is_stored && RESTRICTED.contains(&name) {
                 return Rc::make_mut(&mut scopes.current).set_at_login(name, value);
             }
             scopes
@@ -118,6 +118,8 @@ impl Startup<'_> {
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
         let seat = seat.ok_or_else(too_many_clients)?;
+        let (pid, client, tls) = (seat.pid, self.peer, self.tls.is_some());
+        tracing::info!(target: AUDIT_TARGET, event = "login", user = role, database, pid, %client, tls);
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
         let subscriber = Subscriber::recognize(&parameters).map(Box::new);
@@ -222,8 +224,10 @@ impl Startup<'_> {
                 return Ok((catalog, role));
             }
         }
-        // The name is left out, since people type passwords there by mistake.
-        tracing::warn!(peer = %self.peer, "a client failed to log in");
+        // Any other name is left out, since people type passwords there by mistake.
+        let user = engine.role(&catalog, name)?.map(|_| name);
+        tracing::warn!(peer = %self.peer, user, "a client failed to log in");
+        tracing::info!(target: AUDIT_TARGET, event = "login_failed", user, client = %self.peer);
         self.frontend.metrics.borrow_mut().logins_failed += 1;
         let message = format!("password authentication failed for user \"{name}\"");
         Err(SqlError::new(SqlState::INVALID_PASSWORD, message).into())

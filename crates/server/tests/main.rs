@@ -38,6 +38,7 @@ mod restarts;
 mod schema_changes;
 mod sessions;
 mod sql;
+mod statistics;
 mod types;
 mod zones;
 

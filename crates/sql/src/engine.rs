@@ -22,6 +22,7 @@ use crate::execute::{
 };
 use crate::plan::{Expr, Routing, Slot, Stake};
 use crate::script::Entry;
+use crate::statistics::Statistics;
 use crate::{
     Assignment, FeedMetrics, Outcome, Prepared, Query, Reply, Role, Script, Sessions, Settings,
     SettingsUse, Statement, Sweeps, Tag, error, job, parse,
@@ -71,6 +72,7 @@ struct Caches {
     term_counts: TermCounts,
     turns: Turns,
     sweeps: Sweeps,
+    statistics: Statistics,
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
     /// Those of the last job, which the next is likely to have too.
@@ -415,6 +417,31 @@ impl SqlEngine {
     }
 
     #[inline(always)]
+    /// Names the rows that a session may read, and only the tables of the others.
+    pub fn describe_deadlock(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        rows: &shardline_transaction::DeadlockRows,
+    ) -> Option<String> {
+        let database = self.database(catalog, settings.database).ok()?;
+        let describe = |(space, key): &(Space, Vec<u8>)| {
+            let (table, (name, key)) = (
+                database.schema.table_with_space(*space)?,
+                database.schema.describe_key(*space, key)?,
+            );
+            let may_see = database.rights(settings.role().id).has((table.id, Privilege::Select))
+                && !key.is_empty();
+            Some(if may_see { format!("({key}) in {name}") } else { format!("rows in {name}") })
+        };
+        let mut detail = format!("The transaction waited for {}", describe(rows.wanted.as_ref()?)?);
+        let held = Vec::from_iter(rows.held.iter().filter_map(describe));
+        if !held.is_empty() {
+            detail += &format!(", while others waited for its {}", held.join(" and "));
+        }
+        Some(detail + ".")
+    }
+
     fn database_for(&self, catalog: &Catalog, settings: &Settings) -> Result<Rc<Database>> {
         Ok(self.database(catalog, settings.database)?.seen_by(None, settings))
     }
@@ -548,6 +575,11 @@ impl SqlEngine {
     /// `None` on a node that takes no connections.
     pub(crate) fn sessions(&self) -> Option<Rc<Sessions>> {
         self.0.sessions.borrow().upgrade()
+    }
+
+    #[inline]
+    pub fn statistics(&self) -> &Statistics {
+        &self.0.statistics
     }
 
     pub fn sweeps(&self) -> &Sweeps {

@@ -11,6 +11,7 @@
 //! Only the last step is in this crate, and only it is repeated: every node keeps the plans that it
 //! has made for the current schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
+mod audit;
 mod ddl;
 mod engine;
 mod execute;
@@ -21,9 +22,11 @@ mod job;
 mod reply;
 mod script;
 mod session;
+mod statistics;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
+pub use audit::AUDIT_TARGET;
 pub use bind::Origin;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
@@ -50,11 +53,12 @@ pub use session::{
     Subscriber,
 };
 pub use settings::{
-    Assigned, Assignment, Identity, REPLICATION_ROLE, RESTORING, Scopes, Settings,
-    TransactionModes, on_or_off,
+    Assigned, Assignment, Identity, RESTORING, RESTRICTED, Scopes, Settings, TransactionModes,
+    on_or_off,
 };
 use shardline_parse as parse;
 pub use shardline_planner::plpgsql::program::Severity;
 use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};
+pub use statistics::{Histogram, StatementTotals};

@@ -68,6 +68,7 @@ pub use shardline_store::{FIRST_ENGINE_SPACE, Mode};
 pub use shards::ShardSeed;
 pub use split::map::PartitionMap;
 pub use txn::Txn;
+pub use txn::account::{Account, Costs, DeadlockRows};
 pub use txn::calls::Call;
 pub use txn::commands::{CommandId, Overwritten};
 pub use txn::engine_locks::{EngineWaiter, TxnName};

@@ -200,6 +200,8 @@ pub(crate) enum ToCoordinator {
     },
     /// A writer waits for a lock of its reads; see `snapshot::idle_readers`. Since cluster version 4.
     HoldsUpWriter,
+    /// Since cluster version 4.
+    LockNews(Box<crate::txn::account::LockNews>),
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.

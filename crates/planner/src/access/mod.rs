@@ -27,6 +27,8 @@ pub const SUPERUSER: &str = "shardline";
 pub const SUPERUSER_ID: Oid = Oid(10);
 const MONITOR_ID: Oid = Oid(3373);
 const SIGNAL_BACKEND_ID: Oid = Oid(4200);
+/// The uses of whatever is granted to a role of this name go in the audit log.
+pub const AUDITOR: &str = "shardline_audit";
 /// Stands for every role.
 pub const PUBLIC: &str = "public";
 
@@ -163,6 +165,13 @@ impl Role {
 }
 
 impl Privilege {
+    pub fn is_for_rows(self) -> bool {
+        matches!(
+            self,
+            Privilege::Select | Privilege::Insert | Privilege::Update | Privilege::Delete
+        )
+    }
+
     /// As it is written in an ACL.
     pub fn letter(self) -> char {
         use Privilege::*;

@@ -258,6 +258,7 @@ impl Binder<'_> {
         } else if !self.is_defining() {
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
             self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
+            self.needs.extend(self.database.audited_among(&needs));
         }
         self.needs.extend(&invokers);
         self.invoker_needs.extend(invokers);

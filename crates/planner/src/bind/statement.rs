@@ -47,6 +47,7 @@ impl Origin {
 
 pub struct Planned {
     pub text: String,
+    pub bookmark: crate::parse::Bookmark,
     /// `None` for DDL and the like, which are worked out as they run.
     pub plan: Option<Plan>,
     /// `None` unless the plan is of one row.
@@ -273,6 +274,7 @@ pub fn plan_statement(
     });
     Ok(Planned {
         publishes_alone: Default::default(),
+        bookmark: Default::default(),
         code,
         text: text.into(),
         calls_for_each_row: fetched.is_some()

@@ -265,7 +265,10 @@ impl<'a> Binder<'a> {
             let (owner, needs) = (schema.access.owner_of(pair[0]), on(pair[1]));
             match schema.views.get(&pair[0]).is_some_and(|view| view.is_invoker) {
                 true => self.needs.extend(needs),
-                false => self.database.rights(owner).require(schema, &needs)?,
+                false => {
+                    self.database.rights(owner).require(schema, &needs)?;
+                    self.needs.extend(self.database.audited_among(&needs));
+                }
             }
         }
         Ok(())

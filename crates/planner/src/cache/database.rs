@@ -13,7 +13,7 @@ use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
 use super::Relation;
-use crate::access::{Privilege, Rights, Role};
+use crate::access::{AUDITOR, Need, Privilege, Rights, Role};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
@@ -54,6 +54,7 @@ pub struct Database {
     /// By their digests.
     named_pieces: Cache<CompiledPiece>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
+    audited: std::cell::OnceCell<rustc_hash::FxHashSet<Need>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
     /// See [`Database::may_write`].
@@ -85,12 +86,33 @@ impl Database {
             pieces,
             named_pieces: Cache::default(),
             rights,
+            audited: Default::default(),
             row_users: RefCell::default(),
             writers: RefCell::default(),
             system_rows: Memo::default(),
             lent_paths: Memo::default(),
             with_later_rights: RefCell::default(),
         }
+    }
+
+    /// A use of no certain kind is, if any use of the same object is.
+    #[inline]
+    pub fn is_audited(&self, need: Need) -> bool {
+        let audited = self.audited.get_or_init(|| {
+            let grants = self.schema.access.grants.iter().filter(|it| it.role == AUDITOR);
+            let kinds = |own| [own, Privilege::Nothing, Privilege::AnyChange, Privilege::AnyWrite];
+            grants.flat_map(|it| kinds(it.privilege).map(|kind| (it.object, kind))).collect()
+        });
+        audited.contains(&need)
+    }
+
+    /// What stands for a view's own needs among those of a statement that uses it.
+    pub(crate) fn audited_among(&self, needs: &[Need]) -> Vec<Need> {
+        needs
+            .iter()
+            .filter(|&&need| self.is_audited(need))
+            .map(|need| (need.0, Privilege::Nothing))
+            .collect()
     }
 
     /// As it looks in a session, to its own role or to one that it is `acting` as.

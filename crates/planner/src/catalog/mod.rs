@@ -269,6 +269,14 @@ impl Schema {
         self.tables.values().flat_map(|table| table.all_indexes().map(move |index| (table, index)))
     }
 
+    /// The one whose rows, or one of whose indexes, a space holds.
+    pub fn table_with_space(&self, space: Space) -> Option<&Table> {
+        let has_it = |table: &&Table| {
+            table.space == space || table.indexes.iter().any(|it| it.space == Some(space))
+        };
+        self.tables.values().find(has_it)
+    }
+
     /// The table or index that a stored key belongs to, and the key in words: `id = 7`.
     pub fn describe_key(&self, space: Space, mut key: &[u8]) -> Option<(String, String)> {
         let own = self

@@ -151,7 +151,12 @@ impl<'a> Body<'a> {
 
     fn fragment(&mut self, id: FragmentId, emit: impl FnOnce(&mut Self, Query<'a>)) {
         let (fragment, start) = (id.0 as u32, self.out.position());
-        self.marked(Instruction::Begin { fragment, work: 0, needs: Settled::NEVER });
+        self.marked(Instruction::Begin {
+            fragment,
+            work: 0,
+            needs: Settled::NEVER,
+            is_tallied: false,
+        });
         let Ok(unit) = &self.function.units[id.0] else { return };
         let Some(plan) = &unit.plan else {
             return self.fail(SqlError::internal("a statement without a plan was asked for rows"));
@@ -160,7 +165,9 @@ impl<'a> Body<'a> {
         let needs = self.number(unit);
         emit(self, Query { fragment, unit, plan });
         let work = (ROWS_A_STATEMENT + (self.out.position() - start) / INSTRUCTIONS_A_ROW) as u32;
-        self.out.code.instructions[start] = Instruction::Begin { fragment, work, needs };
+        let is_tallied = unit.needs.iter().any(|need| need.1.is_for_rows());
+        self.out.code.instructions[start] =
+            Instruction::Begin { fragment, work, needs, is_tallied };
     }
 
     fn number(&mut self, unit: &Unit) -> Settled {

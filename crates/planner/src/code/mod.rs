@@ -229,8 +229,8 @@ pub enum Instruction {
     BranchIfNoRow(Label),
     Fail(Box<SqlError>),
 
-    /// Comes before each fragment of a function.
-    Begin { fragment: u32, work: u32, needs: Settled },
+    /// Comes before each fragment of a function. One that uses a relation has statistics.
+    Begin { fragment: u32, work: u32, needs: Settled, is_tallied: bool },
     /// Starts an access by key, with no rows so far, unless it is for the general operators after all.
     Enter { route: Option<Operand>, locks: bool, otherwise: Label },
     /// Appends to the key. NULL equals nothing.

@@ -192,6 +192,7 @@ impl Parser<'_> {
             error
         })?;
         self.program.fragments.push(Fragment {
+            bookmark: Default::default(),
             sql: sql.into(),
             scope: self.mentioned_in(sql),
             purpose,

@@ -50,6 +50,7 @@ pub struct FragmentId(pub usize);
 /// A statement of SQL. An expression is a `SELECT` of it.
 pub struct Fragment {
     pub sql: String,
+    pub bookmark: crate::parse::Bookmark,
     /// The variables in view that it mentions, the innermost last.
     pub scope: Vec<Slot>,
     pub purpose: Purpose,

@@ -33,7 +33,10 @@ pub struct Identity {
     is_superuser: bool,
 }
 
-pub const REPLICATION_ROLE: &str = "session_replication_role";
+const REPLICATION_ROLE: &str = "session_replication_role";
+/// Only superusers may set these.
+pub const RESTRICTED: [&str; 3] =
+    [REPLICATION_ROLE, "log_lock_waits", "log_min_duration_statement"];
 /// `shardline restore` turns it on.
 pub const RESTORING: &str = "shardline.restoring";
 /// No parameter has this name, so no client can set it.
@@ -77,6 +80,7 @@ pub struct Parsed {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
+    pub log_min_duration: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
     pub wal_sender_timeout: Option<Duration>,
@@ -142,8 +146,9 @@ impl Assignment {
 
     /// Whether the catalog is needed to check a value.
     pub fn depends_on_roles(name: &str) -> bool {
-        ["role", "session_authorization", REPLICATION_ROLE]
+        ["role", "session_authorization"]
             .iter()
+            .chain(&RESTRICTED)
             .any(|it| name.eq_ignore_ascii_case(it))
     }
 
@@ -201,7 +206,7 @@ impl Settings {
     /// Sets the value that `RESET` goes back to.
     pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
         let assignment = match name {
-            REPLICATION_ROLE => {
+            _ if RESTRICTED.contains(&name) => {
                 Assignment::Value(name.into(), parameters::check(name, Some(value))?)
             }
             _ => Assignment::new(name, Some(value))?,
@@ -247,11 +252,14 @@ impl Settings {
         name: &str,
         value: Option<&str>,
     ) -> Result<Assignment> {
-        let is_restricted = name.eq_ignore_ascii_case(REPLICATION_ROLE);
+        let is_restricted = RESTRICTED.iter().any(|it| name.eq_ignore_ascii_case(it));
         if is_restricted && !access.is_superuser(self.role().id) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
         } else if is_restricted {
-            return Ok(Assignment::Value(REPLICATION_ROLE.into(), parameters::check(name, value)?));
+            return Ok(Assignment::Value(
+                name.to_ascii_lowercase(),
+                parameters::check(name, value)?,
+            ));
         } else if !Assignment::depends_on_roles(name) {
             return Assignment::new(name, value);
         }
@@ -428,6 +436,8 @@ impl Settings {
             encoding: Encoding::named(self.get("client_encoding")).unwrap_or_default(),
             statement_timeout: timeout("statement_timeout"),
             lock_timeout: timeout("lock_timeout"),
+            log_min_duration: parameters::milliseconds(self.get("log_min_duration_statement"))
+                .map(Duration::from_millis),
             deadlock_timeout: timeout("deadlock_timeout").unwrap_or_default(),
             idle_in_transaction_timeout: timeout("idle_in_transaction_session_timeout"),
             idle_session_timeout: timeout("idle_session_timeout"),

@@ -74,6 +74,8 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("lc_numeric", "C", Kind::Limited(c_locale)),
     quiet("lc_time", "C", Kind::Limited(c_locale)),
     quiet("lock_timeout", "0", Kind::Timeout),
+    quiet("log_lock_waits", "off", Kind::Boolean),
+    quiet("log_min_duration_statement", "-1", Kind::Timeout),
     quiet(
         "password_encryption",
         "scram-sha-256",
@@ -224,6 +226,7 @@ pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
         (_, None) => return Ok(None),
         (Kind::Any, Some(value)) => value.to_owned(),
         (Kind::Boolean, Some(value)) => on_or_off(boolean(name, value)?).to_owned(),
+        (Kind::Timeout, Some(never @ "-1")) if name == "log_min_duration_statement" => never.into(),
         (Kind::Timeout, Some(value)) => {
             spell_timeout(milliseconds(value).ok_or_else(|| invalid(value))?)
         }
@@ -309,7 +312,11 @@ impl Parameter {
     /// A value as `pg_settings` has it, with its unit and its type.
     pub fn in_base_unit(self, value: &str) -> (String, Option<&'static str>, &'static str) {
         match self.kind {
-            Kind::Timeout => (milliseconds(value).unwrap_or(0).to_string(), Some("ms"), "integer"),
+            Kind::Timeout => (
+                milliseconds(value).map_or(value.into(), |it| it.to_string()),
+                Some("ms"),
+                "integer",
+            ),
             _ if matches!(self.default, "on" | "off") => (value.into(), None, "bool"),
             _ if self.default.parse::<i32>().is_ok() => (value.into(), None, "integer"),
             _ => (value.into(), None, "string"),

@@ -66,9 +66,26 @@ pub fn tables() -> Vec<SystemTable> {
 
 /// Since cluster version 4. Plans name a table by its position, so these come after all the others.
 pub fn later_tables() -> Vec<SystemTable> {
-    vec![SystemTable::new(
-        "shardline_partition_sizes",
-        "partition int4, bytes int8",
-        Live::PartitionSizes,
-    )]
+    vec![
+        SystemTable::new(
+            "shardline_partition_sizes",
+            "partition int4, bytes int8",
+            Live::PartitionSizes,
+        ),
+        SystemTable::new(
+            "pg_stat_statements",
+            "userid oid, dbid oid, toplevel bool, queryid int8 null, query text, plans int8,
+             total_plan_time float8 0, min_plan_time float8 0, max_plan_time float8 0,
+             mean_plan_time float8 0, stddev_plan_time float8 0, calls int8, total_exec_time float8,
+             min_exec_time float8, max_exec_time float8, mean_exec_time float8,
+             stddev_exec_time float8, rows int8, shared_blks_hit int8, shared_blks_read int8,
+             shared_blks_dirtied int8, shared_blks_written int8, local_blks_hit int8,
+             local_blks_read int8, local_blks_dirtied int8, local_blks_written int8,
+             temp_blks_read int8, temp_blks_written int8, blk_read_time float8 0,
+             blk_write_time float8 0, temp_blk_read_time float8 0, temp_blk_write_time float8 0,
+             wal_records int8, wal_fpi int8, wal_bytes numeric 0, p99_exec_time float8, errors int8,
+             lock_waits int8, lock_wait_time float8, partitions int8, reruns int8",
+            Live::Statements,
+        ),
+    ]
 }

@@ -42,6 +42,8 @@ pub enum Function {
     BlockingPids,
     /// Since cluster version 4.
     Outcome,
+    /// Since cluster version 4.
+    ResetStatistics,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -77,6 +79,7 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "inet_server_port" => (Function::Port { is_client: false }, NONE, Type::INT4),
         "pg_postmaster_start_time" => (Function::StartTime, NONE, Type::TIMESTAMPTZ),
         "pg_blocking_pids" => (Function::BlockingPids, &[&[Type::INT4]], Type::INT4.array()),
+        "pg_stat_statements_reset" => (Function::ResetStatistics, NONE, Type::VOID),
         "shardline_outcome" => (Function::Outcome, &[&[Type::TEXT]], Type::TEXT),
         "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
         _ => (Function::Pid, &[], Type::VOID),

@@ -56,6 +56,7 @@ pub enum Live {
     Locks,
     IndexProgress,
     PartitionSizes,
+    Statements,
 }
 
 impl SystemTable {

@@ -64,7 +64,7 @@ impl Dispatch<'_, '_> {
     /// so that this one stays small.
     #[inline(always)]
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
-        let is_whole = self.is_whole(then);
+        let (is_whole, began) = (self.is_whole(then), clock::instant());
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
         if let Err(error) = self.run_script(script, is_whole, reply).await {
             *reply = error.into();
@@ -74,6 +74,7 @@ impl Dispatch<'_, '_> {
             let retries = is_whole.then(|| Retries { deadline, ..Retries::default() });
             Box::pin(self.commit_script(script, retries, reply)).await;
         }
+        self.session.frontend.engine.statistics().record(script, reply, clock::instant() - began);
         // A job that is stopped gives no outcomes, but those of its first `set_config`s are known.
         if script.timeout.is_some()
             && reply.outcomes.is_empty()
@@ -260,8 +261,17 @@ async fn run_step(
     let block =
         session.transaction.open_block(&session.frontend.client, &mut session.inherited_age)?;
     let result = watch.over(pin!(block.step(job))).await;
+    let (frontend, settings) = (session.frontend, &session.settings.current);
+    let deadlock = block.deadlock.take().and_then(|rows| {
+        frontend.engine.describe_deadlock(&frontend.client.catalog(), settings, &rows)
+    });
     session.transaction.has_run = true;
-    let read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
+    let mut read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
+    if let Some(detail) = deadlock {
+        read = read.map_err(|it| {
+            if it.code == SqlState::DEADLOCK_DETECTED { it.with_detail(detail) } else { it }
+        });
+    }
     read.inspect_err(|error| session.inherited_age = session.transaction.lose(error))
 }
 

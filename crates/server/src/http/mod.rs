@@ -50,7 +50,7 @@ pub fn start(
         .route("/metrics", get(metrics::scrape))
         .merge(admin::routes())
         .merge(archive::routes())
-        .merge(console::routes(credentials.clone()));
+        .merge(console::routes(&node, credentials.clone()));
     let open = Router::new()
         .route("/healthz", get(health::is_alive))
         .route("/readyz", get(health::is_ready));

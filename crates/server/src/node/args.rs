@@ -100,6 +100,10 @@ pub struct Args {
     /// The least important messages to write: error, warn, info, debug or trace.
     #[arg(long, env = "SHARDLINE_LOG", default_value = "info", help_heading = "Messages")]
     pub log_level: tracing::Level,
+    /// Writes logins, changes of the schema and uses of chosen tables to DIR/audit. Give it to every node.
+    #[arg(long, help_heading = "Messages")]
+    // Off by default, since its files are never deleted; see `journal/statistics-and-audit.md`.
+    pub audit_log: bool,
     /// Splits a counter into shares from this many additions a second, so that tests can reach that.
     #[arg(long, hide = true)]
     pub share_threshold: Option<u32>,

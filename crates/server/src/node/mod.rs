@@ -8,12 +8,12 @@
 //! recovery is tested each time that it starts.
 
 mod args;
+mod messages;
 mod panics;
 mod process;
 mod shard;
 
 use std::convert::Infallible;
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -25,24 +25,14 @@ pub use process::{Directory, Handle, Server, default_limit, restoring, standby};
 pub use shard::Shard;
 
 use crate::tuning::huge_pages;
-use args::LogFormat;
 use process::{Setup, disk};
 
 pub fn run(args: Args) -> ExitCode {
     huge_pages::start_small();
-    let log = tracing_subscriber::fmt()
-        .with_max_level(args.log_level)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .with_target(false);
-    match args.log_format {
-        LogFormat::Text => log.init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
-    }
+    let audit_log = messages::start(&args);
     panics::install_hook();
 
-    let Err(error) = serve(args);
+    let Err(error) = audit_log.and_then(|_guard| serve(args));
     error!("{error:#}");
     if disk::is_disk_failure(&error) { disk::DISK_FAILED.into() } else { ExitCode::FAILURE }
 }

@@ -8,7 +8,7 @@ use shardline_value::Result;
 
 use crate::catalog::Oid;
 use crate::execute::Run;
-use crate::{Assignment, Control, REPLICATION_ROLE, RESTORING, bail, job, refuse};
+use crate::{Assignment, Control, RESTORING, RESTRICTED, bail, job, refuse};
 
 const MOST_STORED_BYTES: usize = 16 << 10;
 
@@ -56,14 +56,15 @@ pub fn edit_stored(
             Control::Set { name, value, .. } => (name, value),
             Control::Reset(Some(name)) => (name, None),
             Control::Reset(None) => {
-                stored.clear();
+                let is_superuser = run.database().schema.access.is_superuser(caller);
+                stored.retain(|(name, _)| !is_superuser && RESTRICTED.contains(&name.as_str()));
                 return Ok(());
             }
             _ => refuse!("this form of SET"),
         }
     };
     // A function that runs as its owner must not store what only its caller may set.
-    if [REPLICATION_ROLE, RESTORING].contains(&name.as_str())
+    if (name == RESTORING || RESTRICTED.contains(&name.as_str()))
         && !run.database().schema.access.is_superuser(caller)
     {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");

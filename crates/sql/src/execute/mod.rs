@@ -109,6 +109,7 @@ pub struct Run {
     pub map: PartitionMap,
     /// Whether it may call other partitions.
     pub(crate) is_coordinator: bool,
+    pub(crate) audit: std::cell::OnceCell<Box<crate::audit::AuditState>>,
 
     pub session: session::SessionState,
     pub script: script::ScriptState,

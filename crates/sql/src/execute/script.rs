@@ -285,7 +285,7 @@ impl Run {
             let planned = first.take().cloned().or_else(|| self.database().plan(key).ok());
             let Some(planned) = planned else { return Ok(()) };
             if planned.footprint.writes && !self.modes.read_only
-                || self.require(&planned.needs).is_err()
+                || self.check_rights(self.current_role(), &planned.needs).is_err()
             {
                 return Ok(());
             }
@@ -305,6 +305,7 @@ impl Run {
     #[inline(always)]
     async fn statement(&self, script: &mut Progress, step: &mut StatementStep<'_>) -> Flow<()> {
         let planned = self.plan_statement(script, step)?;
+        let partitions = self.charge_to(&planned);
         if let Some(checks) = &planned.domain_checks {
             script.is_settled = false;
             Box::pin(self.check_domains(&planned, checks, step.values)).await?;
@@ -321,6 +322,7 @@ impl Run {
                 Box::pin(self.general_statement(&planned, step, &mut script.size)).await?;
             let rows = Bulk(rows);
             script.outcomes.expect(script.size.bytes - earlier_bytes);
+            self.txn.charge_partitions(partitions);
             self.answer(script, (&tag, tag.count()), columns, &rows.0)?;
             return Ok(());
         };
@@ -336,8 +338,20 @@ impl Run {
         if let Some(row) = row {
             script.outcomes.expect(script.size.add(row)?);
         }
+        self.txn.charge_partitions(partitions);
         self.answer(script, (&planned.tag, count), columns, row.as_slice())?;
         Ok(())
+    }
+
+    /// See [`shardline_transaction::Txn::charge_to`].
+    #[inline(always)]
+    fn charge_to(&self, planned: &Planned) -> usize {
+        let tally = self.tally(&planned.bookmark, &planned.text, true);
+        let partitions = self.txn.charge_to(&tally.account);
+        if crate::audit::is_on() {
+            self.audit.get_or_init(Box::default).begin_statement(tally);
+        }
+        partitions
     }
 
     #[inline(always)]

@@ -50,6 +50,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         cursors: Default::default(),
         draws: Default::default(),
         is_coordinator,
+        audit: Default::default(),
         txn,
         engine,
     };

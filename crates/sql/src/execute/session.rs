@@ -60,7 +60,7 @@ impl SessionState {
     }
 
     #[inline]
-    pub(super) fn assigned(&self) -> Ref<'_, Assigned> {
+    pub(crate) fn assigned(&self) -> Ref<'_, Assigned> {
         self.assigned.borrow()
     }
 

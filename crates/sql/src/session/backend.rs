@@ -13,6 +13,7 @@ use shardline_value::SqlError;
 use super::advisory::Claims;
 use super::notify::{Inbox, Notification};
 use super::queue::Lock;
+use super::wait_log::WaitLog;
 use super::{LocalReply, LocalRequest, ReadsAhead, Sessions};
 use crate::catalog::Oid;
 use crate::execute::Procedure;
@@ -27,6 +28,7 @@ pub struct Backend {
     pub(super) sessions: Rc<Sessions>,
     pub(super) activity: RefCell<Activity>,
     pub(super) is_canceled: Cell<bool>,
+    pub(super) wait_log: Cell<WaitLog>,
     termination: RefCell<Option<SqlError>>,
     waker: Cell<Option<Waker>>,
     pub(super) claims: RefCell<Claims>,
@@ -212,6 +214,7 @@ impl Backend {
         let (secret, activity) = (rand::random(), RefCell::new(activity));
         let backend = Backend {
             requests: RefCell::default(),
+            wait_log: Cell::default(),
             request: RefCell::default(),
             reply: RefCell::default(),
             reads_ahead: RefCell::default(),
@@ -242,6 +245,12 @@ impl Backend {
     pub fn report_settings(&self, settings: &Settings) {
         let name = settings.get("application_name");
         self.activity.borrow_mut().application = name[..name.floor_char_boundary(63)].into();
+        let mut log = self.wait_log.get();
+        log.after = (settings.get("log_lock_waits") == "on").then_some(settings.deadlock_timeout);
+        self.wait_log.set(log);
+        if log.after.is_some() && !self.sessions.logs_lock_waits.replace(true) {
+            self.sessions.spawn(self.sessions.clone().log_lock_waits());
+        }
     }
 
     #[inline]

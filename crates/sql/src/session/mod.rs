@@ -15,6 +15,7 @@ mod registry;
 mod roster;
 mod rows;
 mod slots;
+mod wait_log;
 mod waits;
 
 use std::cell::Cell;

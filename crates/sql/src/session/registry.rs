@@ -1,6 +1,6 @@
 //! The sessions of one shard, and what others may ask about them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Deref;
@@ -24,12 +24,15 @@ use super::roster::{Roster, Seat, may_be_on};
 use crate::catalog::Oid;
 use crate::settings::Settings;
 use crate::system::Survey;
-use crate::{Query, Script, Session, SqlEngine, error, job};
+use crate::{Query, Script, Session, SqlEngine, StatementTotals, error, job};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Sessions {
     pub(super) client: Client,
+    pub(super) engine: SqlEngine,
+    /// Whether that task is running.
+    pub(super) logs_lock_waits: Cell<bool>,
     spawn: Box<dyn Fn(Task<()>)>,
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
     pub(crate) roster: Arc<Roster>,
@@ -93,6 +96,10 @@ pub(crate) enum Request {
     Describe(BTreeSet<u32>),
     /// Since cluster version 4.
     PartitionSizes,
+    /// Since cluster version 4.
+    Statistics,
+    /// Since cluster version 4.
+    ResetStatistics,
 }
 
 impl Sessions {
@@ -111,6 +118,8 @@ impl Sessions {
             roster,
             keeper,
             last_survey: RefCell::default(),
+            engine: engine.clone(),
+            logs_lock_waits: Cell::default(),
         });
         engine.serve_sessions(&sessions);
         sessions
@@ -191,6 +200,28 @@ impl Sessions {
 
     pub(crate) async fn partition_sizes(&self) -> (Vec<(NodeId, (PartitionId, usize))>, usize) {
         self.gather_all(&Request::PartitionSizes).await
+    }
+
+    /// Also counts the nodes that did not answer.
+    pub(crate) async fn statement_totals(&self) -> (Vec<StatementTotals>, usize) {
+        /// Their answers are large, and are added up as they come.
+        const NODES_AT_ONCE: usize = 8;
+        let (mut sums, mut silent) = (FxHashMap::<_, StatementTotals>::default(), 0);
+        for nodes in self.nodes_for(None).chunks(NODES_AT_ONCE) {
+            let (all, more) =
+                self.gather::<StatementTotals>(nodes.to_vec(), &Request::Statistics).await;
+            silent += more;
+            for (_, totals) in all {
+                sums.entry(totals.key).and_modify(|sum| sum.add(&totals)).or_insert(totals);
+            }
+        }
+        (sums.into_values().collect(), silent)
+    }
+
+    /// Returns how many nodes did not answer.
+    pub(crate) async fn reset_statistics(&self) -> usize {
+        let answers = self.ask_all::<()>(self.nodes_for(None), &Request::ResetStatistics).await;
+        answers.iter().filter(|it| it.is_none()).count()
     }
 
     pub(super) async fn gather_all<T: DeserializeOwned>(
@@ -305,6 +336,11 @@ impl Sessions {
                 return job::encode(&Vec::from_iter(backends.map(|it| it.activity())));
             }
             Request::PartitionSizes => return job::encode(&self.client.partition_sizes()),
+            Request::Statistics => return job::encode(&self.engine.statistics().totals()),
+            Request::ResetStatistics => {
+                self.engine.statistics().reset();
+                None
+            }
             Request::Time => return job::encode(&now()),
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {

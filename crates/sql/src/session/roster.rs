@@ -25,7 +25,7 @@ struct Pids {
 
 /// A pid that no other session of the node has, until this is dropped.
 pub struct Seat {
-    pub(super) pid: u32,
+    pub pid: u32,
     roster: Arc<Roster>,
 }
 

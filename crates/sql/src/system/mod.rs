@@ -6,6 +6,7 @@ mod cluster;
 mod dump;
 mod replication;
 mod session;
+mod statements;
 mod waits;
 
 use std::rc::Rc;
@@ -47,6 +48,7 @@ async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {
         }
         Live::LockWaits => Box::pin(waits::lock_waits(run)).await?,
         Live::PartitionSizes => Box::pin(cluster::partition_sizes(run)).await?,
+        Live::Statements => Box::pin(statements::statements(run)).await?,
         Live::InDoubt => cluster::in_doubt(run),
         Live::HotRows => cluster::hot_rows(run),
         Live::Expiry => cluster::expiry(run),

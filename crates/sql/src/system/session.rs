@@ -87,6 +87,10 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         }
         Function::BlockingPids => return waits::blocking_pids(run, first as u32).await,
         Function::Outcome => return final_outcome(run, text(0)).await,
+        Function::ResetStatistics => {
+            run.require_superuser("reset the statistics")?;
+            warn_of_silence(run, "statistics", run.sessions()?.reset_statistics().await)?;
+        }
         Function::ClearSnapshot => {}
     }
     Ok("".into())

@@ -101,9 +101,7 @@ pub fn row_locks(run: &Run, waits: &Waits) -> Vec<Record> {
     let (schema, mut records) = (&run.database().schema, Vec::new());
     for Blocked { partition, wait: wait @ LockWait { space, key, .. }, blockers } in &waits.all {
         let page = rows.binary_search(&(partition, *space, key)).unwrap_or_default();
-        let mut tables = schema.tables.values();
-        let table = tables
-            .find(|it| it.space == *space || it.indexes.iter().any(|it| it.space == Some(*space)));
+        let table = schema.table_with_space(*space);
         let holders = blockers.iter().filter_map(|it| Some((&it.attempt, it.holds?, true)));
         for (attempt, mode, is_granted) in holders.chain([(&wait.attempt, wait.mode, false)]) {
             records.extend(shown.insert((page, attempt, is_granted)).then(|| record! {

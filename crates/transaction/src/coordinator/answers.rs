@@ -93,6 +93,7 @@ impl State {
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
+            (ToCoordinator::LockNews(news), _) => attempt.on_lock_news(*news),
             (ToCoordinator::RunsLong, _) => self.check_long_run(id),
             (ToCoordinator::Part(part), _) => self.on_part(from, id, partition, part),
             (ToCoordinator::AfterParts { length, done, publishes }, _) => {

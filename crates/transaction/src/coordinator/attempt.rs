@@ -45,6 +45,7 @@ pub(crate) struct Attempt {
     pub age: Age,
     /// See `Txn::set_label`.
     pub label: u32,
+    pub account: Option<crate::Account>,
     /// None for an interactive transaction, until it commits.
     pub coordinator: Option<PartitionId>,
     pub policy: Policy,
@@ -70,6 +71,7 @@ pub(crate) struct Rare {
     pub confirmations: Confirmations,
     pub shares: ShareUse,
     pub probes: WideProbes,
+    pub deadlock: crate::DeadlockRows,
     pub engine_locks: EngineLocks,
     pub long_run: LongRun,
     pub giving_way: GivingWay,
@@ -89,6 +91,7 @@ impl Attempt {
             phase: Phase::Running,
             age,
             label: 0,
+            account: None,
             coordinator,
             policy: Policy::default(),
             started_at,

@@ -37,6 +37,8 @@ pub struct Interactive {
     is_published: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
     handed_off: Option<Box<Attempt>>,
+    /// After a step has failed with [`Abort::Deadlock`].
+    pub deadlock: Option<crate::DeadlockRows>,
 }
 
 /// Aborts an attempt if it is dropped.
@@ -63,6 +65,7 @@ impl Interactive {
             is_locked_for_commit: false,
             is_published: false,
             handed_off: None,
+            deadlock: None,
         }
     }
 
@@ -127,6 +130,11 @@ impl Interactive {
                 txn.step(job.as_deref(), finish).await
             };
             let result = step.await;
+            if matches!(result, Err(Abort::Deadlock)) {
+                let mut state = self.shared.state();
+                let rare = state.attempts.get_mut(&txn.attempt).and_then(|it| it.rare_mut());
+                self.deadlock = rare.map(|it| std::mem::take(&mut it.deadlock));
+            }
             if txn.with_attempt(|attempt, _| attempt.forfeits_age()) == Ok(true) {
                 self.age = self.shared.state().new_block_age();
             }

@@ -32,6 +32,7 @@ use crate::locks::Owner;
 use crate::message::{Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
 use crate::timeouts::{POLL, wounding_limit, yielding_limit};
+use crate::txn::account::LockNews;
 
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
@@ -81,6 +82,16 @@ impl State {
             && primary.locks.holds_nothing(initiator.attempt)
         {
             return;
+        }
+        if let Some((wanted, _)) = primary.locks.wanted_by(initiator.attempt).filter(|_| round == 0)
+        {
+            // No client hears of the others' deadlocks.
+            let holders = primary.locks.holders_blocking(initiator.attempt).take(FAN_OUT);
+            let blocks = holders.filter(|it| !primary.branches[it].policy.is_cheap_to_retry);
+            let news = blocks.map(|it| (it, LockNews::Awaited(wanted.start().clone())));
+            for (holder, news) in Vec::from_iter(news) {
+                self.tell_of_lock(partition, holder, news);
+            }
         }
         self.on_probe(
             partition,

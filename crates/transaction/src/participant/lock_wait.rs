@@ -20,6 +20,7 @@ use crate::last_agent::loans::Loan;
 use crate::locks::{Grant, IfBlocked, LockMode, Owner, Target, without_claims};
 use crate::message::WaitId;
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK, commit_time};
+use crate::txn::account::LockNews;
 use crate::{Abort, Engine, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// So many rounds of probes follow each other closely, which is for about 200 ms.
@@ -413,10 +414,17 @@ impl Txn {
             })?;
             round = round.checked_add(u8::from(now >= probes_from)).unwrap_or(EAGER_ROUNDS);
         };
-        self.with_primary(|primary, _| {
-            primary.branch(self.attempt).wait = None;
+        let news = self.with_primary(|primary, replication| {
+            let wait = primary.branch(self.attempt).wait.take();
+            let wanted =
+                primary.locks.wanted_by(self.attempt).filter(|_| result == Err(Abort::Deadlock));
+            let victim = wanted.map(|(target, _)| LockNews::Victim(target.start().clone()));
             primary.unlock_after(self.attempt, usize::MAX);
+            [wait.map(|it| LockNews::Waited(replication.now() - it.since)), victim]
         })?;
+        for news in news.into_iter().flatten() {
+            self.shared.state().tell_of_lock(self.partition(), self.attempt, news);
+        }
         result
     }
 

@@ -1,5 +1,6 @@
 //! A job's handle on its transaction.
 
+pub mod account;
 pub mod calls;
 pub mod commands;
 pub mod deferred;

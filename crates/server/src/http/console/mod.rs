@@ -5,6 +5,8 @@
 //! size of the cluster, so neither many viewers nor many nodes can swamp this one.
 
 mod events;
+mod past;
+mod statements;
 mod stats;
 #[cfg(test)]
 mod tests;
@@ -28,6 +30,7 @@ use crate::node::Handle;
 use stats::NodeStats;
 use view::{Round, Watch};
 
+const PAST: &str = "/console/past";
 const NODE_STATS: &str = "/console/stats";
 /// A node that takes longer is shown as down. Any more, and one paused node would slow the page.
 const TIMEOUT: Duration = Duration::from_millis(900);
@@ -55,7 +58,9 @@ struct Console {
     latest: Option<(Bytes, Instant)>,
 }
 
-pub fn routes(credentials: Option<Credentials>) -> Router<Handle> {
+pub fn routes(node: &Handle, credentials: Option<Credentials>) -> Router<Handle> {
+    let past = Arc::<Mutex<past::Past>>::default();
+    tokio::spawn(past::keep(node.clone(), past.clone()));
     let (api, watch) = (Api::with_credentials(None, TIMEOUT), Watch::default());
     let console = Console { api, credentials, api_credentials: Weak::new(), watch, latest: None };
     let console = Arc::new(Mutex::new(console));
@@ -65,6 +70,10 @@ pub fn routes(credentials: Option<Credentials>) -> Router<Handle> {
             get(async |State(node): State<Handle>| {
                 Json(node.gather(NodeStats::take, NodeStats::merge).await)
             }),
+        )
+        .route(
+            PAST,
+            get(move || std::future::ready(Json(past.lock().expect("a panic aborts").clone()))),
         )
         .route("/console/view", get(move |State(node)| view(node, console.clone())));
     for (path, kind, text) in FILES {
@@ -80,6 +89,10 @@ async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
     let look = move || console.lock().expect("a panic aborts").look(&node, status);
     let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");
     ([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], json)
+}
+
+fn unix_millis() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl Console {
@@ -101,12 +114,18 @@ impl Console {
         let is_held_up =
             all_stats.iter().flatten().any(|it| it.longest_lock_wait >= waits::LONG_WAIT);
         let mut view = self.watch.see(Round {
-            at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            at: unix_millis(),
             source: status.profile.name,
             refresh_ms,
             partition_count: status.partition_count,
-            nodes: members.into_iter().zip(all_stats).collect(),
+            nodes: members.iter().cloned().zip(all_stats).collect(),
         });
+        if view.history.is_empty() {
+            let pasts = for_all(&members, |m| {
+                self.api.get(&m.profile.http_address, PAST).unwrap_or_default()
+            });
+            view.history = self.watch.recall(&pasts);
+        }
         if is_held_up {
             view.queues = tokio::runtime::Handle::current().block_on(node.inquire(waits::survey));
         }

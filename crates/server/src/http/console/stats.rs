@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{CopyStatus, Resilience};
 
+use super::statements;
 use crate::http::add_counts;
 use crate::node::Shard;
 
@@ -28,6 +29,8 @@ pub struct NodeStats {
     pub resilience: Option<Resilience>,
     #[serde(default)]
     pub longest_lock_wait: Duration,
+    #[serde(default)]
+    pub statements: statements::Counts,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -40,7 +43,7 @@ pub struct HotRow {
 
 impl NodeStats {
     pub fn take(shard: &Shard) -> NodeStats {
-        let (node, sql) = (shard.node(), shard.frontend.metrics());
+        let node = shard.node();
         let status = node.status();
         let mut hot: Vec<_> = node.activity().into_iter().flat_map(|seen| seen.hot_rows).collect();
         hot.sort_by_key(|row| Reverse(row.meetings_per_second));
@@ -54,18 +57,28 @@ impl NodeStats {
                 rate: row.meetings_per_second,
             })
         });
-        let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
         NodeStats {
-            incarnation: node.hello().incarnation.0,
-            millis: shard.driver.uptime().as_millis() as u64,
-            commits: sql.committed,
-            refusals: sql.refused,
             failovers: node.counts().get("failover").copied().unwrap_or(0),
-            waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,
             resilience: node.resilience(),
             longest_lock_wait: node.client().longest_lock_wait(),
+            statements: statements::counts_of(shard),
+            ..NodeStats::counts(shard)
+        }
+    }
+
+    /// Only what the plots need.
+    pub fn counts(shard: &Shard) -> NodeStats {
+        let sql = shard.frontend.metrics();
+        let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
+        NodeStats {
+            incarnation: shard.node().hello().incarnation.0,
+            millis: shard.driver.uptime().as_millis() as u64,
+            commits: sql.committed,
+            refusals: sql.refused,
+            waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
+            ..NodeStats::default()
         }
     }
 
@@ -76,6 +89,7 @@ impl NodeStats {
         self.failovers += other.failovers;
         self.waits = add_counts(self.waits, other.waits);
         self.longest_lock_wait = self.longest_lock_wait.max(other.longest_lock_wait);
+        self.statements = statements::add(self.statements, other.statements);
         self.copies.extend(other.copies);
         self.copies.sort_by_key(|copy| copy.partition);
         self.hot_rows.extend(other.hot_rows);

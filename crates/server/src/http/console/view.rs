@@ -7,10 +7,11 @@ use serde::Serialize;
 use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId, Resilience};
 
 use super::events::{self, Event};
+use super::past::{KEPT_MS, Past};
+use super::statements::{Recent, Statement};
 use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
 use super::waits::Queue;
 
-const SAMPLES_KEPT: usize = 180;
 const EVENTS_KEPT: usize = 100;
 /// After this long unwatched, a difference between rounds would say little about the present.
 const LONGEST_GAP_MS: u64 = 90_000;
@@ -60,6 +61,7 @@ pub struct View {
     pub history: VecDeque<Sample>,
     hot_rows: Vec<HotRow>,
     pub queues: Vec<Queue>,
+    statements: Vec<Statement>,
     /// The newest first.
     pub events: VecDeque<Event>,
 }
@@ -102,6 +104,7 @@ pub struct Watch {
     /// Where each partition was last drawn.
     primaries: BTreeMap<PartitionId, NodeId>,
     changes: events::Changes,
+    statements: Recent,
     history: VecDeque<Sample>,
     events: VecDeque<Event>,
 }
@@ -111,6 +114,11 @@ impl Watch {
         if round.at.abs_diff(self.last_at) > LONGEST_GAP_MS {
             *self = Watch { events: std::mem::take(&mut self.events), ..Watch::default() };
         }
+        self.statements.begin_round(if self.all_stats.is_empty() {
+            0
+        } else {
+            round.at.saturating_sub(self.last_at)
+        });
         self.last_at = round.at;
         // Shorter names first, which puts node-9 before node-10.
         round
@@ -190,44 +198,62 @@ impl Watch {
             history: self.history.clone(),
             hot_rows,
             queues: Vec::new(),
+            statements: self.statements.costliest(),
             events: self.events.clone(),
         }
     }
 
     /// Adds to the history, and returns each node's commits a second.
     fn sample(&mut self, round: &Round) -> Vec<f32> {
-        let (mut commits, mut refusals, mut waits) =
-            (vec![0.0; round.nodes.len()], 0.0, BTreeMap::new());
-        for ((member, stats), commits) in round.nodes.iter().zip(&mut commits) {
-            let (Some(now), Some(then)) = (stats, self.all_stats.get(&member.profile.id())) else {
-                continue;
-            };
+        let pairs = round
+            .nodes
+            .iter()
+            .map(|(member, stats)| self.all_stats.get(&member.profile.id()).zip(stats.as_ref()));
+        for (then, now) in pairs.clone().flatten() {
+            self.statements.see(&then.statements, &now.statements);
+        }
+        let (sample, commits) = Sample::between(round.at, pairs);
+        self.history.extend((!self.all_stats.is_empty()).then_some(sample));
+        self.history.retain(|it| it.at + KEPT_MS > round.at);
+        commits
+    }
+
+    /// Fills an empty history from what the nodes have kept.
+    pub fn recall(&mut self, pasts: &[Past]) -> VecDeque<Sample> {
+        let times = BTreeSet::from_iter(pasts.iter().flat_map(|past| past.keys().copied()));
+        let steps = times.iter().zip(times.iter().skip(1)).map(|(from, to)| {
+            Sample::between(*to, pasts.iter().map(|past| past.get(from).zip(past.get(to)))).0
+        });
+        self.history = steps.filter(|it| it.at <= self.last_at).collect();
+        self.history.clone()
+    }
+}
+
+impl Sample {
+    /// From each node's earlier and later stats. Also returns each one's commits a second.
+    fn between<'a>(
+        at: u64,
+        nodes: impl Iterator<Item = Option<(&'a NodeStats, &'a NodeStats)>>,
+    ) -> (Sample, Vec<f32>) {
+        let (mut refusals, mut waits) = (0.0, BTreeMap::new());
+        let commits = Vec::from_iter(nodes.map(|pair| {
             // A node that has restarted counts from zero again.
-            if now.incarnation != then.incarnation || now.millis <= then.millis {
-                continue;
-            }
+            let pair = pair.filter(|(then, now)| {
+                now.incarnation == then.incarnation && now.millis > then.millis
+            });
+            let Some((then, now)) = pair else { return 0.0 };
             let rate = |new: u64, old| {
                 1000.0 * new.saturating_sub(old) as f32 / (now.millis - then.millis) as f32
             };
-            *commits = rate(now.commits, then.commits);
             refusals += rate(now.refusals, then.refusals);
             for (bound, count) in &now.waits {
                 *waits.entry(*bound).or_default() +=
                     count.saturating_sub(*then.waits.get(bound).unwrap_or(&0));
             }
-        }
-        if !self.all_stats.is_empty() {
-            let (p50_ms, p99_ms) = (percentile_ms(&waits, 50), percentile_ms(&waits, 99));
-            self.history.push_back(Sample {
-                at: round.at,
-                commits: commits.iter().sum(),
-                refusals,
-                p50_ms,
-                p99_ms,
-            });
-            self.history.drain(..self.history.len().saturating_sub(SAMPLES_KEPT));
-        }
-        commits
+            rate(now.commits, then.commits)
+        }));
+        let (p50_ms, p99_ms) = (percentile_ms(&waits, 50), percentile_ms(&waits, 99));
+        (Sample { at, commits: commits.iter().sum(), refusals, p50_ms, p99_ms }, commits)
     }
 }
 

@@ -102,10 +102,11 @@ impl Machine<'_> {
                 Instruction::BranchIfNoRow(to) => jump_if!(self.count == 0, to),
                 Instruction::Fail(ref error) => return Err((**error).clone().into()),
 
-                Instruction::Begin { work, needs, .. } => {
+                Instruction::Begin { fragment, work, needs, is_tallied } => {
                     if self.run.is_tired(work as usize) || !self.call.settled.includes(needs) {
                         return Ok(Break::Wait);
                     }
+                    self.begin_tally(fragment, is_tallied);
                 }
                 Instruction::Enter { route, locks, otherwise } => {
                     self.count = 0;

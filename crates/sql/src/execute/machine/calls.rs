@@ -180,7 +180,7 @@ impl Machine<'_> {
         let basis = self.call.basis.clone();
         let _latest = (!function.routine.is_stable).then(|| run.see_latest());
         let body = Body::Function(function);
-        let callee = Activation { body, position: 0, settled, basis, rare: None };
+        let callee = Activation { body, position: 0, settled, basis, rare: None, stopwatch: None };
         self.callers.push(Caller {
             call: replace(&mut self.call, callee),
             registers: replace(self.frame.registers_mut(), registers),
@@ -213,6 +213,7 @@ impl Machine<'_> {
 
     #[inline(never)]
     pub(super) fn leave_call(&mut self, returned: Option<Operand>, code: &Code) -> Break {
+        self.end_tally();
         let result = match returned {
             Some(value) if !self.function().routine.returns_set => copy(self.get(value, code)),
             _ => self.implied_result(),

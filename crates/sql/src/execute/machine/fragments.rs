@@ -27,8 +27,29 @@ impl Machine<'_> {
         }
     }
 
+    #[inline(always)]
+    pub(super) fn begin_tally(&mut self, fragment: u32, is_tallied: bool) {
+        self.end_tally();
+        if is_tallied {
+            let fragment = &self.function().program.fragments[fragment as usize];
+            self.call.stopwatch = self.run.tally(&fragment.bookmark, &fragment.sql, false).sample();
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn end_tally(&mut self) {
+        if let Some(mut stopwatch) = self.call.stopwatch.take() {
+            stopwatch.rows = self.count;
+        }
+    }
+
     /// For a fragment that is not settled, or that must pause first.
-    pub(super) async fn begin(&mut self, fragment: u32, needs: Settled) -> Flow<()> {
+    pub(super) async fn begin(
+        &mut self,
+        fragment: u32,
+        needs: Settled,
+        is_tallied: bool,
+    ) -> Flow<()> {
         breathe!(self.run, 0);
         if self.follow_schema()? {
             return Ok(());
@@ -37,6 +58,7 @@ impl Machine<'_> {
         if !self.run.is_watched() {
             self.call.settled = self.call.settled.with(needs);
         }
+        self.begin_tally(fragment, is_tallied);
         self.call.position += 1;
         Ok(())
     }

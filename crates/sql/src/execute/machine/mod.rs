@@ -82,6 +82,8 @@ struct Activation<'a> {
     settled: Settled,
     basis: Basis,
     rare: Option<Box<Rare<'a>>>,
+    /// For the fragment at hand, if that is being timed.
+    stopwatch: Option<Box<crate::statistics::Stopwatch>>,
 }
 
 #[derive(Default)]
@@ -128,7 +130,9 @@ impl Run {
     pub(super) fn admit(&self, code: Option<&Code>, needs: &[Need]) -> Result<Settled> {
         match code {
             Some(code) if self.settle(code) => Ok(code.certain),
-            _ => self.require(needs).map(|()| Settled::CURRENT),
+            _ if self.is_coordinator => self.require(needs).map(|()| Settled::CURRENT),
+            // Its coordinator has told the audit log.
+            _ => self.check_rights(self.current_role(), needs).map(|()| Settled::CURRENT),
         }
     }
 
@@ -206,7 +210,7 @@ impl<'a> Machine<'a> {
         Machine {
             run,
             frame: run.frame(variables),
-            call: Activation { body, position: 0, settled, basis, rare: None },
+            call: Activation { body, position: 0, settled, basis, rare: None, stopwatch: None },
             callers: SmallVec::new(),
             bytes,
             key_length: 0,
@@ -259,7 +263,9 @@ impl<'a> Machine<'a> {
                 self.then_next(async move |it| it.wait_for_lock(space).await)
             }
             Instruction::Read(lookup) => self.then_next(async |it| it.wait_to_read(lookup).await),
-            &Instruction::Begin { fragment, needs, .. } => Box::pin(self.begin(fragment, needs)),
+            &Instruction::Begin { fragment, needs, is_tallied, .. } => {
+                Box::pin(self.begin(fragment, needs, is_tallied))
+            }
             &Instruction::NextRow { end } => Box::pin(self.next_row(end)),
             // It is run again.
             Instruction::Round { .. } => run.pause(),

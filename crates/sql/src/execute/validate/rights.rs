@@ -239,6 +239,14 @@ impl Run {
 
     #[inline]
     pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
+        if crate::audit::is_on() {
+            self.audit_uses(needs);
+        }
+        self.check_rights(role, needs)
+    }
+
+    #[inline]
+    pub(crate) fn check_rights(&self, role: Oid, needs: &[Need]) -> Result<()> {
         self.rely_on(definers_of(role, needs));
         if role == SUPERUSER_ID || needs.is_empty() {
             return Ok(());

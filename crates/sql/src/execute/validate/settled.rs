@@ -127,7 +127,10 @@ impl Run {
     fn check_in_advance(&self, code: &Code, role: Oid) -> Option<Definers> {
         let (rights, needs) = (self.view.unscoped().rights(role), &code.certain_needs);
         let numbers = in_order(definers_of(role, needs).map(Definer::number).collect());
-        let definers = needs.iter().all(|&need| rights.has(need)).then_some(numbers);
+        // The audit log is told by each statement's own check.
+        let is_audited = |need| crate::audit::is_on() && self.view.unscoped().is_audited(need);
+        let definers =
+            needs.iter().all(|&need| rights.has(need) && !is_audited(need)).then_some(numbers);
         let mut known = code.definers.borrow_mut();
         known.truncate(MOST_ROLES - 1);
         known.insert(0, (role, definers.clone()));

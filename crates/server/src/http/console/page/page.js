@@ -52,6 +52,17 @@ function drawQueues(queues) {
     ])));
 }
 
+function drawStatements(statements) {
+  const rows = statements.map(({ text, share, calls_a_second, mean_ms, errors_a_second }) =>
+    element("tr", [
+      Object.assign(element("td", element("code", text)), { title: text }),
+      number(`${whole(100 * share)}%`),
+      ...[calls_a_second, mean_ms, errors_a_second].map((value) => number(brief(value))),
+    ]));
+  const none = element("tr", element("td", element("small", "None has ended since the console was opened.")));
+  byId("statements").replaceChildren(...(rows.length ? rows : [none]));
+}
+
 function draw(view) {
   const { nodes, partition_count: all, serving, stalled, replicated } = view;
   const down = nodes.filter((node) => node.state === "down").length;
@@ -78,6 +89,7 @@ function draw(view) {
   drawPlot(byId("latency"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
   drawMap(nodes);
   drawQueues(view.queues);
+  drawStatements(view.statements);
 
   byId("hot-rows").replaceChildren(...view.hot_rows.map(({ table, key, node, rate }) => {
     const row = element("li", [element("b", table), element("span", key), element("small", node), whole(rate)]);

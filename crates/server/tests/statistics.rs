@@ -1,0 +1,193 @@
+//! What is slow, and who did what. Neither answer has a constant or a parameter in it.
+
+use std::thread::scope;
+
+use crate::harness::{Cluster, eventually};
+use crate::sessions::{ask, log_in, wait_in};
+
+const SCHEMA: &str = "CREATE TABLE cards (id int PRIMARY KEY, pin text); INSERT INTO cards SELECT generate_series(1, 50);
+    CREATE FUNCTION set_pin(card int, new_pin text) RETURNS void LANGUAGE plpgsql AS
+        $$ BEGIN UPDATE cards SET pin = new_pin WHERE id = card; END $$;
+    CREATE USER gate PASSWORD 'pw'; GRANT ALL ON cards TO gate";
+
+#[test]
+fn statements_are_summed_over_the_cluster() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    ask(&mut admin, SCHEMA);
+    ask(&mut admin, "CREATE EXTENSION pg_stat_statements");
+    assert_eq!(ask(&mut admin, "SELECT pg_stat_statements_reset()"), "");
+    for node in 0..3 {
+        let mut client = cluster.connect(node);
+        for card in 1..=10 {
+            ask(&mut client, &format!("SELECT set_pin({card}, 'secret')"));
+            client.execute("SELECT set_pin($1, $2)", &[&card, &"secret"]).unwrap();
+        }
+        assert_eq!(ask(&mut client, "INSERT INTO cards VALUES (1)"), "23505");
+    }
+    ask(&mut admin, "BEGIN; SELECT FROM cards WHERE id = 2 FOR UPDATE");
+    let waiter = wait_in(
+        cluster.connect(1),
+        "DELETE FROM cards WHERE id = 2",
+        "tuple",
+        &mut cluster.connect(2),
+    );
+    ask(&mut admin, "COMMIT");
+    waiter();
+
+    let mut of = |query: &str, columns: &str| {
+        ask(
+            &mut admin,
+            &format!("SELECT {columns} FROM pg_stat_statements WHERE query = '{query}'"),
+        )
+    };
+    assert_eq!(
+        of(
+            "SELECT set_pin($1, $2)",
+            "toplevel, calls, rows, partitions >= 60, p99_exec_time >= mean_exec_time"
+        ),
+        "t|60|60|t|t"
+    );
+    assert_eq!(
+        of(
+            "UPDATE cards SET pin = new_pin WHERE id = card",
+            "toplevel, calls, rows, total_exec_time > 0"
+        ),
+        "f|60|60|t"
+    );
+    assert_eq!(of("INSERT INTO cards VALUES ($1)", "calls, errors, rows"), "3|3|0");
+    assert_eq!(
+        of(
+            "DELETE FROM cards WHERE id = $1",
+            "lock_waits, lock_wait_time BETWEEN 0.001 AND total_exec_time"
+        ),
+        "1|t"
+    );
+    let mut gate = log_in(&cluster, "gate");
+    assert_eq!(
+        ask(&mut gate, "SELECT DISTINCT query FROM pg_stat_statements"),
+        "<insufficient privilege>"
+    );
+    assert_eq!(ask(&mut gate, "SELECT pg_stat_statements_reset()"), "42501");
+}
+
+#[test]
+fn slow_statements_and_long_waits_are_logged_if_a_superuser_says_so() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    ask(&mut admin, SCHEMA);
+    assert_eq!(
+        ask(
+            &mut admin,
+            "ALTER ROLE gate SET log_min_duration_statement = '500ms'; ALTER ROLE gate SET log_lock_waits = on"
+        ),
+        ""
+    );
+    let mut gate = log_in(&cluster, "gate");
+    assert_eq!(ask(&mut gate, "SET log_lock_waits = off"), "42501");
+    ask(&mut gate, "ALTER ROLE gate RESET ALL");
+    let holder = ask(
+        &mut admin,
+        "BEGIN; UPDATE cards SET pin = 'secret' WHERE id = 2; SELECT pg_backend_pid()",
+    );
+    let waiter = wait_in(
+        log_in(&cluster, "gate"),
+        "SELECT set_pin(2, 'secret')",
+        "tuple",
+        &mut cluster.connect(2),
+    );
+    let has_line = |words: &[&str]| {
+        cluster.messages(1).lines().any(|line| words.iter().all(|it| line.contains(it)))
+    };
+    eventually("the wait is logged", || {
+        has_line(&["still waiting", "cards", &format!("holder_pid={holder}")])
+    });
+    ask(&mut admin, "COMMIT");
+    waiter();
+    assert!(
+        has_line(&["a slow statement", "gate", "SELECT set_pin($1, $2)"]) && !has_line(&["secret"])
+    );
+}
+
+#[test]
+fn a_deadlocks_error_names_its_rows() {
+    let cluster = Cluster::start(3);
+    ask(&mut cluster.connect(0), SCHEMA);
+    let mut clients = [0, 2].map(|node| cluster.connect(node));
+    for (client, card) in clients.iter_mut().zip([1, 2]) {
+        ask(client, &format!("BEGIN; DELETE FROM cards WHERE id = {card}"));
+    }
+    let details = scope(|scope| {
+        let threads = Vec::from_iter(clients.iter_mut().zip([2, 1]).map(|(client, card)| {
+            scope.spawn(move || {
+                let error =
+                    client.batch_execute(&format!("DELETE FROM cards WHERE id = {card}")).err()?;
+                Some((card, error.as_db_error().unwrap().detail().map(String::from)))
+            })
+        }));
+        Vec::from_iter(threads.into_iter().filter_map(|it| it.join().unwrap()))
+    });
+    let [(card, Some(detail))] = &details[..] else { panic!("{details:?}") };
+    let other = 3 - card;
+    assert_eq!(
+        *detail,
+        format!(
+            "The transaction waited for (id = {card}) in cards, while others waited for its (id = {other}) in cards."
+        )
+    );
+}
+
+#[test]
+fn the_audit_log_has_logins_definitions_and_the_uses_of_chosen_tables() {
+    let cluster = Cluster::start_with(3, &["--", "--audit-log"]);
+    let mut admin = cluster.connect(0);
+    ask(&mut admin, SCHEMA);
+    let more = "CREATE VIEW masked AS SELECT id FROM cards; CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE TABLE uses (card int PRIMARY KEY REFERENCES cards ON DELETE CASCADE); INSERT INTO uses VALUES (49);
+        GRANT ALL ON masked, notes TO gate; CREATE USER hr PASSWORD 'secret';
+        CREATE ROLE shardline_audit; GRANT UPDATE, DELETE ON cards, uses TO shardline_audit";
+    assert_eq!(ask(&mut admin, more), "");
+    for user in ["hr", "secret"] {
+        let config =
+            format!("host=127.0.0.1 port={} user={user} password=wrong", cluster.sql_port(2));
+        assert!(postgres::Client::connect(&config, postgres::NoTls).is_err());
+    }
+    let mut gate = log_in(&cluster, "gate");
+    let statements = [
+        "INSERT INTO notes VALUES (1)",
+        "SELECT FROM cards WHERE id = 1",
+        "SELECT set_pin(1, 'secret')",
+        "DELETE FROM masked WHERE id = 50",
+        "DO $$ BEGIN EXECUTE 'DELETE FROM cards WHERE id = 49'; END $$",
+    ];
+    statements.into_iter().for_each(|sql| assert_eq!(ask(&mut gate, sql), ""));
+
+    let log = || {
+        let files =
+            (0..3).flat_map(|node| cluster.node_dir(node).join("audit").read_dir().unwrap());
+        String::from_iter(files.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()))
+    };
+    let summary = |line: &str| {
+        let event: serde_json::Value = serde_json::from_str(line).unwrap();
+        ["event", "user", "object", "statement"]
+            .map(|it| event[it].as_str().unwrap_or_default())
+            .join("|")
+    };
+    for wanted in [
+        "login|gate||",
+        "login_failed|hr||",
+        "login_failed|||",
+        "ddl|shardline||CREATE USER hr PASSWORD $1",
+        "update|gate|public.cards|SELECT set_pin($1, $2)",
+        "use|gate|public.cards|DELETE FROM masked WHERE id = $1",
+        "delete|gate|public.cards|DO $1",
+        "delete|gate|public.uses|DO $1",
+    ] {
+        eventually(wanted, || log().lines().any(|line| summary(line) == wanted));
+    }
+    assert!(
+        ["secret", "INTO notes", "SELECT FROM cards"].iter().all(|it| !log().contains(it)),
+        "{}",
+        log()
+    );
+}

@@ -1,0 +1,92 @@
+//! The audit log's events about statements.
+//!
+//! Each is written where its statement runs, before that has any effect. So none is missed if the
+//! client hangs up or its gateway fails, but a statement that is run again is logged again.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use shardline_value::{Context, Value};
+use tracing::Level;
+
+use crate::access::{Need, Privilege};
+use crate::execute::Run;
+use crate::parse::lexer::Lexer;
+use crate::parse::redacted;
+use crate::statistics::Tally;
+
+/// That of the `tracing` events which make up the log.
+pub const AUDIT_TARGET: &str = "audit";
+
+/// Statements that are run as changes of the schema are, but make none themselves.
+const HARMLESS_VERBS: &[&str] =
+    &["analyze", "discard", "do", "explain", "listen", "reset", "set", "unlisten", "vacuum"];
+
+/// A job's part.
+#[derive(Default)]
+pub(crate) struct AuditState {
+    /// The client's statement that is running.
+    statement: RefCell<Option<Rc<Tally>>>,
+    logged: RefCell<Vec<Need>>,
+}
+
+#[inline(always)]
+pub(crate) fn is_on() -> bool {
+    tracing::enabled!(target: AUDIT_TARGET, Level::INFO)
+}
+
+impl AuditState {
+    pub fn begin_statement(&self, statement: Rc<Tally>) {
+        self.statement.replace(Some(statement));
+        self.logged.borrow_mut().clear();
+    }
+}
+
+impl Run {
+    /// Logs each use of a chosen table, once for a client's statement.
+    #[inline(never)]
+    pub(crate) fn audit_uses(&self, needs: &[Need]) {
+        let database = self.database();
+        for &need in needs.iter().filter(|&&need| database.is_audited(need)) {
+            let state = self.audit.get_or_init(Box::default);
+            if state.logged.borrow().contains(&need) {
+                continue;
+            }
+            state.logged.borrow_mut().push(need);
+            let (schema, statement) = (&database.schema, state.statement.borrow());
+            let namespace = schema.namespace_of(need.0).map_or("", |it| schema.namespace_name(it));
+            let object = format!("{namespace}.{}", schema.kind_and_name(need.0).1);
+            let event = match need.1 {
+                Privilege::Nothing | Privilege::AnyChange | Privilege::AnyWrite => "use".into(),
+                privilege => privilege.name().to_ascii_lowercase(),
+            };
+            self.log_audit(&event, Some(&object), statement.as_ref().map(|it| it.text.as_str()));
+        }
+    }
+
+    pub(crate) fn audit_definition(&self, text: &str) {
+        if is_on() && Lexer::new(text).next().is_none_or(|verb| !verb.is_any(HARMLESS_VERBS)) {
+            self.log_audit("ddl", None, Some(&redacted(text)));
+        }
+    }
+
+    fn log_audit(&self, event: &str, object: Option<&str>, statement: Option<&str>) {
+        let started =
+            Value::TimestampTz(self.context().statement_start).to_text(&Context::default());
+        let (role, database, settings) =
+            (self.role_name(self.current_role()).ok(), self.database(), self.settings());
+        shardline_fiber::unbroken(|| {
+            tracing::info!(
+                target: AUDIT_TARGET,
+                event,
+                user = settings.user().name,
+                role,
+                database = database.schema.database_name(),
+                pid = Some(self.session.pid()).filter(|&pid| pid != 0),
+                statement_start = &*started,
+                object,
+                statement,
+            )
+        });
+    }
+}

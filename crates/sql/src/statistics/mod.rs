@@ -1,0 +1,263 @@
+//! What one shard has seen of each statement, for `pg_stat_statements` and the console.
+//!
+//! A client's statement is timed at its gateway, and charged for its partitions, reruns and lock waits
+//! where it runs. A function's statements are counted where they run. Reading the clock for each of
+//! those would cost a payment too much, so only a sample of them is timed.
+
+mod histogram;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+pub use histogram::Histogram;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shardline_transaction::{Account, Costs};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::catalog::Oid;
+use crate::execute::Run;
+use crate::parse::{Bookmark, redacted};
+use crate::{Reply, Script};
+
+/// Beyond it, the tenth that have taken the least time are forgotten.
+const MOST_TALLIES: usize = 1000;
+/// A function's statement is timed in its first so many calls, and then in one of so many.
+const ALWAYS_TIMED: u64 = 100;
+const CALLS_PER_SAMPLE: u64 = 31;
+
+/// Since cluster version 4.
+#[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct StatementKey {
+    /// A hash of its text without constants.
+    pub id: u64,
+    pub(crate) role: Oid,
+    pub(crate) database: Oid,
+    pub is_top_level: bool,
+}
+
+#[derive(Default)]
+pub struct Statistics {
+    tallies: RefCell<Vec<Rc<Tally>>>,
+    places: RefCell<FxHashMap<StatementKey, u32>>,
+}
+
+pub struct Tally {
+    key: StatementKey,
+    calls: Cell<u64>,
+    errors: Cell<u64>,
+    /// Of the calls that were timed.
+    rows: Cell<u64>,
+    pub(crate) account: Account,
+    times: RefCell<Histogram>,
+    pub text: String,
+}
+
+/// The sums of some tallies. Since cluster version 4.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct StatementTotals {
+    pub key: StatementKey,
+    pub text: String,
+    pub calls: u64,
+    pub errors: u64,
+    pub rows: u64,
+    pub costs: Costs,
+    pub times: Histogram,
+}
+
+/// Times a function's statement until it is dropped.
+pub(crate) struct Stopwatch {
+    tally: Rc<Tally>,
+    began: Instant,
+    pub rows: u64,
+}
+
+impl Statistics {
+    #[inline]
+    pub(crate) fn tally(
+        &self,
+        bookmark: &Bookmark,
+        text: &str,
+        (role, database): (Oid, Oid),
+        is_top_level: bool,
+    ) -> Rc<Tally> {
+        let (id, place) = bookmark.get();
+        let key = StatementKey { id, role, database, is_top_level };
+        let known = self.tallies.borrow().get(place as usize).filter(|it| it.key == key).cloned();
+        known.unwrap_or_else(|| self.find(bookmark, text, key))
+    }
+
+    #[inline(never)]
+    fn find(&self, bookmark: &Bookmark, text: &str, mut key: StatementKey) -> Rc<Tally> {
+        let is_known = self.places.borrow().contains_key(&key);
+        let text = (!is_known).then(|| shardline_fiber::unbroken(|| redacted(text)));
+        key.id = text.as_ref().map_or(key.id, |text| xxh3_64(text.as_bytes()));
+        let (tallies, places) = (&mut *self.tallies.borrow_mut(), &mut *self.places.borrow_mut());
+        if tallies.len() >= MOST_TALLIES && !places.contains_key(&key) {
+            tallies.sort_by_cached_key(|it| std::cmp::Reverse(it.weight()));
+            tallies.truncate(MOST_TALLIES * 9 / 10);
+            *places = tallies.iter().map(|it| it.key).zip(0..).collect();
+        }
+        let place = *places.entry(key).or_insert_with(|| {
+            let (calls, errors, rows, account, times) = Default::default();
+            tallies.push(Rc::new(Tally {
+                key,
+                calls,
+                errors,
+                rows,
+                account,
+                times,
+                text: text.unwrap_or_default(),
+            }));
+            tallies.len() as u32 - 1
+        });
+        bookmark.set((key.id, place));
+        tallies[place as usize].clone()
+    }
+
+    /// At its gateway. Statements that were sent together share their time equally.
+    #[inline]
+    pub fn record(&self, script: &Script, reply: &Reply, took: Duration) {
+        let (settings, ran) =
+            (&script.session.settings, script.len().min(reply.outcomes.len() + 1));
+        let each = if ran > 1 { took / ran as u32 } else { took };
+        for (number, query) in script.queries(0).take(ran).enumerate() {
+            let tally = self.tally(
+                &query.source.bookmark,
+                query.text(),
+                (settings.role().id, settings.database),
+                true,
+            );
+            let has_failed = number + 1 == ran && reply.error.is_some();
+            tally.record(
+                each,
+                reply.outcomes.get(number).filter(|_| !has_failed).map(|it| it.tag.count()),
+            );
+            if settings.log_min_duration.is_some_and(|least| took >= least) {
+                log_slow(script, &tally, took);
+            }
+        }
+    }
+
+    pub fn totals(&self) -> Vec<StatementTotals> {
+        self.tallies.borrow().iter().map(|it| it.totals()).collect()
+    }
+
+    /// Those of the clients' statements that have taken the most time.
+    pub fn costliest(&self, most: usize) -> Vec<StatementTotals> {
+        let tallies = self.tallies.borrow();
+        let mut own =
+            Vec::from_iter(tallies.iter().filter(|it| it.key.is_top_level && it.calls.get() > 0));
+        own.sort_by_key(|it| std::cmp::Reverse(it.times.borrow().sum()));
+        own.iter().take(most).map(|it| it.totals()).collect()
+    }
+
+    pub(crate) fn reset(&self) {
+        self.tallies.take();
+        self.places.take();
+    }
+}
+
+impl Run {
+    #[inline(always)]
+    pub(crate) fn tally(&self, bookmark: &Bookmark, text: &str, is_top_level: bool) -> Rc<Tally> {
+        let who = (self.current_role(), self.session.assigned().current.database);
+        self.engine.statistics().tally(bookmark, text, who, is_top_level)
+    }
+}
+
+#[cold]
+fn log_slow(script: &Script, tally: &Tally, took: Duration) {
+    tracing::info!(
+        duration_ms = took.as_micros() as f64 / 1000.0,
+        pid = script.session.pid,
+        user = script.session.settings.user().name,
+        statement = tally.text,
+        sent_together = Some(script.len()).filter(|&count| count > 1),
+        "a slow statement"
+    );
+}
+
+impl Tally {
+    /// With no count of rows if it has failed.
+    #[inline]
+    pub(crate) fn record(&self, took: Duration, rows: Option<u64>) {
+        self.calls.update(|it| it + 1);
+        self.errors.update(|it| it + u64::from(rows.is_none()));
+        self.add_sample(took, rows.unwrap_or(0));
+    }
+
+    #[inline]
+    fn add_sample(&self, took: Duration, rows: u64) {
+        self.rows.update(|it| it + rows);
+        self.times.borrow_mut().record(took);
+    }
+
+    /// Counts a call that begins now.
+    #[inline]
+    pub(crate) fn sample(self: Rc<Self>) -> Option<Box<Stopwatch>> {
+        let calls = self.calls.replace(self.calls.get() + 1);
+        (calls < ALWAYS_TIMED || calls.is_multiple_of(CALLS_PER_SAMPLE))
+            .then(|| Box::new(Stopwatch { tally: self, began: Instant::now(), rows: 0 }))
+    }
+
+    /// A shard that only runs a statement has no time for it, so each partition counts as some.
+    fn weight(&self) -> u128 {
+        self.times.borrow().sum().as_micros()
+            + 100 * u128::from(self.calls.get() + self.account.get().partitions)
+    }
+
+    fn totals(&self) -> StatementTotals {
+        let (calls, times) = (self.calls.get(), self.times.borrow());
+        let scale = calls as f64 / times.count().max(1) as f64;
+        StatementTotals {
+            key: self.key,
+            text: self.text.clone(),
+            calls,
+            errors: self.errors.get(),
+            rows: (self.rows.get() as f64 * scale).round() as u64,
+            costs: self.account.get(),
+            times: times.scaled(scale),
+        }
+    }
+}
+
+impl Drop for Stopwatch {
+    fn drop(&mut self) {
+        self.tally.add_sample(self.began.elapsed(), self.rows);
+    }
+}
+
+impl StatementTotals {
+    pub fn add(&mut self, other: &StatementTotals) {
+        self.calls += other.calls;
+        self.errors += other.errors;
+        self.rows += other.rows;
+        self.costs = self.costs + other.costs;
+        self.times.add(&other.times);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_of_new_statements_does_not_push_out_a_costly_one() {
+        let (statistics, bookmark, who) =
+            (Statistics::default(), Bookmark::default(), (Oid(10), Oid(1)));
+        for number in 0..3 * MOST_TALLIES {
+            statistics
+                .tally(&bookmark, "SELECT pay(1)", who, true)
+                .record(Duration::from_millis(1), Some(1));
+            let other = format!("SELECT * FROM t{number}");
+            statistics
+                .tally(&Bookmark::default(), &other, who, true)
+                .record(Duration::from_millis(2), None);
+        }
+        assert!(statistics.totals().len() <= MOST_TALLIES);
+        let first = &statistics.costliest(1)[0];
+        assert_eq!((first.text.as_str(), first.calls), ("SELECT pay($1)", 3 * MOST_TALLIES as u64));
+    }
+}

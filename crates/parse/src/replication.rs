@@ -10,9 +10,23 @@ use crate::{bail, boolean, error, refuse};
 
 pub enum ReplicationCommand {
     IdentifySystem,
-    CreateSlot { name: String, plugin: String, is_temporary: bool, snapshot: SlotSnapshot },
-    DropSlot { name: String, may_wait: bool },
-    Start { slot: String, position: Lsn, publications: Vec<String>, is_binary: bool },
+    CreateSlot {
+        name: String,
+        plugin: String,
+        is_temporary: bool,
+        snapshot: SlotSnapshot,
+    },
+    DropSlot {
+        name: String,
+        may_wait: bool,
+    },
+    Start {
+        slot: String,
+        position: Lsn,
+        publications: Vec<String>,
+        is_binary: bool,
+        has_messages: bool,
+    },
 }
 
 /// What becomes of the snapshot that a new slot goes on from.
@@ -120,15 +134,17 @@ impl Parser<'_> {
         let parts = std::iter::from_fn(|| self.0.next_if(|it| !it.is_any(&["(", ";"])));
         let position = String::from_iter(parts.map(|token| token.text)).parse()?;
         let (mut publications, mut is_binary, mut version) = (Vec::new(), false, None);
+        let mut has_messages = false;
         for (option, value) in self.options()? {
             match &*option {
                 "proto_version" => version = value.parse::<u32>().ok(),
                 "publication_names" => publications = names_in(&value),
+                "messages" => has_messages = boolean(&option, &value)?,
                 "binary" => is_binary = boolean(&option, &value)?,
                 // These allow messages that are never due: only commits are sent, and all are local.
                 "streaming" if value.eq_ignore_ascii_case("parallel") => {}
                 "origin" if ["any", "none"].iter().any(|it| value.eq_ignore_ascii_case(it)) => {}
-                "messages" | "streaming" | "two_phase" => _ = boolean(&option, &value)?,
+                "streaming" | "two_phase" => _ = boolean(&option, &value)?,
                 _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized pgoutput option: {option}"),
             }
         }
@@ -138,6 +154,6 @@ impl Parser<'_> {
                 "pgoutput needs publication_names, and a proto_version from 1 to 4"
             );
         }
-        Ok(ReplicationCommand::Start { slot, position, publications, is_binary })
+        Ok(ReplicationCommand::Start { slot, position, publications, is_binary, has_messages })
     }
 }

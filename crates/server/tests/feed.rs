@@ -1623,3 +1623,33 @@ fn without_tickets_commits_follow_clocks_that_agree() {
     // Its rows would take LSNs that other commits may have.
     assert_eq!(ask(client, "INSERT INTO t SELECT generate_series(-1050000, -1)"), "54000");
 }
+
+#[test]
+fn an_emitted_message_reaches_only_the_consumers_that_ask_for_messages() {
+    use std::io::Read;
+
+    use crate::wire::{self, Wire};
+
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (word text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    ["true", "false"].into_iter().for_each(|slot| create_slot(client, slot));
+    let emit = "SELECT pg_logical_emit_message(false, 'beat', 'one')";
+    client
+        .batch_execute(&format!("BEGIN; {emit}; ROLLBACK; {emit}; INSERT INTO t VALUES ('last')"))
+        .unwrap();
+    for (asks, wanted) in [("true", 1), ("false", 0)] {
+        let (mut wire, mut bytes) = (Wire::open(cluster.sql_port(1)), Vec::new());
+        wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0replication\0database\0\0"));
+        while wire.receive().unwrap() != "Ready I" {}
+        let options = format!("proto_version '1', publication_names 'p', messages '{asks}'");
+        wire.send(&wire::encode(&format!(
+            "Query START_REPLICATION SLOT {asks} LOGICAL 0/0 ({options})"
+        )));
+        while !bytes.ends_with(b"last") {
+            assert_eq!((&mut wire.stream).take(1).read_to_end(&mut bytes).unwrap(), 1);
+        }
+        let message = b"beat\0\0\0\0\x03one";
+        assert_eq!(bytes.windows(message.len()).filter(|it| it == message).count(), wanted);
+    }
+}

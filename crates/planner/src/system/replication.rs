@@ -14,6 +14,8 @@ pub enum Function {
     AdvanceSlot,
     CurrentPosition,
     TimeOfPosition,
+    /// Since cluster version 4.
+    EmitMessage,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -30,6 +32,11 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "pg_current_wal_lsn" | "pg_current_wal_flush_lsn" | "pg_current_wal_insert_lsn" => {
             (Function::CurrentPosition, &[&[]], Type::PG_LSN)
         }
+        "pg_logical_emit_message" => (
+            Function::EmitMessage,
+            &[&[Type::BOOL, Type::TEXT, Type::TEXT], &[Type::BOOL, Type::TEXT, Type::BYTEA]],
+            Type::PG_LSN,
+        ),
         "shardline_lsn_time" => (Function::TimeOfPosition, &[&[Type::PG_LSN]], Type::TIMESTAMPTZ),
         _ => (Function::DropSlot, &[], Type::VOID),
     };

@@ -97,10 +97,18 @@ impl Replication {
                     SqlError::unsupported("a change feed in another encoding than UTF8").into()
                 );
             }
-            ReplicationCommand::Start { slot, position, publications, is_binary } => {
+            ReplicationCommand::Start { slot, position, publications, is_binary, has_messages } => {
                 let subscriber = self.subscriber.as_deref();
-                stream_changes(pipeline, subscriber, &slot, position, publications, is_binary)
-                    .await?;
+                stream_changes(
+                    pipeline,
+                    subscriber,
+                    &slot,
+                    position,
+                    publications,
+                    is_binary,
+                    has_messages,
+                )
+                .await?;
                 pipeline.link.output.complete("COPY 0");
                 "START_REPLICATION"
             }

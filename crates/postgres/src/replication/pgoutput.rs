@@ -48,6 +48,13 @@ impl Encoder {
                 body.put_u64(lsn.0);
                 body.put_i64(time_of(*commit));
             }),
+            FeedMessage::Message { prefix, content } => frame(output, lsn, b'M', |body| {
+                const IS_TRANSACTIONAL: u8 = 1;
+                body.put_u8(IS_TRANSACTIONAL);
+                body.put_u64(lsn.0);
+                string(body, prefix);
+                with_length(body, 0, |body| body.put_slice(content));
+            }),
             FeedMessage::Row { relation, old, new } => {
                 self.describe(output, relation);
                 self.row(output, lsn, relation, old.as_deref(), new.as_deref());

@@ -50,6 +50,7 @@ pub async fn stream_changes(
     wanted: Lsn,
     publications: Vec<String>,
     is_binary: bool,
+    has_messages: bool,
 ) -> Handled {
     let (client, settings) =
         (&pipeline.session.frontend.client, &pipeline.session.settings.current);
@@ -66,7 +67,8 @@ pub async fn stream_changes(
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-        let feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+        let mut feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
+        feed.takes_messages = has_messages;
         Ok((slot, position, feed))
     };
     let (slot, position, feed) = wait(&mut watch(pipeline.link, backend, settings), start).await?;

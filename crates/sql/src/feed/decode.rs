@@ -30,6 +30,10 @@ pub enum FeedMessage {
         restarts_sequences: bool,
         cascades: bool,
     },
+    Message {
+        prefix: String,
+        content: Vec<u8>,
+    },
 }
 
 /// A subscriber is to be told of each new one, even if it equals the last.
@@ -147,6 +151,11 @@ impl Decoder {
             }
         }
         Ok((old.is_some() || new.is_some()).then_some(FeedMessage::Row { relation, old, new }))
+    }
+
+    pub fn message(&self, database: Oid, prefix: &str, content: &[u8]) -> Option<FeedMessage> {
+        (database == self.database.schema.database)
+            .then(|| FeedMessage::Message { prefix: prefix.into(), content: content.into() })
     }
 
     pub fn truncate(

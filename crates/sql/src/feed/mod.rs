@@ -67,6 +67,12 @@ pub enum Event<'a> {
         tables: Vec<Oid>,
         restarts_sequences: bool,
     },
+    /// From `pg_logical_emit_message`. Since cluster version 4.
+    Message {
+        database: Oid,
+        prefix: &'a str,
+        content: &'a Bytes,
+    },
 }
 
 #[derive(Deserialize, Serialize)]

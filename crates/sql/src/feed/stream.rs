@@ -25,6 +25,8 @@ pub struct FeedStream {
     publications: Publications,
     decoder: Decoder,
     open: Option<Open>,
+    /// Whether the consumer has asked for those of `pg_logical_emit_message`.
+    pub takes_messages: bool,
     /// The transaction that has last said that it is row expiry's.
     expiry: Option<u128>,
     /// All that is before this position has been given.
@@ -79,7 +81,16 @@ impl FeedStream {
             publications.decoder(then).map(|it| (publications, it.following(None)))
         })??;
         let merge = Merge::new(client, start, decoder.selection());
-        Ok(FeedStream { merge, history, publications, decoder, open: None, expiry: None, position })
+        Ok(FeedStream {
+            merge,
+            history,
+            publications,
+            decoder,
+            open: None,
+            takes_messages: false,
+            expiry: None,
+            position,
+        })
     }
 
     /// It may have no messages.
@@ -170,6 +181,12 @@ impl FeedStream {
                 let decoder = self.publications.decoder(self.history.database()?)?;
                 self.decoder = decoder.following(Some(&self.decoder));
                 self.merge.select(self.decoder.selection());
+            }
+            Event::Message { database, prefix, content } => {
+                return Ok(self
+                    .decoder
+                    .message(database, prefix, content)
+                    .filter(|_| self.takes_messages));
             }
             Event::Expiry => self.expiry = transaction,
         }

@@ -1,13 +1,16 @@
 //! The views and functions of replication slots. Unlike in PostgreSQL, the functions are transactional.
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Value};
 
 use super::ReplicationFunction as Function;
 use super::table::{Record, record};
 use crate::execute::{Flow, Run};
-use crate::feed::{self, Operation};
-use crate::refuse;
+use crate::feed::{self, Event, Operation};
 use crate::session::{PLUGIN, Slot, Slots};
+use crate::{bail, refuse};
+
+const LONGEST_MESSAGE: usize = 1 << 20;
 
 pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Value> {
     let text = |position: usize| arguments[position].as_str().unwrap_or_default();
@@ -23,6 +26,12 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
     Ok(match function {
         Function::CurrentPosition => now().await?.into(),
         Function::TimeOfPosition => Value::TimestampTz(feed::time_of(text(0).parse()?)),
+        Function::EmitMessage => {
+            let content =
+                if let Value::Bytes(bytes) = &arguments[2] { bytes } else { text(2).as_bytes() };
+            emit_message(run, text(1), content).await?;
+            now().await?.into()
+        }
         Function::CreateSlot if flag(3) => refuse!("a slot for two-phase transactions"),
         Function::CreateSlot => {
             let slot = hold().await?;
@@ -37,6 +46,27 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             slot.advance(position).await.map(|()| row(position))?
         }
     })
+}
+
+async fn emit_message(run: &Run, prefix: &str, content: &[u8]) -> Flow<()> {
+    run.check_writable("pg_logical_emit_message()")?;
+    let (database, role) = (run.database(), run.current_role());
+    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
+        refuse!("pg_logical_emit_message before the upgrade is finalized");
+    // Enough messages would cost the slots their changes.
+    } else if !database.schema.access.may_replicate(role) && !database.may_write(role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to emit messages");
+    } else if prefix.len() + content.len() > LONGEST_MESSAGE {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a message cannot exceed {LONGEST_MESSAGE} bytes");
+    } else if database.schema.feed.publications.is_empty() {
+        return Ok(());
+    }
+    run.publish(&Event::Message {
+        database: database.schema.database,
+        prefix,
+        content: content.into(),
+    })
+    .await
 }
 
 pub async fn slots(run: &Run) -> Flow<Vec<Record>> {

@@ -69,8 +69,22 @@ impl Cluster {
             }
             self.now = until;
             if until == next_second {
-                self.log("");
+                self.log_events();
             }
+        }
+    }
+
+    fn log_events(&self) {
+        if self.started.is_some() {
+            let mut sums = std::collections::BTreeMap::<_, u64>::new();
+            self.each(Machine::events)
+                .into_iter()
+                .flatten()
+                .for_each(|(event, count)| *sums.entry(event).or_default() += count);
+            let mut sums = Vec::from_iter(sums);
+            sums.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+            let shown = sums.iter().take(16).map(|(event, count)| format!("{event} {count}"));
+            self.log(&Vec::from_iter(shown).join(", "));
         }
     }
 

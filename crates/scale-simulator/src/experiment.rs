@@ -94,7 +94,7 @@ pub struct Experiment {
     /// The result is the same with any number
     #[arg(long, default_value_t = 8)]
     pub threads: usize,
-    /// Print each phase as it ends, and each simulated second
+    /// Print each phase as it ends, and each simulated second with the commonest events so far
     #[arg(long)]
     pub progress: bool,
 }

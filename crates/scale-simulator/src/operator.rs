@@ -99,12 +99,19 @@ impl Cluster {
             let (machine, command) = commands[number].clone();
             cluster.on(machine, move |machine| machine.execute(number as u64, command));
         };
+        let first = commands
+            .first()
+            .and_then(|it| it.1.sql.lines().find(|it| it.starts_with(char::is_uppercase)));
+        self.log(first.unwrap_or_default());
         (0..commands.len()).for_each(|number| send(self, number));
         let (mut results, mut last_failure) = (BTreeMap::new(), String::new());
         self.wait_until(|cluster| {
             for (number, response) in cluster.each(|it| it.take_responses()).into_iter().flatten() {
                 match response {
                     Err(Failure::Transient(why)) => {
+                        if why != last_failure {
+                            cluster.log(&why);
+                        }
                         last_failure = why;
                         send(cluster, number as usize);
                     }

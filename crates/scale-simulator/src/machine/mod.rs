@@ -143,6 +143,12 @@ impl Machine {
         }
     }
 
+    /// Those of its usage so far.
+    pub fn events(&mut self) -> Vec<(&'static str, u64)> {
+        self.collect_counts();
+        self.usage.events.iter().map(|(&event, &count)| (event, count)).collect()
+    }
+
     pub fn take_responses(&mut self) -> Vec<(u64, Response)> {
         std::mem::take(&mut self.responses)
     }

@@ -5,9 +5,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shardline_value::{Context, Value};
-use tracing::Level;
 
 use crate::access::{Need, Privilege};
 use crate::execute::Run;
@@ -30,9 +31,17 @@ pub(crate) struct AuditState {
     logged: RefCell<Vec<Need>>,
 }
 
+/// `tracing::enabled!` would not do. Where layers have filters, it makes one lose the next event.
+static IS_ON: AtomicBool = AtomicBool::new(false);
+
+/// For the whole process, before it runs any statement.
+pub fn turn_on_audit() {
+    IS_ON.store(true, Relaxed);
+}
+
 #[inline(always)]
 pub(crate) fn is_on() -> bool {
-    tracing::enabled!(target: AUDIT_TARGET, Level::INFO)
+    IS_ON.load(Relaxed)
 }
 
 impl AuditState {

@@ -26,7 +26,7 @@ mod statistics;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use audit::AUDIT_TARGET;
+pub use audit::{AUDIT_TARGET, turn_on_audit};
 pub use bind::Origin;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,

@@ -251,7 +251,7 @@ impl Binder<'_> {
             let is_closed = self.database.schema.access.is_closed(extension);
             self.needs
                 .push((extension, if is_closed { Privilege::Execute } else { Privilege::Nothing }));
-            if !is_function(name) {
+            if !system::is_built_in(name) {
                 refuse!("function {name}");
             }
         }

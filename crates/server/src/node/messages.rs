@@ -32,6 +32,7 @@ pub fn start(args: &Args) -> Result<Option<WorkerGuard>> {
     );
     let opened = args.audit_log.then(|| open_audit_log(&args.dir.join("audit"))).transpose();
     let audit = opened.iter().flatten().next().map(|(writer, _)| {
+        shardline_sql::turn_on_audit();
         let layer = fmt::layer().json().flatten_event(true).with_target(false).with_level(false);
         layer
             .with_writer(writer.clone())

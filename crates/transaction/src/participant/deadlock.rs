@@ -138,6 +138,13 @@ impl State {
             tracing::debug!(?partition, ?attempt, ?wanted, ?probe, "deadlock");
             let (victim, initiator) = (probe.victim, probe.initiator.attempt);
             let gives_way = victim.owner != victim.waiter();
+            if let Some((wanted, _)) =
+                wanted.filter(|_| victim.owner.attempt == initiator && !victim.is_cheap_to_retry)
+            {
+                let news = LockNews::Awaited(wanted.start().clone());
+                self.tell_of_lock(partition, initiator, news);
+                return tell(&mut self.replication, victim.partition, ToPrimary::Victim(victim));
+            }
             if victim.is_cheap_to_retry || gives_way || victim.owner.attempt == initiator {
                 return tell(replication, victim.partition, ToPrimary::Victim(victim));
             }

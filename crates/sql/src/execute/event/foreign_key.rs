@@ -314,6 +314,9 @@ impl Run {
             database.plan_text(&action.statement(&database.schema, child, key, &values), &types)?;
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
+        if crate::audit::is_on() && !matches!(action, Action::Find) {
+            self.audit_uses(&planned.needs);
+        }
         self.outdate_reads_ahead(Some(plan));
         let _snapshot = self.take_snapshot()?;
         let is_count_needed = matches!(action, Action::Find);

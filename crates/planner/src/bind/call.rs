@@ -4,7 +4,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::FuncCall;
 use shardline_value::{
     Coercion, Extension, NoOverload, PostgresRoutine, Result, Type, choose_overload, is_aggregate,
-    is_function, resolve_function, resolve_operator,
+    resolve_function, resolve_operator,
 };
 
 use super::aggregate::INSIDE;

@@ -5,7 +5,7 @@
 ## The result
 
 Kestrel by `scripts/measure --nodes 4`, on a virtual machine with 32 cores that also ran the load. Release builds without a profile, timed in turn. The host was quiet: the CPUs waited for it under 1 s in each round.
-The later commit also has a cheaper engine. Latencies are cross-shard p50/p99/p99.9 in ms; the hot row's p99 was within 0.1 ms of it. The books were right after every run.
+The later commit also has a cheaper engine. Latencies are cross-shard p50/p99/p99.9 in ms; on the later commit the hot row's p99 was within 0.1 ms of it. The books were right after every run.
 
 | | `c167ad29` | `b85f5312` |
 |---|---|---|
@@ -17,6 +17,7 @@ The later commit also has a cheaper engine. Latencies are cross-shard p50/p99/p9
 | Cores that the nodes take then | 20 | 15 |
 
 **It needs a quiet host.** On the way here, with half a core stolen on average, 60 s had 11/266/295. With 8 cores stolen the cluster did 140,000, and with 11 it did 71,000.
+The final code, traced and without link-time optimisation, held only 194,000, 192,000 and 182,000 with 4 to 5 cores stolen. Flat out for 90 s it did 271,000, with no failover. Ten minutes were not tried.
 
 ## How it was traced
 
@@ -32,13 +33,13 @@ and each setting is compared with its neighbours in time. Closed loops of 512 or
 | A link's reader and writer met on the socket's lock, and the loser slept | It spins | From 23,000 sleeps a second to 2,500. The median at 20,000 fell by 3 to 7% |
 | With nearly all CPUs busy, woken threads queued behind others while CPUs were idle | Five shards a node, not six | Flat out, the same rate and a p99 of 13 for 18. After the change above, six do 9% more flat out, and five are a little quicker at 20,000 |
 | A new segment was zeroed in one burst of 60 ms, which slowed all four syncs of a payment | Zeros go four times as fast as the log | p99 at 20,000 from 4.1, 3.7 and 4.0 to 3.4, 3.4 and 3.3 |
-| The balancer counts records, and the hot partition has about 20 times the mean. But its shard was busy for 42% of the time, where others had 30. The 16 to 35 switchovers left its node the least busy | Small clusters bear such a partition. A shard hands over its least busy primary | None was left in most runs with a lower threshold. They were not counted with the present one |
+| The balancer counts records, and the hot partition has about 20 times the mean. But its shard was busy for 42% of the time, where others had 30. The 16 to 35 switchovers left its node the least busy | Small clusters bear such a partition. A shard hands over its least busy primary | None in four runs of 60 to 90 s. With a lower threshold, two runs of six still had about 20 |
 | Polling spun | It spins for 50 µs, and then naps for 25 at a time, up to 1 ms | With naps of 40 µs at 20,000: half the CPU, but a median 40% higher on a quiet host, hence the present values. Those have a median a third *lower* than spinning with 10 cores stolen |
 | Shards paid for waking the load's threads | A busy one sleeps by a timer | 4 to 5% more in a closed loop on a calm host; 7% less in one noisy half |
 | `tokio-postgres` | The client's task uses its socket itself, without BBR | The load's user time from 11 µs to 7. Its 15 in the kernel stayed |
 | The disk thread waited for a CPU | It asks for short time slices | p99 of a sync from 2.3 ms to 1.8, on a noisy host |
 | Deleting a file took 0.6 ms a megabyte, with `discard`, and each node deleted its six short segments at once | They are reused. Others are freed 512 kB at a time | Not timed. The stall of 0.9 s that prompted it was never seen again, before or after |
-| All shards ticked together, in a queue for the node's lock | They tick 1 ms apart | Ticks over 0.3 ms from 39 a second to one. No gain could be seen in the p99 |
+| All shards ticked together, in a queue for the node's lock | They tick 1 ms apart | About 1%, which is within the noise |
 
 ## What failed
 

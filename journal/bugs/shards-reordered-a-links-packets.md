@@ -14,7 +14,7 @@ A reader delivers after each read, before another may have the link. Nothing els
 
 ## Test
 
-`packets_do_not_overtake_those_that_another_thread_has_read`, in the server's `peers/tests.rs`.
+`packets_do_not_overtake_those_that_another_thread_has_read`, in the server's `peers/tests.rs`, which was seen to fail without the fix.
 
 ## Cost
 

@@ -83,4 +83,9 @@ Those of places are in the patch. The mutants `draw-attested` and `draw-after-ab
 - `simulator/tests/places.rs` is the model: one row, three transactions, and eviction at any time. It breaks without each of five rules. It has no second path for a run, no catalog and no replicas.
 - Seeds from 2,500,000,000 post to two hot ledgers, and `Step::Carry` passes one's number to the other. 100 of them took 23,000 places, lost 3,100 and evicted 950.
 - Seeds catch five mutants `place-*`. Directed tests in `transaction/src/tests` catch three more, and `draw-attested`. `place-not-validated` needs 269 seeds.
-- No test or mutant aims at the rule about catalogs, at the proven link for draws, or at a branch that duplicated messages make again. The checker has run only without the queue.
+- No test or mutant aims at the rule about catalogs, or at a branch that duplicated messages make again. The checker has run only without the queue.
+
+## Attack
+
+Asking both replicas had no model. `simulator/tests/blocks/draws.rs` now has three draws, a closing and a failover. It keeps the promise, and breaks it without any one of four rules:
+the backup's word, the durable ceiling, the wait for the last abort, and the comparison of terms. The last of those and the proven link had no mutants, and now have `draw-same-term` and `draw-link`. No bug was found.

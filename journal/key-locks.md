@@ -49,5 +49,6 @@ Each mutant above is caught. The checker's families have two new deeds, `Rewrite
 ## Attack
 
 - **A cycle through the queue.** A check's holder did not pass an update that was itself only queued behind a delete, which waited for the check. Traces follow holders, so that lasted until a waiter yielded: 15 ms or more. It passes now.
+- **Open: a longer cycle.** An update waits for an adder, a check's holder queues its own addition behind that update, and the adder then deletes the row. That too lasts until the update yields.
 - Fourteen clients sent about 9,000 statements of 35 kinds, on five parents, while each of three nodes was killed in turn. They did so again while a cluster of 0.3 was rolled forward and finalized. There was no orphan, panic or unexpected error.
 - The checker passed with `--beside constraints,sequences,transfers`. Reading found nothing against loans, ranges or restored locks.

@@ -72,3 +72,13 @@ A request still lists each partition's position. A share still asks every shard,
 - Open: `make check-splits` did not finish on a host with six times its load. After `add-and-kill`, moves took 10 to 27 s each, and the cluster was not whole in time. It stalled at that step before lanes too.
 
 How tickets travel has since been [rebuilt](a-real-schema.md), which also settled the shares.
+
+## Attack on tickets in one round trip
+
+Reading found nothing against the two replicas' answers, the ceiling that runs ahead, relays, or trimming by range. An oracle that is deposed between the two answers gives only what is below its successor's start.
+
+- No seed has the thousand partitions at which a ticket opens several generations. That rule now has a test and the mutant `ticket-range`, and the checker passed with 2,048 partitions.
+- 2,000 seeds with a feed passed, half of them with several shards a node. So did the checker with a feed, reports and three restores.
+- The partitions' filter for shares had never run before. Three shares together gave each row once for 28 types of key, buckets, a partitioned table, and a change of distribution between two inserts.
+- On 13 nodes, which then used relays, every promise held in two runs. In the first, on a host with seven times its load, the cluster was not whole in time after a cut. Links between healthy nodes had gone silent as the cut began, though no event loop was late.
+  The likely cause is the checker's own network, which at the first cut reads `/proc/net/tcp` once for each link before it passes anything on. That was not confirmed.

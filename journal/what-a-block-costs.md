@@ -50,3 +50,9 @@ None is worth a change. The measured ratio of 1.5 was at 128 clients, and the mo
 
 A gateway could itself update a row that its block has read `FOR UPDATE`, and send the write with the commit. That would spare 11 of a new order's 18 trips.
 But its `UPDATE 1` could then rest on a row whose lock a failover has lost, which [the promises](../docs/promises.md) rule out.
+
+## Attack
+
+The model of confirmations reads each partition once, so it could not show either new way of dating a read. `simulator/tests/blocks/dating.rs` returns to a partition, for a key that shares its bucket.
+It shows no new row beside an old one, and does without any one of four rules. One of them is easy to miss: a block's own sighting must be dated when its answer came, and not when it was asked for.
+The mutants are `dated-once`, `own-sighting` and `displaced-keys`. A last agent's validation needs only that no write time is early. No bug was found.

@@ -67,7 +67,12 @@ pub(crate) struct Subscriber {
 }
 
 impl Subscriber {
-    pub fn set_up(&self, connection: &mut Connection, address: &str) -> Result<()> {
+    pub fn set_up(
+        &self,
+        connection: &mut Connection,
+        address: &str,
+        ticketless: bool,
+    ) -> Result<()> {
         connection.query(&format!("CREATE TABLE {MILESTONES} (id bigint PRIMARY KEY)"))?;
         let mut tables = Vec::from_iter(TABLES.split_whitespace().map(String::from));
         tables.retain(|table| connection.query(&format!("SELECT FROM {table} LIMIT 0")).is_ok());
@@ -75,7 +80,10 @@ impl Subscriber {
             connection.query(&format!("ALTER TABLE {table} REPLICA IDENTITY FULL"))?;
         }
         let names = tables.join(", ").replace(WIDE.0, &format!("{} ({})", WIDE.0, WIDE.1));
-        connection.query(&format!("CREATE PUBLICATION checked FOR TABLE {MILESTONES}, {names}"))?;
+        let options = if ticketless { "WITH (real_time_order = false)" } else { "" };
+        connection.query(&format!(
+            "CREATE PUBLICATION checked FOR TABLE {MILESTONES}, {names} {options}"
+        ))?;
         *self.tables.lock().unwrap() = tables;
         block_on(async {
             let mut consumer = connect(address).await?;

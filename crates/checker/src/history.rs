@@ -231,6 +231,8 @@ pub struct Closing {
 pub enum Line {
     /// How many shelves and counters the set-up stocked.
     Stock(Stock),
+    /// The publication has `real_time_order = false`.
+    Ticketless,
     Transaction(Transaction),
     Aside(Aside),
     Closing(Closing),
@@ -245,6 +247,7 @@ pub struct Stock {
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub stock: Stock,
+    pub is_ticketless: bool,
     pub transactions: Vec<Transaction>,
     pub asides: Vec<Aside>,
     pub closing: Closing,
@@ -254,16 +257,17 @@ impl History {
     pub fn read(path: &Path) -> Result<History> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let (mut stock, mut transactions, mut closing) = (Stock::default(), Vec::new(), None);
-        let mut asides = Vec::new();
+        let (mut asides, mut is_ticketless) = (Vec::new(), false);
         for line in BufReader::new(file).lines() {
             match serde_json::from_str(&line?)? {
                 Line::Stock(line) => stock = line,
+                Line::Ticketless => is_ticketless = true,
                 Line::Transaction(line) => transactions.push(line),
                 Line::Aside(line) => asides.push(line),
                 Line::Closing(line) => closing = Some(line),
             }
         }
         let closing = closing.context("the history has no closing state")?;
-        Ok(History { stock, transactions, asides, closing })
+        Ok(History { stock, is_ticketless, transactions, asides, closing })
     }
 }

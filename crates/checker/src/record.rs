@@ -54,6 +54,9 @@ pub struct Load {
     /// Make a quarter of the transactions `READ ONLY` blocks, a few of which idle between their steps.
     #[arg(long)]
     pub read_only: bool,
+    /// Publish with `real_time_order = false`. The feed's order must then only be serial.
+    #[arg(long)]
+    pub ticketless: bool,
     /// Other work, to run beside the main load.
     #[arg(long, value_delimiter = ',')]
     pub beside: Vec<Beside>,
@@ -100,6 +103,9 @@ impl Recorder {
         }
         let recorder = Recorder::new(nodes, load, plan, history)?;
         recorder.write(&Line::Stock(stock))?;
+        if recorder.load.ticketless {
+            recorder.write(&Line::Ticketless)?;
+        }
         recorder.set_up_beside(&mut connection)?;
         Ok(recorder)
     }

@@ -461,19 +461,20 @@ fn a_feed_that_reverses_real_time_is_caught() {
 
 #[test]
 fn a_feed_that_a_reader_contradicts_is_caught() {
-    let is_caught = |seen: i64| {
+    let is_caught = |seen: i64, is_ticketless| {
         let token = |id: i64| id * MAX_STEPS as i64;
         let list = |id| format!(" {}", token(id));
         let write = |id| (Step(Verb::Insert, vec![id - 1, 0, token(id)]), vec![]);
         let read = |id| {
             (Step(Verb::Read, vec![id - 1, 0]), Vec::from_iter((id == seen).then(|| list(id))))
         };
-        let mut history = History::default();
+        let mut history = History { is_ticketless, ..History::default() };
         history.transactions.extend([1, 2].map(|id| transaction(id, [1, 8], &[write(id)])));
         history.transactions.push(transaction(3, [2, 7], &[1, 2].map(read)));
         history.stock.shelves = 2;
         history.closing.lists.extend([1, 2].map(|id| (id - 1, 0, list(id))));
         is_misordered(history)
     };
-    assert!(!is_caught(1) && is_caught(2));
+    assert!(!is_caught(1, false) && is_caught(2, false));
+    assert!(!is_caught(1, true) && is_caught(2, true));
 }

@@ -90,6 +90,7 @@ impl Postgres {
             plain: false,
             hot: false,
             read_only: false,
+            ticketless: false,
             beside: Vec::new(),
         };
         let recorder = Recorder::set_up(nodes, load, &path).unwrap();

@@ -201,7 +201,7 @@ impl Recorder {
         let editions = self.subjects().map(|subject| Act::Publish { subject, edition: 0 });
         let stamp = self.has(Beside::Expiry).then_some(Act::Stamp(Stamp::FIRST));
         if self.has(Beside::Feed) {
-            self.progress.subscriber.set_up(connection, &self.nodes[0])?;
+            self.progress.subscriber.set_up(connection, &self.nodes[0], self.load.ticketless)?;
         }
         for act in editions.chain(stamp).chain(self.has(Beside::Feed).then_some(Act::Milestone(0)))
         {

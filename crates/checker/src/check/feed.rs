@@ -128,11 +128,14 @@ fn authors((table, old, new): &Change) -> Vec<i64> {
 }
 
 /// Each writer of lists is one commit, and their order is a serial one: together with every conflict,
-/// readers' included, and with real time, it makes no cycle.
+/// readers' included, and with real time unless it is ticketless, it makes no cycle.
 fn check_order(history: &History, commits: &[Commit], graph: &Graph, verdict: &mut Verdict) {
     let ids = history.transactions.iter().map(|transaction| transaction.id);
     let mut unfed: HashMap<i64, usize> = ids.zip(0..).collect();
     let (mut graph, mut previous) = (graph.clone(), None);
+    if history.is_ticketless {
+        graph.forget_time();
+    }
     for commit in commits {
         let authors = HashSet::<i64>::from_iter(commit.changes.iter().flat_map(authors));
         let Some(author) = authors.iter().next() else { continue };

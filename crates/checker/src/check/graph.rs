@@ -85,6 +85,12 @@ impl Graph {
         }
     }
 
+    /// Leaves only the conflicts.
+    pub fn forget_time(&mut self) {
+        let conflict = |_, &reason: &Reason| (reason != Reason::Time).then_some(reason);
+        self.edges = self.edges.filter_map(|_, &is_instant| Some(is_instant), conflict);
+    }
+
     /// One cycle from each tangle, as transactions with the reason that each precedes the next.
     pub fn cycles(&self) -> Vec<Vec<(usize, Reason)>> {
         let tangles = kosaraju_scc(&self.edges).into_iter().filter(|tangle| tangle.len() > 1);

@@ -50,6 +50,7 @@ pub fn check(history: &History, span: &Range<Micros>, restored: History) -> Verd
     });
     let mut cut = History {
         stock: history.stock,
+        is_ticketless: history.is_ticketless,
         transactions: transactions.collect(),
         asides: asides.chain(restored.asides).collect(),
         closing: restored.closing,

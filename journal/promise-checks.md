@@ -647,3 +647,35 @@ The rule was not switched off to prove this, and nothing was changed.
 
 **Afterwards,** at 44126b0e, which has the fix for the hang, and at a load of about 90: `everything`, `dense` and `upgrade` with seed 41424, and two short trials of `upgrade`. No verdict broke in 59 acts and 587,357 transactions.
 Nothing was changed for `everything`, so its breaches above stand.
+
+## b60fce76 to bd614d8b, with the archive, key locks and outcomes
+
+Optimised builds without LTO, with 2 to 4 cores a node. The 32 cores were at a load of 35 to 760, to which these runs added much. The load lasted through every act.
+
+**No write was lost or repeated, no answer was wrong, the feed kept its order, and no node crashed. One wait broke (34), and a cluster that never stopped splitting was twice not whole in time (44).**
+
+The rig now has clients that ask other nodes for `shardline_outcome`, idle in a payer's way, compare GIN indexes with scans, and read the operator's views. They run in every plan, so the load is a little heavier than before.
+
+| What was run | Build | Result |
+|---|---|---|
+| Seed 51601: `everything`, `upgrade` from 0.3, `shares`, `queue`, `neighbours`, and the new `doubts`, `ticketless` and `short-disks` | b60fce76 | Nothing broke. Ten instants were restored and right. The judge noticed its ten lies. |
+| Waves of splits, twice, as below | b60fce76 | `whole-again` broke both times. Every answer was right. |
+| `shardline-checker local --standby --restores 6 --wrong-clock --seed 51602`, with seven kinds of fault, splits and nine kinds of work | b60fce76 | All held, for the promoted standby too. |
+| Seed 51603: `everything`, `outages`, `dense`, `splits`, `zones`, `schema` and `doubts`; 74 acts and 943,636 transactions | 24f73af9 | `wait:one-machine` broke in `everything`, where `wait:return` is unsure. All else held, with ten more instants. |
+
+| Verdict | Promises |
+|---|---|
+| **Broken** | 34, once; 44, under endless splits |
+| **Unsure**, which is no pass | 35, 36, 45, 49 to 52, and the waits of 113 |
+| Held, of the new ones | 101, 105, 107, 109, 111 and 112; the answers of 98, 108 and 110 |
+| Not judged | 106, and all that the rig does not try. No case of an earlier bug was run, and the tests that have changed were not read |
+
+- **34.** After a kill with an empty disk, a payment into an escrow row waited 3.7 s, against a control of 0.65 s. Three of the six nodes had just been failed over as slow, two of them before any fault.
+  The ledger then waited 10.5 s, and the cluster took about 70 s to be whole. With seed 51601 the same act cost the payers 0.24 s. It was not traced.
+- **A control that excuses too much.** With seed 51601, starved nodes were failed over for two minutes after the last act of `everything`. That counts as no fault, so its controls are 2 s for a payment and 12 s for the ledger.
+- **44.** The acts of `splits` were played on six nodes and 32 partitions, beside `feed,transfers,backfill,copy,pages,sequences,constraints`, with `--split-size 100kB` and then `300kB`.
+  That load adds rows about as fast as the starved nodes split them, so both runs reached 512 partitions. Four minutes after the last act, 432 and 56 had yet to move; the second was moving about one a second.
+  In the first, 7,108 switchovers were postponed for transactions during the acts alone. No earlier build was compared. The plan is not kept, since its splits have no end, so the rig has none with wide waves.
+- **112.** Payers were told `committed` 50 times and `aborted` 61 times, and the final tables agreed each time. None got NULL.
+- **98** rests on one act. In the second of `short-disks`, no payment was seen to be refused.
+- A mere read of `pg_locks` or `pg_stat_activity` can get 08007 while its node is cut off. That is true, but needless.

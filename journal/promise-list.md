@@ -151,7 +151,23 @@ Added at fb074d53. [The checks](promise-checks.md) have their verdicts.
 | 98 | A nearly full node sheds replicas to those with room, and a nearly full disk refuses rows and leaves its node up. | B, operations | (The server's tests) |
 | 99 | Certificates and their authority are replaced with no restart, and open connections go on. Files that do not fit are not taken. | operations | `no-error:return`, `whole-again` (tls: `new-authority`) |
 | 100 | A client whose machine is silent for a minute loses its session and its locks. SCRAM can be bound to the channel. | C | *bugs* |
-| 101 | With tickets, 63 to 65 and 78 still hold. With `real_time_order = false`, the order is still serial. | D25, operations | `feed`, `feed-in-real-order`; no plan sets that option |
+| 101 | With tickets, 63 to 65 and 78 still hold. With `real_time_order = false`, the order is still serial. | D25, operations | `feed`, `feed-in-real-order` (ticketless) |
 | 102 | A local or partial index changes no answer, and a partial one holds only the rows that meet its `WHERE`. | schema | + constraints; *bugs* |
 | 103 | Guards and `CHECK`s over several columns of a hot row stay exact under escrow. | P2, sql | (The tests of `sql`) |
 | 104 | Nodes of 0.3 and 0.4 keep every promise side by side under faults, and through `cluster finalize`. | D27, operations | All verdicts (upgrade) |
+
+## With the archive, key locks and outcomes
+
+Added at bd614d8b.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 105 | Any instant in the archive restores whole transactions, with all that they read. Failovers, moves, splits and restarts leave no gap. | archive | `archive` (everything) |
+| 106 | A table can be restored alone. A damaged piece is named, and a clone cannot spoil its original's archive. | archive | (The server's tests) |
+| 107 | A promoted standby has every commit that was acknowledged before the time that it shows. | standby | The checker's `--standby` |
+| 108 | An idle block that has only read gives way to a writer within 0.25 s, and its reads still agree. | D18, known-issues | `all-or-nothing`: the `idle` clients; + bystanders. The time is not judged |
+| 109 | Foreign keys hold, though their checks do not block updates of the parent. | D13 | + constraints |
+| 110 | Partitions that are split together keep every promise. | operations | All verdicts, with 32 partitions or more |
+| 111 | A GIN index changes no answer. | schema | `indexes` |
+| 112 | After 08007, any node's `shardline_outcome` is true and final. It is NULL only after an hour, or a restart of the node that gave the error. | D, clients | `outcomes` (doubts, everything) |
+| 113 | The views of locks, sessions and statements, and the audit log, neither harm a node nor stop payments. | P5, P6 | `monitor`, `no-crash`, the waits. What they show is not judged |

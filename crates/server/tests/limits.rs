@@ -253,6 +253,33 @@ fn disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else() {
     eventually("there is room", || client.batch_execute(more).is_ok());
 }
 
+#[test]
+fn one_core_may_use_all_the_disks_room_for_transactions_that_the_others_leave() {
+    let cluster = Cluster::start_with(1, &["--partitions", "16", "--", "--cores", "8"]);
+    let table = "CREATE TABLE p (a int, b int, filler text, PRIMARY KEY (a, b))";
+    cluster.connect(0).batch_execute(table).unwrap();
+    // That leaves about 70 MB for transactions.
+    fs::write(cluster.dir().join("size"), (600 << 20).to_string()).unwrap();
+    cluster.kill(0);
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
+    let mut client = cluster.connect(0);
+    let add_25_mb = |client: &mut postgres::Client, tenant: i32| {
+        let insert = "INSERT INTO p SELECT $1::int, $2::int * 1000 + n, repeat('x', 1000)
+                      FROM generate_series(1, 1000) n";
+        (0..25).try_for_each(|part: i32| client.execute(insert, &[&tenant, &part]).map(drop))
+    };
+
+    client.batch_execute("BEGIN").unwrap();
+    let error = (0..5).try_for_each(|tenant| add_25_mb(&mut client, tenant)).unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::DISK_FULL), "{error:?}");
+    eventually("one tenant's rows fit", || {
+        client.batch_execute("ROLLBACK; BEGIN").unwrap();
+        add_25_mb(&mut client, 0).is_ok()
+    });
+    client.batch_execute("COMMIT").unwrap();
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM p"), "25000");
+}
+
 /// Under load, one node's writes or syncs begin to fail.
 fn a_disk_goes_bad(fault: &str, message: &str) {
     let cluster = Cluster::start(4);

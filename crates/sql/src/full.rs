@@ -1,9 +1,26 @@
-//! What a client is told by a node that is full.
+//! Whether open transactions fit on the disk, and what a client is told by a node that is full.
 
+use shardline_fiber::Tally;
 use shardline_transaction::Txn;
 use shardline_value::SqlError;
 
 use crate::error;
+
+shardline_fiber::tally! {
+    /// What big transactions have yet to commit.
+    static UNCOMMITTED_BYTES;
+}
+
+/// Each shard must say so regularly, since nothing else lowers its count.
+pub fn set_uncommitted_bytes(bytes: usize) {
+    UNCOMMITTED_BYTES.with(|it| it.change(it.own(), bytes));
+}
+
+/// Whether this shard's transactions may hold so much, beside those of the others.
+pub(crate) fn fits_on_disk(bytes: usize, txn: &Txn) -> bool {
+    set_uncommitted_bytes(bytes.max(UNCOMMITTED_BYTES.with(Tally::own)));
+    bytes + UNCOMMITTED_BYTES.with(Tally::of_others) <= txn.disk_room()
+}
 
 #[cold]
 pub(crate) fn no_room_for(what: &str, txn: &Txn) -> SqlError {

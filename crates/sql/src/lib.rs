@@ -39,6 +39,7 @@ pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedRelation, FeedStream, feed_clock,
     retain_for_ever, snapshot_job, snapshot_position, time_of, trim_feed, watch_delays_for_ever,
 };
+pub use full::set_uncommitted_bytes;
 pub use job::CopyPiece;
 pub use parse::{
     Control, Copy, CursorCommand, CursorOptions, Direction, Modes, Query, ReplicationCommand,

@@ -74,7 +74,18 @@ impl Memory {
     }
 }
 
+fn is_big(bytes: &usize) -> bool {
+    *bytes > 64 << 10
+}
+
 impl State {
+    pub fn bytes_held_by_big_transactions(&self) -> usize {
+        let branches = self.primaries.values().flat_map(|primary| {
+            primary.branches.keys().map(|&attempt| primary.bytes_held_by(attempt))
+        });
+        branches.filter(is_big).sum()
+    }
+
     /// Zero if this node or the partition's backup is short of memory.
     pub fn memory_room_for(&self, partition: PartitionId) -> usize {
         let is_backup_short = self.shortage_of_backup(partition) == Some(Shortage::Memory);
@@ -172,14 +183,10 @@ impl Txn {
     pub fn bytes_held_by_big_transactions(&self) -> usize {
         let (here, state) = (self.here(), self.shared.state());
         let own = here.and_then(|partition| state.primaries.get(&partition));
-        let is_big = |bytes: &usize| *bytes > 64 << 10;
         if !own.is_some_and(|primary| is_big(&primary.bytes_held_by(self.attempt))) {
             return 0;
         }
-        let branches = state.primaries.values().flat_map(|primary| {
-            primary.branches.keys().map(|&attempt| primary.bytes_held_by(attempt))
-        });
-        branches.filter(is_big).sum()
+        state.bytes_held_by_big_transactions()
     }
 
     /// How far the node is below its memory limit.

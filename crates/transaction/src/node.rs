@@ -566,6 +566,11 @@ impl Node {
         self.shared.state().set_memory_short(short);
     }
 
+    /// In this shard's partitions. It visits every branch.
+    pub fn bytes_held_by_big_transactions(&self) -> usize {
+        self.shared.state().bytes_held_by_big_transactions()
+    }
+
     pub fn set_disk_room(&self, room: crate::DiskRoom) {
         self.shared.state().set_disk_room(room);
     }

@@ -84,6 +84,7 @@ impl Room {
         node.set_row_capacity(self.row_capacity);
         node.set_memory_short(self.is_short);
         node.set_disk_room(self.disk);
+        shardline_sql::set_uncommitted_bytes(node.bytes_held_by_big_transactions());
         let before = before.map(|it| it.heap).unwrap_or_default();
         if self.heap.has_grown && !before.has_grown {
             huge_pages::keep_ahead_of_this_thread();

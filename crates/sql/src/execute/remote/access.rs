@@ -642,7 +642,7 @@ impl Run {
         let allowed = || shardline_fiber::shard_share(shardline_fiber::memory_limit() / 8);
         let error = if bytes <= 16 << 20 {
             return Ok(());
-        } else if bytes > shardline_fiber::shard_share(self.txn.disk_room()) {
+        } else if !crate::full::fits_on_disk(bytes, &self.txn) {
             error!(DISK_FULL, "not enough disk space")
         } else if bytes > allowed() && bytes / 4 > self.txn.memory_room() {
             error!(OUT_OF_MEMORY, "out of memory")

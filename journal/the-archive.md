@@ -85,6 +85,13 @@ Real nodes, on a host with a load of about 90, with the archive and the logs in 
 
 The effect on real throughput and p99 could not be told on that host, and nothing was timed against S3.
 
+## Attack
+
+Tried after the slots' layouts, the outbox's trimming, the oracle's ceiling, the packets' clocks and the splits had all changed. No restore was wrong in 600 archived seeds, the server's tests, the one with MinIO, or nine instants of two runs of the checker.
+
+The archive's run in `make test-faults` failed, on a debug build under a load of over 100: after one restart the cluster was not whole within 90 s. Moves went on, at one in two seconds.
+The wrong clock was the first guess, but ages do not go by the time of day. It was as slow with no archive, and with a build from before the archive. Without the `copy` workload it took 19 s.
+
 ## What comes next
 
 - A restore fetches a segment for each second since the base, from each node that led its partitions. Merging old segments by partition would spare that.

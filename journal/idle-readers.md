@@ -28,3 +28,9 @@ The simulator used to require each step of a block to be current. A step on a sn
 
 - The writers still wait for the quarter of a second, and for as long as a statement runs. Only a user without rights to write, or `READ ONLY`, costs them nothing.
 - A block that has written anything, even a temporary table, keeps all its locks.
+
+## Attack
+
+On three real nodes, some 45 kinds of statement followed the trade. Every write, row lock, `setval` and DDL got 40001. So did a block whose function, view or catalog read had changed before its cut.
+`nextval`, `NOTIFY` and advisory locks go through, but the block can store nothing. In 1,295 trades that raced with a read, a write, a rollback to a savepoint or a commit, no answer was wrong.
+One thing broke: [a commit looked for its lease in the snapshot](bugs/a-commit-looked-for-its-lease-in-a-snapshot.md).

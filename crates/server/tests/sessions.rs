@@ -214,6 +214,20 @@ fn a_call_that_may_have_committed_keeps_its_advisory_lock() {
     }
 }
 
+/// Its node's lease and the listener are both younger than its snapshot.
+#[test]
+fn a_block_that_has_given_way_commits_with_the_latest_leases_and_listeners() {
+    let cluster = start(1);
+    let [mut reader, mut other] = [0, 0].map(|node| cluster.connect(node));
+    ask(&mut other, "CREATE TABLE t (k int PRIMARY KEY)");
+    assert_eq!(ask(&mut reader, "BEGIN; SELECT count(*) FROM t"), "0");
+    assert_eq!(ask(&mut other, "INSERT INTO t VALUES (1)"), "");
+    assert_eq!(ask(&mut other, "LISTEN news"), "");
+    assert_eq!(ask(&mut reader, "SELECT pg_advisory_xact_lock(1), pg_notify('news', '')"), "|");
+    assert_eq!(ask(&mut reader, "COMMIT"), "");
+    assert_eq!(received(&mut other, 1).len(), 1);
+}
+
 #[test]
 fn lock_table_follows_postgresqls_modes() {
     let cluster = start(3);

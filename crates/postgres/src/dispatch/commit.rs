@@ -45,7 +45,8 @@ pub async fn finish_block(
     }
     wait(&mut watch, None, block.save_for_commit()).await?.map_err(&mut failed)?;
     wait(&mut watch, lock_timeout, block.lock_for_commit()).await?.map_err(&mut failed)?;
-    if let Some(work) = work.as_mut().filter(|work| !work.is_read_only())
+    let is_read_only = work.as_ref().is_some_and(|it| it.is_read_only() || block.reads_snapshot());
+    if let Some(work) = work.as_mut().filter(|_| !is_read_only)
         && let Some(job) = work.last_job()
     {
         let reply = wait(&mut watch, longer, block.step(job)).await?;
@@ -66,9 +67,7 @@ pub async fn finish_block(
     block.commit().await.map_err(&mut failed)?;
     let Some(mut work) = work else { return Ok(()) };
     // With no writes, its notifications are all that it commits. So they go last, and only once.
-    if work.is_read_only()
-        && let Some(job) = work.last_job()
-    {
+    if is_read_only && let Some(job) = work.last_job() {
         let request = session.frontend.client.submit(PartitionId::SYSTEM, job);
         let reply = outcome_of(request, watch.limit(longer)).await?;
         work.finished(&reply.map_err(failed)?)?;

@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
 use shardline_transaction::replication::NodeId;
-use shardline_transaction::{FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn};
+use shardline_transaction::{
+    Abort, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
+};
 use shardline_value::Result;
 use shardline_value::key::distribution_hash;
 
@@ -163,6 +165,8 @@ impl Operation {
                 }
                 Vec::new()
             }
+            // Its block has given way during its commit. A snapshot lacks later leases and listeners.
+            Operation::Finish { .. } if txn.serves_snapshot() => Err(Abort::Mispredicted)?,
             Operation::Finish { lease: Some(lease), .. }
                 if !rows.stands(lease, Mode::Shared).await? =>
             {

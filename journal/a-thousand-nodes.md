@@ -37,3 +37,9 @@ They are locked as a change of schema locks its tables, so that a wave gives way
 
 - **What failed first:** a participant's handle is good for one step, so every wave aborted as its second parent finished. The fault seeds found that as a stall.
 - **Found by reading:** a pin that was made before a split's last catch-up, and then took in its commit, would have swapped in old shadows and lacked rows. The whole commit had to fit in one pause. Paused pins now follow the shadows. No test has shown that race.
+
+## Attack
+
+Reading the cuts found nothing. Reading the waves found that [a child took rows from an aborted split](bugs/a-child-took-rows-from-an-aborted-split.md).
+`highest-stamp`, `wave-locks` and `split-catch-up` each fall within three seeds. Three other mutants named their tests without a module, so the runner looked in the wrong crate.
+That a paused pin follows the shadows now has a test, and the mutant `paused-pin-shadows`.

@@ -156,8 +156,12 @@ impl Leader {
 }
 
 impl State {
+    pub fn new_cut_id(&mut self) -> CutId {
+        CutId(self.replication.me().incarnation, self.next_number())
+    }
+
     fn pause_all(&mut self, scope: &Scope, limit: Duration) -> Vec<NodeId> {
-        let cut = CutId(self.replication.me().incarnation, self.next_number());
+        let cut = self.new_cut_id();
         let nodes = Vec::from_iter(self.replication.present_nodes());
         let holds_moves = self.cuts.leader.holds_moves;
         let partition = self.primaries.keys().copied().min().expect("only a primary leads cuts");

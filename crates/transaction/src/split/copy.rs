@@ -45,10 +45,10 @@ fn clearing(rows: &Rows, from: Space) -> Batch {
 /// Rows for a child, from a parent that does not coordinate the split. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Import {
-    attempt: AttemptId,
+    pub attempt: AttemptId,
     /// How many have gone before it. A request may come again, even after the next.
-    number: u64,
-    batch: Bytes,
+    pub number: u64,
+    pub batch: Bytes,
 }
 
 pub(super) struct Split {
@@ -112,7 +112,10 @@ impl Primary {
         replication: &mut Replication,
         Import { attempt, number, batch }: Import,
     ) -> Result<Barrier, Abort> {
-        let branch = self.branches.get_mut(&attempt).ok_or(Abort::Lost(self.partition))?;
+        // A repeated message can bring an aborted branch back, to wait for another try's lock.
+        let has_lock = self.locks.held_by(attempt).any(|(target, _)| *target == all_rows());
+        let branch = self.branches.get_mut(&attempt).filter(|_| has_lock);
+        let branch = branch.ok_or(Abort::Lost(self.partition))?;
         let imports = &mut branch.make_rare().split.imports;
         if number < *imports {
             return Ok(replication.read_index(self.partition, self.tip));

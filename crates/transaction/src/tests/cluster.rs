@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use shardline_replication::{Config, Incarnation, Peer, Profile, Replay, Status, Time};
 use shardline_store::Space;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bookkeeping::decisions::StoredDecisions;
 use crate::ids::Key;
 use crate::{
-    Claim, Client, Engine, FIRST_ENGINE_SPACE, Failure, Halt, Interactive, Mode, Node, PartitionId,
-    Task, Txn,
+    Catalog, Claim, Client, Distribution, Engine, FIRST_ENGINE_SPACE, Failure, Halt, Interactive,
+    Mode, Node, PartitionId, Task, Txn,
 };
 
 pub static SPACE: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
@@ -39,6 +40,10 @@ impl Engine for Closures {
     fn run(&self, txn: Txn, job: Job) -> Task<Result<Vec<u8>, Halt>> {
         let body = self.0.borrow()[usize::from_le_bytes(job.try_into().unwrap())].clone();
         body(txn)
+    }
+
+    fn distribution(&self, _: &Catalog, _: Space) -> Option<Distribution> {
+        Some(Box::new(xxh3_64))
     }
 
     fn schema_space(&self) -> Option<Space> {

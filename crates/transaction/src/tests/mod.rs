@@ -15,5 +15,6 @@ mod idle_readers;
 mod key_locks;
 mod moves;
 mod requests;
+mod splits;
 mod tickets;
 mod waits;

@@ -1,0 +1,93 @@
+//! A wave of splits leaves each row in one partition, for snapshots too.
+
+use std::rc::Rc;
+
+use shardline_store::{Batch, Rows};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::cluster::{Cluster, PARTITIONS, SPACE, millis, put};
+use crate::message::Bytes;
+use crate::snapshot::members::Members;
+use crate::snapshot::pin::Pin;
+use crate::split::copy::Import;
+use crate::{Abort, PartitionId};
+
+fn keys_in(rows: &Rows) -> Vec<Vec<u8>> {
+    rows.tree(SPACE).range(&[], None).map(|(key, _)| key.to_vec()).collect()
+}
+
+/// Adds the empty children, which the cluster then fills.
+fn double(cluster: &Cluster) {
+    let system = cluster.client(cluster.primary_of(PartitionId::SYSTEM));
+    let node = &mut system.0.state().replication;
+    let (placements, founders) = (node.placements_for_doubling(), node.founders_for_doubling());
+    node.add_partitions(PartitionId(PARTITIONS), &placements.unwrap(), Some(founders));
+}
+
+fn begin_splits(cluster: &mut Cluster) {
+    double(cluster);
+    cluster.until(millis(60_000), |it| it.count("split_begun") > 0);
+}
+
+/// That try has a branch again, as after a repeat of its first step.
+#[test]
+fn a_child_takes_no_rows_from_an_earlier_try() {
+    let cluster = &mut Cluster::start();
+    begin_splits(cluster);
+    let child = PartitionId(PARTITIONS);
+    let node = cluster.client(cluster.primary_of(child));
+    let state = &mut *node.0.state();
+    let (attempt, age, now) = (state.new_attempt_id(), state.new_age(), state.now());
+    let primary = state.primaries.get_mut(&child).unwrap();
+    primary.open(attempt, age, now);
+    let mut rows = Batch::new();
+    rows.put(SPACE, b"since deleted", b"row");
+    let late = Import { attempt, number: 0, batch: Bytes(rows.into_bytes()) };
+    assert_eq!(primary.on_import(&mut state.replication, late).err(), Some(Abort::Lost(child)));
+    assert!(keys_in(primary.rows(&state.replication)).is_empty());
+}
+
+/// The second parent's node pauses before it copies, and the coordinator's only after its commit.
+#[test]
+fn a_pin_that_is_paused_through_a_split_has_the_rows_that_its_parent_keeps() {
+    let cluster = &mut Cluster::start();
+    let map = cluster.client(0).0.state().map();
+    let (parent, _) = map.next_splits().nth(1).unwrap();
+    let keys = (0..1000u16).map(u16::to_be_bytes);
+    let keys = Vec::from_iter(keys.filter(|key| map.partition_of(xxh3_64(key)) == parent));
+    let count = keys.len();
+    let fill = cluster.job(async move |txn| {
+        for key in &keys {
+            put(txn, key, b"row").await?;
+        }
+        Ok(Vec::new())
+    });
+    cluster.transact(parent, fill);
+    begin_splits(cluster);
+
+    let node = cluster.client(cluster.primary_of(parent));
+    let pin = {
+        let state = &mut *node.0.state();
+        let cut = state.new_cut_id();
+        let primary = state.primaries.get_mut(&parent).unwrap();
+        let pin = Pin::of(cut, primary.rows(&state.replication).without_slots());
+        primary.pins.push(Rc::downgrade(&pin));
+        pin
+    };
+    cluster.until(millis(60_000), |_| {
+        let state = node.0.state();
+        state.replication.rows(parent).is_some_and(|rows| keys_in(rows).len() < count)
+    });
+
+    let stamp = |rank| {
+        let client = cluster.client(rank);
+        let state = client.0.state();
+        state.stamp_at(state.clock.tick())
+    };
+    let members = Members::Each((0..cluster.nodes.len()).map(stamp).collect());
+    let (state, pin) = (node.0.state(), &mut *pin.borrow_mut());
+    pin.resume(members.into(), Vec::new(), Default::default());
+    let kept = keys_in(state.replication.rows(parent).unwrap());
+    assert!((1..count).contains(&kept.len()));
+    assert_eq!(keys_in(pin.rows(&*state.engine)), kept);
+}

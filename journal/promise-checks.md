@@ -652,7 +652,7 @@ Nothing was changed for `everything`, so its breaches above stand.
 
 Optimised builds without LTO, with 2 to 4 cores a node. The 32 cores were at a load of 35 to 760, to which these runs added much. The load lasted through every act.
 
-**No write was lost or repeated, no answer was wrong, the feed kept its order, and no node crashed. One wait broke (34), and a cluster that never stopped splitting was twice not whole in time (44).**
+**No write was lost or repeated, no answer was wrong, the feed kept its order, and no node crashed. One wait broke (34), three clusters were not whole in time (44), and one restore was refused with a false reason (105).**
 
 The rig now has clients that ask other nodes for `shardline_outcome`, idle in a payer's way, compare GIN indexes with scans, and read the operator's views. They run in every plan, so the load is a little heavier than before.
 
@@ -662,12 +662,14 @@ The rig now has clients that ask other nodes for `shardline_outcome`, idle in a 
 | Waves of splits, twice, as below | b60fce76 | `whole-again` broke both times. Every answer was right. |
 | `shardline-checker local --standby --restores 6 --wrong-clock --seed 51602`, with seven kinds of fault, splits and nine kinds of work | b60fce76 | All held, for the promoted standby too. |
 | Seed 51603: `everything`, `outages`, `dense`, `splits`, `zones`, `schema` and `doubts`; 74 acts and 943,636 transactions | 24f73af9 | `wait:one-machine` broke in `everything`, where `wait:return` is unsure. All else held, with ten more instants. |
+| Seed 51604, now with `pg_stat_statements` and the audit log: `everything`, `upgrade`, `doubts`, `ticketless` and `short-disks`; 32 acts and 394,130 transactions | bd614d8b | `whole-again` broke in `everything`, which ended it after three acts. Nothing else broke. |
+| Seed 51605: `everything --overlap`, with eleven acts that lose no disk | bd614d8b | `archive` broke at the seventh instant. Nothing else broke. |
 
 | Verdict | Promises |
 |---|---|
-| **Broken** | 34, once; 44, under endless splits |
+| **Broken** | 34, once; 44, under endless splits and in `everything`; 105, by a refusal |
 | **Unsure**, which is no pass | 35, 36, 45, 49 to 52, and the waits of 113 |
-| Held, of the new ones | 101, 105, 107, 109, 111 and 112; the answers of 98, 108 and 110 |
+| Held, of the new ones | 101, 107, 109, 111 and 112; the answers of 98, 108 and 110 |
 | Not judged | 106, and all that the rig does not try. No case of an earlier bug was run, and the tests that have changed were not read |
 
 - **34.** After a kill with an empty disk, a payment into an escrow row waited 3.7 s, against a control of 0.65 s. Three of the six nodes had just been failed over as slow, two of them before any fault.
@@ -676,6 +678,8 @@ The rig now has clients that ask other nodes for `shardline_outcome`, idle in a 
 - **44.** The acts of `splits` were played on six nodes and 32 partitions, beside `feed,transfers,backfill,copy,pages,sequences,constraints`, with `--split-size 100kB` and then `300kB`.
   That load adds rows about as fast as the starved nodes split them, so both runs reached 512 partitions. Four minutes after the last act, 432 and 56 had yet to move; the second was moving about one a second.
   In the first, 7,108 switchovers were postponed for transactions during the acts alone. No earlier build was compared. The plan is not kept, since its splits have no end, so the rig has none with wide waves.
-- **112.** Payers were told `committed` 50 times and `aborted` 61 times, and the final tables agreed each time. None got NULL.
-- **98** rests on one act. In the second of `short-disks`, no payment was seen to be refused.
+- **112.** Payers were told `committed` 79 times and `aborted` 88 times, and the final tables agreed each time. None got NULL.
+- **44 in `everything`.** After a backup and a kill, at a load of about 200, nodes were failed over as slow and two partitions had not moved in 90 s. For 30 s calls ran at an eighth of their rate.
+  The ledger waited 22 s, and three reads of `pg_stat_statements` 21 s. It looks like the earlier breaches under starvation, but the new clients, statistics and logs were not ruled out.
+- **105.** The instant fell in a power cut of all nodes, after two clocks had jumped. The manual lets that be refused if the nearest two are named. The error instead listed a span that included it.
 - A mere read of `pg_locks` or `pg_stat_activity` can get 08007 while its node is cut off. That is true, but needless.

@@ -46,6 +46,54 @@ groups:
         annotations:
           summary: "A replication slot has lost changes, and expiry is paused."
           description: "Catch its consumer up from the tables, and then resume expiry."
+      - alert: ShardlineArchiveBehind
+        expr: shardline_archive_lag_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive may lack the last {{ $value | humanizeDuration }} of the commits on {{ $labels.instance }}."
+          description: "Look at the store, and at the network to it."
+      - alert: ShardlineStandbyBehind
+        expr: shardline_standby_lag_seconds > 15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby {{ $labels.instance }} is {{ $value | humanizeDuration }} behind."
+          description: "`shardline cluster status` shows each node's errors."
+      - alert: ShardlineArchiveFailing
+        expr: shardline_archive_failing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive."
+          description: "`shardline cluster status` shows each node's errors."
+      - alert: ShardlineArchiveLacksBases
+        expr: shardline_archive_partitions_awaiting_base > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has partitions that may not be restorable."
+          description: "Look at the store, and at the network to it."
+      - alert: ShardlineArchiveStale
+        expr: shardline_archive_restorable_age_seconds > 120
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The latest instant that can be restored is {{ $value | humanizeDuration }} old."
+          description: "`shardline restore --check` says what is missing."
+      - alert: ShardlineArchiveGap
+        expr: delta(shardline_archive_gaps[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive has a new gap, or a manifest that cannot be read."
+          description: "`shardline restore --check` says what is missing."
+      - alert: ShardlineStandbyFailing
+        expr: shardline_standby_failing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby {{ $labels.instance }} cannot follow the archive."
+          description: "`shardline cluster status` shows each node's errors."
       - alert: ShardlineNodeDown
         expr: up{job="shardline"} == 0
         for: 5m

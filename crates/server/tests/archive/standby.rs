@@ -266,3 +266,27 @@ fn a_gap_or_an_emptied_node_is_reported_and_mended_by_a_reload() {
     standby.run(&["promote"]);
     assert_eq!(ask(&mut standby.connect(1), COUNT), "300");
 }
+
+#[test]
+fn the_alert_rules_name_metrics_that_a_cluster_or_its_standby_has() {
+    let (source, standby) = with_cards(3);
+    run(&source, "CREATE PUBLICATION everything FOR ALL TABLES");
+    run(&source, "SELECT pg_create_logical_replication_slot('unread', 'pgoutput')");
+    let rules = include_str!("../../../../packaging/alerts.yml");
+    let words = (rules.lines().filter(|line| line.contains("expr:")))
+        .flat_map(|line| line.split(|it: char| it != '_' && !it.is_alphanumeric()));
+    // These nodes have no certificates.
+    let names = words.filter(|it| {
+        it.starts_with("shardline_") && *it != "shardline_certificate_expiry_timestamp_seconds"
+    });
+    let names = Vec::from_iter(names);
+    for needed in ["archive_lag_seconds", "standby_lag_seconds", "disk_nearly_full"] {
+        assert!(names.iter().any(|it| it.ends_with(needed)), "no rule for {needed}");
+    }
+    for name in names {
+        eventually(name, || {
+            let metrics = source.metrics(0) + &standby.metrics(0);
+            metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))
+        });
+    }
+}

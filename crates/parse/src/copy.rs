@@ -23,7 +23,7 @@ pub struct Copy {
 }
 
 impl Copy {
-    pub(super) fn new(statement: &CopyStmt, text: &str) -> Result<Copy> {
+    pub fn new(statement: &CopyStmt, text: &str) -> Result<Copy> {
         if statement.filename().is_some() {
             refuse!("COPY with a file or a program on the server");
         }

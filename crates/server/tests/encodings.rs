@@ -63,3 +63,14 @@ fn text_and_dates_are_read_and_written_as_the_client_says() {
     copy.finish().unwrap();
     assert_eq!(ask(client, "SELECT rider FROM café WHERE id > 4 ORDER BY id"), "José\nInès");
 }
+
+#[test]
+fn copy_to_is_held_to_its_own_encoding_and_not_the_clients() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    ask(client, "CREATE TABLE signs AS SELECT '€' AS sign");
+    let script = b"COPY (DELETE FROM signs RETURNING sign) TO STDOUT (ENCODING 'LATIN1')";
+    assert_eq!(psql(&cluster, "UTF8", script).1.trim(), "ERROR:  22P05");
+    let copied = psql(&cluster, "LATIN1", b"COPY signs TO STDOUT (ENCODING 'UTF8')");
+    assert_eq!(copied, ("€\n".into(), String::new()));
+}

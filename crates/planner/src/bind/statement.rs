@@ -8,7 +8,7 @@ use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{CopyStmt, ExplainStmt, LockStmt, NotifyStmt};
 use pg_raw_parse::raw::OverridingKind;
 use shardline_store::Mode;
-use shardline_value::{Cast, Coercion, Context, Layout, Result, Type, Value};
+use shardline_value::{Cast, Coercion, Context, Encoding, Layout, Result, Type, Value};
 
 use super::target::Target;
 use super::{Binder, Rows, Typed, Variable, names_for};
@@ -65,6 +65,8 @@ pub struct Planned {
     untyped: Vec<Reading>,
     /// For `COPY FROM`, the columns. Its rows are its one parameter.
     pub copied: Option<Vec<Column>>,
+    /// For a `COPY TO` that names one.
+    pub encoding: Option<Encoding>,
     pub columns: Option<Rc<[Column]>>,
     /// The same with their domains, for a function's record.
     pub declared_columns: Option<Rc<[Column]>>,
@@ -272,6 +274,13 @@ pub fn plan_statement(
     let code = plan.as_ref().and_then(|plan| {
         Code::of_statement(database, plan, &binder.needs, Slot(binder.slots.0), columns.is_some())
     });
+    let encoding = match tree.root() {
+        Node::CopyStmt(copy) if !copy.is_from => {
+            let copy = crate::parse::Copy::new(copy, text)?;
+            copy.options.encoding.filter(|_| !copy.binary)
+        }
+        _ => None,
+    };
     Ok(Planned {
         publishes_alone: Default::default(),
         bookmark: Default::default(),
@@ -287,6 +296,7 @@ pub fn plan_statement(
         domain_checks,
         untyped,
         copied,
+        encoding,
         columns,
         declared_columns,
         origins,

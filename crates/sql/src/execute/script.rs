@@ -323,7 +323,7 @@ impl Run {
             let rows = Bulk(rows);
             script.outcomes.expect(script.size.bytes - earlier_bytes);
             self.txn.charge_partitions(partitions);
-            self.answer(script, (&tag, tag.count()), columns, &rows.0)?;
+            self.answer(script, (&tag, tag.count()), columns, &rows.0, planned.encoding)?;
             return Ok(());
         };
         self.calls.begin_statement(may_call);
@@ -339,7 +339,7 @@ impl Run {
             script.outcomes.expect(script.size.add(row)?);
         }
         self.txn.charge_partitions(partitions);
-        self.answer(script, (&planned.tag, count), columns, row.as_slice())?;
+        self.answer(script, (&planned.tag, count), columns, row.as_slice(), planned.encoding)?;
         Ok(())
     }
 
@@ -486,7 +486,7 @@ impl Run {
                 return Ok(());
             }
         };
-        self.answer(script, (&tag, tag.count()), columns.as_ref(), &rows)?;
+        self.answer(script, (&tag, tag.count()), columns.as_ref(), &rows, None)?;
         Ok(())
     }
 
@@ -497,9 +497,11 @@ impl Run {
         tag: (&Tag, u64),
         columns: Option<&Rc<[Column]>>,
         rows: &[impl AsRef<[Value]>],
+        encoding: Option<Encoding>,
     ) -> Result<()> {
-        if script.settings.encoding != Encoding::Utf8 {
-            script.settings.encoding.check(rows.iter().flat_map(AsRef::as_ref))?;
+        let encoding = encoding.unwrap_or(script.settings.encoding);
+        if encoding != Encoding::Utf8 {
+            encoding.check(rows.iter().flat_map(AsRef::as_ref))?;
         }
         let has_more = script.number + 1 < script.count || self.has_work_before_commit(script);
         if has_more && !rows.is_empty() {

@@ -82,3 +82,7 @@ Compiling adds 0.6% to the planning of Kestrel's statements, and 1.7% to that of
 - Reading found [a call that overwrote its caller's count of rows](bugs/a-rejected-row-shows-stale-registers.md), and so showed a pooled register.
 - Over 1,000 calls of generated functions, with loops, handlers, triggers and writes, agreed with PostgreSQL or with release 0.3, in a mixed cluster too. So did scripts of `REVOKE`, `SET ROLE`, definers, DDL in mid-call and a procedure's `COMMIT`.
 - Deferred pieces cost three serial numbers at a failover and none after it, and no transaction failed. A miss in a share or at a last agent was only read through.
+
+## Attack on compiled inserts
+
+Random single-row inserts and upserts gave PostgreSQL's rows and error codes, with checks, unique indexes, foreign keys and exception handlers. They came from one client.

@@ -30,3 +30,8 @@ so it is chosen only if the range has every row and no upper end.
 
 - **Predicate locks.** `INSERT … SELECT … WHERE created_at < …` without an index on that column still locks the table. A writer locks a key before it has the row's values, and a last agent may change them after the prepare, so there is no one place to test a predicate.
 - A branch with over 130,000 locks still takes whole spaces.
+
+## Attack on the access paths
+
+Random patterns, extremes, row comparisons and containments gave PostgreSQL's answers, over 17 types with their extreme values, in reads, writes and blocks that had written.
+Each of 102 inserts and updates that would have been a phantom waited, with local and global indexes.

@@ -32,3 +32,7 @@ At 100 million no node passed 2.8 GiB. The statement that failed was charged 858
 
 - Combining a shard's partial groups before they are sent. With 10,000 groups that would send a 64th as many.
 - Partitioned tables and `UNION`.
+
+## Attack
+
+Forty joins and groupings of 120,000 rows, 35 of them with a plan for many rows, gave PostgreSQL's answers: outer joins, keys of mixed types, NULLs, nested exchanges, and rows wide enough for several passes. None was run under faults.

@@ -44,3 +44,13 @@ The fence is for one exact request. A watermark for the slot would have been sma
 
 `DateStyle = DMY` first gave `DEFAULT '05/06/2026'` the wrong day. The planner takes a literal for a constant if two contexts read it alike, and both read the month first.
 One of them now reads the day first. Release 0.3 stored such dates in definitions as they were written, so those are still read with the month first.
+
+## Attack
+
+`COPY`, cursors, triggers, `MERGE`, nested views, SQL functions and plans made before the grant were all logged. [Six other ways were not](bugs/uses-that-the-audit-log-missed.md).
+No constant or parameter reached the logs or the statistics, but [a monitor could read a password](bugs/a-monitor-reads-a-password.md).
+
+Beside PostgreSQL, day-first dates agreed in defaults, checks, views, bounds and indexes, and came through a backup and a restore. A prepared statement's literal differs once `DateStyle` has changed.
+62 variants of a CSV file were read or refused alike, eight with another code. [`COPY TO` ignored its own encoding in one check](bugs/copy-to-is-checked-in-the-wrong-encoding.md).
+
+In Chromium at 400 pixels, the console's holder of a lock was off the screen, and at 1,400 its statement was cut before the `WHERE`. Those cells now wrap.

@@ -80,10 +80,26 @@ impl Startup<'_> {
         };
         self.check_room(true)?;
 
-        let (mut catalog, entry) = self.authenticate(&role).await?;
-        self.check_room(entry.superuser)?;
-        let mut settings = Settings::new(Identity::new(&role, &entry));
+        let proven = self.authenticate(&role).await?;
         let database = database.as_deref().unwrap_or(DATABASE);
+        let login = self.open_session(&role, proven, database, is_replication, parameters).await;
+        login.inspect_err(|_| self.audit_failure(Some(&role)))
+    }
+
+    fn audit_failure(&self, user: Option<&str>) {
+        tracing::info!(target: AUDIT_TARGET, event = "login_failed", user, client = %self.peer);
+    }
+
+    async fn open_session(
+        &mut self,
+        role: &str,
+        (mut catalog, entry): (Rc<Catalog>, Role),
+        database: &str,
+        is_replication: bool,
+        parameters: Vec<(String, String)>,
+    ) -> Result<Login, Closed> {
+        self.check_room(entry.superuser)?;
+        let mut settings = Settings::new(Identity::new(role, &entry));
         let mut shared = self.frontend.engine.enter(&catalog, &mut settings, database);
         if shared.is_err() {
             // The catalog may be this node's old one, which is no proof that a database is missing.
@@ -227,7 +243,7 @@ impl Startup<'_> {
         // Any other name is left out, since people type passwords there by mistake.
         let user = engine.role(&catalog, name)?.map(|_| name);
         tracing::warn!(peer = %self.peer, user, "a client failed to log in");
-        tracing::info!(target: AUDIT_TARGET, event = "login_failed", user, client = %self.peer);
+        self.audit_failure(user);
         self.frontend.metrics.borrow_mut().logins_failed += 1;
         let message = format!("password authentication failed for user \"{name}\"");
         Err(SqlError::new(SqlState::INVALID_PASSWORD, message).into())

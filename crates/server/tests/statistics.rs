@@ -137,6 +137,18 @@ fn a_deadlocks_error_names_its_rows() {
     );
 }
 
+fn audit_log(cluster: &Cluster) -> String {
+    let files = (0..3).flat_map(|node| cluster.node_dir(node).join("audit").read_dir().unwrap());
+    String::from_iter(files.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()))
+}
+
+fn summary(line: &str) -> String {
+    let event: serde_json::Value = serde_json::from_str(line).unwrap();
+    ["event", "user", "object", "statement"]
+        .map(|it| event[it].as_str().unwrap_or_default())
+        .join("|")
+}
+
 #[test]
 fn the_audit_log_has_logins_definitions_and_the_uses_of_chosen_tables() {
     let cluster = Cluster::start_with(3, &["--", "--audit-log"]);
@@ -162,17 +174,7 @@ fn the_audit_log_has_logins_definitions_and_the_uses_of_chosen_tables() {
     ];
     statements.into_iter().for_each(|sql| assert_eq!(ask(&mut gate, sql), ""));
 
-    let log = || {
-        let files =
-            (0..3).flat_map(|node| cluster.node_dir(node).join("audit").read_dir().unwrap());
-        String::from_iter(files.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()))
-    };
-    let summary = |line: &str| {
-        let event: serde_json::Value = serde_json::from_str(line).unwrap();
-        ["event", "user", "object", "statement"]
-            .map(|it| event[it].as_str().unwrap_or_default())
-            .join("|")
-    };
+    let log = || audit_log(&cluster);
     for wanted in [
         "login|gate||",
         "login_failed|hr||",
@@ -190,4 +192,66 @@ fn the_audit_log_has_logins_definitions_and_the_uses_of_chosen_tables() {
         "{}",
         log()
     );
+}
+
+#[test]
+fn the_audit_log_has_what_is_done_indirectly() {
+    let cluster = Cluster::start_with(3, &["--", "--audit-log"]);
+    let mut admin = cluster.connect(0);
+    ask(&mut admin, SCHEMA);
+    let more = "CREATE TABLE fares (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF fares FOR VALUES FROM (0) TO (10);
+        CREATE TABLE uses (card int PRIMARY KEY REFERENCES cards);
+        CREATE MATERIALIZED VIEW copied AS SELECT * FROM uses; CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE ROLE sensitive; CREATE ROLE shardline_audit IN ROLE sensitive; GRANT SELECT ON notes TO sensitive;
+        GRANT DELETE ON fares TO shardline_audit; GRANT INSERT ON early TO shardline_audit;
+        GRANT SELECT, DELETE ON uses TO shardline_audit; GRANT INSERT ON notes TO PUBLIC;
+        CREATE TABLE late PARTITION OF fares FOR VALUES FROM (10) TO (20)";
+    assert_eq!(ask(&mut admin, more), "");
+    assert_eq!(ask(&mut admin, "INSERT INTO late VALUES (10); INSERT INTO notes VALUES (1)"), "");
+    let mut wanted = vec!["login_failed|gate||".to_owned()];
+    for (sql, event, object) in [
+        ("DELETE FROM late", "delete", "public.late"),
+        ("INSERT INTO fares SELECT id FROM notes", "insert", "public.fares"),
+        ("TABLE notes", "select", "public.notes"),
+        ("TRUNCATE cards CASCADE", "truncate", "public.uses"),
+        ("REFRESH MATERIALIZED VIEW copied", "use", "public.uses"),
+        ("SELECT create_reference_table('notes')", "ddl", "public.notes"),
+        ("SET SESSION AUTHORIZATION gate; TABLE uses", "select", "public.uses"),
+    ] {
+        ask(&mut admin, sql);
+        let shown = sql.rsplit("; ").next().unwrap().replace("'notes'", "$1");
+        wanted.push(format!("{event}|shardline|{object}|{shown}"));
+    }
+    let config =
+        format!("host=127.0.0.1 port={} user=gate password=pw dbname=none", cluster.sql_port(2));
+    assert!(postgres::Client::connect(&config, postgres::NoTls).is_err());
+
+    eventually("all are logged", || {
+        let log = audit_log(&cluster);
+        wanted.retain(|it| !log.lines().any(|line| summary(line) == *it));
+        println!("missing: {wanted:?}");
+        wanted.is_empty()
+    });
+    let log = audit_log(&cluster);
+    assert!(!log.contains("INTO late") && !log.contains("INTO notes"), "{log}");
+}
+
+#[test]
+fn a_monitor_sees_no_password_in_a_sessions_statement() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    ask(&mut admin, SCHEMA);
+    ask(&mut admin, "GRANT pg_monitor TO gate");
+    let mut monitor = log_in(&cluster, "gate");
+    let mut seen = |sql| {
+        ask(&mut admin, sql);
+        ask(&mut monitor, "SELECT query FROM pg_stat_activity WHERE usename = 'shardline'")
+    };
+    assert_eq!(
+        seen("CREATE USER boss SUPERUSER Password 'secret'"),
+        "CREATE USER boss SUPERUSER Password $1"
+    );
+    assert_eq!(seen("DO $$ BEGIN ALTER USER boss PASSWORD 'secret'; END $$"), "DO $1");
+    assert_eq!(seen("SELECT 'plain'"), "SELECT 'plain'");
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use shardline_value::{Context, Value};
 
 use crate::access::{Need, Privilege};
+use crate::catalog::Oid;
 use crate::execute::Run;
 use crate::parse::lexer::Lexer;
 use crate::parse::redacted;
@@ -62,14 +63,18 @@ impl Run {
                 continue;
             }
             state.logged.borrow_mut().push(need);
-            let (schema, statement) = (&database.schema, state.statement.borrow());
-            let namespace = schema.namespace_of(need.0).map_or("", |it| schema.namespace_name(it));
-            let object = format!("{namespace}.{}", schema.kind_and_name(need.0).1);
             let event = match need.1 {
                 Privilege::Nothing | Privilege::AnyChange | Privilege::AnyWrite => "use".into(),
                 privilege => privilege.name().to_ascii_lowercase(),
             };
-            self.log_audit(&event, Some(&object), statement.as_ref().map(|it| it.text.as_str()));
+            self.log_about(&event, need.0);
+        }
+    }
+
+    /// For a change of the schema that a built-in function makes.
+    pub(crate) fn audit_change_of(&self, object: Oid) {
+        if is_on() {
+            self.log_about("ddl", object);
         }
     }
 
@@ -77,6 +82,14 @@ impl Run {
         if is_on() && Lexer::new(text).next().is_none_or(|verb| !verb.is_any(HARMLESS_VERBS)) {
             self.log_audit("ddl", None, Some(&redacted(text)));
         }
+    }
+
+    fn log_about(&self, event: &str, object: Oid) {
+        let schema = &self.database().schema;
+        let namespace = schema.namespace_of(object).map_or("", |it| schema.namespace_name(it));
+        let object = format!("{namespace}.{}", schema.kind_and_name(object).1);
+        let statement = self.audit.get().and_then(|it| it.statement.borrow().clone());
+        self.log_audit(event, Some(&object), statement.as_ref().map(|it| it.text.as_str()));
     }
 
     fn log_audit(&self, event: &str, object: Option<&str>, statement: Option<&str>) {
@@ -88,7 +101,7 @@ impl Run {
             tracing::info!(
                 target: AUDIT_TARGET,
                 event,
-                user = settings.user().name,
+                user = settings.login().name,
                 role,
                 database = database.schema.database_name(),
                 pid = Some(self.session.pid()).filter(|&pid| pid != 0),

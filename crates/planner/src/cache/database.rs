@@ -8,12 +8,12 @@ use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{Result, SqlError, Type};
 
 use super::Relation;
-use crate::access::{AUDITOR, Need, Privilege, Rights, Role};
+use crate::access::{AUDITOR, Need, PUBLIC, Privilege, Rights, Role};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
@@ -54,7 +54,7 @@ pub struct Database {
     /// By their digests.
     named_pieces: Cache<CompiledPiece>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
-    audited: std::cell::OnceCell<rustc_hash::FxHashSet<Need>>,
+    audited: std::cell::OnceCell<FxHashSet<Need>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
     /// See [`Database::may_write`].
@@ -98,12 +98,29 @@ impl Database {
     /// A use of no certain kind is, if any use of the same object is.
     #[inline]
     pub fn is_audited(&self, need: Need) -> bool {
-        let audited = self.audited.get_or_init(|| {
-            let grants = self.schema.access.grants.iter().filter(|it| it.role == AUDITOR);
-            let kinds = |own| [own, Privilege::Nothing, Privilege::AnyChange, Privilege::AnyWrite];
-            grants.flat_map(|it| kinds(it.privilege).map(|kind| (it.object, kind))).collect()
-        });
-        audited.contains(&need)
+        self.audited.get_or_init(|| self.audited_uses()).contains(&need)
+    }
+
+    #[cold]
+    fn audited_uses(&self) -> FxHashSet<Need> {
+        let (schema, mut uses) = (&self.schema, FxHashSet::default());
+        let mut roles = schema.access.inherited_by(AUDITOR);
+        roles.remove(PUBLIC);
+        for grant in schema.access.grants.iter().filter(|it| roles.contains(it.role.as_str())) {
+            let mut kinds = vec![
+                grant.privilege,
+                Privilege::Nothing,
+                Privilege::AnyChange,
+                Privilege::AnyWrite,
+            ];
+            kinds.extend((grant.privilege == Privilege::Delete).then_some(Privilege::Truncate));
+            // A table's rows can also be reached by the names of its partitions and its ancestors.
+            let objects = schema.tables.get(&grant.object).map_or(vec![grant.object], |table| {
+                schema.ancestry(table).map(|it| it.id).chain(schema.family(table.id)).collect()
+            });
+            uses.extend(objects.iter().flat_map(|&it| kinds.iter().map(move |&kind| (it, kind))));
+        }
+        uses
     }
 
     /// What stands for a view's own needs among those of a statement that uses it.

@@ -234,6 +234,11 @@ impl Settings {
         self.at_login.get(SWEEP).is_some_and(|it| it.parse() == Ok(table.0))
     }
 
+    /// Who has logged in, which no statement changes.
+    pub fn login(&self) -> &Identity {
+        &self.login
+    }
+
     /// What `session_user` gives.
     pub fn user(&self) -> &Identity {
         self.user.as_ref().unwrap_or(&self.login)

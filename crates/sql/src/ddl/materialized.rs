@@ -90,6 +90,9 @@ impl Editor<'_> {
         let mut binder = Binder::new(&database, Vec::new());
         let plan = binder.population(&database.schema.tables[&id])?;
         let plan = binder.optimize(plan)?;
+        if crate::audit::is_on() {
+            self.run.audit_uses(&binder.needs);
+        }
         let frame = self.run.frame(Vec::new());
         self.run.wait_before_scans(&frame, &plan).await?;
         self.run.perform(&frame, &plan, true).await.map(Some)

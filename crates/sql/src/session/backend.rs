@@ -111,6 +111,16 @@ pub(crate) struct Activity {
     pub progress: Option<Progress>,
 }
 
+impl Activity {
+    /// One that mentions a password loses its constants, or a monitor could learn a superuser's.
+    pub fn shown_query(&self) -> String {
+        match self.query.to_ascii_lowercase().contains("password") {
+            true => crate::parse::redacted(&self.query),
+            false => self.query.clone(),
+        }
+    }
+}
+
 /// How far a session is with a backfill.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub(crate) struct Progress {

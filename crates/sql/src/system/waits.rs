@@ -80,12 +80,12 @@ pub async fn lock_waits(run: &Run) -> Flow<Vec<Record>> {
         record! {
             partition: partition.0, attempt: wait.attempt, table_name: table, key: key,
             mode: name(wait.mode), waited: interval(wait.waited_micros),
-            pid: waits.pid_of(&wait.attempt), query: waiter.map(|it| &it.query),
+            pid: waits.pid_of(&wait.attempt), query: waiter.map(|it| it.shown_query()),
             holder_attempt: blocker.map(|it| &it.attempt),
             holder_mode: blocker.and_then(|it| it.holds).map(name),
             holder_pid: holder.map(|it| it.pid), holder_state: holder.map(|it| it.state.name()),
             holder_xact_start: holder.and_then(|it| it.transaction_start).map(Value::TimestampTz),
-            holder_query: holder.map(|it| &it.query),
+            holder_query: holder.map(|it| it.shown_query()),
         }
     });
     Ok(records.collect())

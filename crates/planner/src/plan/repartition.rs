@@ -33,6 +33,7 @@ pub enum Repartition {
     Weigh,
 }
 
+/// Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Hashing {
     pub keys: Vec<Expr>,

@@ -38,8 +38,13 @@ pub struct Page<E = ByteBuf> {
     pub partition_count: u32,
 }
 
-/// The entries as `Operation::Read` has sent them since release 0.3.
-type Listed = Vec<(Key, ByteBuf, Option<(ByteBuf, ByteBuf)>)>;
+/// An entry as `Operation::Read` sends it.
+#[derive(Deserialize, Serialize)]
+pub struct Listed {
+    key: Key,
+    bytes: ByteBuf,
+    rows: Option<(ByteBuf, ByteBuf)>,
+}
 
 /// Who has answered, and for which partitions. Since cluster version 4.
 #[derive(Deserialize, Serialize)]
@@ -154,18 +159,18 @@ impl Page {
         std::iter::successors(self.take_first().transpose(), next).collect()
     }
 
-    pub fn into_listed(mut self) -> Result<Page<Listed>> {
+    pub fn into_listed(mut self) -> Result<Page<Vec<Listed>>> {
         let list = |it: Entry| {
             let rows = it.rows().map(|(old, new)| (ByteBuf::from(old), ByteBuf::from(new)));
-            (it.key, ByteBuf::from(it.encoded()), rows)
+            Listed { key: it.key, bytes: ByteBuf::from(it.encoded()), rows }
         };
         let entries = self.take_all()?.into_iter().map(list).collect();
         Ok(self.with(entries))
     }
 
-    pub fn from_listed(page: Page<Listed>) -> Page {
+    pub fn from_listed(page: Page<Vec<Listed>>) -> Page {
         let mut packed = ByteBuf::new();
-        for ((timestamp, transaction, _), event, rows) in &page.entries {
+        for Listed { key: (timestamp, transaction, _), bytes: event, rows } in &page.entries {
             let rows = rows.as_ref().map(|(old, new)| [&old[..], new]);
             pack((*timestamp, *transaction), event, rows, &mut packed);
         }

@@ -18,7 +18,7 @@ use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
 use crate::timeouts::backup_lag;
 
-/// The reply to `Body::Draw`.
+/// The reply to `Body::Draw`. Since cluster version 4.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Drawn {
     first: u64,

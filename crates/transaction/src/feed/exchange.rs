@@ -53,6 +53,7 @@ pub(crate) enum TicketMessage {
     Answer(Incarnation, Answer),
 }
 
+/// Since cluster version 4.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum Answer {
     /// From the oracle, after a ReadIndex.

@@ -38,7 +38,7 @@ const READY_FOR: Duration = Duration::from_secs(30);
 /// generations that are opened together need room for a long chain of commits.
 const SPANS_A_PARTITION: u64 = 32;
 
-/// The starts of the first and the last of some that are opened together.
+/// The starts of the first and the last of some that are opened together. Since cluster version 4.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub(crate) struct Generations(pub Timestamp, pub Timestamp);
 

@@ -9,7 +9,7 @@ use crate::execute::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::job;
 use crate::plan::{AggregateCall, Aggregation, Plan, SortKey, Stage};
 
-type Key = smallvec::SmallVec<[Value; 1]>;
+type GroupKey = smallvec::SmallVec<[Value; 1]>;
 
 /// One aggregate of one group.
 struct State {
@@ -69,9 +69,9 @@ impl Run {
     ) -> Flow<bool> {
         let Aggregation { groups: width, calls, stage } = aggregation;
         let (mut keys, mut states) =
-            (Bulk(IndexSet::<Key, FxBuildHasher>::default()), Bulk(Vec::new()));
+            (Bulk(IndexSet::<GroupKey, FxBuildHasher>::default()), Bulk(Vec::new()));
         if *width == 0 {
-            keys.insert(Key::new());
+            keys.insert(GroupKey::new());
             states.extend(calls.iter().map(State::new));
         }
         // Rows often come in the order of their groups.

@@ -14,6 +14,8 @@ pub struct Config {
     /// Freshly random at each start. It also seeds all the node's other random choices. The node
     /// keeps only a part of it, so see [`crate::Replication::me`] for the one that it runs as.
     pub incarnation: Incarnation,
+    /// Goes into the id of a cluster that the node founds, so that clients cannot work that out.
+    pub secret: u64,
     /// The addresses that the operator has told it to join.
     pub seeds: Vec<String>,
     /// Whether the log was last written somewhere else.
@@ -57,6 +59,7 @@ impl Config {
         Config {
             profile,
             incarnation,
+            secret: 0,
             seeds: Vec::new(),
             is_copy: false,
             is_put_back: false,

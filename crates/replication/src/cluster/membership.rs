@@ -213,7 +213,7 @@ impl Control<'_> {
         self.adopt_version(version);
         let replicated = founding_epochs(&members, partitions.max(1), EpochNumber(1));
         let founders = BTreeSet::from_iter(members.iter().map(|member| member.profile.id()));
-        let cluster = Some(ClusterId(self.cx.rng.u64(1..)));
+        let cluster = Some(ClusterId((self.cx.rng.u64(1..) ^ self.cx.config.secret).max(1)));
         let founding = Founding { partitions: partitions.max(1), nodes: founders.len() as u32 };
         self.on_delta(Delta { cluster, founding, members, replicated });
         for node in founders {

@@ -8,9 +8,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 use shardline_replication::{ClusterVersion, EpochNumber, PartitionId};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::replies::Slots;
 use crate::message::{Body, RequestId, encode};
@@ -24,10 +25,27 @@ const MOST_FENCES: usize = 1 << 16;
 /// Names a request whose outcome is unknown, to any node of its cluster. Since cluster version 4.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub struct OutcomeId {
-    pub(crate) cluster: u64,
     pub(crate) coordinator: PartitionId,
     pub(crate) request: RequestId,
     pub(crate) first_epoch: EpochNumber,
+    /// An id that was mistyped or made up would name another request, and cancel it.
+    signature: u64,
+}
+
+impl OutcomeId {
+    /// The cluster's id is the key, since only operators and roles that may replicate can see it.
+    pub(crate) fn signed(
+        cluster: u64,
+        coordinator: PartitionId,
+        request: RequestId,
+        first_epoch: EpochNumber,
+    ) -> OutcomeId {
+        let mac = Hmac::<Sha256>::new_from_slice(&cluster.to_le_bytes()).expect("any length does");
+        let tag = mac.chain_update(encode(&("\0outcome", coordinator, request, first_epoch)));
+        let tag = tag.finalize().into_bytes();
+        let signature = u64::from_le_bytes(*tag.first_chunk().expect("32 bytes"));
+        OutcomeId { coordinator, request, first_epoch, signature }
+    }
 }
 
 /// Since cluster version 4.
@@ -40,11 +58,9 @@ pub enum FinalOutcome {
     Forgotten,
 }
 
-/// With a checksum, since a mistyped id would name a request that has never committed.
 impl fmt::Display for OutcomeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = encode(self);
-        write!(f, "{}{:08x}", hex::encode(&bytes), xxh3_64(&bytes) as u32)
+        f.write_str(&hex::encode(encode(self)))
     }
 }
 
@@ -53,17 +69,16 @@ impl FromStr for OutcomeId {
 
     fn from_str(text: &str) -> Result<OutcomeId, ()> {
         let bytes = hex::decode(text.trim()).map_err(drop)?;
-        let checked = bytes
-            .split_last_chunk()
-            .filter(|(id, sum)| (xxh3_64(id) as u32).to_be_bytes() == **sum);
-        postcard::from_bytes(checked.ok_or(())?.0).map_err(drop)
+        postcard::from_bytes(&bytes).map_err(drop)
     }
 }
 
 impl Client {
     /// None if the id is not one of this cluster's.
     pub async fn final_outcome(&self, id: OutcomeId) -> Option<Result<FinalOutcome, Failure>> {
-        let is_ours = id.cluster == self.cluster_id()
+        let genuine =
+            OutcomeId::signed(self.cluster_id(), id.coordinator, id.request, id.first_epoch);
+        let is_ours = id.signature == genuine.signature
             && self.cluster_version() >= ClusterVersion::RELEASE_0_4;
         let lost = Failure::Aborted(Abort::Lost(id.coordinator));
         if is_ours && id.coordinator.0 >= self.0.state().replication.partition_count() {

@@ -331,7 +331,7 @@ impl State {
         self.gateway.kept_slots.push_back((self.now() + OUTCOME_KEPT, coordinator, slot));
         let request = RequestId { gateway: self.replication.me(), slot, number };
         let cluster = self.replication.hello().cluster?.0;
-        Some(Box::new(OutcomeId { cluster, coordinator, request, first_epoch }))
+        Some(Box::new(OutcomeId::signed(cluster, coordinator, request, first_epoch)))
     }
 }
 

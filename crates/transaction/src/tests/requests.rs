@@ -56,16 +56,19 @@ fn an_unknown_outcome_is_told_and_stays_so() {
             panic!("its gateway cannot know the outcome")
         };
         let id: OutcomeId = id.to_string().parse().unwrap();
-        let ask = |cluster: &mut Cluster| {
+        let ask = |cluster: &mut Cluster, id| {
             let client = cluster.client(1);
             let asked = cluster.spawn(async move { client.final_outcome(id).await });
             cluster.wait(millis(5000), asked)
         };
-        assert_eq!(ask(cluster), Some(Ok(outcome)));
+        let mut forged = id;
+        forged.request.number += 1;
+        assert_eq!(ask(cluster, forged), None);
+        assert_eq!(ask(cluster, id), Some(Ok(outcome)));
         cluster.held.clear();
         cluster.run(millis(3000));
         cluster.transact(partition, cluster.putter(b"later", b"row"));
-        assert_eq!(ask(cluster), Some(Ok(outcome)));
+        assert_eq!(ask(cluster, id), Some(Ok(outcome)));
         let row = cluster.transact(partition, cluster.getter(key, Mode::Shared));
         assert_eq!(row == b"row", outcome == FinalOutcome::Committed);
     }

@@ -32,6 +32,7 @@ impl Setup {
         directory.set_name(&profile.name)?;
 
         let mut config = Config::new(profile.clone(), Incarnation(getrandom::u64()?));
+        config.secret = getrandom::u64()?;
         config.disk_queue = disk::longest_queue(args.nodes_on_disk);
         config.cpu_queue = affinity::longest_queue(args.nodes_on_disk);
         config.seeds =

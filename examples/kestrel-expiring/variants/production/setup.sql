@@ -1,0 +1,5 @@
+-- Kestrel's `production`, whose archive keeps the rows that expire here.
+\ir ../../../kestrel/variants/foreign-keys/setup.sql
+\ir ../../../kestrel/variants/indexed/setup.sql
+\ir ../../../kestrel/variants/published/setup.sql
+ALTER PUBLICATION archive SET (publish_expiry = false);

@@ -52,8 +52,22 @@ To record the tables that have rows would instead pause other publications' unti
 
 The test is `a_table_that_was_empty_is_paused_only_once_its_subscription_copies`. The test with no free worker subscribed to empty tables, which is the gap below; they now have a row first.
 
+## Safe defaults
+The cases that were then still listed needed the operator to pause first. Now a table that has had a consumer holds until somebody says otherwise, at the price of a resume after each deliberate end.
+
+| Case | Now |
+|---|---|
+| Between a subscription that had caught up and the next | Any slot that has been read leaves a pause. A new subscription of its name takes that over |
+| An archive's publication before its first slot | Implied by the schema, with no row. A resume stores an exemption |
+| Out of the publication | Leaving pauses, as a drop did |
+| In it before `REFRESH` | Each subscription has a row of the tables that it knows, and any other is paused. A hook in `ADD TABLE` would have missed new partitions, `SET SCHEMA` and `ADD PUBLICATION` |
+| PostgreSQL 14 | A worker is also known by how it quotes `START_REPLICATION`'s options. The test sends that text; no real 14 was run |
+| A slot that had been read | `CREATE SUBSCRIPTION`'s query for its tables marks the database's slots, and a worker that then starts one at `0/0` is new. `0/0` alone would also pause a subscription that restarts before its first change |
+| A consumer that ignores expiry's deletes | Every publication counts, once it has a slot |
+| A backup from 0.3 | A restore pauses each published table whose expiry it sets |
+
 ## What is left
-A table that was empty is not held until its subscription begins some copy. With no free worker, its new rows can expire first: to the publisher that looks like `copy_data = false`.
-`ADD TABLE` does not know which slots are subscriptions', so nothing pauses the table until `REFRESH`. PostgreSQL 14 does not ask for those settings.
+A table that was empty is not held until its subscription begins some copy. With no free worker, its new rows can expire first: to the publisher that looks like `copy_data = false`, for which a pause would never end.
+A `pg_dump` of 0.3 does not say that a table is published until its rows are in. To pause all of its tables would stop expiry for those who publish nothing.
 A tablesync worker does not name its main slot, so one subscription's `REFRESH` can end another's wait for that table, if both name the same publications.
 There are no pauses until `cluster finalize`, since a node of 0.3 would sweep regardless.

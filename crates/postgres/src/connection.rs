@@ -48,7 +48,7 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        Login { seat, settings, is_replication, subscriber }: Login,
+        Login { seat, settings, subscriber }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
@@ -58,7 +58,7 @@ impl<'a> Connection<'a> {
         Connection {
             pipeline: Pipeline { session, link, batch: Batch::default() },
             reported_settings: settings,
-            replication: is_replication.then(|| Replication::new(subscriber)),
+            replication: subscriber.map(Replication::new),
             skipping: false,
         }
     }

@@ -39,7 +39,7 @@ pub struct Login {
     pub seat: Seat,
     pub settings: Rc<Settings>,
     /// With `replication=database`.
-    pub is_replication: bool,
+    /// Only a replication connection has one.
     pub subscriber: Option<Box<Subscriber>>,
 }
 
@@ -138,8 +138,8 @@ impl Startup<'_> {
         tracing::info!(target: AUDIT_TARGET, event = "login", user = role, database, pid, %client, tls);
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
-        let subscriber = Subscriber::recognize(&parameters).map(Box::new);
-        Ok(Login { seat, settings: scopes.current, is_replication, subscriber })
+        let subscriber = is_replication.then(|| Box::new(Subscriber::new(&parameters)));
+        Ok(Login { seat, settings: scopes.current, subscriber })
     }
 
     /// Answers special requests until the startup message comes.

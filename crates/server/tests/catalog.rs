@@ -297,7 +297,7 @@ fn a_dump_pauses_the_expiry_that_could_delete_an_archives_rows() {
         "CREATE TABLE plain (at date) WITH (ttl_expiration_expression = 'at');
         CREATE TABLE parent (id int PRIMARY KEY, at date) WITH (ttl_expiration_expression = 'at');
         CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
-        CREATE PUBLICATION archive FOR TABLE child WITH (publish_expiry = false);
+        CREATE PUBLICATION archive FOR TABLE child;
         SELECT shardline_pause_expiry('plain'), shardline_pause_expiry('parent');
         INSERT INTO plain VALUES ('2020-01-01'); INSERT INTO parent VALUES (1, '2020-01-01');
         INSERT INTO child VALUES (1)",

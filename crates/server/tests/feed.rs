@@ -550,6 +550,8 @@ fn expiry_waits_after(published: &str, change: &str) {
     drop(Reader::of(&cluster, 0, "p", 0));
     client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO s.c TABLE t").unwrap();
     client.batch_execute(change).unwrap();
+    let resume = "SELECT shardline_resume_expiry(oid) FROM pg_class WHERE relname IN ('t', 'c')";
+    client.batch_execute(resume).unwrap();
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     sweep_twice(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{change}");
@@ -649,7 +651,8 @@ fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
     client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO log VALUES (1)").unwrap();
-    let leave = "DROP PUBLICATION p; ALTER TABLE t SET (ttl_expiration_expression = 'at')";
+    let leave = "DROP PUBLICATION p; SELECT shardline_resume_expiry('log');
+        ALTER TABLE t SET (ttl_expiration_expression = 'at')";
     client.batch_execute(leave).unwrap();
     for expected in ["1", "0"] {
         sweep_twice(client);
@@ -702,7 +705,7 @@ fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
     create_slot(client, "p");
     drop(Reader::of(&cluster, 0, "p", 0));
     client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO u TABLE t").unwrap();
-    client.batch_execute("DROP PUBLICATION p").unwrap();
+    client.batch_execute("DROP PUBLICATION p; SELECT shardline_resume_expiry('t')").unwrap();
     client.batch_execute("INSERT INTO u VALUES (now())").unwrap();
     sweep_twice(client);
     assert_eq!(ask(client, "SELECT count(*) FROM u"), "0");
@@ -1330,15 +1333,97 @@ fn dropping_an_archives_publication_before_its_slot_pauses_expiry() {
 }
 
 #[test]
-fn a_restore_pauses_the_expiry_of_tables_that_had_a_slot() {
-    let (source, mut client) = expiring_cluster(1);
+fn dropping_a_slot_that_has_been_read_pauses_expiry() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    Reader::connect(&cluster, 0).query("DROP_REPLICATION_SLOT p WAIT").unwrap();
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    assert_paused(&mut client, "slot \"p\" was dropped;");
+}
+
+/// Adds a row to `t`, and has the slot `p` acknowledge it after a sweep has found it.
+fn insert_and_acknowledge(client: &mut postgres::Client) {
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    sweep_twice(client);
+    let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
+    eventually("the slot is free", || client.batch_execute(advance).is_ok());
+}
+
+#[test]
+fn a_table_is_paused_while_it_is_out_of_its_publication() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("ALTER PUBLICATION p DROP TABLE t").unwrap();
+    insert_and_acknowledge(&mut client);
+    assert_paused(&mut client, "or lost it");
+}
+
+#[test]
+fn an_archives_table_is_paused_until_it_has_a_slot() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    client.batch_execute("ALTER PUBLICATION p SET (publish_expiry = false)").unwrap();
+    sweep_twice(client);
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+    create_slot(client, "p");
+    await_expiry(client);
+    for step in ["SELECT pg_drop_replication_slot('p')", "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_paused(client, "has no slot");
+}
+
+/// Does what a subscription's worker of PostgreSQL 14 does, which shows nothing at its login.
+fn start_as_worker(cluster: &Cluster) {
+    let mut worker = Reader::connect(cluster, 0);
+    eventually("the slot is free", || worker.0.block_on(worker.1.start("p", "\"p\"", 0)).is_ok());
+}
+
+#[test]
+fn an_old_subscriber_pauses_expiry_even_with_a_slot_that_another_has_read() {
+    const LIST: &str = "SELECT DISTINCT t.schemaname, t.tablename
+        FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN ('p')";
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    for _subscription in 0..2 {
+        Reader::connect(&cluster, 0).query(LIST).unwrap();
+        start_as_worker(&cluster);
+        insert_and_acknowledge(&mut client);
+        assert_paused(&mut client, "has not copied it");
+    }
+    // One that only connects again pauses nothing.
+    start_as_worker(&cluster);
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    await_expiry(&mut client);
+}
+
+fn restored(source: &Cluster) -> Cluster {
     let (target, dir) =
         (Cluster::start_with(1, &["--partitions", "2"]), source.dir().join("saved"));
-    create_slot(&mut client, "p");
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
     succeed(shardline().args(["backup", &source.sql_address(0), "--to"]).arg(&dir));
     succeed(shardline().args(["restore", &target.sql_address(0), "--from"]).arg(&dir));
-    assert_paused(&mut target.connect(0), "a restore");
+    target
+}
+
+#[test]
+fn a_restore_pauses_the_expiry_of_tables_that_had_a_slot() {
+    let (source, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    assert_paused(&mut restored(&source).connect(0), "a restore");
+}
+
+/// Like any backup from 0.3, this one names no pause.
+#[test]
+fn a_restore_pauses_the_expiry_of_published_tables() {
+    let target = restored(&expiring_cluster(1).0);
+    let client = &mut target.connect(0);
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    assert_paused(client, "a restore");
 }
 
 #[test]

@@ -6,7 +6,7 @@ pub mod snapshot;
 
 use shardline_sql::{Column, ReplicationCommand, SlotSnapshot, Subscriber};
 use shardline_transaction::Interactive;
-use shardline_value::{Encoding, Result, SqlError, SqlState, Type, Value};
+use shardline_value::{Encoding, Lsn, Result, SqlError, SqlState, Type, Value};
 
 use self::sender::stream_changes;
 use self::snapshot::{take_snapshot, wait, watch};
@@ -15,20 +15,25 @@ use crate::stop::Handled;
 use crate::wire::{Formats, Status};
 
 pub struct Replication {
-    subscriber: Option<Box<Subscriber>>,
+    subscriber: Box<Subscriber>,
     /// The transaction that keeps the snapshot of its new slot.
     exported: Option<Box<Interactive>>,
 }
 
 impl Replication {
-    pub fn new(subscriber: Option<Box<Subscriber>>) -> Replication {
+    pub fn new(subscriber: Box<Subscriber>) -> Replication {
         Replication { subscriber, exported: None }
     }
 
     /// Returns whether the text was such a command.
     pub async fn command(&mut self, pipeline: &mut Pipeline<'_>, text: &str) -> Handled<bool> {
         self.unexport_snapshot(pipeline);
-        self.subscriber.iter_mut().for_each(|it| it.note_query(text));
+        self.subscriber.note_query(text);
+        if Subscriber::lists_tables(text) {
+            let (backend, settings) =
+                (&pipeline.session.backend, &pipeline.session.settings.current);
+            wait(&mut watch(pipeline.link, backend, settings), backend.offer_slots()).await?;
+        }
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) =
             (&pipeline.session.frontend.client, &pipeline.session.frontend.engine);
@@ -98,10 +103,10 @@ impl Replication {
                 );
             }
             ReplicationCommand::Start { slot, position, publications, is_binary, has_messages } => {
-                let subscriber = self.subscriber.as_deref();
+                self.subscriber.is_resuming = position != Lsn::default();
                 stream_changes(
                     pipeline,
-                    subscriber,
+                    &self.subscriber,
                     &slot,
                     position,
                     publications,
@@ -135,7 +140,7 @@ impl Replication {
         let position = wait(&mut watch, take_snapshot(&mut block)).await;
         let position = position.inspect_err(|_| slot.abandon(is_temporary))?;
         match snapshot {
-            SlotSnapshot::Nothing if self.subscriber.is_some() => {
+            SlotSnapshot::Nothing if self.subscriber.is_worker => {
                 slot.begin_subscription(position).await?
             }
             SlotSnapshot::Nothing => slot.advance(position).await?,

@@ -45,7 +45,7 @@ struct Sender<'a> {
 
 pub async fn stream_changes(
     pipeline: &mut Pipeline<'_>,
-    subscriber: Option<&Subscriber>,
+    subscriber: &Subscriber,
     slot: &str,
     wanted: Lsn,
     publications: Vec<String>,
@@ -57,7 +57,7 @@ pub async fn stream_changes(
     let backend = &*pipeline.session.backend;
     let start = async {
         let mut slot = backend.hold_slot(slot, false, settings).await?;
-        let claimed = slot.claim(Some(&publications), subscriber).await;
+        let claimed = slot.claim(Some(&publications), Some(subscriber)).await;
         let position = claimed.map_err(SqlError::from)?.max(wanted);
         let now = take_snapshot(&mut client.begin(None)).await?;
         slot.read_since = Some(now);

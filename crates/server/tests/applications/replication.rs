@@ -128,6 +128,13 @@ fn postgresql_subscribes() {
     assert_eq!(ask(ours, "SELECT count(*)::text FROM pg_replication_slots"), "0");
 }
 
+fn await_acknowledgement(ours: &mut postgres::Client) {
+    let now = ask(ours, "SELECT pg_current_wal_lsn()::text");
+    let passed =
+        format!("SELECT bool_and(confirmed_flush_lsn > '{now}')::text FROM pg_replication_slots");
+    eventually("the main slot has acknowledged the rows", || ask(ours, &passed) == "true");
+}
+
 /// The statements of one numbered step of the recipe in the manual.
 fn recipe_step(number: u32) -> &'static str {
     let manual = include_str!("../../../../docs/operations.md");
@@ -213,11 +220,7 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         ALTER TABLE "a.b"."Odd" SET (ttl_expiration_expression = '"from"'); COMMIT; SELECT pg_sleep(2)"#;
     for _ in 0..3 {
         ours.batch_execute(sweep).unwrap();
-        let now = ask(ours, "SELECT pg_current_wal_lsn()::text");
-        let passed = format!(
-            "SELECT bool_and(confirmed_flush_lsn > '{now}')::text FROM pg_replication_slots"
-        );
-        eventually("the main slot has acknowledged the rows", || ask(ours, &passed) == "true");
+        await_acknowledgement(ours);
     }
     let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
     assert_eq!([ask(ours, count), ask(theirs, count)], ["4", "0"]);
@@ -266,6 +269,36 @@ fn a_table_that_was_empty_is_paused_only_once_its_subscription_copies() {
     let paused = "SELECT count(DISTINCT table_name)::text FROM shardline_expiry
         WHERE error LIKE '%has not copied it%'";
     eventually("both are paused", || after_sweep(ours, paused) == "2");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn a_table_that_joins_a_publication_is_paused_until_the_subscriber_has_copied_it() {
+    const TABLE: &str = "CREATE TABLE later (at date PRIMARY KEY)";
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    let publish = "CREATE PUBLICATION archive WITH (publish_expiry = false)";
+    ours.batch_execute(&format!("{TABLE}; {ROLE}; {publish}")).unwrap();
+    theirs.batch_execute(TABLE).unwrap();
+    theirs.batch_execute(&recipe_step(3).replace('…', &publisher(&cluster, &[0]))).unwrap();
+    await_acknowledgement(ours);
+    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
+    ours.batch_execute("INSERT INTO later VALUES ('2020-01-01')").unwrap();
+    let sweep =
+        "ALTER TABLE later SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)";
+    for _ in 0..3 {
+        ours.batch_execute(sweep).unwrap();
+        await_acknowledgement(ours);
+    }
+    let count = "SELECT count(*)::text FROM later";
+    assert_eq!([ask(ours, count), ask(theirs, count)], ["1", "0"]);
+    theirs.batch_execute("ALTER SUBSCRIPTION archive REFRESH PUBLICATION").unwrap();
+    eventually("expiry goes on by itself", || {
+        ours.batch_execute(sweep).unwrap();
+        ask(ours, count) == "0"
+    });
+    assert_eq!(ask(theirs, count), "1");
 }
 
 #[test]

@@ -21,7 +21,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::{pause_republished, pause_unpublished};
+use crate::expiry::{pause_republished, pause_restored, pause_unpublished};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -89,8 +89,9 @@ impl Editor<'_> {
             true => Lsn::default(),
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
+        Box::pin(pause_unpublished(self.run, &self.schema, &left)).await?;
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
-        Box::pin(pause_unpublished(self.run, &self.schema)).await?;
+        Box::pin(pause_restored(self.run, &self.schema)).await?;
         Box::pin(pause_republished(self.run, &self.schema)).await
     }
 

@@ -1,19 +1,19 @@
 //! Pauses of expiry, for tables that may have the only copy of rows that a consumer was meant to get.
 //!
-//! A slot holds expiry back only while it exists, and only for changes. A pause covers the rest: what
-//! a dropped slot never delivered, and what a first copy has yet to read. Pauses are rows beside the
-//! slots, so one transaction can drop a slot and leave a pause in its place.
+//! A slot holds expiry back only while it exists, and only for changes. A pause covers the rest:
+//! what is written while a table has no slot, and what a first copy has yet to read. Pauses are rows
+//! beside the slots, so one transaction can drop a slot and leave a pause in its place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::SqlError;
 
-use crate::catalog::{Oid, Publication, Schema, Table};
+use crate::catalog::{Oid, Published, Schema, Table};
 use crate::execute::{Flow, Run};
-use crate::session::Slots;
+use crate::session::{Slot, Slots};
 use crate::{Sessions, bail, error, refuse};
 
 /// A database has at most one for each cause. Since cluster version 4.
@@ -40,11 +40,21 @@ pub enum PauseCause {
     Republished(String),
     /// By `shardline_pause_expiry`.
     Requested,
-    /// This publication of an archive was dropped while it had a slot.
+    /// The tables left this publication, or it was dropped, while it had a slot.
     Unpublished(String),
     /// The tables were empty when a subscription made this main slot. They are not paused yet, since it
     /// may never copy: they become `Uncopied` once it is seen to.
     Deferred(String),
+    /// This slot had been read, and was dropped when it had caught up.
+    Dropped(String),
+    /// This is a subscription's main slot. It lists the tables that it does *not* pause: any other that
+    /// comes into its publications waits for the subscriber's `REFRESH`.
+    Subscribed(String),
+    /// A subscription was made or refreshed since this slot was last started, and so may have been given
+    /// it. This pauses nothing.
+    Offered(String),
+    /// An archive's publication has no slot. It lists the tables that it does *not* pause.
+    Slotless,
 }
 
 /// Since cluster version 4.
@@ -63,13 +73,58 @@ impl Pause {
         Pause { database: schema.database, cause, tables }
     }
 
-    pub fn covers(&self, schema: &Schema, table: &Table) -> bool {
+    /// One that is kept though it has no tables, since it also lists its database.
+    pub fn marker(database: Oid, cause: PauseCause) -> Pause {
+        Pause { database, cause, tables: [database].into() }
+    }
+
+    pub fn find<'a>(all: &'a [Pause], database: Oid, cause: &PauseCause) -> Option<&'a Pause> {
+        all.iter().find(|it| it.database == database && it.cause == *cause)
+    }
+
+    fn covers(&self, schema: &Schema, table: &Table) -> bool {
         self.applies_in(schema) && schema.ancestry(table).any(|it| self.tables.contains(&it.id))
     }
 
     fn applies_in(&self, schema: &Schema) -> bool {
-        self.database == schema.database && !matches!(self.cause, PauseCause::Deferred(_))
+        use PauseCause::{Deferred, Offered, Slotless, Subscribed};
+        self.database == schema.database
+            && !matches!(self.cause, Deferred(_) | Offered(_) | Slotless | Subscribed(_))
     }
+}
+
+/// Why a table is paused, if it is. Since cluster version 4.
+pub fn cause_of_pause(
+    schema: &Schema,
+    table: &Table,
+    slots: &[Slot],
+    pauses: &[Pause],
+) -> Option<PauseCause> {
+    let stored = pauses.iter().find(|it| it.covers(schema, table)).map(|it| it.cause.clone());
+    stored.or_else(|| implied_causes(schema, table, slots, pauses).pop())
+}
+
+/// Those that follow from the table's publications, unless their rows exempt it.
+fn implied_causes(
+    schema: &Schema,
+    table: &Table,
+    slots: &[Slot],
+    pauses: &[Pause],
+) -> Vec<PauseCause> {
+    let mut causes = Vec::new();
+    for Published { publication, shown_as, .. } in schema.publications_of(table) {
+        let is_exempt = |cause: &PauseCause| {
+            let exempt = &Pause::find(pauses, schema.database, cause)?.tables;
+            Some(exempt.contains(&table.id) || exempt.contains(&shown_as.id))
+        };
+        let readers = || slots.iter().filter(|it| it.may_follow(schema, &publication.name));
+        if publication.is_archive() && readers().next().is_none() {
+            causes.extend(Some(PauseCause::Slotless).filter(|it| is_exempt(it) != Some(true)));
+        }
+        let subscriptions = readers().map(|it| PauseCause::Subscribed(it.name.clone()));
+        causes.extend(subscriptions.filter(|it| is_exempt(it) == Some(false)));
+    }
+    causes
 }
 
 impl PauseCause {
@@ -87,12 +142,21 @@ impl PauseCause {
                 "the first copy through replication slot \"{slot}\" has not finished; \
                  if it has been given up, call shardline_resume_expiry"
             ),
-            PauseCause::Uncopied(slot) | PauseCause::Deferred(slot) => format!(
+            PauseCause::Dropped(slot) => {
+                format!("replication slot \"{slot}\" was dropped; {RESUME}")
+            }
+            PauseCause::Slotless => format!("an archive's publication of it has no slot; {RESUME}"),
+            PauseCause::Uncopied(slot)
+            | PauseCause::Deferred(slot)
+            | PauseCause::Subscribed(slot)
+            | PauseCause::Offered(slot) => format!(
                 "the subscription of replication slot \"{slot}\" has not copied it; \
                  if it needs no copy, call shardline_resume_expiry"
             ),
             PauseCause::Unpublished(name) => {
-                format!("publication \"{name}\" was dropped while it had a slot; {RESUME}")
+                format!(
+                    "publication \"{name}\" was dropped, or lost it, while it had a slot; {RESUME}"
+                )
             }
             PauseCause::Republished(name) => {
                 format!(
@@ -127,7 +191,13 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
     }
     let above = schema.ancestry(table).map(|it| it.id);
     let (resumed, mut edits) = (BTreeSet::from_iter(above.chain(schema.family(table.id))), vec![]);
-    for pause in slots.pauses().await? {
+    let (all, pauses) = slots.list_with_pauses().await?;
+    for id in schema.family(table.id) {
+        let exempt = |cause| Pause { database: schema.database, cause, tables: [id].into() };
+        let causes = implied_causes(schema, schema.table(id)?, &all, &pauses);
+        edits.extend(causes.into_iter().map(exempt).map(PauseEdit::Add));
+    }
+    for pause in pauses {
         if pause.applies_in(schema) && !pause.tables.is_disjoint(&resumed) {
             // The other partitions of the tables above it stay paused.
             let stays = |it: &Table| pause.covers(schema, it) && !resumed.contains(&it.id);
@@ -173,27 +243,43 @@ pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
     Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
 }
 
-/// For a change of schema. The slots of a dropped publication go on, and acknowledge what they are not sent.
-pub async fn pause_unpublished(run: &Run, schema: &Schema) -> Flow<()> {
-    let database = run.database();
-    let before = &database.schema;
-    let archives = before.feed.publications.values().filter(|it| it.is_archive());
-    let dropped =
-        Vec::from_iter(archives.filter(|it| !schema.feed.publications.contains_key(&it.id)));
-    let Some(sessions) = sessions_with_pauses(run).filter(|_| !dropped.is_empty()) else {
+/// For a change of schema. The slots of a publication go on when it is dropped or loses a table, and
+/// acknowledge what they are not sent.
+pub async fn pause_unpublished(run: &Run, schema: &Schema, left: &[(Oid, String)]) -> Flow<()> {
+    let Some(sessions) = sessions_with_pauses(run).filter(|_| !left.is_empty()) else {
         return Ok(());
     };
-    let slots = Slots::new(&sessions, None).list().await?;
-    let is_read = |publication: &&Publication| {
-        slots.iter().any(|it| !it.is_transient() && it.may_follow(before, &publication.name))
+    let (database, slots) = (run.database(), Slots::new(&sessions, None).list().await?);
+    let before = &database.schema;
+    let is_renamed = |id: &Oid, name: &String| {
+        let old = before.find_publication(name);
+        let new = old.and_then(|it| schema.feed.publications.get(&it.id));
+        new.is_some_and(|it| schema.published_by(it, &schema.tables[id]).is_some())
     };
-    let edits = dropped.into_iter().filter(is_read).map(|publication| {
-        let cause = PauseCause::Unpublished(publication.name.clone());
-        PauseEdit::Add(Pause::of(before, cause, |it| {
-            before.published_by(publication, it).is_some()
-        }))
-    });
-    Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits.collect()).await
+    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
+    for (id, name) in left.iter().filter(|it| schema.tables.contains_key(&it.0)) {
+        let is_read = slots.iter().any(|it| !it.is_transient() && it.may_follow(before, name));
+        if is_read && !is_renamed(id, name) {
+            by_name.entry(PauseCause::Unpublished(name.clone())).or_default().insert(*id);
+        }
+    }
+    let add = |(cause, tables)| PauseEdit::Add(Pause { database: schema.database, cause, tables });
+    Slots::new(&sessions, Some(&run.txn)).edit_pauses(by_name.into_iter().map(add).collect()).await
+}
+
+/// For an expiry that a restore sets. A backup from before version 4 does not say which tables had slots.
+pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
+    let Some(sessions) = sessions_with_pauses(run).filter(|_| run.is_restoring()) else {
+        return Ok(());
+    };
+    let before = run.database();
+    let had_expiry = |id| before.schema.tables.get(id).is_some_and(|it| it.expiry.is_some());
+    let expiring = schema.tables.values().filter(|it| it.expiry.is_some() && !had_expiry(&it.id));
+    let reached = expiring.flat_map(|it| schema.cascades_from(it));
+    let tables = BTreeSet::from_iter(reached.filter(|it| schema.is_published(it)).map(|it| it.id));
+    let pause = Pause { database: schema.database, cause: PauseCause::Requested, tables };
+    let edit = (!pause.tables.is_empty()).then_some(PauseEdit::Add(pause));
+    Slots::new(&sessions, Some(&run.txn)).edit_pauses(Vec::from_iter(edit)).await
 }
 
 fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {

@@ -17,7 +17,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, Pace};
-use super::{Candidate, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work};
+use super::{Candidate, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
@@ -200,13 +200,14 @@ async fn find_delivered(
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
     let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
+    let has_pauses = Slots::new(&sessions, None).has_pauses();
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
         let reached = schema.cascades_from(table);
         expiring.pause = reached.iter().find_map(|table| {
             let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
-            let stored = || Some(pauses.iter().find(|it| it.covers(schema, table))?.cause.clone());
+            let stored = || cause_of_pause(schema, table, &slots, &pauses).filter(|_| has_pauses);
             Some(lost.map(|it| PauseCause::Lost(it.name.clone())).or_else(stored)?.explain(table))
         });
         let readers =

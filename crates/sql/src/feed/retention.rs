@@ -109,7 +109,9 @@ async fn end_pauses(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>
             continue;
         } else if first.schema.access.databases.values().any(|&it| it == pause.database) {
             let database = guard(|| engine.database(&catalog, pause.database))??;
-            pause.tables.retain(|id| !database.schema.tables.contains_key(id));
+            pause
+                .tables
+                .retain(|id| *id != pause.database && !database.schema.tables.contains_key(id));
         }
         edits.extend((!pause.tables.is_empty()).then_some(PauseEdit::Remove(pause)));
     }

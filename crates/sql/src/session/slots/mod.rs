@@ -160,7 +160,7 @@ impl<'a> Slots<'a> {
         }
     }
 
-    fn has_pauses(self) -> bool {
+    pub(crate) fn has_pauses(self) -> bool {
         self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_4
     }
 
@@ -229,6 +229,11 @@ impl Backend {
             slots.run::<Option<()>>(Operation::MarkSlots).await?;
         }
         Ok(HeldSlot { slots, backend: self, name: name.into(), holder, read_since: None })
+    }
+
+    /// A new subscription does not name its slot until it reads it, and may be given any.
+    pub async fn offer_slots(&self) -> Result<()> {
+        Ok(pauses::on_listing(Slots::new(&self.sessions, None), self.database).await?)
     }
 
     pub async fn hold_slot(

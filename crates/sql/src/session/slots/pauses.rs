@@ -67,47 +67,87 @@ pub async fn on_read(
     pauses.retain(|it| it.database == slot.database);
     let own = pauses.iter().find(|it| it.cause == PauseCause::Copying(slot.name.clone()));
     let mut edits = Vec::from_iter(own.cloned().map(PauseEdit::Remove));
-    let Some(subscriber) = subscriber.filter(|_| slot.last_read().is_none()) else {
-        return Ok(edits);
-    };
+    let Some(subscriber) = subscriber.filter(|it| it.is_worker) else { return Ok(edits) };
     let schema = schema_of(slots, slot).await?;
     if !slot.is_tablesync() {
-        let mut tables = awaited_tables(&schema, |name| publications.contains(name));
-        if let Some(empty) = deferred(&pauses, slot) {
-            let others = &empty.tables - &tables;
-            tables = &tables - &empty.tables;
-            edits.push(PauseEdit::Remove(Pause { tables: others, ..empty }));
-        }
-        let cause = PauseCause::Uncopied(slot.name.clone());
-        edits.push(PauseEdit::Add(Pause { database: slot.database, cause, tables }));
-    } else if let Some(table) = subscriber.copied(&schema) {
+        let tables = awaited_tables(&schema, |name| publications.contains(name));
+        edits.extend(on_main_read(slot, subscriber, tables, &pauses));
+    } else if let Some(table) = subscriber.copied(&schema).filter(|_| slot.last_read().is_none()) {
         // A worker does not name its main slot. If several await the table, each copy ends one pause.
         let mut mains = slots.list().await?;
         mains.retain(|it| it.last_read() == Some(publications));
         for main in &mains {
-            let Some(empty) = deferred(&pauses, main) else { continue };
+            let Some(empty) = own_pause(&pauses, main, PauseCause::Deferred) else { continue };
             let begun = Pause { cause: PauseCause::Uncopied(main.name.clone()), ..empty.clone() };
             edits.extend([PauseEdit::Remove(empty), PauseEdit::Add(begun.clone())]);
             pauses.push(begun);
         }
-        let causes = Vec::from_iter(mains.into_iter().map(|it| PauseCause::Uncopied(it.name)));
+        let causes = Vec::from_iter(mains.iter().map(|it| PauseCause::Uncopied(it.name.clone())));
         let tables = BTreeSet::from_iter(schema.family(table.id));
-        let awaits = |it: &Pause| causes.contains(&it.cause) && !it.tables.is_disjoint(&tables);
-        let pause = pauses.into_iter().find(awaits);
-        edits.extend(pause.map(|pause| PauseEdit::Remove(Pause { tables, ..pause })));
+        let awaits = |it: &&Pause| causes.contains(&it.cause) && !it.tables.is_disjoint(&tables);
+        let mut known =
+            mains.iter().filter_map(|it| own_pause(&pauses, it, PauseCause::Subscribed));
+        edits.extend(match pauses.iter().find(awaits) {
+            Some(pause) => Some(PauseEdit::Remove(Pause { tables, ..pause.clone() })),
+            None => known
+                .find(|it| !it.tables.contains(&table.id))
+                .map(|it| PauseEdit::Add(Pause { tables, ..it })),
+        });
     }
     Ok(edits)
 }
 
-fn deferred(pauses: &[Pause], slot: &Slot) -> Option<Pause> {
-    let cause = PauseCause::Deferred(slot.name.clone());
-    pauses.iter().find(|it| it.database == slot.database && it.cause == cause).cloned()
+/// Takes the tables that the subscription's publications have now.
+fn on_main_read(
+    slot: &Slot,
+    subscriber: &Subscriber,
+    mut tables: BTreeSet<Oid>,
+    pauses: &[Pause],
+) -> Vec<PauseEdit> {
+    let own = |cause| own_pause(pauses, slot, cause);
+    let pause = |cause: fn(String) -> PauseCause, tables| Pause {
+        database: slot.database,
+        cause: cause(slot.name.clone()),
+        tables,
+    };
+    let (is_known, offer) = (own(PauseCause::Subscribed).is_some(), own(PauseCause::Offered));
+    let is_new =
+        slot.last_read().is_none() || !subscriber.is_resuming && (!is_known || offer.is_some());
+    let mut edits = Vec::from_iter(offer.map(PauseEdit::Remove));
+    if is_new || !is_known {
+        let mut known = Pause::marker(slot.database, PauseCause::Subscribed(slot.name.clone()));
+        known.tables.extend(&tables);
+        edits.push(PauseEdit::Add(known));
+    }
+    if is_new {
+        // It takes the place of the dropped slot of its name.
+        edits.push(PauseEdit::Remove(pause(PauseCause::Dropped, tables.clone())));
+        if let Some(empty) = own(PauseCause::Deferred) {
+            let is_own = slot.last_read().is_none();
+            let kept = if is_own { &empty.tables & &tables } else { BTreeSet::new() };
+            tables = &tables - &kept;
+            edits.push(PauseEdit::Remove(Pause { tables: &empty.tables - &kept, ..empty }));
+        }
+        edits.push(PauseEdit::Add(pause(PauseCause::Uncopied, tables)));
+    }
+    edits
 }
 
-/// Those that a new subscription will copy, and whose expired rows it would keep.
+pub async fn on_listing(slots: Slots<'_>, database: Oid) -> Flow<()> {
+    let mut all = slots.list().await?;
+    all.retain(|it| it.database == database && it.last_read().is_some() && !it.is_transient());
+    let offer = |it: Slot| PauseEdit::Add(Pause::marker(database, PauseCause::Offered(it.name)));
+    slots.edit_pauses(all.into_iter().filter(|_| slots.has_pauses()).map(offer).collect()).await
+}
+
+fn own_pause(pauses: &[Pause], slot: &Slot, cause: fn(String) -> PauseCause) -> Option<Pause> {
+    Pause::find(pauses, slot.database, &cause(slot.name.clone())).cloned()
+}
+
+/// Those that a new subscription will copy. It may keep expired rows even if it is sent their deletes.
 fn awaited_tables(schema: &Schema, is_read: impl Fn(&String) -> bool) -> BTreeSet<Oid> {
     let all = schema.tables.values().flat_map(|table| schema.publications_of(table));
-    all.filter(|it| it.publication.is_archive() && is_read(&it.publication.name))
+    all.filter(|it| is_read(&it.publication.name))
         .filter(|it| it.publication.is_via_root || it.shown_as.partitioning.is_none())
         .map(|it| it.shown_as.id)
         .collect()
@@ -135,7 +175,10 @@ pub async fn check_drop_without_pause(slots: Slots<'_>, slot: &Slot) -> Flow<()>
 
 pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     let mut edits = left_by(slots, slot).await?;
-    edits.extend(deferred(&slots.pauses().await?, slot).map(PauseEdit::Remove));
+    let pauses = slots.pauses().await?;
+    for cause in [PauseCause::Deferred, PauseCause::Subscribed, PauseCause::Offered] {
+        edits.extend(own_pause(&pauses, slot, cause).map(PauseEdit::Remove));
+    }
     Ok(edits)
 }
 
@@ -148,11 +191,19 @@ async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
         (false, true, Some(_)) => return Ok(Vec::new()),
         (false, false, _) => PauseCause::Undelivered,
     };
-    let pause = pause_for(slots, slot, cause).await?;
-    let is_needless = pause.tables.is_empty()
-        || matches!(pause.cause, PauseCause::Undelivered(_))
-            && feed::is_caught_up(&slots.sessions.client, position, &pause.tables).await;
-    Ok(if is_needless { Vec::new() } else { vec![PauseEdit::Add(pause)] })
+    let mut pause = pause_for(slots, slot, cause).await?;
+    if pause.tables.is_empty() {
+        return Ok(Vec::new());
+    } else if matches!(pause.cause, PauseCause::Undelivered(_))
+        && feed::is_caught_up(&slots.sessions.client, position, &pause.tables).await
+    {
+        if slot.last_read().is_none() {
+            return Ok(Vec::new());
+        }
+        // Its consumer may come back with another slot, and expect what is written meanwhile.
+        pause.cause = PauseCause::Dropped(slot.name.clone());
+    }
+    Ok(vec![PauseEdit::Add(pause)])
 }
 
 async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {

@@ -7,20 +7,34 @@ use crate::parse::copied_table;
 const SETTINGS: [(&str, &str); 3] =
     [("datestyle", "ISO"), ("intervalstyle", "postgres"), ("extra_float_digits", "3")];
 
-#[derive(Default)]
+/// Those of any version start a stream with these. Other clients quote the options' names, or not the
+/// publications'.
+const OPTIONS: [&str; 2] = [" (proto_version '", ", publication_names '\""];
+
+/// What any replication connection has shown so far.
 pub struct Subscriber {
+    pub is_worker: bool,
+    /// Whether it has named a position to start from, as a worker does once it has applied a change.
+    pub is_resuming: bool,
     copied: Option<[String; 2]>,
 }
 
 impl Subscriber {
-    pub fn recognize(parameters: &[(String, String)]) -> Option<Subscriber> {
+    pub fn new(parameters: &[(String, String)]) -> Subscriber {
         let mut runs = parameters.windows(SETTINGS.len());
-        runs.any(|run| run.iter().map(|(name, value)| (&**name, &**value)).eq(SETTINGS))
-            .then(Subscriber::default)
+        let is_worker =
+            runs.any(|run| run.iter().map(|(name, value)| (&**name, &**value)).eq(SETTINGS));
+        Subscriber { is_worker, is_resuming: false, copied: None }
     }
 
     pub fn note_query(&mut self, text: &str) {
         self.copied = copied_table(text).or(self.copied.take());
+        self.is_worker |= OPTIONS.iter().all(|it| text.contains(it));
+    }
+
+    /// Whether this may be `CREATE SUBSCRIPTION`, asking which tables it is to copy.
+    pub fn lists_tables(text: &str) -> bool {
+        text.contains("FROM pg_catalog.pg_publication_tables t")
     }
 
     /// The table that it has last asked to copy.

@@ -19,3 +19,8 @@ A reader delivers after each read, before another may have the link. Nothing els
 ## Cost
 
 An inbox is locked once for each read, where it was once for each look at the links. The first shard, which locked it for each packet, now does so less often.
+
+## A sibling
+
+Packets that come just behind a hello are handed over by the link's task, which did not deliver them. They waited for the first shard's next turn, and later ones could overtake them.
+It was found by reading. The task now delivers each, and `packets_that_are_held_behind_a_hello_are_delivered_at_once` was seen to fail without that.

@@ -314,6 +314,7 @@ impl Peers {
             match poll_fn(|cx| link.poll_step(cx, heard_goodbye)).await {
                 Step::Handle(Kind::Packet, body) => {
                     let received = self.endpoint.receive(Instant::now(), link.peer, &body);
+                    self.endpoint.deliver();
                     received.map_err(frame::invalid)?;
                 }
                 Step::Handle(Kind::Hello, body) => {

@@ -16,6 +16,7 @@ struct Recorder {
     name: &'static str,
     other_address: RefCell<String>,
     received: RefCell<Vec<Vec<u8>>>,
+    delivered: Cell<usize>,
     broken: Cell<u32>,
 }
 
@@ -23,6 +24,9 @@ impl Receiver for Recorder {
     fn receive(&self, _: Instant, _: Peer, packet: &[u8]) -> Result<(), Malformed> {
         self.received.borrow_mut().push(packet.to_vec());
         Ok(())
+    }
+    fn deliver(&self) {
+        self.delivered.set(self.received.borrow().len());
     }
 }
 
@@ -166,6 +170,21 @@ fn packets_do_not_overtake_those_that_another_thread_has_read() {
         slow.deliver();
         until(|| b.has(b"second")).await;
         assert_eq!(*b.node.received.borrow(), [&b"open"[..], b"first", b"second"]);
+    });
+}
+
+/// The link's task hands these over, and then lets any thread hand over later ones.
+#[test]
+fn packets_that_are_held_behind_a_hello_are_delivered_at_once() {
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        a.send("b", b"open");
+        until(|| b.has(b"open")).await;
+        let link = a.peers.working_link(NodeId::named("b")).unwrap();
+        link.queue(Instant::now(), Kind::Hello, &frame::encode_hello(&a.node.hello()));
+        a.send("b", b"held");
+        until(|| b.has(b"held")).await;
+        assert_eq!(b.node.delivered.get(), 2);
     });
 }
 

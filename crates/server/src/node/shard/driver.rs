@@ -167,7 +167,7 @@ impl Driver {
             self.take_input(&mut port).await;
             if !pause.is_zero() && !self.inbox.is_woken() {
                 let idle_since = Instant::now();
-                self.wait(&mut port, polling.window(), due, timer.as_mut()).await;
+                self.wait(&mut port, &mut polling, due, timer.as_mut()).await;
                 polling.on_wait(idle_since.elapsed());
             }
         }
@@ -177,14 +177,16 @@ impl Driver {
     async fn wait(
         &self,
         port: &mut Port,
-        window: Duration,
+        polling: &mut Polling,
         due: Instant,
         mut timer: Pin<&mut Sleep>,
     ) {
         port.flush(Duration::ZERO);
-        let since = Instant::now();
+        let (since, window) = (Instant::now(), polling.window());
         while Instant::now() < due.min(since + window) {
-            polling::pause(since.elapsed());
+            if let Some(nap) = polling.nap(since.elapsed()) {
+                std::thread::sleep(nap);
+            }
             self.take_input(port).await;
             if self.inbox.is_woken() {
                 return;

@@ -1,11 +1,11 @@
-//! Decides for how long a shard with nothing to do looks for input before it sleeps.
+//! Decides how a shard with nothing to do looks for input before it sleeps.
 //!
 //! In a virtual machine, waking a thread costs its waker some microseconds and takes tens, at each
 //! of a payment's hops. As with Linux's halt polling, a shard polls only while its waits have been
-//! short, so an idle node stays idle. It also stops while threads queue for the CPUs.
+//! short, so an idle node stays idle. Between looks it naps, and only its own timer wakes it.
 //!
-//! Between looks it takes short naps, from which only its own timer wakes it. That is about as quick
-//! as spinning, and leaves the CPU to others.
+//! Each nap costs CPU too, so the best way depends on who else wants it. The shard's own time in the
+//! run queue tells that. `journal/small-machines.md` has the measurements.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -13,28 +13,44 @@ use std::time::Duration;
 use super::starvation::ThreadTimes;
 
 const WINDOW: Duration = Duration::from_millis(1);
-const NAP: Duration = Duration::from_micros(25);
-/// Under load most waits are shorter than this, so it spins for as long first.
+const SHORT_NAP: Duration = Duration::from_micros(25);
+const LONG_NAP: Duration = Duration::from_micros(100);
+/// Under load most waits are shorter than this, so with CPUs to spare it spins for as long first.
 const SPIN: Duration = Duration::from_micros(50);
 /// Each wait of under half the window earns a point, and each other loses one.
 const MOST_CREDIT: u8 = 8;
-/// The CPUs are contended if the thread has queued for one for this part of the time.
-const CONTENDED: f32 = 0.15;
-/// For so many checks from then on, it does not poll.
-const CHECKS_OFF: u8 = 10;
+/// The parts of the time in the run queue from which CPUs count as shared, and as scarce.
+const SHARED: f32 = 0.04;
+const SCARCE: f32 = 0.18;
+/// After so many checks, it tries whether they are free again.
+const CHECKS_UNTIL_RETRY: u8 = 15;
 /// A shard is saturated if it waits for less than this part of the time.
 const SATURATED: f32 = 0.15;
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+enum Cpus {
+    /// Frequent looks give the lowest latency.
+    #[default]
+    Free,
+    /// Looks would delay the threads that bring the input, so the shard sleeps at once.
+    Shared,
+    /// Long naps gather input into batches, and spare other threads the cost of waking the shard.
+    Scarce,
+}
 
 #[derive(Default)]
 pub struct Polling {
     credit: u8,
-    has_polled: bool,
     /// Since the last check.
+    had_short_waits: bool,
     waited: Duration,
     is_saturated: bool,
-    checks_off: u8,
-    /// At the last check. They are read only while it polls.
+    cpus: Cpus,
+    checks_until_free: u8,
+    /// At the last check. They are read only while waits are short.
     times: Option<ThreadTimes>,
+    /// The part of the time in the run queue, up to the last check.
+    queued: f32,
 }
 
 /// By default Linux would let each nap of the calling thread last 50 µs longer.
@@ -42,18 +58,19 @@ pub fn keep_naps_short() {
     _ = rustix::thread::set_current_timer_slack(NonZero::new(1000));
 }
 
-/// Between two looks for input.
-pub fn pause(idle_for: Duration) {
-    if idle_for > SPIN {
-        std::thread::sleep(NAP);
-    }
-}
-
 impl Polling {
     pub fn window(&mut self) -> Duration {
-        let polls = self.credit > MOST_CREDIT / 2 && self.checks_off == 0;
-        self.has_polled |= polls;
-        if polls { WINDOW } else { Duration::ZERO }
+        let has_short_waits = self.credit > MOST_CREDIT / 2;
+        self.had_short_waits |= has_short_waits;
+        if has_short_waits && self.cpus != Cpus::Shared { WINDOW } else { Duration::ZERO }
+    }
+
+    /// How long to nap before the next look for input.
+    pub fn nap(&self, idle_for: Duration) -> Option<Duration> {
+        match self.cpus {
+            Cpus::Scarce => Some(LONG_NAP),
+            Cpus::Free | Cpus::Shared => (idle_for > SPIN).then_some(SHORT_NAP),
+        }
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -70,13 +87,22 @@ impl Polling {
 
     pub fn check(&mut self, elapsed: Duration, read: impl FnOnce() -> Option<ThreadTimes>) {
         self.is_saturated = std::mem::take(&mut self.waited) < elapsed.mul_f32(SATURATED);
-        self.checks_off = self.checks_off.saturating_sub(1);
-        let times = std::mem::take(&mut self.has_polled).then(read).flatten();
-        if let Some((then, now)) = std::mem::replace(&mut self.times, times).zip(times)
-            && now.queued - then.queued > elapsed.mul_f32(CONTENDED)
-        {
-            self.checks_off = CHECKS_OFF;
+        let times = std::mem::take(&mut self.had_short_waits).then(read).flatten();
+        let both = std::mem::replace(&mut self.times, times).zip(times);
+        let latest = both.map(|(then, now)| (now.queued - then.queued).div_duration_f32(elapsed));
+        let Some(latest) = latest else { return };
+        // The lesser of two checks, since a single preemption can take much of one.
+        let queued = std::mem::replace(&mut self.queued, latest).min(latest);
+        self.checks_until_free = self.checks_until_free.saturating_sub(1);
+        // A thread that sleeps also queues while an idle CPU wakes up, so only polling shows whether they are free.
+        if queued > SCARCE || (queued > SHARED && self.cpus == Cpus::Free) {
+            self.checks_until_free = CHECKS_UNTIL_RETRY;
         }
+        self.cpus = match self.checks_until_free {
+            0 => Cpus::Free,
+            _ if queued > SCARCE => Cpus::Scarce,
+            _ => Cpus::Shared,
+        };
     }
 }
 
@@ -84,24 +110,48 @@ impl Polling {
 mod tests {
     use super::*;
 
-    #[test]
-    fn it_polls_only_while_waits_are_short_and_cpus_are_free() {
-        let mut polling = Polling::default();
-        let mut times = ThreadTimes { running: Duration::ZERO, queued: Duration::ZERO };
-        let mut polls_after = |wait, queued_millis, checks| {
-            for _ in 0..checks {
+    struct Trial(Polling, ThreadTimes);
+
+    impl Trial {
+        fn new() -> Trial {
+            let times = ThreadTimes { running: Duration::ZERO, queued: Duration::ZERO };
+            Trial(Polling::default(), times)
+        }
+
+        /// Gives the nap after each check, or none if the shard does not poll then.
+        fn naps(&mut self, wait: Duration, queued: u64, checks: u8) -> Vec<Option<Duration>> {
+            let Trial(polling, times) = self;
+            Vec::from_iter((0..checks).map(|_| {
                 (0..MOST_CREDIT).for_each(|_| polling.on_wait(wait));
                 polling.window();
-                times.running += Duration::from_millis(100);
-                times.queued += Duration::from_millis(queued_millis);
-                polling.check(Duration::from_millis(200), || Some(times));
-            }
-            !polling.window().is_zero()
-        };
-        assert!(!polls_after(Duration::from_millis(5), 0, 2));
-        assert!(polls_after(WINDOW / 4, 0, 2));
-        assert!(!polls_after(WINDOW / 4, 50, 2));
-        assert!(polls_after(WINDOW / 4, 0, CHECKS_OFF));
-        assert!(!polls_after(Duration::from_millis(5), 0, 1));
+                times.queued += Duration::from_millis(queued);
+                polling.check(Duration::from_millis(100), || Some(*times));
+                polling.nap(WINDOW).filter(|_| !polling.window().is_zero())
+            }))
+        }
+    }
+
+    #[test]
+    fn it_polls_only_while_waits_are_short() {
+        let mut trial = Trial::new();
+        assert_eq!(trial.naps(5 * WINDOW, 0, 2), [None; 2]);
+        assert_eq!(trial.naps(WINDOW / 4, 0, 2), [Some(SHORT_NAP); 2]);
+        assert_eq!(trial.naps(5 * WINDOW, 0, 1), [None]);
+    }
+
+    #[test]
+    fn it_leaves_shared_cpus_to_others_but_for_brief_retries() {
+        let naps = Trial::new().naps(WINDOW / 4, 10, 100);
+        assert!((3..12).contains(&naps.iter().flatten().count()), "{naps:?}");
+    }
+
+    #[test]
+    fn it_naps_long_while_cpus_stay_scarce_but_not_for_one_preemption() {
+        let mut trial = Trial::new();
+        for queued in [0, 0, 50, 0, 50] {
+            assert_eq!(trial.naps(WINDOW / 4, queued, 1), [Some(SHORT_NAP)]);
+        }
+        assert_eq!(trial.naps(WINDOW / 4, 50, 40), [Some(LONG_NAP); 40]);
+        assert_eq!(trial.naps(WINDOW / 4, 0, CHECKS_UNTIL_RETRY).pop(), Some(Some(SHORT_NAP)));
     }
 }

@@ -10,6 +10,8 @@ use std::thread;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
+pub static CLIENT_HANDSHAKES: HandshakeThread = HandshakeThread::named("client-tls");
+
 /// It starts with the first handshake, so a node without certificates has none.
 pub struct HandshakeThread {
     name: &'static str,
@@ -33,6 +35,11 @@ impl HandshakeThread {
         let mut task = JoinSet::new();
         task.spawn_on(handshake, runtime);
         task.join_next().await.expect("a task was spawned")?
+    }
+
+    /// Returns once the thread has done the work that is ready now. Clients that stall do not delay it.
+    pub async fn catch_up(&self) {
+        _ = self.run(async { Ok(()) }).await;
     }
 
     fn start(&self) -> io::Result<Handle> {

@@ -48,7 +48,7 @@ use std::rc::Rc;
 use alarm::Alarm;
 use connection::Connection;
 pub use frontend::{Frontend, Options};
-pub use handshakes::HandshakeThread;
+pub use handshakes::{CLIENT_HANDSHAKES, HandshakeThread};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};

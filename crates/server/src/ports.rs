@@ -179,6 +179,10 @@ pub struct Lobby {
 }
 
 impl Lobby {
+    pub fn waiting(&self) -> usize {
+        self.count
+    }
+
     /// The next client, once there is room for it and its turn has come.
     pub async fn next(
         &mut self,
@@ -232,6 +236,16 @@ pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // If the system refuses, `accept` reports the shortage when it comes.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Grows the table of descriptors to hold so many connections, and a full lobby. Call it before starting
+/// threads: once there are any, each doubling blocks an `accept` for an RCU grace period, of tens of milliseconds.
+pub fn reserve_descriptors(connections: usize) {
+    const MOST: u64 = 1 << 18;
+    let limit = getrlimit(Resource::Nofile).current.map_or(MOST, |limit| limit.min(MOST));
+    let count = (connections.saturating_add(LOBBY_SIZE) as u64).min(limit);
+    // The table never shrinks. It is only for speed, so a refusal is ignored.
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), count as RawFd - 1);
 }
 
 #[cfg(test)]

@@ -168,6 +168,21 @@ fn strangers_cannot_take_the_descriptors_that_the_log_needs() {
 }
 
 #[test]
+fn no_client_makes_a_shard_wait_for_the_table_of_descriptors_to_grow() {
+    let cluster = Cluster::start(1);
+    let pid = fs::read_to_string(cluster.node_dir(0).join("pid")).unwrap();
+    let table_size = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        status.lines().find(|line| line.starts_with("FDSize")).unwrap().to_owned()
+    };
+    let before = table_size();
+    let open = |_| TcpStream::connect(("127.0.0.1", cluster.sql_port(0))).unwrap();
+    let _earlier: Vec<_> = (0..300).map(open).collect();
+    create_table(&cluster);
+    assert_eq!(table_size(), before);
+}
+
+#[test]
 fn a_reference_table_is_not_written_in_one_huge_transaction() {
     let cluster = Cluster::start(1);
     let mut client = create_table(&cluster);

@@ -19,7 +19,7 @@ use super::buffer::{Body, Input};
 use super::input::unknown_message;
 use super::{Frame, violation};
 use crate::clock;
-use crate::handshakes::HandshakeThread;
+use crate::handshakes::CLIENT_HANDSHAKES;
 use crate::retained::InTransit;
 use crate::working_set::Part;
 
@@ -117,14 +117,14 @@ impl Socket {
 
     /// Agrees to the client's request for TLS, and shakes hands.
     pub async fn encrypt(&mut self, config: Arc<rustls::ServerConfig>) -> Result<(), Closed> {
-        static THREAD: HandshakeThread = HandshakeThread::named("client-tls");
         // Otherwise a man in the middle could slip in bytes that would pass for encrypted ones.
         if !self.input.is_empty() {
             return Err(violation("received unencrypted data after SSL request").into());
         }
         self.send(b"S").await?;
         let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
-        self.stream = Box::new(THREAD.run(TlsAcceptor::from(config).accept(plain)).await?);
+        self.stream =
+            Box::new(CLIENT_HANDSHAKES.run(TlsAcceptor::from(config).accept(plain)).await?);
         Ok(())
     }
 

@@ -29,6 +29,7 @@ use process::{Setup, disk};
 
 pub fn run(args: Args) -> ExitCode {
     huge_pages::start_small();
+    crate::ports::reserve_descriptors(args.max_connections);
     let audit_log = messages::start(&args);
     panics::install_hook();
 

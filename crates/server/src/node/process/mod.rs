@@ -174,7 +174,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     http::start(http_listener, handle, credentials.clone())?;
     credentials.into_iter().for_each(|it| _ = spawn_local(it.warn_of_expiry()));
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
-    spawn_local(clients::accept(sql_listener, shard.clone(), remotes));
+    spawn_local(clients::accept(sql_listener, server.clone(), remotes));
 
     announce(profile, shard.node(), count, args.insecure);
     let guard = spawn_local(guards::guard_identity(server.clone(), directory));

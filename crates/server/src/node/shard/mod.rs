@@ -26,7 +26,7 @@ use shardline_replication::timeouts::TICK;
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Client, Node, ShardSeed};
 use tokio::net::TcpStream;
-use tokio::runtime::LocalRuntime;
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
 
 pub use driver::{Clock, Driver, Host};
@@ -38,6 +38,8 @@ use super::panics;
 
 /// SQL is parsed, planned and run by recursion. Only the pages that it reaches take memory.
 const STACK_BYTES: usize = 512 << 20;
+/// When thousands of clients write or hang up at once, transactions under way go on between batches of them.
+const SOCKETS_A_TURN: usize = 64;
 
 /// Starts a thread that is fit for a shard. Being built there, the shard need not be `Send`.
 ///
@@ -50,7 +52,11 @@ pub fn spawn_thread<F: Future<Output = Result<Infallible>>>(
     let thread = thread::Builder::new().name(format!("shard-{id}")).stack_size(STACK_BYTES);
     let run = move || {
         crate::tuning::allocator::reuse_on_this_thread();
-        let runtime = LocalRuntime::new().context("could not start a shard");
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .max_io_events_per_tick(SOCKETS_A_TURN)
+            .build_local(LocalOptions::default())
+            .context("could not start a shard");
         let Err(error) = runtime.and_then(|it| ManuallyDrop::new(it).block_on(serve()));
         _ = failures.send(error);
     };

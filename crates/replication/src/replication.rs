@@ -319,7 +319,10 @@ impl Replication {
     }
 
     pub fn set_cpu_steal(&mut self, share: f32) {
-        self.node().common.monitor.cpu_steal = share.clamp(0.0, 1.0);
+        // Very many nodes on one machine take the CPUs from each other, and no failover would help.
+        if self.config().cpu_queue.is_zero() {
+            self.node().common.monitor.cpu_steal = share.clamp(0.0, 1.0);
+        }
     }
 
     /// How many machines have an active node.

@@ -37,7 +37,8 @@ pub(crate) struct FailureDetector {
     /// The median of each peer's latest RTT. Unlike the average it is robust to one peer, and
     /// recovers at once after a cut.
     median_rtt: Duration,
-    /// Added to every timeout, where several nodes share a machine's CPUs.
+    /// Added to every timeout, where many nodes share a machine's CPUs. Looking into each late pong
+    /// would make all the next ones late.
     cpu_allowance: Duration,
     limiter: ProbeLimiter,
     pub echoes: Echoes,
@@ -106,7 +107,7 @@ impl FailureDetector {
         let fresh = self.links.iter().filter(|&(&node, link)| {
             link.awaited_since == Some(link.pinged_at) && self.echoes.reach(node)
         });
-        fresh.filter_map(|(_, link)| link.late_at()).min().unwrap_or(Time::NEVER)
+        fresh.filter_map(|(_, link)| link.late_at(self.cpu_allowance)).min().unwrap_or(Time::NEVER)
     }
 
     pub fn on_echo(&mut self, echo: Echo, now: Time) {
@@ -118,14 +119,14 @@ impl FailureDetector {
     /// Whether a node returns neither pongs nor echoes.
     fn is_mute(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| {
-            let allowance = link.rtt + link.extra_delay + self.cpu_allowance;
+            let allowance = link.rtt + link.extra_delay;
             link.inquiry.is_some_and(|inquiry| self.echoes.condemn(node, &inquiry, allowance))
         })
     }
 
     fn ask_for_echoes(&mut self, now: Time) {
         for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.broken.is_none()) {
-            if link.late_at().is_none_or(|at| now < at) {
+            if link.late_at(self.cpu_allowance).is_none_or(|at| now < at) {
                 if link.pong.is_some() && now < link.watched_until {
                     self.echoes.test(node, now);
                 }
@@ -264,7 +265,7 @@ impl FailureDetector {
     }
 
     pub fn was_last_pong_late(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.rtt > LATE)
+        self.links.get(&node).is_some_and(|link| link.rtt > LATE + self.cpu_allowance)
     }
 
     /// Whether neither a watched node's last pong nor its next is late, for its distance.
@@ -301,7 +302,8 @@ impl FailureDetector {
             link.broken.is_some_and(|(since, _)| now - since <= REFRESH)
                 || link.inquiry.is_some_and(|inquiry| inquiry.is_open(now))
                 || link.disk_in_doubt && link.silence(now) < SUSPICION
-                || (SUSPICION..FAILURE + HEARTBEAT).contains(&link.silence(now))
+                || (SUSPICION..FAILURE + HEARTBEAT)
+                    .contains(&link.silence(now).saturating_sub(self.cpu_allowance))
         })
     }
 
@@ -369,8 +371,8 @@ impl FailureDetector {
     /// failover, but enough to ask other nodes about it.
     pub fn overdue(&self, node: NodeId, now: Time) -> Option<Duration> {
         let owed = now - self.links.get(&node)?.awaited_since?;
-        (owed > SUSPICION.min(LATE + 4 * self.smoothed_rtt) + self.extra_delay(node))
-            .then_some(owed)
+        let allowance = self.extra_delay(node) + self.cpu_allowance;
+        (owed > SUSPICION.min(LATE + 4 * self.smoothed_rtt) + allowance).then_some(owed)
     }
 
     /// Whether a node has answered this one while leaving another unanswered for `owed`, which
@@ -406,8 +408,8 @@ impl FailureDetector {
 }
 
 impl Link {
-    fn late_at(&self) -> Option<Time> {
-        self.awaited_since.map(|since| since + LATE + 2 * self.rtt)
+    fn late_at(&self, cpu_allowance: Duration) -> Option<Time> {
+        self.awaited_since.map(|since| since + LATE + 2 * self.rtt + cpu_allowance)
     }
 
     fn silence(&self, now: Time) -> Duration {

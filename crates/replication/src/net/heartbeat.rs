@@ -42,8 +42,8 @@ impl Control<'_> {
         let (now, cx) = (self.cx.now, &mut self.cx);
         let machine = cx.directory.members().get(&from.node).map(|it| &it.profile.machine);
         let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
-        let extra_delay =
-            machine.map(|machine| cx.monitor.on_rtt(from.node, machine, now - sent, now));
+        let rtt = (now - sent).saturating_sub(cx.config.cpu_queue);
+        let extra_delay = machine.map(|machine| cx.monitor.on_rtt(from.node, machine, rtt, now));
         cx.detector.set_health(from.node, health);
         cx.detector.set_extra_delay(from.node, extra_delay.unwrap_or_default());
         if disk_stall > *SUSPICIOUS_STALL.start() {

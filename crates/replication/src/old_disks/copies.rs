@@ -44,13 +44,12 @@ impl Replication {
 
     /// Whether one of its replicas goes on without an arbiter, though there are more than two members.
     pub fn lacks_witness(&self) -> bool {
-        let common = &self.node().common;
+        let node = self.node();
+        let common = &node.common;
         let is_failed = |arbiter| common.detector.is_failed(arbiter, Time(0), self.local.now);
-        let mut own = self
-            .local
-            .routes
-            .iter()
-            .filter(|epoch| epoch.copies().any(|peer| peer == self.local.me));
+        let held =
+            node.summaries.replicas.keys().filter_map(|it| self.local.routes.get(it.0 as usize));
+        let mut own = held.filter(|epoch| epoch.copies().any(|peer| peer == self.local.me));
         common.directory.present().nth(2).is_some()
             && own.any(|epoch| epoch.backup.is_some() && epoch.arbiter.is_none_or(is_failed))
     }

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 
 use super::dealer::Role;
 use super::notices::Notice;
+use super::summaries::Summaries;
 use crate::control::Control;
 use crate::replica::Replica;
 use crate::{Event, PartitionId, Replication, ShardId};
@@ -23,7 +24,7 @@ impl Control<'_> {
         if outgoing.is_some_and(Replica::is_ending_term) {
             return true;
         }
-        self.cx.outgoing = self.surplus(Role::Primary);
+        self.cx.outgoing = self.surplus(Role::Primary).or_else(|| self.too_busy());
         if let Some(partition) = self.cx.outgoing {
             self.with_replica(partition, Replica::end_term);
             return true;
@@ -32,15 +33,38 @@ impl Control<'_> {
             .is_some_and(|partition| self.hand_over_surplus(partition, Role::Backup))
     }
 
+    fn movable(&self, role: Role) -> impl Iterator<Item = &Replica> {
+        let steady = self.replicas.values().filter(|it| it.is_steady(&self.cx));
+        let free = steady.filter(|it| !self.checkpointer.is_writing(it.partition));
+        free.filter(move |it| Role::of(&self.cx, it.partition) == role)
+    }
+
+    /// See [`relief`](super::relief).
+    fn too_busy(&self) -> Option<PartitionId> {
+        let (partition, _) = self.summaries.relief.due(self.cx.now)?;
+        self.movable(Role::Primary).map(|it| it.partition).find(|&it| it == partition)
+    }
+
     /// The least busy, since a primary pauses, and the system partition last of all.
     fn surplus(&self, role: Role) -> Option<PartitionId> {
         self.dealer.better_shard(self.cx.shard, role)?;
-        let steady = self.replicas.values().filter(|it| it.is_steady(&self.cx));
-        let free = steady.filter(|it| !self.checkpointer.is_writing(it.partition));
-        let fit = free.filter(|it| Role::of(&self.cx, it.partition) == role);
         let rank =
             |it: &&Replica| (it.partition != PartitionId::SYSTEM, Reverse(it.load()), it.partition);
-        fit.max_by_key(rank).map(|it| it.partition)
+        self.movable(role).max_by_key(rank).map(|it| it.partition)
+    }
+
+    fn hand_over_outgoing(&mut self, partition: PartitionId) -> bool {
+        let due = self.summaries.relief.due(self.cx.now);
+        let Some((_, to)) = due.filter(|&(it, to)| it == partition && to != self.cx.shard) else {
+            return self.hand_over_surplus(partition, Role::Primary);
+        };
+        let has_gone = self.hand_over(partition, Role::Primary, to);
+        if has_gone {
+            let Summaries { loads, relief, .. } = &mut *self.summaries;
+            relief.note_move(partition, loads, self.cx.now);
+            self.cx.count("busy_primary_changed_shards");
+        }
+        has_gone
     }
 
     fn hand_over_surplus(&mut self, partition: PartitionId, role: Role) -> bool {
@@ -108,8 +132,7 @@ impl Replication {
             && is_due(self.replicas.get(&partition))
         {
             self.control(|node| {
-                is_due(node.replicas.get(&partition))
-                    && node.hand_over_surplus(partition, Role::Primary)
+                is_due(node.replicas.get(&partition)) && node.hand_over_outgoing(partition)
             });
         }
     }

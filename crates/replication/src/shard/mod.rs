@@ -17,6 +17,7 @@ mod handover;
 pub(crate) mod lock;
 pub(crate) mod notices;
 mod outlet;
+mod relief;
 mod start;
 pub(crate) mod summaries;
 pub(crate) mod watermarks;

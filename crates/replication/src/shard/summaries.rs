@@ -9,15 +9,17 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Local;
+use super::relief::Relief;
 use crate::control::Control;
 use crate::message::Loads;
 use crate::replica::Replica;
-use crate::{EpochState, NodeId, PartitionId, RecordId, Time};
+use crate::{EpochState, NodeId, PartitionId, RecordId, ShardId, Time};
 
 pub(crate) struct Summaries {
     pub replicas: BTreeMap<PartitionId, ReplicaSummary>,
     /// Those of each shard's primaries.
-    loads: Vec<Loads>,
+    pub(super) loads: Vec<Loads>,
+    pub(super) relief: Relief,
     pub row_bytes: Vec<u64>,
     /// When each shard's timers are next due.
     pub tick_at: Vec<Time>,
@@ -38,6 +40,7 @@ impl Summaries {
         Summaries {
             replicas: BTreeMap::new(),
             loads: vec![Loads::new(); shards],
+            relief: Relief::default(),
             row_bytes: vec![0; shards],
             tick_at: vec![now; shards],
             heard_at: FxHashMap::default(),
@@ -75,7 +78,7 @@ impl Control<'_> {
 
     pub fn all_loads(&mut self) -> Loads {
         self.summarize_loads();
-        self.summaries.loads.concat()
+        self.summaries.loads.iter().flatten().copied().filter(|&(_, rate)| rate > 0).collect()
     }
 
     pub(super) fn sample_loads(&mut self, elapsed: Duration) {
@@ -85,6 +88,10 @@ impl Control<'_> {
             self.cx.load = self.cx.load.saturating_add(leader.load.rate);
         }
         self.summarize_loads();
+        if self.cx.shard == ShardId::FIRST {
+            let Summaries { loads, relief, .. } = &mut *self.summaries;
+            relief.review(&loads[..self.cx.usable_shards().into()], self.cx.now);
+        }
     }
 
     pub fn summarize_hearing(&mut self) {
@@ -98,7 +105,7 @@ impl Control<'_> {
 
     fn summarize_loads(&mut self) {
         let loads = self.replicas.iter().filter_map(|(&partition, replica)| {
-            Some((partition, replica.leader.as_ref()?.load.rate)).filter(|&(_, rate)| rate > 0)
+            Some((partition, replica.leader.as_ref()?.load.rate))
         });
         self.summaries.loads[self.cx.shard.index()] = loads.collect();
     }

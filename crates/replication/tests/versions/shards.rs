@@ -136,6 +136,36 @@ fn replicas_stay_spread_over_the_shards_as_nodes_join_and_restart() {
 }
 
 #[test]
+fn two_busy_primaries_of_one_shard_are_parted_once() {
+    let mut cluster = Cluster::sharded(2, RELEASE);
+    let led_by = |it: &Cluster, shard: usize| {
+        let shards = it.processes.iter().map(|it| &it.node.shards[shard].replication);
+        Vec::from_iter(shards.flat_map(|it| partitions().filter_map(|id| Some((id, it.term(id)?)))))
+    };
+    // Two on each node, so that the balancer has nothing to do.
+    let busy = Vec::from_iter(led_by(&cluster, 0).into_iter().map(|it| it.0));
+    let mut moved_after = |rate| {
+        let began = cluster.now;
+        while (cluster.now - began).as_secs() < 12 {
+            for shard in cluster.processes.iter_mut().flat_map(|it| &mut it.node.shards) {
+                for &id in (0..(STEP * rate).as_secs()).flat_map(|_| &busy) {
+                    if shard.replication.term(id).is_some() {
+                        shard.replication.read_index(id, Default::default());
+                    }
+                }
+            }
+            cluster.step();
+        }
+        Vec::from_iter(led_by(&cluster, 1).into_iter().filter(|it| busy.contains(&it.0)))
+    };
+    assert_eq!(moved_after(2000), []);
+    let moved = moved_after(8000);
+    assert_eq!((busy.len(), moved.len()), (6, 3));
+    assert_eq!(moved_after(8000), moved);
+    assert_eq!(led_by(&cluster, 0).len(), 6);
+}
+
+#[test]
 fn a_message_reaches_the_shard_that_it_is_for_and_names_the_one_that_sent_it() {
     for is_cut in [false, true] {
         let mut cluster = Cluster::sharded(4, RELEASE);

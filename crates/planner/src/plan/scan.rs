@@ -188,6 +188,21 @@ impl Scan {
                 && table.distribution_column().is_some_and(scatters)
     }
 
+    /// Whether every entry in its range of an index leads to a row that meets its conditions.
+    pub fn rejects_no_entry(&self, table: &Table) -> bool {
+        let Some(index) = self.index.map(|index| &table.indexes[index]) else { return false };
+        let is_bound = |condition: &Expr| {
+            let Some(column) = self.next_column(table) else { return false };
+            let (low, high) = find_bounds(std::slice::from_ref(condition), &Expr::Column(column));
+            condition.readings().any(|(side, ..)| side.as_column() == Some(column))
+                && (low.is_some() && low == self.low && table.columns[column].not_null
+                    || high.is_some() && high == self.high)
+        };
+        let predicate = table.predicate_column(index).map(Expr::Column);
+        !index.is_inverted()
+            && self.conditions.iter().all(|it| Some(it) == predicate.as_ref() || is_bound(it))
+    }
+
     /// Whether it finds rows otherwise than by whole unique keys.
     pub fn searches(&self, table: &Table) -> bool {
         match self.index.map(|index| &table.indexes[index]) {

@@ -15,7 +15,10 @@ const A_WHILE: Duration = Duration::from_millis(300);
 const A_MOMENT: Duration = Duration::from_millis(110);
 
 fn jobs(layout: &str) -> TestNode {
-    let node = TestNode::with_peers(8, 2);
+    jobs_on(TestNode::with_peers(8, 2), layout)
+}
+
+fn jobs_on(node: TestNode, layout: &str) -> TestNode {
     let setup = format!(
         "CREATE TABLE jobs (id int PRIMARY KEY, queue int, state text, rank int, taken int DEFAULT 0);
         CREATE TABLE queues (id int PRIMARY KEY, is_open bool);
@@ -97,6 +100,44 @@ fn racing_workers_take_each_job_once() {
         }
         assert_eq!(render(&node.run("SELECT min(taken), max(taken) FROM jobs")), "1 | 1\n");
     }
+}
+
+/// Its index has every condition, so its workers reserve their rows.
+const FIRST: &str = "SELECT id FROM jobs WHERE state = 'new' AND rank < 99 ORDER BY rank LIMIT 1 FOR UPDATE SKIP LOCKED";
+
+#[test]
+fn racing_workers_do_not_all_try_for_the_same_jobs() {
+    let round_trip = Duration::from_millis(4);
+    let node = jobs_on(TestNode::with_peers_at(round_trip, 8, 2), LAYOUTS[1]);
+    let take = format!("UPDATE jobs SET state = 'done', taken = taken + 1 WHERE id IN ({FIRST})");
+    let workers = join_all((0..50).map(|_| node.submit(&node.script(&take).unwrap())));
+    assert!(node.wait_at_most(12 * round_trip, workers).is_some());
+    let taken = "SELECT count(*), max(id), max(taken) FROM jobs WHERE taken > 0";
+    assert_eq!(render(&node.run(taken)), "50 | 50 | 1\n");
+}
+
+#[test]
+fn a_job_stays_reserved_only_while_its_worker_has_it() {
+    let node = jobs(LAYOUTS[1]);
+    // Fewer than a worker tries for by reserving, and then more.
+    for held in [2, 9] {
+        let ids = Vec::from_iter((1..=held).map(|id| id.to_string())).join(",");
+        let lock = format!("SELECT id FROM jobs WHERE id IN ({ids}) ORDER BY id FOR UPDATE");
+        let holder = open(&node, &lock, &ids);
+        let mut worker = open(&node, FIRST, &(held + 1).to_string());
+        assert_eq!(
+            ask(&node, &mut worker, FIRST),
+            (held + 1).to_string(),
+            "its own is not skipped"
+        );
+        open(&node, FIRST, &(held + 2).to_string());
+        drop(holder);
+        open(&node, FIRST, "1");
+    }
+    let _picky = open(&node, &FIRST.replace("rank < 99", "rank % 2 = 0"), "2");
+    let _first = open(&node, FIRST, "1");
+    open(&node, &FIRST.replace("LIMIT 1", "LIMIT 2 OFFSET 1"), "4,5");
+    open(&node, &FIRST.replace("LIMIT", "DESC LIMIT"), "60");
 }
 
 #[test]

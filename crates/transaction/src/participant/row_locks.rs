@@ -37,6 +37,8 @@ pub(crate) struct RowLocks {
     /// The readers that this branch was waiting for when it gave way in a deadlock. All their locks
     /// count as row locks to it, or it would find that deadlock again at each row.
     pub gave_way_to: BTreeSet<AttemptId>,
+    /// See `Txn::reserve_first`.
+    pub reserved: BTreeSet<Key>,
 }
 
 impl RowLocks {

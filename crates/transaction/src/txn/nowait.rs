@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use shardline_replication::{ClusterVersion, Replication};
 use shardline_store::Space;
 
@@ -123,6 +124,37 @@ impl Txn {
         self.with_row_locks(|locks| {
             if let Some(locks) = locks {
                 locks.anticipated.remove(&Key::new(space, key));
+            }
+        });
+    }
+
+    /// Reserves the first so many of these names that no other branch here has, for as long as this one
+    /// lasts. They stand for rows that it is about to lock, anywhere. Only this function heeds them.
+    pub fn reserve_first<'a>(
+        &self,
+        space: Space,
+        names: impl Iterator<Item = &'a [u8]>,
+        count: usize,
+    ) -> Result<Vec<&'a [u8]>, Abort> {
+        if self.with_branch(|branch| branch.pin().is_some())? {
+            return Ok(names.take(count).collect());
+        }
+        self.with_primary(|primary, _| {
+            let others = primary.branches.iter().filter(|&(&id, _)| id != self.attempt);
+            let taken = others.flat_map(|(_, it)| &it.row_locks).flat_map(|it| &it.reserved);
+            let taken =
+                FxHashSet::from_iter(taken.filter(|it| it.space() == space).map(Key::bytes));
+            let names = Vec::from_iter(names.filter(|it| !taken.contains(it)).take(count));
+            let own = primary.branch(self.attempt).row_locks.get_or_insert_default();
+            own.reserved.extend(names.iter().map(|it| Key::new(space, it)));
+            names
+        })
+    }
+
+    pub fn withdraw_reservation(&self, space: Space, name: &[u8]) {
+        self.with_row_locks(|locks| {
+            if let Some(locks) = locks {
+                locks.reserved.remove(&Key::new(space, name));
             }
         });
     }

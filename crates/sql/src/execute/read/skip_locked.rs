@@ -36,6 +36,17 @@ struct Mark<'a> {
     digest: u64,
 }
 
+impl Mark<'_> {
+    fn of(value: &Value) -> Result<Mark<'_>> {
+        job::decode(if let Value::Bytes(bytes) = value { &bytes[..] } else { &[] })
+    }
+}
+
+/// The keys of the stored rows that these were made from.
+pub(super) fn marked_keys<'a>(lock: &'a LockRows, rows: &'a [Row]) -> Result<FxHashSet<&'a [u8]>> {
+    rows.iter().flat_map(|row| lock.marks_in(row)).map(|it| Ok(Mark::of(it)?.key)).collect()
+}
+
 fn digest(row: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();
     row.hash(&mut hasher);
@@ -59,25 +70,7 @@ impl Run {
         let Some(ranges) = ranges.filter(|it| it.len() <= 1 || !scan.is_inverted(table)) else {
             return Box::pin(self.scan_skipping(frame, &scan.without_index(table), sink)).await;
         };
-        // A row may have changed since its index entry was read.
-        let conditions = scan.all_conditions(table);
-        let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);
-        let (mut values, mut bytes) = (nulls(relation.width() + 1), Vec::new());
-        let mut offer = |place: Option<Place>, key: &[u8], row: &[u8]| -> Flow<bool> {
-            shardline_fiber::step(row.len());
-            relation.decode(key, row, wanted, &mut values);
-            let Some(Place::Partition(partition)) = place else { return Ok(true) };
-            if !frame.holds(&conditions, &values)?
-                || Some(partition) == self.here && self.txn.is_taken(table.space, key, mode)?
-            {
-                return Ok(true);
-            }
-            let mark = Mark { partition, space: table.space, key, mode, digest: digest(row) };
-            bytes.clear();
-            postcard::to_io(&mark, &mut bytes).expect("a mark always encodes");
-            values[relation.width()] = Value::Bytes(bytes[..].into());
-            Ok(sink(&values)?)
-        };
+        let mut offer = self.marker(frame, (&relation, scan), mode, sink);
         if scan.index.is_some() {
             // Each pass reads the entries from the start, and an entry that moves may be met twice.
             let (mut seen, mut limit) = (FxHashSet::default(), SPARE_CANDIDATES);
@@ -115,6 +108,54 @@ impl Run {
             }
         }
         Ok(true)
+    }
+
+    /// Makes a function that takes a stored row with its place and key. If that is free and meets the
+    /// conditions, it goes to the sink with its mark.
+    fn marker<'a>(
+        &'a self,
+        frame: &'a Frame,
+        (relation, scan): (&'a Relation, &'a Scan),
+        mode: Mode,
+        sink: Sink<'a>,
+    ) -> impl FnMut(Option<Place>, &[u8], &[u8]) -> Flow<bool> {
+        let table = &relation.table;
+        // A row may have changed since its index entry was read.
+        let conditions = scan.all_conditions(table);
+        let wanted = |column| scan.wanted[column] || scan.key_columns(table).contains(&column);
+        let (mut values, mut bytes) = (nulls(relation.width() + 1), Vec::new());
+        move |place, key, row| {
+            shardline_fiber::step(row.len());
+            relation.decode(key, row, wanted, &mut values);
+            let Some(Place::Partition(partition)) = place else { return Ok(true) };
+            if !frame.holds(&conditions, &values)?
+                || Some(partition) == self.here && self.txn.is_taken(table.space, key, mode)?
+            {
+                return Ok(true);
+            }
+            let mark = Mark { partition, space: table.space, key, mode, digest: digest(row) };
+            bytes.clear();
+            postcard::to_io(&mark, &mut bytes).expect("a mark always encodes");
+            values[relation.width()] = Value::Bytes(bytes[..].into());
+            Ok(sink(&values)?)
+        }
+    }
+
+    /// What a scan yields of the rows with these keys.
+    pub(super) async fn offer_rows(
+        &self,
+        frame: &Frame<'_>,
+        scan: &Scan,
+        keys: &[Vec<u8>],
+        sink: Sink<'_>,
+    ) -> Flow<()> {
+        let relation = self.relation(frame, scan.table)?;
+        let mut offer = self.marker(frame, (&relation, scan), scan.mode, sink);
+        for (spot, row) in self.peek_rows(&relation, keys, scan.mode).await? {
+            offer(Some(spot.place), &spot.key, &row)?;
+            breathe!(self);
+        }
+        Ok(())
     }
 
     /// Those of the rows that are there and free.
@@ -160,6 +201,12 @@ impl Run {
     ) -> Flow<bool> {
         let (skipped, needed) = self.window(frame, &lock.order).await?;
         let (mut locked, mut tried) = (Buffer::default(), FxHashSet::default());
+        if lock.candidates.is_some()
+            && let Some(queue) = self.queue_in(frame, input, needed)?
+        {
+            locked = Box::pin(self.lock_unreserved(frame, (lock, &queue), needed)).await?;
+            tried.extend(locked.iter().map(|row| lock.marks_in(row).cloned().collect::<Row>()));
+        }
         let mut limit = needed.saturating_add(SPARE_CANDIDATES);
         while locked.len() < needed {
             if let Some(slot) = lock.candidates {
@@ -191,10 +238,14 @@ impl Run {
     }
 
     /// Tries for all these rows at once, and keeps those that it gets.
-    async fn lock_wave(&self, lock: &LockRows, wave: Vec<Row>, locked: &mut Buffer) -> Flow<()> {
+    pub(super) async fn lock_wave(
+        &self,
+        lock: &LockRows,
+        wave: Vec<Row>,
+        locked: &mut Buffer,
+    ) -> Flow<()> {
         let marks = wave.iter().flat_map(|row| lock.marks_in(row)).map(|mark| {
-            let bytes = if let Value::Bytes(bytes) = mark { &bytes[..] } else { &[] };
-            let Mark { partition, space, key, mode, digest } = job::decode(bytes)?;
+            let Mark { partition, space, key, mode, digest } = Mark::of(mark)?;
             let verb = Verb::LockIfUnchanged { mode, digest };
             Ok((Place::Partition(partition), Access { space, key: key.to_vec(), verb }))
         });

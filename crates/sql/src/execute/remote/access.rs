@@ -16,6 +16,7 @@ use crate::cache::Relation;
 use crate::catalog::{Index, Table};
 use crate::error;
 use crate::execute::read::index_merge::FirstEntries;
+use crate::execute::read::reservations::Reservation;
 use crate::execute::read::scan::after_prefix;
 use crate::execute::{Flow, ITEM_STEPS, Run, breathe};
 use crate::job::{self, Job};
@@ -143,6 +144,10 @@ pub enum Verb {
     /// As an exclusive `Read`, for a row that may yet be rejected: it is no row lock until a `Require`
     /// or a write follows. Since cluster version 4.
     Examine(Mode),
+    /// As `Peek` at an index, for so many rows that it can reserve; see `reservations`. Since cluster version 4.
+    Reserve(Box<Reservation>),
+    /// Ends the reservation of the row with this key. Since cluster version 4.
+    Withdraw,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -410,6 +415,15 @@ impl Run {
                     let mut rows = tree.range(&key, Some(to));
                     let next = || if *is_backward { rows.next_back() } else { rows.next() };
                     answers.push(self.copy_rows(std::iter::from_fn(next).take(*limit)).await?);
+                    continue;
+                }
+                Verb::Reserve(wanted) => {
+                    answers.push(Box::pin(self.reserve(space, &key, wanted)).await?);
+                    continue;
+                }
+                Verb::Withdraw => {
+                    self.txn.withdraw_reservation(space, &key);
+                    answers.push(Answer::Done);
                     continue;
                 }
                 &Verb::PeekIfFree(mode) => {

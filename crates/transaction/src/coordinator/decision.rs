@@ -146,6 +146,7 @@ impl Primary {
         finished.drain(..).for_each(|it| stored.delete(&mut batch, it));
         if !batch.is_empty() {
             self.append(replication, batch, false);
+            self.note_written([]);
         }
     }
 }

@@ -207,9 +207,6 @@ impl Confirmations {
         };
         let mut sightings = sightings.borrow_mut();
         let position = if let Report::Position(it) = done.report { Some(it) } else { None };
-        if let Some(LogPosition { durable, .. }) = position {
-            sightings.note_durable(partition, durable, node.now());
-        }
         if done.step < evidence.steps_with_ops {
             let written_by = match position {
                 Some(LogPosition { seen, .. }) => sightings.written_by(partition, seen),
@@ -218,6 +215,8 @@ impl Confirmations {
             evidence.note_reads(position.map(|it| it.seen), written_by);
         }
         if let Some(LogPosition { durable, .. }) = position {
+            // Only now, since it may displace all the older sightings of a partition that is seldom used.
+            sightings.note_durable(partition, durable, node.now());
             evidence.last_answer = Some((durable, sightings.tick()));
         }
         let Some(question) = evidence.question.as_mut().filter(|it| it.step == done.step) else {

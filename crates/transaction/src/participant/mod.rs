@@ -9,6 +9,7 @@ pub mod key_times;
 pub mod lock_wait;
 pub mod orphans;
 pub mod primary;
+mod range_times;
 pub mod row_locks;
 pub mod step;
 pub mod switchover;

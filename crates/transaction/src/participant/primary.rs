@@ -21,6 +21,7 @@ use shardline_store::{Batch, Rows, Space};
 use super::activity::Contention;
 use super::branch::{Branch, BranchState};
 use super::key_times::KeyTimes;
+use super::range_times::RangeTimes;
 use super::step::Step;
 use super::switchover::WaitingMove;
 use super::waiting::Waiting;
@@ -39,7 +40,7 @@ use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
-use crate::message::Message;
+use crate::message::{HotRows, Message};
 use crate::pool::Pool;
 use crate::share::holder::Shares;
 use crate::snapshot::Stamp;
@@ -87,6 +88,7 @@ pub(crate) struct Primary {
     pub borrowed: Borrowed,
     pub shares: Shares,
     pub key_times: KeyTimes,
+    range_times: Option<Box<RangeTimes>>,
     /// Those that may yet have to take in a commit.
     pub pins: Vec<Weak<RefCell<Pin>>>,
     pub tail: Weak<Tail>,
@@ -165,6 +167,7 @@ impl Primary {
             borrowed: Borrowed::default(),
             shares: Shares::default(),
             key_times: KeyTimes::default(),
+            range_times: None,
             pins: Vec::new(),
             tail: Weak::new(),
             waiting_move: None,
@@ -206,6 +209,40 @@ impl Primary {
         is_range: bool,
     ) -> Result<&mut Branch, Abort> {
         let written_at = if is_range { self.tip } else { self.key_times.written_at(key) };
+        self.note_read_of(attempt, key, written_at)
+    }
+
+    /// The same for a range that it has locked. Only a block's steps gain enough from a closer date.
+    #[inline(never)]
+    pub fn note_scan(&mut self, attempt: AttemptId, range: &(Key, Key)) -> Result<(), Abort> {
+        let tip = self.tip;
+        let written_at = match self.branch(attempt).policy.hot_rows {
+            HotRows::Lock => {
+                let times = self.range_times.get_or_insert_with(|| Box::new(RangeTimes::new(tip)));
+                times.written_at(range, tip)
+            }
+            _ => tip,
+        };
+        self.note_read_of(attempt, &range.0, written_at).map(drop)
+    }
+
+    /// Says that the last record has changed none of the engine's rows but these.
+    #[inline(always)]
+    pub fn note_written<'a>(&mut self, keys: impl IntoIterator<Item = &'a Key>) {
+        if let Some(times) = &mut self.range_times
+            && !times.write(self.tip, keys.into_iter())
+        {
+            self.range_times = None;
+        }
+    }
+
+    #[inline(always)]
+    fn note_read_of(
+        &mut self,
+        attempt: AttemptId,
+        key: &Key,
+        written_at: Lsn,
+    ) -> Result<&mut Branch, Abort> {
         let branch = self.branches.get_mut(&attempt).expect("a reader has a branch");
         if self.catalog.has_altered(key.space(), branch.plan.sequence())
             && self.alterations.may_include(&[key.space()], branch.plan.sequence())
@@ -327,12 +364,17 @@ impl Primary {
         let floor = branch.floor.hold_at(clock);
         assert!(matches!(branch.state, BranchState::Active | BranchState::Prepared(_)));
         (branch.state, branch.since) = (BranchState::Prepared(decider), replication.now());
-        if batch.is_empty() {
+        let is_alone = batch.is_empty();
+        if is_alone {
             batch = self.new_record();
         }
         let is_records = self.date_in_next_record(replication, floor).is_records;
         self.record_prepared(replication, attempt, &mut batch, is_records);
-        self.append(replication, batch, true)
+        let barrier = self.append(replication, batch, true);
+        if is_alone {
+            self.note_written([]);
+        }
+        barrier
     }
 
     /// See [`Date`] for `is_records`.
@@ -427,6 +469,9 @@ impl Primary {
                 let pointer = Pointer::stored_in(self.rows(replication));
                 self.follow_pointer(pointer, branch.alters());
             }
+        }
+        if branch.writes.dropped.is_empty() && branch.writes.shadowed.is_empty() {
+            self.note_written(branch.writes.keys());
         }
         self.spare_branches.give(branch, Branch::reset);
         barrier

@@ -21,6 +21,9 @@ use crate::pool::boxed;
 use crate::state::{Shared, State};
 use crate::{Abort, Halt, Task, Txn, wire};
 
+/// See `KeyTimes::refine`.
+const LONG_BLOCK_STEPS: u32 = 8;
+
 pub(crate) struct Step {
     pub(super) work: Work,
     pub(super) partition: PartitionId,
@@ -298,6 +301,9 @@ impl State {
                         && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
                 {
                     let seen = primary.last_seen_by(branch);
+                    if step.work.step == LONG_BLOCK_STEPS {
+                        primary.key_times.refine();
+                    }
                     let position = self.replication.log_position(step.partition, seen);
                     position.map_or(Report::Nothing, Report::Position)
                 }

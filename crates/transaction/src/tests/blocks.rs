@@ -213,3 +213,41 @@ fn a_busy_partitions_old_rows_do_not_have_the_others_confirm_again() {
         assert_eq!(cluster.count("step_reconfirmed") - before, u64::from(is_new), "{key:?}");
     }
 }
+
+#[test]
+fn a_range_is_new_only_if_one_of_its_own_keys_is() {
+    for (key, is_new) in [(b"k" as &[u8], false), (b"l", true), (b"m", true), (b"n", false)] {
+        let cluster = &mut Cluster::start();
+        let [busy, quiet] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let scan = |cluster: &mut Cluster, block| {
+            let job = cluster.job(async |txn| {
+                txn.scan(SPACE, b"l", Some(b"n"), Mode::Shared).await?;
+                Ok(Vec::new())
+            });
+            let reading = cluster.query(block, busy, job);
+            cluster.wait(millis(100), reading).1.unwrap();
+        };
+        let block = cluster.block_after(0, &[busy, quiet]);
+        scan(cluster, block);
+        let block = cluster.block_after(0, &[busy, quiet]);
+        let writes = [(quiet, b"row" as &[u8]), (busy, key)];
+        let writes = writes.map(|(partition, key)| (partition, cluster.putter(key, b"row")));
+        cluster.transact(quiet, cluster.calls(&writes));
+        let before = cluster.count("step_reconfirmed");
+        scan(cluster, block);
+        assert_eq!(cluster.count("step_reconfirmed") - before, u64::from(is_new), "{key:?}");
+    }
+}
+
+#[test]
+fn an_old_row_does_not_seem_new_in_a_partition_that_the_gateway_seldom_uses() {
+    let cluster = &mut Cluster::start();
+    let [seldom, first] = [1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.transact(seldom, cluster.putter(b"early", b"row"));
+    drop(cluster.block_after(0, &[first, seldom]));
+    cluster.transact(seldom, cluster.putter(b"other", b"row"));
+    cluster.run(millis(3000));
+    let before = cluster.count("step_reconfirmed");
+    drop(cluster.block_after(0, &[first, seldom]));
+    assert_eq!(cluster.count("step_reconfirmed"), before);
+}

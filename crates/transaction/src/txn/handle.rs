@@ -34,8 +34,10 @@ impl Primary {
         target: &Target,
         is_new: bool,
     ) -> Result<(), Abort> {
-        let noted =
-            self.note_read(attempt, target.start(), matches!(target, Target::Range(_))).map(drop);
+        let noted = match target {
+            Target::Key(key) => self.note_read(attempt, key, false).map(drop),
+            Target::Range(range) => self.note_scan(attempt, range),
+        };
         if noted.is_err() && is_new {
             let held = self.locks.targets_of(attempt).len();
             self.unlock_after(attempt, held - 1);

@@ -38,7 +38,7 @@ pub use meter::Metered;
 pub use shares::{Tally, set_shard_count, shard_share};
 pub use stack::unbroken;
 pub use task::{run, run_in_group};
-pub use workers::aside;
+pub use workers::{aside, spawn_thread};
 
 /// What it costs to move or free one item of a collection.
 pub const ITEM_STEPS: usize = 64;

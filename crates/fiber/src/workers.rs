@@ -122,3 +122,16 @@ fn serve() {
     // There may have been too many threads for its replacement to start.
     start_workers();
 }
+
+/// Starts a thread whose guards have as much stack as a fiber's, and the caller's limits on memory.
+pub fn spawn_thread(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    let (headroom, limit) = (HEADROOM.get(), crate::memory_limit());
+    let thread = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
+    let run = move || {
+        mark_base();
+        HEADROOM.set(headroom);
+        crate::set_memory_limit(limit);
+        work();
+    };
+    thread.spawn(run).map(drop)
+}

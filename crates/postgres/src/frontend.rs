@@ -26,11 +26,19 @@ pub struct Options {
     pub max_connections: usize,
     /// What that limits. All the shards of a node must have the same one.
     pub roster: Arc<Roster>,
+    /// Whether each slot that is read gets a thread. Without, a run on simulated time is repeatable.
+    pub has_feed_threads: bool,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { tls: None, insecure: false, max_connections: 10_000, roster: Arc::default() }
+        Options {
+            tls: None,
+            insecure: false,
+            max_connections: 10_000,
+            roster: Arc::default(),
+            has_feed_threads: false,
+        }
     }
 }
 

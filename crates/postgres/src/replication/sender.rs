@@ -8,12 +8,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use futures_util::{Stream, StreamExt, stream};
-use shardline_sql::{FeedBatch, FeedStream, HeldSlot, Subscriber};
+use futures_util::{Stream, StreamExt};
+use shardline_sql::{FeedStart, HeldSlot, Subscriber};
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::pgoutput::Encoder;
+use super::decoding::{Chunk, Decoding};
 use super::snapshot::{take_snapshot, wait, watch};
 use crate::link::{Link, unless_terminated};
 use crate::pipeline::Pipeline;
@@ -32,7 +32,6 @@ const MOST_UNSENT_BYTES: usize = 1 << 20;
 
 struct Sender<'a> {
     link: &'a mut Link,
-    encoder: Encoder,
     /// How much of the output the socket has taken.
     written: usize,
     /// All before this position is in the output or has gone.
@@ -67,30 +66,27 @@ pub async fn stream_changes(
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-        let mut feed = FeedStream::new(client, &catalog, settings, publications, position).await?;
-        feed.takes_messages = has_messages;
+        let feed = FeedStart::new(client, &catalog, settings, publications, position).await?;
         Ok((slot, position, feed))
     };
-    let (slot, position, feed) = wait(&mut watch(pipeline.link, backend, settings), start).await?;
+    let (slot, position, start) = wait(&mut watch(pipeline.link, backend, settings), start).await?;
     let engine = &pipeline.session.frontend.engine;
-    let next_batch = async |feed: &mut FeedStream| {
-        let batch = feed.next_batch().await?;
+    let context = pipeline.session.display_context();
+    let decoding = Decoding { start, context, is_binary, has_messages };
+    let batches = decoding.begin(client, pipeline.session.frontend.options.has_feed_threads);
+    let batches = batches.then(async |chunk: Result<Chunk>| {
+        let chunk = chunk?;
         // The role may have lost its right before these changes were made.
-        if !batch.messages.is_empty() {
+        if !chunk.messages.bytes().is_empty() {
             let catalog = client.recent_catalog().await.map_err(refusal::failed)?;
             engine.require_replication(&catalog, settings)?;
         }
-        Ok(batch)
-    };
-    let batches = stream::unfold(feed, |mut feed| async {
-        let batch = next_batch(&mut feed).await;
-        Some((batch, feed))
+        Ok(chunk)
     });
 
     pipeline.link.output.copy_response(Direction::Both, Format::Text, 0);
     let acknowledged = Cell::default();
     let mut sender = Sender {
-        encoder: Encoder::new(pipeline.session.display_context(), is_binary),
         link: pipeline.link,
         written: 0,
         position,
@@ -139,7 +135,7 @@ async fn save_positions(slot: &HeldSlot<'_>, acknowledged: &Cell<Lsn>) -> SqlErr
 
 impl Sender<'_> {
     /// Until the consumer ends the stream.
-    async fn run(&mut self, batches: impl Stream<Item = Result<FeedBatch>>) -> Handled {
+    async fn run(&mut self, batches: impl Stream<Item = Result<Chunk>>) -> Handled {
         let (mut batches, mut ticks) = (pin!(batches), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         poll_fn(|cx| {
@@ -156,7 +152,9 @@ impl Sender<'_> {
             if self.poll_send(cx)?.is_ready()
                 && let Poll::Ready(Some(batch)) = batches.poll_next_unpin(cx)
             {
-                self.write(batch?)?;
+                let Chunk { messages, position } = batch?;
+                self.link.output.append(messages);
+                self.position = position;
                 // The node's other work has a turn after each batch.
                 cx.waker().wake_by_ref();
             }
@@ -172,18 +170,6 @@ impl Sender<'_> {
         output.clear();
         self.written = 0;
         Poll::Ready(Ok(()))
-    }
-
-    fn write(&mut self, FeedBatch { messages, position }: FeedBatch) -> Handled {
-        let (output, encoder) = (&mut self.link.output, &mut self.encoder);
-        let mark = output.mark();
-        let write = || messages.iter().for_each(|(lsn, it)| encoder.write(output, *lsn, it));
-        shardline_fiber::guard(write).map_err(|failure| {
-            self.link.output.truncate(mark);
-            Stop::Error(failure.into())
-        })?;
-        self.position = position;
-        Ok(())
     }
 
     /// Returns whether the consumer has ended the stream.

@@ -99,6 +99,14 @@ impl Output {
         self.bytes.truncate(mark.0);
     }
 
+    pub fn append(&mut self, mut other: Output) {
+        if self.bytes.is_empty() {
+            std::mem::swap(&mut self.bytes, &mut other.bytes);
+        }
+        self.last_bind = None;
+        self.bytes.append(&mut other.bytes);
+    }
+
     /// Copies the messages that lie between two marks of another output.
     pub fn copy(&mut self, other: &Output, from: Mark, to: Mark) {
         let copied_bind = other.last_bind.filter(|Mark(at)| (from.0..to.0).contains(at));

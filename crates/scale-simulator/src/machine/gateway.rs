@@ -131,13 +131,15 @@ async fn follow(Shared { client, fed, .. }: &Shared, publication: &str) -> Resul
     let snapshot = client.begin(None).step(sql::snapshot_job()).await.map_err(failed)?;
     let position = sql::snapshot_position(&snapshot).map_err(rejected)?;
     let (catalog, settings) = (client.fresh_catalog().await.map_err(failed)?, Default::default());
-    let feed =
-        sql::FeedStream::new(client, &catalog, &settings, vec![publication.into()], position);
-    let mut feed = feed.await.map_err(rejected)?;
+    let feed = sql::FeedStart::new(client, &catalog, &settings, vec![publication.into()], position);
+    let mut feed = feed.await.and_then(sql::FeedStream::new).map_err(rejected)?;
     loop {
-        let messages = feed.next_batch().await.map_err(rejected)?.messages;
+        let sql::FeedBatch { messages, is_last, .. } = feed.next_batch().map_err(rejected)?;
         let commits = messages.iter().filter(|it| matches!(it.1, sql::FeedMessage::Commit(_)));
         fed.set(fed.get() + commits.count() as u64);
+        if is_last {
+            feed.round().fetch(client).await.and_then(|it| feed.take(it)).map_err(rejected)?;
+        }
     }
 }
 

@@ -29,8 +29,18 @@ const REQUESTS_AT_ONCE: usize = 256;
 const ROUND_BYTES: usize = 16 << 20;
 const PAGE_BYTES: (usize, usize) = (16 << 10, 256 << 10);
 
+/// What a merge needs next. Only this is done on a shard, so that the rest can be done on any thread.
+pub struct FeedRound {
+    /// Each with the shard that last answered for it.
+    cursors: Vec<((PartitionId, Position), Option<u16>)>,
+    most_bytes: usize,
+    is_behind: bool,
+    selection: Selection,
+}
+
+pub struct FeedPages(Vec<Pages>);
+
 pub struct Merge {
-    client: Client,
     selection: Selection,
     /// By partition.
     sources: Vec<Source>,
@@ -81,11 +91,10 @@ pub fn invalidated() -> SqlError {
 }
 
 impl Merge {
-    pub fn new(client: &Client, start: Timestamp, selection: Selection) -> Merge {
+    pub fn new(partition_count: usize, start: Timestamp, selection: Selection) -> Merge {
         Merge {
-            client: client.clone(),
             selection,
-            sources: (0..client.partition_count()).map(|_| Source::after(start)).collect(),
+            sources: (0..partition_count).map(|_| Source::after(start)).collect(),
             heads: BinaryHeap::new(),
             resolved: start,
             last: None,
@@ -100,7 +109,7 @@ impl Merge {
             *self = Merge {
                 last: self.last,
                 skipped: self.last,
-                ..Merge::new(&self.client, start, selection)
+                ..Merge::new(self.sources.len(), start, selection)
             };
         }
     }
@@ -111,7 +120,7 @@ impl Merge {
         before_next.map_or(self.resolved, |it| it.min(self.resolved))
     }
 
-    /// `None` if it must `fetch` first.
+    /// `None` if it needs a round first.
     #[inline]
     pub fn next(&mut self) -> Result<Option<Entry>> {
         while let Some(mut head) = self.heads.peek_mut().filter(|it| it.0.0.0 <= self.resolved) {
@@ -135,64 +144,35 @@ impl Merge {
         Ok(None)
     }
 
-    /// The partitions that are running short, in groups that one request can serve.
-    fn due(&self, page_bytes: usize, is_behind: bool) -> Vec<Vec<(PartitionId, Position)>> {
-        let (mut alone, mut by_shard) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (source, partition) in self.sources.iter().zip((0..).map(PartitionId)) {
+    /// Asks for the partitions that are running short. Its pages must be taken before the next event.
+    pub fn round(&mut self) -> FeedRound {
+        let most_bytes =
+            (ROUND_BYTES / self.sources.len().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
+        let is_behind = self.sources.iter().any(|it| it.has_more && it.entries.is_empty());
+        let mut cursors = Vec::new();
+        for (source, partition) in self.sources.iter_mut().zip((0..).map(PartitionId)) {
             // Those that have nothing more would keep the others waiting.
             let can_wait = is_behind && !source.has_more && !source.entries.is_empty();
-            if can_wait || !source.is_short(page_bytes) {
-                continue;
-            }
-            let (node, cursor) = (self.client.primary_of(partition), (partition, source.through));
-            match source.shard {
-                Some(shard) => by_shard.entry((node, shard)).or_default().push(cursor),
-                None => alone.push(vec![cursor]),
+            if !can_wait && source.is_short(most_bytes) {
+                source.has_more = false;
+                cursors.push(((partition, source.through), source.shard.take()));
             }
         }
-        alone.into_iter().chain(by_shard.into_values()).collect()
+        FeedRound { cursors, most_bytes, is_behind, selection: self.selection.clone() }
     }
 
-    /// Asks the shards once. A partition that is unavailable holds the feed up, and no more.
-    pub async fn fetch(&mut self) -> Result<()> {
-        let (count, given) = (self.sources.len(), self.given_through());
-        let most_bytes = (ROUND_BYTES / count.max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
-        let is_behind = self.sources.iter().any(|it| it.has_more && it.entries.is_empty());
-        let (groups, client, selection) =
-            (self.due(most_bytes, is_behind), &self.client, &self.selection);
-        let can_pull = client.cluster_version() >= ClusterVersion::RELEASE_0_4;
-        if !is_behind {
-            let interval = if can_pull { Duration::ZERO } else { POLL_INTERVAL };
-            client.sleep(interval + REST_A_REQUEST * groups.len() as u32).await;
-        }
-        for (partition, _) in groups.iter().flatten() {
-            let source = &mut self.sources[partition.index()];
-            (source.has_more, source.shard) = (false, None);
-        }
-        let answers = stream::iter(groups).map(async |cursors| {
-            let ((first, after), selection) = (cursors[0], selection.clone());
-            if can_pull {
-                return Operation::Pull { cursors, most_bytes, selection }
-                    .submit(client, first)
-                    .await;
-            }
-            let page = Operation::read(client, (first, after), most_bytes, selection).await?;
-            Ok(page.map(|page| Pages(None, vec![(first, page)])))
-        });
-        let mut answers = answers.buffer_unordered(REQUESTS_AT_ONCE);
-        while let Some(answer) = answers.next().await {
-            let Some(Pages(shard, pages)) = answer? else { continue };
-            let mut partition_count = 0;
+    pub fn take(&mut self, answers: FeedPages) -> Result<()> {
+        let given = self.given_through();
+        for Pages(shard, pages) in answers.0 {
             for (partition, page) in pages {
                 let (mut page, source) =
                     (page.ok_or_else(invalidated)?, &mut self.sources[partition.index()]);
                 source.entries.extend(page.take_first()?);
                 (source.has_more, source.shard) = (page.is_full, shard);
                 source.through = page.through.max(source.through);
-                partition_count = page.partition_count.max(partition_count);
-            }
-            while self.sources.len() < partition_count as usize {
-                self.sources.push(Source::after(given));
+                while self.sources.len() < page.partition_count as usize {
+                    self.sources.push(Source::after(given));
+                }
             }
         }
         let sources = self.sources.iter().zip(0..);
@@ -201,5 +181,46 @@ impl Merge {
         let empty = self.sources.iter().filter(|it| it.entries.is_empty());
         self.resolved = empty.map(Source::resolved).min().unwrap_or(Timestamp(u64::MAX));
         Ok(())
+    }
+}
+
+impl FeedRound {
+    /// Its partitions, in groups that one request can serve.
+    fn groups(&self, client: &Client) -> Vec<Vec<(PartitionId, Position)>> {
+        let (mut alone, mut by_shard) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for &(cursor, shard) in &self.cursors {
+            match shard {
+                Some(shard) => {
+                    by_shard.entry((client.primary_of(cursor.0), shard)).or_default().push(cursor)
+                }
+                None => alone.push(vec![cursor]),
+            }
+        }
+        alone.into_iter().chain(by_shard.into_values()).collect()
+    }
+
+    /// Asks the shards once. A partition that is unavailable holds the feed up, and no more.
+    pub async fn fetch(self, client: &Client) -> Result<FeedPages> {
+        let (groups, most_bytes) = (self.groups(client), self.most_bytes);
+        let can_pull = client.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        if !self.is_behind {
+            let interval = if can_pull { Duration::ZERO } else { POLL_INTERVAL };
+            client.sleep(interval + REST_A_REQUEST * groups.len() as u32).await;
+        }
+        let answers = stream::iter(groups).map(async |cursors| {
+            let ((first, after), selection) = (cursors[0], self.selection.clone());
+            if can_pull {
+                return Operation::Pull { cursors, most_bytes, selection }
+                    .submit(client, first)
+                    .await;
+            }
+            let page = Operation::read(client, (first, after), most_bytes, selection).await?;
+            Ok(page.map(|page| Pages(None, vec![(first, page)])))
+        });
+        let (mut answers, mut all) = (answers.buffer_unordered(REQUESTS_AT_ONCE), Vec::new());
+        while let Some(answer) = answers.next().await {
+            all.extend(answer?);
+        }
+        Ok(FeedPages(all))
     }
 }

@@ -25,6 +25,7 @@ pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
+pub use merge::{FeedPages, FeedRound};
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};
 pub use outbox::{snapshot_job, snapshot_position};
@@ -32,7 +33,7 @@ pub use retention::{FeedMetrics, retain_for_ever, trim_feed};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use shardline_transaction::CommandId;
-pub use stream::{FeedBatch, FeedStream};
+pub use stream::{FeedBatch, FeedStart, FeedStream};
 
 use crate::catalog::{Oid, RowChange};
 

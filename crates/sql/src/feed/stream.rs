@@ -9,7 +9,7 @@ use shardline_value::{Lsn, Result, SqlError};
 
 use super::decode::Decoder;
 use super::history::History;
-use super::merge::Merge;
+use super::merge::{FeedPages, FeedRound, Merge};
 use super::page::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
@@ -17,7 +17,15 @@ use crate::cache::Database;
 use crate::catalog::{Oid, Operation, Schema};
 
 /// A batch ends after about so many bytes of events.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 16 << 10;
+
+/// All that a stream begins with. Unlike that, it can be sent to another thread.
+pub struct FeedStart {
+    history: History,
+    publications: Publications,
+    position: Lsn,
+    partition_count: usize,
+}
 
 pub struct FeedStream {
     merge: Merge,
@@ -50,6 +58,8 @@ pub struct FeedBatch {
     pub messages: Vec<(Lsn, FeedMessage)>,
     /// That of a consumer who has dealt with them.
     pub position: Lsn,
+    /// Whether there is no more until it has had a round.
+    pub is_last: bool,
 }
 
 /// The transaction that is being sent. It is begun only by its first row, so none is empty.
@@ -58,7 +68,7 @@ struct Open {
     rows: u64,
 }
 
-impl FeedStream {
+impl FeedStart {
     /// `catalog` must have been current after the start was.
     pub async fn new(
         client: &Client,
@@ -66,10 +76,10 @@ impl FeedStream {
         settings: &Settings,
         publications: Vec<String>,
         position: Lsn,
-    ) -> Result<FeedStream> {
+    ) -> Result<FeedStart> {
         let start = lsn::timestamp_before(position);
         let history = History::at(client, catalog, settings.database, start).await?;
-        let (publications, decoder) = guard(|| {
+        let publications = guard(|| {
             let (then, now) =
                 (history.database()?, Schema::load(&catalog.rows, settings.database)?);
             let find = |name: String| {
@@ -78,11 +88,23 @@ impl FeedStream {
             };
             let found = publications.into_iter().map(find).collect::<Result<_>>()?;
             let mut publications = Publications(found);
-            publications.decoder(then).map(|it| (publications, it.following(None)))
+            publications.decoder(then).map(|_| publications)
         })??;
-        let merge = Merge::new(client, start, decoder.selection());
+        let partition_count = client.partition_count() as usize;
+        Ok(FeedStart { history, publications, position, partition_count })
+    }
+}
+
+impl FeedStream {
+    pub fn new(start: FeedStart) -> Result<FeedStream> {
+        let FeedStart { history, mut publications, position, partition_count } = start;
+        let decoder = guard(|| publications.decoder(history.database()?))??.following(None);
         Ok(FeedStream {
-            merge,
+            merge: Merge::new(
+                partition_count,
+                lsn::timestamp_before(position),
+                decoder.selection(),
+            ),
             history,
             publications,
             decoder,
@@ -94,7 +116,7 @@ impl FeedStream {
     }
 
     /// It may have no messages.
-    pub async fn next_batch(&mut self) -> Result<FeedBatch> {
+    pub fn next_batch(&mut self) -> Result<FeedBatch> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         guard(|| {
             while bytes < BATCH_BYTES
@@ -108,13 +130,19 @@ impl FeedStream {
             }
             Ok::<_, SqlError>(())
         })??;
-        if bytes == 0 {
-            self.merge.fetch().await?;
-        }
         let given = self.merge.given_through();
         self.end_before(Timestamp(given.0 + 1), &mut batch);
         self.position = self.position.max(lsn::position_after(given));
-        Ok(FeedBatch { messages: batch, position: self.position })
+        Ok(FeedBatch { messages: batch, position: self.position, is_last: bytes < BATCH_BYTES })
+    }
+
+    /// Its pages must be taken before the next batch.
+    pub fn round(&mut self) -> FeedRound {
+        self.merge.round()
+    }
+
+    pub fn take(&mut self, pages: FeedPages) -> Result<()> {
+        self.merge.take(pages)
     }
 
     fn send(

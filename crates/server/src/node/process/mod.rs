@@ -115,6 +115,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         insecure: args.insecure,
         max_connections: args.max_connections,
         roster: Arc::default(),
+        has_feed_threads: true,
     };
     let memory = MemoryWatch::new(memory_limit, count);
     let fittings = Fittings {

@@ -1,0 +1,108 @@
+//! Merging, decoding and encoding a slot's changes, on a thread of its own.
+//!
+//! One slot takes the whole cluster's commits. On a shard that work would slow the partitions there,
+//! and so every payment that touches one. The shard only fetches the pages and writes the socket.
+
+use futures_util::{Stream, stream};
+use shardline_fiber::guard;
+use shardline_sql::{FeedPages, FeedRound, FeedStart, FeedStream};
+use shardline_transaction::Client;
+use shardline_value::{Context, Lsn, Result, SqlError};
+use tokio::sync::{mpsc, oneshot};
+
+use super::pgoutput::Encoder;
+use crate::wire::Output;
+
+/// A shard sends one chunk in a turn, so this bounds both its pause and the feed's rate.
+const CHUNK_BYTES: usize = 384 << 10;
+const CHUNKS_AHEAD: usize = 2;
+
+pub struct Decoding {
+    pub start: FeedStart,
+    pub context: Context,
+    pub is_binary: bool,
+    pub has_messages: bool,
+}
+
+pub struct Chunk {
+    pub messages: Output,
+    /// That of a consumer who has dealt with them.
+    pub position: Lsn,
+}
+
+enum Request {
+    Send(Result<Chunk>),
+    Fetch(FeedRound, oneshot::Sender<FeedPages>),
+}
+
+impl Decoding {
+    /// The work ends when the stream is dropped. If it gets no thread, it is done on the caller's.
+    pub fn begin(self, client: &Client, wants_thread: bool) -> impl Stream<Item = Result<Chunk>> {
+        let (shard, requests) = mpsc::channel(CHUNKS_AHEAD);
+        match wants_thread.then(|| spawn_thread(shard.clone())).and_then(|it| it.ok()) {
+            Some(thread) => _ = thread.send(self),
+            None => _ = tokio::task::spawn_local(self.run(shard)),
+        }
+        stream::unfold(requests, async |mut requests| {
+            loop {
+                match requests.recv().await? {
+                    Request::Send(chunk) => return Some((chunk, requests)),
+                    Request::Fetch(round, answer) => match round.fetch(client).await {
+                        Ok(pages) => _ = answer.send(pages),
+                        Err(error) => return Some((Err(error), requests)),
+                    },
+                }
+            }
+        })
+    }
+
+    async fn run(self, shard: mpsc::Sender<Request>) {
+        let Err(error) = self.decode(&shard).await;
+        shardline_fiber::end_reservations();
+        _ = shard.send(Request::Send(Err(error))).await;
+    }
+
+    async fn decode(self, shard: &mpsc::Sender<Request>) -> Result<std::convert::Infallible> {
+        let gone = || SqlError::internal("the stream has ended");
+        let (mut feed, mut encoder) =
+            (FeedStream::new(self.start)?, Encoder::new(self.context, self.is_binary));
+        feed.takes_messages = self.has_messages;
+        let mut output = Output::default();
+        loop {
+            let batch = feed.next_batch()?;
+            guard(|| {
+                batch.messages.iter().for_each(|(lsn, it)| encoder.write(&mut output, *lsn, it))
+            })?;
+            shardline_fiber::end_reservations();
+            // Where a filter passes nothing, the consumer must still hear how far the feed is.
+            if batch.is_last
+                || batch.messages.is_empty() && shard.capacity() == CHUNKS_AHEAD
+                || output.bytes().len() >= CHUNK_BYTES
+            {
+                let chunk =
+                    Chunk { messages: std::mem::take(&mut output), position: batch.position };
+                shard.send(Request::Send(Ok(chunk))).await.map_err(|_| gone())?;
+            } else if shard.is_closed() {
+                return Err(gone());
+            }
+            if batch.is_last {
+                let (answer, pages) = oneshot::channel();
+                shard.send(Request::Fetch(feed.round(), answer)).await.map_err(|_| gone())?;
+                feed.take(pages.await.map_err(|_| gone())?)?;
+            }
+        }
+    }
+}
+
+fn spawn_thread(shard: mpsc::Sender<Request>) -> std::io::Result<oneshot::Sender<Decoding>> {
+    let (give, given) = oneshot::channel::<Decoding>();
+    shardline_fiber::spawn_thread("feed", move || {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .expect("one without drivers needs no resources");
+        if let Ok(decoding) = given.blocking_recv() {
+            runtime.block_on(decoding.run(shard));
+        }
+    })?;
+    Ok(give)
+}

@@ -1,6 +1,7 @@
 //! A client that never blocks, since the cluster runs in its thread. Once it is warm it allocates
 //! nothing, so that the counts are the server's.
 
+use std::fmt::Write as _;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
@@ -15,17 +16,29 @@ use postgres_protocol::message::frontend;
 use crate::cluster::{Cluster, Delay};
 
 const BIGINT: u32 = 20;
-const BINARY: i16 = 1;
+
+/// How statements are sent. All but the first are pgbench's, whose values are text.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Protocol {
+    #[default]
+    Binary,
+    Prepared,
+    Extended,
+    Simple,
+}
 
 pub struct Client {
     stream: TcpStream,
     input: BytesMut,
     output: BytesMut,
     pub uses_blocks: bool,
-    /// The names of the prepared statements, and what the call under way has yet to run of them.
-    statements: Vec<String>,
+    pub protocol: Protocol,
+    /// The statements' names and texts, and what the call under way has yet to run of them.
+    statements: Vec<(String, &'static str)>,
     unsent: Range<usize>,
     arguments: [i64; 3],
+    /// The latest simple query.
+    text: String,
 }
 
 impl Client {
@@ -41,9 +54,18 @@ impl Client {
         let (stream, input, output) = (cluster.connect(rank)?, BytesMut::new(), BytesMut::new());
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
-        let (statements, unsent, arguments) = Default::default();
-        let mut client =
-            Client { stream, input, output, uses_blocks: false, statements, unsent, arguments };
+        let (uses_blocks, protocol, statements, unsent, arguments, text) = Default::default();
+        let mut client = Client {
+            stream,
+            input,
+            output,
+            uses_blocks,
+            protocol,
+            statements,
+            unsent,
+            arguments,
+            text,
+        };
         let options = [("user", "shardline")].into_iter().chain(option);
         frontend::startup_message(options, &mut client.output)?;
         client.finish(cluster, Delay::Both).await?;
@@ -77,9 +99,14 @@ impl Client {
         self.finish(cluster, Delay::Both).await.map(drop)
     }
 
-    pub async fn prepare(&mut self, cluster: &mut Cluster, statements: &[&str]) -> Result<()> {
-        self.statements = Vec::from_iter((0..statements.len()).map(|it| format!("step_{it:02}")));
-        for (name, sql) in self.statements.iter().zip(statements) {
+    pub async fn prepare(
+        &mut self,
+        cluster: &mut Cluster,
+        statements: &[&'static str],
+    ) -> Result<()> {
+        let names = (0..).map(|it| format!("step_{it:02}"));
+        self.statements = names.zip(statements.iter().copied()).collect();
+        for (name, sql) in &self.statements {
             frontend::parse(name, sql, [BIGINT; 3], &mut self.output)?;
         }
         frontend::sync(&mut self.output);
@@ -101,13 +128,35 @@ impl Client {
     }
 
     fn execute(&mut self, number: usize) -> Result<()> {
-        let (name, arguments) = (&self.statements[number], self.arguments);
+        let ((name, sql), arguments) = (&self.statements[number], self.arguments);
+        let mut name = name.as_str();
+        if self.protocol == Protocol::Simple {
+            let mut parts = sql.split('$');
+            self.text.replace_range(.., parts.next().unwrap_or_default());
+            for (number, rest) in parts.map(|part| part.split_at(1)) {
+                write!(self.text, "{}{rest}", arguments[number.parse::<usize>()? - 1])?;
+            }
+            return Ok(frontend::query(&self.text, &mut self.output)?);
+        } else if self.protocol == Protocol::Extended {
+            // Only a parameter that is not used needs a type.
+            let types = ["$1", "$2", "$3"].map(|it| if sql.contains(it) { 0 } else { BIGINT });
+            name = "";
+            frontend::parse(name, sql, types, &mut self.output)?;
+        }
+        let is_binary = self.protocol == Protocol::Binary;
         let put = |argument, bytes: &mut BytesMut| {
-            bytes.put_i64(argument);
+            match is_binary {
+                true => bytes.put_i64(argument),
+                false => write!(bytes, "{argument}")?,
+            }
             Ok(IsNull::No)
         };
-        frontend::bind("", name, [BINARY], arguments, put, [BINARY], &mut self.output)
+        let formats = [i16::from(is_binary)];
+        frontend::bind("", name, formats, arguments, put, formats, &mut self.output)
             .map_err(|_| anyhow!("the arguments cannot be encoded"))?;
+        if !is_binary {
+            frontend::describe(b'P', "", &mut self.output)?;
+        }
         frontend::execute("", 0, &mut self.output)?;
         frontend::sync(&mut self.output);
         Ok(())

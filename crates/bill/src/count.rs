@@ -8,19 +8,28 @@ use anyhow::{Context, Result};
 use shardline_bench::workload::{Choice, Workload};
 
 use crate::archive::Shippers;
-use crate::client::Client;
+use crate::client::{Client, Protocol};
 use crate::cluster::{Cluster, Delay, NODES, Traffic};
 use crate::consumer::Consumer;
 use crate::heap;
 
 /// Each takes a rider, a request, and a number from 1 to `OTHERS`.
-const STATEMENTS: [(&str, &str); 11] = [
+const STATEMENTS: [(&str, &str); 14] = [
     ("tap", "SELECT tap($1, $2, 1, 1)"),
     ("pay", "SELECT pay($1, $2, $3, 500)"),
+    ("transfer", "SELECT transfer($1, $2, $1 % 20000 + 1, 1)"),
     // These two meet on one row: in escrow, and through a last agent.
     ("hot-pay", "SELECT pay($1, $2, 1, 500)"),
     ("hot-transfer", "SELECT transfer($1, $2, 1, 1)"),
-    (WALLET, "SELECT tap(md5($2::text)::uuid, '4929' || lpad((999 + $1)::text, 12, '0'), 250)"),
+    ("wallet", "SELECT tap(md5($2::text)::uuid, '4929' || lpad((999 + $1)::text, 12, '0'), 250)"),
+    (
+        "wholesale-order",
+        "SELECT new_order(1 + $1::int % 64, $2, 1 + $3::int % 10, 1 + $1::int / 700, 10, 1 + $3::int / 20, 7, 1 + $1::int % 64)",
+    ),
+    (
+        "wholesale-payment",
+        "SELECT payment(1 + $1::int % 64, $2, 1 + $3::int % 10, 1 + $1::int % 64, 1 + $1::int / 700, 500)",
+    ),
     ("read", "SELECT balance FROM wallets WHERE rider_id = $1"),
     ("update", "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1"),
     (BLOCK, "UPDATE wallets SET last_used_at = now() WHERE rider_id = $1 RETURNING balance"),
@@ -33,8 +42,14 @@ const SCHEMA_OF_BLOCKS: &str = include_str!("../blocks/schema.sql");
 const END: &str = ";\n";
 /// Its statement is run twice between `BEGIN` and `COMMIT`, and each is answered by itself.
 const BLOCK: &str = "block";
-/// The one statement that is not Kestrel's, and its workload.
-const WALLET: &str = "wallet";
+/// The workloads other than Kestrel, with their sizes. Their statements' names begin with their own.
+const WORKLOADS: [(&str, &[&str]); 2] =
+    [("wallet", &[]), ("wholesale", &["buyers=30", "items=600"])];
+const PROTOCOLS: [(&str, Protocol); 3] = [
+    ("+prepared", Protocol::Prepared),
+    ("+extended", Protocol::Extended),
+    ("+simple", Protocol::Simple),
+];
 /// The statements that write no table of a variant's publication.
 const UNPUBLISHED: [&str; 3] = ["read", "update", BLOCK];
 const OTHERS: i64 = 10_000;
@@ -49,6 +64,8 @@ pub type Counts = BTreeMap<String, f64>;
 /// A case is a statement's name, with perhaps a variant's after a colon.
 pub async fn count(case: &str) -> Result<Counts> {
     let (case, is_archived) = case.strip_suffix("+archive").map_or((case, false), |it| (it, true));
+    let protocol = PROTOCOLS.iter().find_map(|it| Some((case.strip_suffix(it.0)?, it.1)));
+    let (case, protocol) = protocol.unwrap_or((case, Protocol::Binary));
     let (name, variant) = case.split_once(':').map_or((case, None), |it| (it.0, Some(it.1)));
     let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
         .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
@@ -56,8 +73,7 @@ pub async fn count(case: &str) -> Result<Counts> {
     let statements = Vec::from_iter(sql.split_terminator(END));
     let mut consumer = None;
     if statements.len() == 1 {
-        let publication =
-            load(cluster, if name == WALLET { WALLET } else { "kestrel" }, variant).await?;
+        let publication = load(cluster, name, variant).await?;
         if let Some(publication) = publication.filter(|_| !UNPUBLISHED.contains(&name)) {
             consumer = Some(Consumer::start(cluster, &publication).await?);
         }
@@ -72,6 +88,7 @@ pub async fn count(case: &str) -> Result<Counts> {
         clients.push(Client::connect(cluster, rank).await?);
         clients[rank].prepare(cluster, &statements).await?;
         clients[rank].uses_blocks = name == BLOCK;
+        clients[rank].protocol = protocol;
     }
     let mut rng = fastrand::Rng::with_seed(1);
     let mut draw = || [rng.i64(2..=RIDERS), rng.i64(1..), rng.i64(1..=OTHERS)];
@@ -123,12 +140,17 @@ pub async fn count(case: &str) -> Result<Counts> {
 /// Returns the variant's publication.
 async fn load(
     cluster: &mut Cluster,
-    workload: &str,
+    statement: &str,
     variant: Option<&str>,
 ) -> Result<Option<String>> {
-    let riders = (workload != WALLET).then_some(RIDERS);
-    let (workload, variant) = (workload.into(), variant.map(String::from));
-    let workload = Workload::open(&Choice { workload, variant, riders, define: vec![] })?;
+    let other = WORKLOADS.into_iter().find(|it| statement.starts_with(it.0));
+    let (workload, sizes) = other.unwrap_or(("kestrel", &[]));
+    let workload = Workload::open(&Choice {
+        workload: workload.into(),
+        variant: variant.map(String::from),
+        riders: other.is_none().then_some(RIDERS),
+        define: sizes.iter().map(|&it| it.into()).collect(),
+    })?;
     let mut client = Client::connect(cluster, 0).await?;
     for sql in workload.schema.iter().chain(&workload.distribute).chain(&workload.functions) {
         client.run(cluster, sql).await?;

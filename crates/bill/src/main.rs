@@ -37,7 +37,8 @@ const ROWS: [&str; 8] = [
 /// Counts what one of Kestrel's payments costs, over all nodes
 #[derive(Parser)]
 struct Args {
-    /// Each is tap, pay, wallet, read, update, block, new-order, payment or shuffle, with perhaps :VARIANT, and then +archive
+    /// Each is tap, pay, transfer, wallet, read, update, block, new-order, payment, shuffle, wholesale-order or wholesale-payment,
+    /// with perhaps :VARIANT, one of pgbench's protocols (+prepared, +extended or +simple), and +archive
     #[arg(default_values = ["tap", "pay", "tap:production", "pay:production"])]
     cases: Vec<String>,
     /// Count instructions too, and leave a profile of each case here, for callgrind_annotate

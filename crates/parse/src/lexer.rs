@@ -25,20 +25,30 @@ pub struct Token<'a> {
 }
 
 impl Token<'_> {
+    #[inline]
     pub fn end(&self) -> usize {
         self.start + self.text.len()
     }
 
     /// Whether this is the given symbol or key word.
+    #[inline(always)]
     pub fn is(&self, text: &str) -> bool {
-        self.text.eq_ignore_ascii_case(text)
+        let mut pairs = self.text.as_bytes().iter().zip(text.as_bytes());
+        self.text.len() == text.len() && pairs.all(|(own, other)| own.eq_ignore_ascii_case(other))
     }
 
+    #[inline(always)]
     pub fn is_any(&self, texts: &[&str]) -> bool {
-        texts.iter().any(|text| self.is(text))
+        for text in texts {
+            if self.is(text) {
+                return true;
+            }
+        }
+        false
     }
 
     /// 1 for a bracket that opens, -1 for one that closes.
+    #[inline]
     pub fn nesting(&self) -> i32 {
         match self.text {
             "(" | "[" => 1,
@@ -140,6 +150,7 @@ impl<'a> Lexer<'a> {
         Lexer { text, at: usize::try_from(location).unwrap_or(0), signs_end: 0 }
     }
 
+    #[inline(always)]
     fn peek(&self, ahead: usize) -> u8 {
         self.text.as_bytes().get(self.at + ahead).copied().unwrap_or(0)
     }
@@ -148,13 +159,24 @@ impl<'a> Lexer<'a> {
         self.text.as_bytes()[self.at..].starts_with(bytes)
     }
 
+    #[inline(always)]
     fn skip_while(&mut self, test: impl Fn(u8) -> bool) {
-        while self.at < self.text.len() && test(self.peek(0)) {
-            self.advance(1);
+        const PART: usize = 1024;
+        loop {
+            let (bytes, start) = (self.text.as_bytes(), self.at);
+            let (part, mut at) = (&bytes[..bytes.len().min(start + PART)], start);
+            while at < part.len() && test(part[at]) {
+                at += 1;
+            }
+            self.advance(at - start);
+            if at - start < PART {
+                return;
+            }
         }
     }
 
     /// For the loops that one token or comment can make long.
+    #[inline(always)]
     fn advance(&mut self, bytes: usize) {
         shardline_fiber::step(bytes);
         self.at += bytes;
@@ -241,7 +263,9 @@ impl<'a> Lexer<'a> {
         if matches!((self.peek(0), self.peek(1)), (b'e' | b'E', b'+' | b'-')) {
             self.at += 2;
         }
-        self.skip_while(is_word);
+        if is_word(self.peek(0)) {
+            self.skip_while(is_word);
+        }
     }
 
     /// An ordinary operator does not end in a sign, so that `=-1` is two tokens and a number.
@@ -255,14 +279,19 @@ impl<'a> Lexer<'a> {
             self.advance(1);
         }
         let symbol = &self.text[start..self.at];
-        if symbol.len() > 1 && !symbol.bytes().any(|byte| b"~!@#%^&|`?".contains(&byte)) {
+        if symbol.len() > 1 && !symbol.bytes().any(is_rare_operator) {
             self.signs_end = self.at;
             self.at = start + symbol.trim_end_matches(['+', '-']).len().max(1);
         }
     }
 
+    #[inline(always)]
     fn kind_of_next(&mut self) -> Kind {
         match (self.peek(0), self.peek(1)) {
+            (b'(' | b')' | b',' | b';', _) => {
+                self.at += 1;
+                return Kind::Symbol;
+            }
             (b'\'', _) => self.skip_quoted(false),
             (b'e' | b'E', b'\'') => {
                 self.at += 1;
@@ -312,7 +341,9 @@ impl<'a> Iterator for Lexer<'a> {
 
     fn next(&mut self) -> Option<Token<'a>> {
         loop {
-            self.skip_while(|byte| byte.is_ascii_whitespace());
+            if self.peek(0).is_ascii_whitespace() {
+                self.skip_while(|byte| byte.is_ascii_whitespace());
+            }
             let start = self.at;
             let kind = match (self.peek(0), self.peek(1)) {
                 _ if start >= self.text.len() => return None,
@@ -365,10 +396,25 @@ pub fn rereading(text: &str) -> usize {
     total
 }
 
+#[inline(always)]
 fn is_word(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte == b'_' || byte >= 0x80
+    static TABLE: [bool; 256] = {
+        let (mut table, mut at) = ([true; 256], 0);
+        while at < 0x80 {
+            table[at] = (at as u8).is_ascii_alphanumeric() || at as u8 == b'_';
+            at += 1;
+        }
+        table
+    };
+    TABLE[usize::from(byte)]
 }
 
+#[inline]
 fn is_operator(byte: u8) -> bool {
-    b"+-*/<>=~!@#%^&|`?".contains(&byte)
+    matches!(byte, b'+' | b'-' | b'*' | b'/' | b'<' | b'>' | b'=') || is_rare_operator(byte)
+}
+
+/// One that standard SQL's operators lack.
+fn is_rare_operator(byte: u8) -> bool {
+    matches!(byte, b'~' | b'!' | b'@' | b'#' | b'%' | b'^' | b'&' | b'|' | b'`' | b'?')
 }

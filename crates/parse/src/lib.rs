@@ -70,15 +70,18 @@ impl Query {
         Query { source: Rc::new(source), literals: Vec::new() }
     }
 
+    #[inline]
     pub fn text(&self) -> &str {
         &self.source.text
     }
 
     /// Whether it is plainly meant to change the schema.
+    #[inline]
     pub fn is_ddl(&self) -> bool {
         self.source.is_ddl
     }
 
+    #[inline]
     pub fn is_lock(&self) -> bool {
         self.source.is_lock
     }
@@ -102,8 +105,12 @@ pub fn statement_key(text: &str, types: &[Type]) -> Vec<u8> {
 
 /// The statements in a text, without their semicolons and the comments around them.
 pub fn split(text: &str) -> impl Iterator<Item = &str> {
-    let mut tokens = Lexer::new(text);
+    let mut only = lone_statement(text);
+    let mut tokens = Lexer::new(if only.is_some() { "" } else { text });
     std::iter::from_fn(move || {
+        if only.is_some() {
+            return only.take();
+        }
         let first = tokens.find(|token| !token.is(";"))?;
         let (mut end, mut depth) = (first.end(), first.nesting());
         let (mut blocks, mut previous) = (0, first);
@@ -123,6 +130,29 @@ pub fn split(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// Spares most texts the lexer: those with no comment, and no semicolon but perhaps a last one.
+fn lone_statement(text: &str) -> Option<&str> {
+    const LONGEST: usize = 4096;
+    let text = (text.len() <= LONGEST).then(|| text.trim_ascii_start())?;
+    let (unended, mut depth) = (text.trim_ascii_end().strip_suffix(';').unwrap_or(text), 0);
+    let statement = unended.trim_ascii_end();
+    let (bytes, is_cut) = (statement.as_bytes(), statement.len() < text.len());
+    shardline_fiber::step(bytes.len());
+    for (at, byte) in bytes.iter().enumerate().filter(|it| it.1 < &b'a') {
+        match byte {
+            b';' => return None,
+            b'-' | b'/' if matches!(bytes.get(at + 1), Some(b'-' | b'*')) => return None,
+            // What has been cut off may be within quotes, brackets or `BEGIN ATOMIC`.
+            b'\'' | b'"' | b'$' if is_cut => return None,
+            b'(' | b'[' => depth += 1,
+            b')' | b']' => depth -= 1,
+            _ => {}
+        }
+    }
+    let creates = bytes.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case(b"create"));
+    (!(bytes.is_empty() || is_cut && (depth > 0 || creates))).then_some(statement)
+}
+
 pub fn classify(text: &str, types: &[Type]) -> Result<Statement> {
     let tree = Tree::parse(text)?;
     Ok(match tree.root() {
@@ -135,4 +165,39 @@ pub fn classify(text: &str, types: &[Type]) -> Result<Statement> {
             None => Statement::Query(Query::new(text, types)),
         },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_text_is_split_alike_with_and_without_the_lexer() {
+        let parts = [
+            "a",
+            " ",
+            ";",
+            "(",
+            "]",
+            "'",
+            "\"",
+            "$$",
+            "-",
+            "/",
+            "*",
+            "\n",
+            "1e",
+            "create begin atomic ",
+        ];
+        let mut spared = 0;
+        for number in 0..parts.len().pow(5) {
+            let digits = std::iter::successors(Some(number), |it| Some(it / parts.len()));
+            let text = String::from_iter(digits.take(5).map(|it| parts[it % parts.len()]));
+            if let Some(statement) = lone_statement(&text) {
+                assert_eq!(Vec::from_iter(split(&format!(";{text}"))), [statement], "{text:?}");
+                spared += 1;
+            }
+        }
+        assert!(spared > 10_000);
+    }
 }

@@ -4,8 +4,6 @@
 //! Some literals are not values, such as those in `ORDER BY 1` and `numeric(10, 2)`, and grouping
 //! needs to see that two expressions are the same. Wherever that may be so, the text is left alone.
 
-use std::fmt::Write;
-
 use shardline_value::{Type, Value};
 
 use super::lexer::{Kind, Lexer, Token};
@@ -14,8 +12,6 @@ use super::lexer::{Kind, Lexer, Token};
 const LONGEST_TEXT: usize = 4096;
 
 const VERBS: &[&str] = &["select", "insert", "update", "delete", "merge", "call", "with"];
-const BEFORE_A_VALUE: &[&str] =
-    &["(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "+", "-", "*", "/", "and", "between"];
 const BEFORE_A_TERM: &[&str] = &["where", "on", "having", "and", "or"];
 const NEED_LITERALS: &[&str] =
     &["group", "distinct", "union", "intersect", "except", "preceding", "following"];
@@ -41,12 +37,35 @@ pub struct Lifted {
     pub values: Vec<Value>,
 }
 
+impl Lifted {
+    /// Appends some text, and then the parameter for the latest value.
+    fn push_parameter(&mut self, before: &str, after: &str) {
+        // Unlike a quote, a parameter would become part of a word that it touches.
+        let is_of_word = |it: char| it.is_alphanumeric() || it == '_';
+        self.text.push_str(before);
+        if before.chars().next_back().is_some_and(is_of_word) {
+            self.text.push(' ');
+        }
+        self.text.push('$');
+        match char::from_digit(self.values.len() as u32, 10) {
+            Some(digit) => self.text.push(digit),
+            None => self.text.push_str(&self.values.len().to_string()),
+        }
+        if after.chars().next().is_some_and(is_of_word) {
+            self.text.push(' ');
+        }
+    }
+}
+
 pub fn lift_literals(text: &str) -> Option<Lifted> {
     let mut tokens = Lexer::new(text);
     let mut previous =
         tokens.next().filter(|verb| verb.is_any(VERBS) && text.len() < LONGEST_TEXT)?;
-    let mut lifted =
-        Lifted { text: String::with_capacity(text.len() + 8), types: vec![], values: vec![] };
+    let mut lifted = Lifted {
+        text: String::with_capacity(text.len() + 8),
+        types: Vec::with_capacity(8),
+        values: Vec::with_capacity(8),
+    };
     let mut copied = 0;
     let (mut is_ordering, mut is_naming) = (false, false);
     // Where the last call began, and whether a call with a literal is written twice.
@@ -55,7 +74,9 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
     let (mut term, mut has_call, mut has_twin_terms) = (0, false, false);
     while let Some(mut token) = tokens.next() {
         let start = token.start;
-        if previous.is_any(BEFORE_A_TERM) || previous.is("(") && previous.start == term {
+        if previous.kind == Kind::Word && previous.is_any(BEFORE_A_TERM)
+            || previous.is("(") && previous.start == term
+        {
             (term, has_call) = (start, false);
         }
         has_call |= token.is("(")
@@ -105,15 +126,8 @@ pub fn lift_literals(text: &str) -> Option<Lifted> {
                         && text[token.end()..].contains(&text[term..token.end()]);
                     lifted.values.push(value);
                     lifted.types.push(ty);
-                    // Unlike a quote, a parameter would become part of a word that it touches.
-                    let gap = |next: Option<char>| match next {
-                        Some(it) if it.is_alphanumeric() || it == '_' => " ",
-                        _ => "",
-                    };
-                    let (before, number) = (&text[copied..start], lifted.values.len());
+                    lifted.push_parameter(&text[copied..start], &text[token.end()..]);
                     copied = token.end();
-                    let gaps = [before.chars().next_back(), text[copied..].chars().next()].map(gap);
-                    write!(lifted.text, "{before}{}${number}{}", gaps[0], gaps[1]).ok()?;
                 }
             }
             _ => {}
@@ -130,18 +144,25 @@ fn is_repeated_call(text: &str, name: Token, rest: &Lexer) -> bool {
         && Lexer::new(&text[..name.start]).any(|it| it.text.eq_ignore_ascii_case(name.text))
 }
 
+fn precedes_value(token: Token) -> bool {
+    let symbol = token.text.as_bytes();
+    matches!(symbol, [b'(' | b',' | b'=' | b'<' | b'>' | b'+' | b'-' | b'*' | b'/'])
+        || token.is_any(&["<=", ">=", "<>", "!=", "and", "between"])
+}
+
 fn may_take_modifiers(name: Token) -> bool {
-    let name = name.text.trim_matches('"');
-    SIZED_TYPES.iter().any(|sized| sized.eq_ignore_ascii_case(name))
+    let text = if name.kind == Kind::Word { name.text } else { name.text.trim_matches('"') };
+    Token { text, ..name }.is_any(SIZED_TYPES)
 }
 
 /// Reads a literal that starts at `token`, and leaves `token` at its end.
+#[inline(always)]
 fn literal<'a>(
     previous: Token,
     token: &mut Token<'a>,
     rest: &mut Lexer<'a>,
 ) -> Option<(Value, Type)> {
-    if (token.kind == Kind::Symbol && !token.is("-")) || !previous.is_any(BEFORE_A_VALUE) {
+    if (token.kind == Kind::Symbol && !token.is("-")) || !precedes_value(previous) {
         return None;
     }
     match token.kind {

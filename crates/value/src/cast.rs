@@ -86,7 +86,27 @@ impl Cast {
             Value::Int(int) if self.from.is_integer() && self.to.is_integer() => {
                 narrow(Some(int), self.to)
             }
+            _ if let Some(result) = self.short_cut(&value) => Ok(result),
             _ => work::call(move |values, cx| self.apply_here(&values[0], cx), &[value], context),
+        }
+    }
+
+    /// What [`Cast::apply`] would give, for a number that stays the same.
+    #[inline]
+    pub fn short_cut(self, value: &Value) -> Option<Value> {
+        match (value, self.to.kind()) {
+            (&Value::Int(int), Kind::Int8) if self.from.is_integer() => Some(Value::Int(int)),
+            (&Value::Int(int), Kind::Int4) if self.from.is_integer() => {
+                i32::try_from(int).ok().map(Value::from)
+            }
+            (&Value::Int(int), Kind::Numeric) if self.to.numeric_limits().is_none() => {
+                Some(Value::Numeric(Numeric::new(int.into(), 0)))
+            }
+            (Value::Numeric(number), Kind::Numeric) => {
+                let (precision, scale) = self.to.numeric_limits()?;
+                number.fits(precision, scale).then(|| Value::Numeric(number.clone()))
+            }
+            _ => None,
         }
     }
 

@@ -146,6 +146,14 @@ const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
 
 /// Spreads its bits over bytes, seven in each, without a loop.
 fn put_long_number(out: &mut Vec<u8>, number: u64) {
+    let group = |at: u32| (number >> (7 * at)) as u8;
+    match number {
+        0x80..0x4000 => return out.extend_from_slice(&[group(0) | 0x80, group(1)]),
+        0x4000..0x20_0000 => {
+            return out.extend_from_slice(&[group(0) | 0x80, group(1) | 0x80, group(2)]);
+        }
+        _ => {}
+    }
     let mut low = number & 0x0FFF_FFFF | (number & 0x00FF_FFFF_F000_0000) << 4;
     low = low & 0x0000_3FFF_0000_3FFF | (low & 0x0FFF_C000_0FFF_C000) << 2;
     low = low & 0x007F_007F_007F_007F | (low & 0x3F80_3F80_3F80_3F80) << 1;
@@ -259,12 +267,18 @@ impl<'a> Reader<'a> {
     /// Appends a list of values.
     #[inline(always)]
     pub fn values_into(&mut self, values: &mut Vec<Value>) -> Option<()> {
-        let count = self.count()?;
-        // The count comes from a peer.
-        values.reserve_exact(count.min(1 << 14));
-        for _ in 0..count {
-            values.push(Value::Null);
-            self.value_into(values.last_mut()?)?;
+        // The count comes from a peer, so room is made for only so many at a time.
+        let mut left = self.count()?;
+        while left > 0 {
+            let (start, some) = (values.len(), left.min(1 << 14));
+            if start == 0 {
+                values.reserve_exact(some);
+            }
+            values.extend((0..some).map(|_| Value::Null));
+            for place in &mut values[start..] {
+                self.value_into(place)?;
+            }
+            left -= some;
         }
         Some(())
     }

@@ -1,7 +1,9 @@
 //! SQL types, with PostgreSQL's names, OIDs and modifiers.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -259,9 +261,14 @@ impl Type {
     }
 
     pub fn from_oid(oid: u32) -> Option<Self> {
-        let mut all =
-            Self::scalars().chain([Self::CITEXT]).flat_map(|scalar| [scalar, scalar.array()]);
-        all.find(|candidate| oid != 0 && candidate.oid() == oid)
+        static BY_OID: LazyLock<BTreeMap<u32, Type>> = LazyLock::new(|| {
+            let mut by_oid = BTreeMap::new();
+            for ty in Type::scalars().chain([Type::CITEXT]).flat_map(|it| [it, it.array()]) {
+                by_oid.entry(ty.oid()).or_insert(ty);
+            }
+            by_oid
+        });
+        BY_OID.get(&oid).filter(|_| oid != 0).copied()
     }
 
     /// The OID that clients are told. For a domain, that is its base type's.
@@ -459,6 +466,7 @@ impl Type {
     }
 
     /// The precision and scale of `numeric(p, s)`.
+    #[inline]
     pub fn numeric_limits(self) -> Option<(i32, i32)> {
         (self.scalar == Kind::Numeric && self.modifier >= HEADER).then(|| {
             let packed = self.modifier - HEADER;

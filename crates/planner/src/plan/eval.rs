@@ -3,7 +3,7 @@
 use std::cell::{Ref, RefCell};
 
 use shardline_fiber::step;
-use shardline_value::{Context, Record, Result, SqlError, Value, array, partition_hash};
+use shardline_value::{Context, Function, Record, Result, SqlError, Value, array, partition_hash};
 
 use super::{Expr, Op, ShortRow, Slot};
 use crate::{bail, refuse};
@@ -118,6 +118,11 @@ impl<'a> Evaluator<'a> {
             Expr::Constant(value) => Ok(copy(value)),
             Expr::Column(column) => Ok(copy(&row[*column])),
             Expr::Variable(slot) => Ok(self.get(*slot)),
+            Expr::Apply(Op::Function(function), arguments)
+                if let [left, right] = &arguments[..] =>
+            {
+                self.eval_binary(*function, [left, right], row)
+            }
             Expr::Apply(op, arguments) => self.eval_operation(op, arguments, row),
         }
     }
@@ -139,6 +144,17 @@ impl<'a> Evaluator<'a> {
             }
         }
         Ok(true)
+    }
+
+    fn eval_binary(&self, function: Function, of: [&Expr; 2], row: &[Value]) -> Result<Value> {
+        let values = [self.eval(of[0], row)?, self.eval(of[1], row)?];
+        step(OPERATION_STEPS);
+        let Some(result) = function.short_cut(&values[0], &values[1]) else {
+            return function.call(&values, &self.context.borrow());
+        };
+        // Such numbers own no memory.
+        std::mem::forget(values);
+        Ok(result)
     }
 
     fn eval_operation(&self, op: &Op, arguments: &[Expr], row: &[Value]) -> Result<Value> {

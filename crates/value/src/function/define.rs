@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::number::Operator;
 use crate::overload::Parameter;
 use crate::{Context, Result, Type, Value, Volatility};
 
@@ -151,6 +152,7 @@ pub(super) struct Definition {
     pub strict: bool,
     pub volatility: Volatility,
     pub body: Body,
+    pub operator: Option<Operator>,
     pub variadic: bool,
     /// Empty for one column that has the function's name.
     pub set_columns: Option<&'static [&'static str]>,
@@ -173,6 +175,7 @@ impl Definition {
             strict: true,
             volatility: Volatility::Immutable,
             body,
+            operator: None,
             variadic: false,
             set_columns: None,
         }
@@ -237,7 +240,8 @@ impl Definition {
 pub(super) struct Table(HashMap<&'static str, Vec<Definition>>);
 
 impl Table {
-    pub fn add(&mut self, definition: Definition) {
+    pub fn add(&mut self, mut definition: Definition) {
+        definition.operator = Operator::of(&definition);
         self.0.entry(definition.name).or_default().push(definition);
     }
 

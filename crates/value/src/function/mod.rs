@@ -41,6 +41,7 @@ use self::define::{Definition, Table};
 pub use self::extension::{EXTENSIONS, Extension};
 pub use self::hash::{is_partition_hashable, partition_hash};
 pub use self::number::IntegerOperator;
+use self::number::Operator;
 pub use self::quoting::{quote_identifier, quote_literal};
 pub(crate) use self::string::{LONGEST_STRING, check_length};
 use crate::overload::{Parameter, choose, shared_element};
@@ -72,7 +73,21 @@ impl Function {
     }
 
     pub fn integer_operator(self) -> Option<IntegerOperator> {
-        IntegerOperator::of(self.0)
+        if let Operator::Integer(operator) = self.0.operator? { Some(operator) } else { None }
+    }
+
+    /// What a call with two arguments would give, if it is plain arithmetic that cannot fail.
+    #[inline(always)]
+    pub fn short_cut(self, left: &Value, right: &Value) -> Option<Value> {
+        match (self.0.operator?, left, right) {
+            (Operator::Integer(operator), &Value::Int(left), &Value::Int(right)) => {
+                operator.apply(left, right).map(Value::Int)
+            }
+            (Operator::Numeric(operator), Value::Numeric(left), Value::Numeric(right)) => {
+                operator(left, right).map(Value::Numeric)
+            }
+            _ => None,
+        }
     }
 
     pub fn name(self) -> &'static str {

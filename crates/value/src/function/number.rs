@@ -78,6 +78,27 @@ pub struct IntegerOperator {
     spare_bits: u8,
 }
 
+/// Arithmetic whose usual case needs no call of its function.
+#[derive(Clone, Copy)]
+pub(super) enum Operator {
+    Integer(IntegerOperator),
+    Numeric(fn(&Numeric, &Numeric) -> Option<Numeric>),
+}
+
+impl Operator {
+    pub(super) fn of(definition: &Definition) -> Option<Operator> {
+        match definition.name {
+            _ if definition.parameters != [Parameter::Of(Type::NUMERIC); 2] => {
+                IntegerOperator::of(definition).map(Operator::Integer)
+            }
+            "+" => Some(Operator::Numeric(Numeric::small_sum)),
+            "-" => Some(Operator::Numeric(Numeric::small_difference)),
+            "*" => Some(Operator::Numeric(Numeric::small_product)),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Arithmetic {
     Add,
@@ -89,7 +110,7 @@ enum Arithmetic {
 }
 
 impl IntegerOperator {
-    pub(super) fn of(definition: &Definition) -> Option<IntegerOperator> {
+    fn of(definition: &Definition) -> Option<IntegerOperator> {
         let is_integer = |it: &Parameter| it.concrete().is_some_and(Type::is_integer);
         definition.parameters.iter().all(is_integer).then_some(())?;
         let arithmetic = match (definition.name, definition.parameters.len()) {

@@ -33,12 +33,29 @@ impl Rounding {
 }
 
 impl Numeric {
+    /// These three give `None` unless all fits in 128 bits.
+    #[inline]
+    pub(crate) fn small_sum(&self, other: &Self) -> Option<Self> {
+        let (a, b, scale) = self.aligned(other)?;
+        Some(Self::new(a.checked_add(b)?, scale))
+    }
+
+    pub(crate) fn small_difference(&self, other: &Self) -> Option<Self> {
+        let (a, b, scale) = self.aligned(other)?;
+        Some(Self::new(a.checked_sub(b)?, scale))
+    }
+
+    #[inline]
+    pub(crate) fn small_product(&self, other: &Self) -> Option<Self> {
+        let ((a, a_scale), (b, b_scale)) = (self.small()?, other.small()?);
+        let scale = a_scale.checked_add(b_scale).filter(|&it| i32::from(it) <= MAX_SCALE)?;
+        Some(Self::new(super::product(a, b)?, scale))
+    }
+
     #[inline]
     pub fn add(&self, other: &Self) -> Result<Self> {
-        if let Some((a, b, scale)) = self.aligned(other)
-            && let Some(sum) = a.checked_add(b)
-        {
-            return Ok(Self::new(sum, scale));
+        if let Some(sum) = self.small_sum(other) {
+            return Ok(sum);
         }
         if !self.is_finite() || !other.is_finite() {
             return Ok(Self::from_special(self.special() + other.special()));
@@ -65,11 +82,8 @@ impl Numeric {
 
     pub fn multiply(&self, other: &Self) -> Result<Self> {
         let scale = self.scale() + other.scale();
-        if let (Some((a, _)), Some((b, _))) = (self.small(), other.small())
-            && let Some(product) = a.checked_mul(b)
-            && scale <= MAX_SCALE
-        {
-            return Ok(Self::new(product, scale as u16));
+        if let Some(product) = self.small_product(other) {
+            return Ok(product);
         }
         if !self.is_finite() || !other.is_finite() {
             return Ok(Self::from_special(self.special() * other.special()));

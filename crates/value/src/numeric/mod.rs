@@ -113,11 +113,17 @@ impl Numeric {
 
     /// This number times `10^scale`, if that is a whole number and fits.
     pub fn unscaled_at(&self, scale: u16) -> Option<i128> {
+        if let Some((unscaled, own)) = self.small().filter(|it| it.1 <= scale)
+            && let Some(unscaled) = shifted(unscaled, (scale - own).into())
+        {
+            return Some(unscaled);
+        }
         let rescaled = self.round(scale.into(), Rounding::TowardZero).ok()?;
         rescaled.small().filter(|_| rescaled == *self).map(|(unscaled, _)| unscaled)
     }
 
     /// How many digits follow the point.
+    #[inline]
     pub fn scale(&self) -> i32 {
         match self.0 {
             Repr::Small { scale, .. } | Repr::Big { scale, .. } => scale.into(),
@@ -169,6 +175,14 @@ impl Numeric {
         digits - self.scale()
     }
 
+    /// Whether it is plain that [`Numeric::constrain`] would leave it as it is.
+    #[inline]
+    pub(crate) fn fits(&self, precision: i32, scale: i32) -> bool {
+        self.small().zip(power_of_ten(precision)).is_some_and(|((unscaled, own), beyond)| {
+            i32::from(own) == scale && unscaled.unsigned_abs() < beyond.unsigned_abs()
+        })
+    }
+
     /// Rounds to fit `numeric(precision, scale)`.
     pub(crate) fn constrain(&self, precision: i32, scale: i32) -> Result<Self> {
         let rounded = self.round(scale, Rounding::HalfAwayFromZero)?;
@@ -188,6 +202,7 @@ impl Numeric {
             .with_detail(format!("A field with precision {precision}, scale {scale} {problem}.")))
     }
 
+    #[inline]
     pub(crate) fn heap_size(&self) -> usize {
         if let Repr::Big { unscaled, .. } = &self.0 { unscaled.bits() as usize / 8 } else { 0 }
     }
@@ -218,8 +233,31 @@ fn overflow() -> SqlError {
 }
 
 /// `value * 10^digits`, unless that overflows or `digits` is negative.
+#[inline]
 fn shifted(value: i128, digits: i32) -> Option<i128> {
-    value.checked_mul(10i128.checked_pow(digits.try_into().ok()?)?)
+    product(value, power_of_ten(digits)?)
+}
+
+#[inline(always)]
+fn product(a: i128, b: i128) -> Option<i128> {
+    match (i64::try_from(a), i64::try_from(b)) {
+        // One instruction, where a checked product takes dozens.
+        (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
+        _ => a.checked_mul(b),
+    }
+}
+
+#[inline]
+fn power_of_ten(digits: i32) -> Option<i128> {
+    static POWERS: [i128; 39] = {
+        let (mut powers, mut at) = ([1; 39], 1);
+        while at < powers.len() {
+            powers[at] = 10 * powers[at - 1];
+            at += 1;
+        }
+        powers
+    };
+    POWERS.get(usize::try_from(digits).ok()?).copied()
 }
 
 fn big_power_of_ten(digits: i32) -> BigInt {

@@ -123,6 +123,9 @@ impl Value {
 }
 
 fn parse_int(text: &str, of: Type) -> Result<Value> {
+    if let Some(int) = Value::plain_integer(text.as_bytes(), false, of) {
+        return Ok(Value::Int(int));
+    }
     let value = match trim_space(text).parse::<i64>() {
         // A negative OID stands for the one with the same 32 bits.
         Ok(int @ -0x8000_0000..=0xFFFF_FFFF) if of == Type::OID => Some((int as u32).into()),

@@ -8,7 +8,8 @@ use std::time::Duration;
 use shardline_sql::{Backend, Settings};
 use shardline_value::SqlError;
 use tokio::net::TcpStream;
-use tokio::time::{Sleep, sleep};
+use tokio::task::unconstrained;
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::keepalive;
 use crate::watch::Peer;
@@ -21,11 +22,17 @@ pub struct Link {
     pub output: Output,
     /// The client is owed its answers before the connection next waits.
     pub flush_wanted: bool,
+    pub idle_timer: IdleTimer,
 }
 
 impl Link {
     pub fn new(stream: TcpStream) -> Link {
-        Link { socket: Socket::new(stream), output: Output::default(), flush_wanted: false }
+        Link {
+            socket: Socket::new(stream),
+            output: Output::default(),
+            flush_wanted: false,
+            idle_timer: IdleTimer::default(),
+        }
     }
 
     pub fn keep_alive(&self, settings: &Settings) {
@@ -70,6 +77,23 @@ impl Limit {
     }
 }
 
+/// Limits the waits for a client's messages. A block has one after each statement, and nearly all are
+/// short. So the timer is left running, and is only set again if it goes off too early.
+#[derive(Default)]
+pub struct IdleTimer(Option<Pin<Box<Sleep>>>);
+
+impl IdleTimer {
+    /// It must always be polled by the same task.
+    pub fn poll_passed(&mut self, cx: &mut Context<'_>, deadline: Instant) -> Poll<()> {
+        match &mut self.0 {
+            Some(timer) if !timer.is_elapsed() && timer.deadline() <= deadline => Poll::Pending,
+            Some(timer) if timer.deadline() == deadline => Poll::Ready(()),
+            // Out of budget, it would not be started.
+            timer => pin!(unconstrained(timer.insert(Box::pin(sleep_until(deadline))))).poll(cx),
+        }
+    }
+}
+
 /// Like the next, it takes a future that is pinned already. An `async fn` would hold two copies.
 pub fn within<F: Future + Unpin>(
     limit: Option<Duration>,
@@ -91,4 +115,22 @@ pub fn unless_terminated<F: Future + Unpin>(
         Poll::Ready(output) => Poll::Ready(Ok(output)),
         Poll::Pending => backend.poll_termination(cx).map(Err),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_ends_at_its_own_deadline_whatever_the_one_before_had() {
+        let millis = Duration::from_millis;
+        for (earlier, pause, own) in [(100, 10, 100), (100, 200, 100), (5000, 10, 100)] {
+            let (mut timer, first) = (IdleTimer::default(), Instant::now() + millis(earlier));
+            assert!(poll_fn(|cx| Poll::Ready(timer.poll_passed(cx, first))).await.is_pending());
+            sleep(millis(pause)).await;
+            let deadline = Instant::now() + millis(own);
+            poll_fn(|cx| timer.poll_passed(cx, deadline)).await;
+            assert_eq!(Instant::now(), deadline);
+        }
+    }
 }

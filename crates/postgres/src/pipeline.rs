@@ -6,11 +6,12 @@ use std::task::{Context, Poll};
 
 use shardline_sql::{Prepared, Query, Script};
 use shardline_value::{SqlError, SqlState, Type, Value};
+use tokio::time::Instant;
 
 use crate::answers::Answers;
 use crate::batch::{Batch, Waiting};
 use crate::dispatch::{Dispatch, Then};
-use crate::link::{Limit, Link};
+use crate::link::Link;
 use crate::results::{Shape, Sink};
 use crate::retained::{InTransit, size_of_rows};
 use crate::session::Session;
@@ -198,8 +199,8 @@ impl<'a> Pipeline<'a> {
     #[inline(always)]
     pub async fn receive(&mut self) -> Result<(), Closed> {
         self.session.note_activity();
-        let mut limit = Limit::new(self.session.idle_timeout());
-        while !poll_fn(|cx| self.poll_input(cx, &mut limit)).await? {
+        let deadline = self.session.idle_timeout().map(|span| Instant::now() + span);
+        while !poll_fn(|cx| self.poll_input(cx, deadline)).await? {
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
@@ -211,14 +212,14 @@ impl<'a> Pipeline<'a> {
     fn poll_input(
         &mut self,
         cx: &mut Context<'_>,
-        limit: &mut Limit,
+        deadline: Option<Instant>,
     ) -> Poll<Result<bool, Closed>> {
         let backend = &self.session.backend;
         if self.link.socket.poll_fill(cx)?.is_ready() {
             Poll::Ready(Ok(true))
         } else if let Poll::Ready(error) = backend.poll_termination(cx) {
             Poll::Ready(Err(error.into()))
-        } else if limit.poll_passed(cx).is_ready() {
+        } else if deadline.is_some_and(|it| self.link.idle_timer.poll_passed(cx, it).is_ready()) {
             Poll::Ready(Err(idle_too_long(self.session.transaction.is_open()).into()))
         } else if self.session.takes_notifications() && backend.has_notifications() {
             Poll::Ready(Ok(false))

@@ -38,8 +38,15 @@ impl Part {
     #[inline]
     pub fn prefetch(self) {
         let (origin, mut line): (&[u8], _) = (&[], self.start);
+        let fetch = |line: usize| {
+            prefetch_index::prefetch_index(origin, line.wrapping_sub(origin.as_ptr().addr()))
+        };
+        while line + 7 * CACHE_LINE < self.end {
+            (0..8).for_each(|ahead| fetch(line + ahead * CACHE_LINE));
+            line += 8 * CACHE_LINE;
+        }
         while line < self.end {
-            prefetch_index::prefetch_index(origin, line.wrapping_sub(origin.as_ptr().addr()));
+            fetch(line);
             line += CACHE_LINE;
         }
     }

@@ -149,7 +149,7 @@ impl SqlEngine {
         query: &Query,
         declared: &[Type],
     ) -> Result<Prepared> {
-        let (planned, mut declared) = guard(|| -> Result<_> {
+        let (planned, mut declared, database) = guard(|| -> Result<_> {
             let database = self.database_for(catalog, settings)?;
             let resolved = declared.iter().map(|ty| match ty.unresolved_oid() {
                 Some(oid) => (database.schema.type_with_oid(oid))
@@ -157,7 +157,7 @@ impl SqlEngine {
                 None => Ok(*ty),
             });
             let declared = resolved.collect::<Result<Vec<_>>>()?;
-            Ok((database.plan_with_inference(query.text(), &declared)?, declared))
+            Ok((database.plan_with_inference(query.text(), &declared)?, declared, database.number))
         })??;
         declared.resize(planned.parameters.len(), Type::UNKNOWN);
         let query = Query::new(query.text(), &planned.parameters);
@@ -174,6 +174,7 @@ impl SqlEngine {
             .map(|text| (context.time_zone.name().into(), Query::new(&text, &planned.parameters)));
         Ok(Prepared {
             query,
+            database,
             zoned,
             parameters: parameters.into(),
             columns,
@@ -187,6 +188,17 @@ impl SqlEngine {
                 || planned.footprint.reads_zone)
                 && planned.plan.as_ref().is_some_and(|it| it.as_row().is_none()),
         })
+    }
+
+    /// Whether preparing the same text, with the same types, would give the same again.
+    pub fn is_current(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        prepared: &Prepared,
+    ) -> Result<bool> {
+        let database = guard(|| self.database_for(catalog, settings))??;
+        Ok(database.number == prepared.database && prepared.zoned.is_none())
     }
 
     /// The types that a `PREPARE` statement lists.

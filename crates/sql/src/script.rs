@@ -16,6 +16,8 @@ use crate::{Backfill, BackfillStep, Column, Query, Session, Tag};
 #[derive(Clone, Debug)]
 pub struct Prepared {
     pub(crate) query: Query,
+    /// The number of the schema, in one scope, that it was planned in.
+    pub(crate) database: u64,
     pub(crate) parameters: Rc<[Type]>,
     pub(crate) columns: Option<Rc<[Column]>>,
     pub(crate) origins: Rc<[Origin]>,

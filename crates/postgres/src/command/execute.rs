@@ -148,7 +148,7 @@ fn run_in_turn<'p>(
         }
         match (state, parsed.statement()) {
             (PortalState::Unread(values), _) => {
-                call_to_limit(pipeline, &parsed.query().uninferred(), values, shape)
+                call_to_limit(pipeline, &parsed.uninferred(), values, shape)
             }
             (PortalState::Bound(values), Statement::Query(_)) => {
                 call_to_limit(pipeline, parsed.query(), values, shape)

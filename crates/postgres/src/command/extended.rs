@@ -13,9 +13,7 @@ use crate::wire::{Closed, Frame, Message, Target};
 pub fn handle<'p>(pipeline: &'p mut Pipeline<'_>, frame: &'p Frame) -> Started<'p> {
     let session = &mut pipeline.session;
     match frame.decode()? {
-        Message::Parse { name, text, type_oids } => {
-            later(async move { parse(pipeline, name, text, &type_oids).await })
-        }
+        Message::Parse { name, text, type_oids } => parse(pipeline, name, text, type_oids),
         Message::Bind(message) => bind(pipeline, message),
         Message::Describe(target) => Ok(describe(pipeline, target).map(|()| None)?),
         Message::Execute { portal, limit } => {

@@ -3,24 +3,74 @@
 use std::rc::Rc;
 
 use shardline_sql::{Backend, Control, CursorCommand, Prepared, Query, Statement};
+use shardline_transaction::Catalog;
 use shardline_value::{Result, SqlError, SqlState, Type};
 
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
 use crate::session::statements::Parsed;
-use crate::stop::Handled;
+use crate::stop::{Handled, Started, later};
 use crate::wire::Signal;
 
-pub async fn parse(
-    pipeline: &mut Pipeline<'_>,
-    name: &str,
-    text: &str,
-    type_oids: &[u32],
-) -> Handled {
+#[inline(never)]
+pub fn parse<'p>(
+    pipeline: &'p mut Pipeline<'_>,
+    name: &'p str,
+    text: &'p str,
+    type_oids: Vec<u32>,
+) -> Started<'p> {
     // Were it left when its successor fails to parse, it could be run by mistake.
     if name.is_empty() {
         pipeline.session.statements.remove(name);
     }
+    match find_parsed(pipeline, text, &type_oids)? {
+        Some(parsed) => complete(pipeline, name, parsed).map(|()| None),
+        None => later(parse_anew(pipeline, name, text, type_oids)),
+    }
+}
+
+/// What [`parse_anew`] would give without waiting, if some connection has had that already.
+fn find_parsed(
+    pipeline: &mut Pipeline,
+    text: &str,
+    type_oids: &[u32],
+) -> Result<Option<Rc<Parsed>>> {
+    let frontend = pipeline.session.frontend;
+    let Some(known) = frontend.statements.find(text, type_oids) else { return Ok(None) };
+    if pipeline.batch.changes_schema || pipeline.batch.settings_use(&pipeline.session).may_change {
+        return Ok(None);
+    }
+    pipeline.session.transaction.allow(known.statement())?;
+    let Some(prepared) = &known.prepared else { return Ok(Some(known)) };
+    let Some(catalog) = catalog_at_hand(pipeline) else { return Ok(None) };
+    let session = &pipeline.session;
+    match session
+        .timed(|| frontend.engine.is_current(&catalog, &session.settings.current, prepared))
+    {
+        Err(error) if error.code == SqlState::QUERY_CANCELED => Err(error),
+        is_current => Ok(is_current.unwrap_or(false).then_some(known)),
+    }
+}
+
+/// A statement has its types checked where it runs. So only an error, or types that the client
+/// waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
+fn catalog_at_hand(pipeline: &Pipeline) -> Option<Rc<Catalog>> {
+    matches!(pipeline.link.socket.next_tag(), Some(b'B' | b'S')).then_some(())?;
+    pipeline.session.settled_catalog()
+}
+
+fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled {
+    pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
+    pipeline.link.output.signal(Signal::ParseComplete);
+    Ok(())
+}
+
+async fn parse_anew(
+    pipeline: &mut Pipeline<'_>,
+    name: &str,
+    text: &str,
+    type_oids: Vec<u32>,
+) -> Handled {
     let mut statements = pipeline.session.timed(|| pipeline.session.frontend.engine.parse(text))?;
     let statement = statements.pop();
     if !statements.is_empty() {
@@ -35,15 +85,9 @@ pub async fn parse(
     }
     let length = text.len();
     let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
-    let parsed = Parsed { text, length, ..analyze(pipeline, statement, declared).await? };
-    let parsed = if name.is_empty() {
-        Rc::new(parsed)
-    } else {
-        pipeline.session.frontend.statements.share(parsed)
-    };
-    pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
-    pipeline.link.output.signal(Signal::ParseComplete);
-    Ok(())
+    let parsed =
+        Parsed { text, length, type_oids, ..analyze(pipeline, statement, declared).await? };
+    complete(pipeline, name, pipeline.session.frontend.statements.share(parsed))
 }
 
 /// Finds the types of a statement's parameters and result.
@@ -57,6 +101,8 @@ pub async fn analyze(
         text: String::new(),
         length: 0,
         prepared: None,
+        uninferred: None,
+        type_oids: Vec::new(),
         parameters: declared,
         columns: None,
     };
@@ -104,11 +150,7 @@ pub async fn prepare(
         pipeline.run_batch(Then::Continue).await?;
     }
     let engine = &pipeline.session.frontend.engine;
-    // A statement has its types checked where it runs. So only an error, or types that the client
-    // waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
-    if matches!(pipeline.link.socket.next_tag(), Some(b'B' | b'S'))
-        && let Some(catalog) = pipeline.session.settled_catalog()
-    {
+    if let Some(catalog) = catalog_at_hand(pipeline) {
         match pipeline
             .session
             .timed(|| engine.prepare(&catalog, &pipeline.session.settings.current, query, declared))

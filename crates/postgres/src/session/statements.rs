@@ -3,11 +3,12 @@
 //! A statement's types are fixed when it is prepared, by a catalog that has every change committed
 //! before then. If its result would later have other columns, running it is an error.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
-use shardline_sql::{Column, Prepared, Statement};
+use shardline_sql::{Column, Control, Prepared, Statement};
 use shardline_value::{Result, SqlError, SqlState, Text, Type};
 
 use crate::retained::{Charge, Retained, SLIGHT_BYTES, check_room};
@@ -23,6 +24,10 @@ pub struct Parsed {
     pub length: usize,
     /// Present for a query, and for the declaration of a cursor.
     pub prepared: Option<Prepared>,
+    /// See [`Prepared::uninferred`]. It is kept only if the statement is shared.
+    pub uninferred: Option<Box<Prepared>>,
+    /// As Parse gave them.
+    pub type_oids: Vec<u32>,
     pub parameters: Vec<Type>,
     pub columns: Option<Rc<[Column]>>,
 }
@@ -42,7 +47,8 @@ pub struct Statements {
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same
-/// statements, and one copy of each stays in the CPU cache where a copy for each would not.
+/// statements, and one copy of each stays in the CPU cache where a copy for each would not. Many drivers
+/// also send Parse with each use of a statement, and that then finds its work done.
 #[derive(Default)]
 pub struct SharedStatements(RefCell<HashMap<String, Rc<Parsed>>>);
 
@@ -52,7 +58,18 @@ impl Parsed {
         let columns = self.columns.iter().flat_map(|columns| columns.iter());
         let columns = columns.map(|column| size_of::<Column>() + column.name.len()).sum::<usize>();
         let query = self.prepared.as_ref().map_or(2 * self.length, Prepared::size);
-        size_of::<Parsed>() + self.text.len() + size_of_val(&self.parameters[..]) + columns + query
+        size_of::<Parsed>()
+            + self.text.len()
+            + size_of_val(&self.parameters[..])
+            + size_of_val(&self.type_oids[..])
+            + columns
+            + query
+    }
+
+    pub fn uninferred(&self) -> Cow<'_, Prepared> {
+        self.uninferred
+            .as_deref()
+            .map_or_else(|| Cow::Owned(self.query().uninferred()), Cow::Borrowed)
     }
 
     pub fn statement(&self) -> &Statement {
@@ -69,14 +86,32 @@ impl SharedStatements {
     const MOST: usize = 512;
     const LARGEST_BYTES: usize = 8 << 10;
 
-    pub fn share(&self, parsed: Parsed) -> Rc<Parsed> {
-        let is_query = matches!(parsed.statement, Some(Statement::Query(_)));
+    /// Its query may have been prepared for another schema.
+    pub fn find(&self, text: &str, type_oids: &[u32]) -> Option<Rc<Parsed>> {
+        (text.len() <= SharedStatements::LARGEST_BYTES).then_some(())?;
+        self.0.borrow().get(text).filter(|it| it.type_oids == type_oids).cloned()
+    }
+
+    pub fn share(&self, mut parsed: Parsed) -> Rc<Parsed> {
+        use Control::{Begin, Commit, Rollback};
+        // What the others return may depend on their session.
+        let is_common = matches!(
+            parsed.statement,
+            Some(
+                Statement::Query(_)
+                    | Statement::Control(Begin { .. } | Commit { .. } | Rollback { .. })
+            )
+        );
         let is_whole = parsed.length == parsed.text.len();
-        if !is_query || !is_whole || parsed.size() > SharedStatements::LARGEST_BYTES {
+        if !is_common || !is_whole || parsed.size() > SharedStatements::LARGEST_BYTES {
             return Rc::new(parsed);
         }
+        let inferring = parsed.prepared.as_ref().filter(|it| it.inferred().next().is_some());
+        parsed.uninferred = inferring.map(|it| Box::new(it.uninferred()));
         let mut by_text = self.0.borrow_mut();
-        if let Some(known) = by_text.get(&parsed.text).filter(|it| it.prepared == parsed.prepared) {
+        let is_same =
+            |it: &&Rc<Parsed>| it.prepared == parsed.prepared && it.type_oids == parsed.type_oids;
+        if let Some(known) = by_text.get(&parsed.text).filter(is_same) {
             return known.clone();
         } else if by_text.len() >= SharedStatements::MOST {
             by_text.clear();

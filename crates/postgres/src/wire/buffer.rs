@@ -46,6 +46,13 @@ impl Input {
     }
 }
 
+impl Body {
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.0.as_ref().map_or(0, |(_, range)| range.end - range.start)
+    }
+}
+
 impl From<Vec<u8>> for Body {
     fn from(bytes: Vec<u8>) -> Body {
         let all = 0..bytes.len();

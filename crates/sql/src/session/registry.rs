@@ -391,6 +391,7 @@ impl Registration {
 impl Deref for Registration {
     type Target = Backend;
 
+    #[inline]
     fn deref(&self) -> &Backend {
         &self.backend
     }

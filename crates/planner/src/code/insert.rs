@@ -6,10 +6,20 @@ use std::rc::Rc;
 use shardline_store::{Mode, Space};
 
 use super::builder::Builder;
-use super::{Instruction, NewRow, Operand, Parent};
+use super::{Instruction, Label, NewRow, Operand, Parent};
 use crate::cache::Relation;
-use crate::catalog::{ForeignKey, KeyEnd};
+use crate::catalog::{ForeignKey, KeyEnd, Table};
 use crate::plan::{Credit, Expr, Write};
+
+/// Whether a new row may have index entries or parents.
+fn has_steps(table: &Table) -> bool {
+    !table.foreign_keys.is_empty() || table.indexes.iter().any(|it| it.space.is_some())
+}
+
+/// Whether a new row is stored with just the values that it is given.
+fn is_complete(relation: &Relation) -> bool {
+    relation.derived.is_empty() && relation.labeled.is_empty()
+}
 
 impl Builder<'_> {
     pub fn insert(
@@ -19,9 +29,7 @@ impl Builder<'_> {
         exprs: &[Expr],
     ) -> Vec<Operand> {
         let table = &relation.table;
-        let has_steps =
-            !table.foreign_keys.is_empty() || table.indexes.iter().any(|it| it.space.is_some());
-        let is_complete = relation.derived.is_empty() && relation.labeled.is_empty();
+        let (has_steps, is_complete) = (has_steps(table), is_complete(&relation));
         let (values, whole) = if is_complete && !has_steps {
             (self.values(exprs, &[]), None)
         } else {
@@ -48,6 +56,34 @@ impl Builder<'_> {
         self.emit(Instruction::Store(row));
         self.place(done);
         values
+    }
+
+    /// For a row of another partition, with nothing to go beside it. Goes on if it is not deferred.
+    pub(super) fn defer_insert(
+        &mut self,
+        fragment: u32,
+        (relation, write, exprs): (Rc<Relation>, &Write, &[Expr]),
+        end: Label,
+    ) {
+        let table = &relation.table;
+        // Its values may be worked out again, by the piece that is sent instead.
+        let is_simple = exprs.iter().chain(&relation.checks).all(Expr::is_movable)
+            && !has_steps(table)
+            && is_complete(&relation)
+            && write.stays_beside_row(&self.database.schema, table);
+        let parents = is_simple.then(|| self.parents(&relation, &[], false)).flatten();
+        if parents.is_none() {
+            return;
+        }
+        let otherwise = self.label();
+        self.emit(Instruction::EnterDeferred { fragment, otherwise });
+        let values = self.values(exprs, &[]);
+        self.checks(relation.checks.iter(), &values);
+        let (values, credit) = (values.into(), Credit::default());
+        let row = Rc::new(NewRow { relation, values, whole: None, parents, credit });
+        self.emit(Instruction::Defer { row, fragment, otherwise });
+        self.emit(Instruction::Found(end));
+        self.place(otherwise);
     }
 
     pub(super) fn parents(

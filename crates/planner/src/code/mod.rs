@@ -55,6 +55,8 @@ pub struct Code {
     pub definers: RefCell<Vec<(Oid, Option<Definers>)>>,
     /// The same for when it begins a script.
     pub script_definers: RefCell<Vec<ScriptDefiners>>,
+    /// The registers of its last run, all NULL again. Empty while another run has them.
+    pub spare_registers: RefCell<Vec<Value>>,
 }
 
 pub struct ScriptDefiners {
@@ -262,6 +264,10 @@ pub enum Instruction {
     Require { row: Rc<NewRow>, space: Space, foreign_key: u32 },
     /// Inserts a row wherever it belongs, with its index entries and the checks of its foreign keys.
     Store(Rc<NewRow>),
+    /// Goes on only if the fragment's insert into another partition may be deferred.
+    EnterDeferred { fragment: u32, otherwise: Label },
+    /// Sends that as edits, which spares its partition a job. Jumps if the row is refused, or big.
+    Defer { row: Rc<NewRow>, fragment: u32, otherwise: Label },
     /// There is one row.
     Found(Label),
     /// Has the general operators run the fragment's plan, for its first row and a count up to two.
@@ -304,7 +310,7 @@ impl Instruction {
         use Instruction::*;
         match self {
             Jump(to) | BranchIfNoRow(to) | BranchIfFree(to) | Found(to) => visit(to),
-            Propose { otherwise, .. } => visit(otherwise),
+            Propose { otherwise, .. } | Defer { otherwise, .. } => visit(otherwise),
             Branch { to, .. } | BranchIfKnown { to, .. } | Compare { to, .. } => visit(to),
             Key { absent, .. } | Decode { absent, .. } | EncodeEntry { absent, .. } => {
                 visit(absent)
@@ -312,7 +318,7 @@ impl Instruction {
             Add { done, .. } => visit(done),
             Round { end, .. } | NextRow { end } => visit(end),
             Logic { decided, .. } => visit(decided),
-            Enter { otherwise, .. } => visit(otherwise),
+            Enter { otherwise, .. } | EnterDeferred { otherwise, .. } => visit(otherwise),
             Encode { elsewhere, .. } => visit(elsewhere),
             Try(catches) => catches.handlers.iter_mut().for_each(|(_, start)| visit(start)),
             _ => {}

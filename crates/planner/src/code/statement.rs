@@ -145,6 +145,18 @@ impl Builder<'_> {
     ) -> Registers {
         let first = self.temporaries(if let Wanted::Row { .. } = wanted { width } else { 0 });
         let (otherwise, end) = (self.label(), self.label());
+        let routed_insert = match &point {
+            Some(Point {
+                route: Some(_),
+                source: Source::Insert(relation, write, exprs),
+                stages,
+            }) if matches!(wanted, Wanted::Count { .. })
+                && stages.iter().all(|it| it.exprs().is_empty()) =>
+            {
+                Some((relation.clone(), *write, *exprs))
+            }
+            _ => None,
+        };
         if let Some(point) = point {
             let is_list = matches!(point.source, Source::Values(_)) && point.stages.is_empty();
             if !is_list || point.route.is_some() {
@@ -158,6 +170,9 @@ impl Builder<'_> {
             self.emit(Instruction::Found(end));
         }
         self.place(otherwise);
+        if let Some((relation, write, exprs)) = routed_insert {
+            self.defer_insert(fragment, (relation, write, exprs), end);
+        }
         self.emit(match wanted {
             Wanted::Row { looks_further } => Instruction::Query { fragment, first, looks_further },
             Wanted::Count { is_needed } => {

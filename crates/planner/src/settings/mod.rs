@@ -240,6 +240,7 @@ impl Settings {
     }
 
     /// What `session_user` gives.
+    #[inline]
     pub fn user(&self) -> &Identity {
         self.user.as_ref().unwrap_or(&self.login)
     }

@@ -88,7 +88,24 @@ impl Statistics {
         known.unwrap_or_else(|| self.find(bookmark, text, key))
     }
 
-    #[inline(never)]
+    /// For a function's statement that begins now.
+    #[inline(always)]
+    pub(crate) fn count_call(
+        &self,
+        bookmark: &Bookmark,
+        text: &str,
+        (role, database): (Oid, Oid),
+    ) -> Option<Box<Stopwatch>> {
+        let (id, place) = bookmark.get();
+        let key = || StatementKey { id, role, database, is_top_level: false };
+        if let Some(tally) = self.tallies.borrow().get(place as usize).filter(|it| it.key == key())
+        {
+            return tally.sample();
+        }
+        self.find(bookmark, text, key()).sample()
+    }
+
+    #[cold]
     fn find(&self, bookmark: &Bookmark, text: &str, mut key: StatementKey) -> Rc<Tally> {
         let is_known = self.places.borrow().contains_key(&key);
         let text = (!is_known).then(|| shardline_fiber::unbroken(|| redacted(text)));
@@ -195,11 +212,15 @@ impl Tally {
     }
 
     /// Counts a call that begins now.
-    #[inline]
-    pub(crate) fn sample(self: Rc<Self>) -> Option<Box<Stopwatch>> {
+    #[inline(always)]
+    fn sample(self: &Rc<Self>) -> Option<Box<Stopwatch>> {
         let calls = self.calls.replace(self.calls.get() + 1);
-        (calls < ALWAYS_TIMED || calls.is_multiple_of(CALLS_PER_SAMPLE))
-            .then(|| Box::new(Stopwatch { tally: self, began: Instant::now(), rows: 0 }))
+        (calls < ALWAYS_TIMED || calls.is_multiple_of(CALLS_PER_SAMPLE)).then(|| self.time())
+    }
+
+    #[cold]
+    fn time(self: &Rc<Self>) -> Box<Stopwatch> {
+        Box::new(Stopwatch { tally: self.clone(), began: Instant::now(), rows: 0 })
     }
 
     /// A shard that only runs a statement has no time for it, so each partition counts as some.

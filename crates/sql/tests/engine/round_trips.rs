@@ -251,3 +251,30 @@ fn a_piece_that_goes_by_its_digest_is_sent_whole_to_a_new_primary_that_lacks_it(
     }
     assert_ne!(retries, 0);
 }
+
+#[test]
+fn an_insert_that_is_deferred_fails_as_one_that_is_waited_for() {
+    let node = cluster();
+    let long = format!("1000 + #, '{}', 0", "x".repeat(5000));
+    let cases = [
+        ("#, 'taken', 0", Some("23505")),
+        ("200 + #, NULL, 0", Some("23502")),
+        ("300 + #, 'overdrawn', 0 - #", Some("23514")),
+        ("400 + #, 'endless', # / (# - #)", Some("22012")),
+        ("500 + #, 'plain', #", None),
+        (&long, None),
+    ];
+    for (values, code) in cases {
+        for number in 1..=20 {
+            let text = format!(
+                "UPDATE wallets SET city = city + 1 WHERE rider_id = 50 + # RETURNING city;
+                 INSERT INTO accounts VALUES ({values})"
+            );
+            let error = node.run(&text.replace('#', &number.to_string())).error;
+            assert_eq!(error.as_ref().map(|it| it.code.as_str()), code, "{values}");
+        }
+    }
+    let totals =
+        "SELECT count(*), sum(balance)::int, (SELECT sum(city - 1) FROM wallets) FROM accounts";
+    assert_eq!(node.run(totals).outcomes[0].rows, [[141.into(), 210.into(), 40.into()]]);
+}

@@ -1,7 +1,7 @@
 //! The machine's loop.
 
-use shardline_planner::code::{Code, Expected, Instruction, Operand};
-use shardline_value::{Result, Value};
+use shardline_planner::code::{Code, Expected, Instruction, Operand, Register};
+use shardline_value::{Cast, Result, Value};
 
 use super::registers::copy;
 use super::{Body, End, Machine};
@@ -59,19 +59,14 @@ impl Machine<'_> {
                         self.set_integer(to, result);
                         continue;
                     }
-                    let result =
-                        self.apply(&Op::Function(function), &of[..operator.arity()], code)?;
-                    self.set(to, result);
+                    self.apply(&Op::Function(function), &of[..operator.arity()], to, code)?;
                 }
-                Instruction::Now { to } => self.set(to, Value::TimestampTz(self.run.context().now)),
-                Instruction::Cast { ref cast, of, to } => {
-                    let result = cast.apply(copy(self.get(of, code)), &self.run.context())?;
-                    self.set(to, result);
+                Instruction::Now { to } => {
+                    let now = self.run.context().now;
+                    self.set(to, Value::TimestampTz(now))
                 }
-                Instruction::Apply { ref op, ref of, to } => {
-                    let result = self.apply(op, of, code)?;
-                    self.set(to, result);
-                }
+                Instruction::Cast { ref cast, of, to } => self.cast(cast, of, to, code)?,
+                Instruction::Apply { ref op, ref of, to } => self.apply(op, of, to, code)?,
                 Instruction::Logic { decisive, of, to, decided } => {
                     let truth = self.get(of, code).as_bool();
                     if truth != Some(!decisive) {
@@ -152,6 +147,12 @@ impl Machine<'_> {
                 Instruction::Require { ref row, space, foreign_key } => {
                     self.require_parent(row, space, foreign_key, code)?
                 }
+                Instruction::EnterDeferred { fragment, otherwise } => {
+                    jump_if!(!self.may_defer_insert(body.plan(fragment)), otherwise)
+                }
+                Instruction::Defer { ref row, fragment, otherwise } => {
+                    jump_if!(!self.defer_insert(row, body.plan(fragment), code)?, otherwise)
+                }
                 Instruction::Found(end) => (self.count, next) = (1, end.position()),
                 Instruction::Perform { fragment, is_count_needed } => {
                     if !self.run.try_to_defer(&self.frame, body.plan(fragment), is_count_needed)? {
@@ -210,8 +211,25 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    fn apply(&mut self, op: &Op, of: &[Operand], code: &Code) -> Result<Value> {
-        match *of {
+    fn cast(&mut self, cast: &Cast, of: Operand, to: Register, code: &Code) -> Result<()> {
+        let result = match cast.short_cut(self.get(of, code)) {
+            Some(result) => result,
+            None => cast.apply(copy(self.get(of, code)), &self.run.context())?,
+        };
+        self.set(to, result);
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn apply(&mut self, op: &Op, of: &[Operand], to: Register, code: &Code) -> Result<()> {
+        let result = match *of {
+            [left, right]
+                if let Op::Function(function) = op
+                    && let [left, right] = self.pair([left, right], code)
+                    && let Some(result) = function.short_cut(left, right) =>
+            {
+                Ok(result)
+            }
             [only] => {
                 let values = [copy(self.get(only, code))];
                 self.frame.apply(op, &values)
@@ -224,7 +242,9 @@ impl Machine<'_> {
                 let values: ShortRow = self.copies(of, code);
                 self.frame.apply(op, &values)
             }
-        }
+        };
+        self.set(to, result?);
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Entering and leaving functions.
 
 use std::cell::Cell;
-use std::mem::replace;
+use std::mem::{replace, swap};
 use std::rc::Rc;
 
 use shardline_fiber::{Failure, Interrupt};
@@ -243,21 +243,17 @@ impl Machine<'_> {
 
     /// Ends the call that is running, unless it is the outermost. Says where its result goes.
     pub(super) fn return_to_caller(&mut self) -> Option<Register> {
-        let Caller {
-            call,
-            registers,
-            result,
-            count,
-            schema_changes,
-            awaits_procedure,
-            _atomic,
-            _latest,
-        } = self.callers.pop()?;
+        self.callers.last()?;
         self.close_all();
-        (self.call, self.count) = (call, count);
-        self.run.engine.pool().keep_registers(replace(self.frame.registers_mut(), registers));
-        self.frame.schema_changes.set(schema_changes);
-        self.run.calls.awaits_procedure.set(awaits_procedure);
+        self.run.engine.pool().keep_registers_of(self.call.body.code(), self.frame.registers_mut());
+        let caller = self.callers.last_mut()?;
+        swap(&mut self.call, &mut caller.call);
+        swap(self.frame.registers_mut(), &mut caller.registers);
+        self.frame.schema_changes.set(caller.schema_changes);
+        self.run.calls.awaits_procedure.set(caller.awaits_procedure);
+        let result;
+        (self.count, result) = (caller.count, caller.result);
+        self.callers.truncate(self.callers.len() - 1);
         Some(result)
     }
 }

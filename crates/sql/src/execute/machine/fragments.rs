@@ -32,14 +32,19 @@ impl Machine<'_> {
         self.end_tally();
         if is_tallied {
             let fragment = &self.function().program.fragments[fragment as usize];
-            self.call.stopwatch = self.run.tally(&fragment.bookmark, &fragment.sql, false).sample();
+            let (statistics, who) =
+                (self.run.engine.statistics(), self.call.basis.role_and_database());
+            if let Some(stopwatch) = statistics.count_call(&fragment.bookmark, &fragment.sql, who) {
+                self.call.stopwatch = Some(stopwatch);
+            }
         }
     }
 
     #[inline(always)]
     pub(super) fn end_tally(&mut self) {
-        if let Some(mut stopwatch) = self.call.stopwatch.take() {
+        if let Some(stopwatch) = &mut self.call.stopwatch {
             stopwatch.rows = self.count;
+            self.call.stopwatch = None;
         }
     }
 

@@ -350,7 +350,7 @@ impl Drop for Machine<'_> {
             self.return_to_caller();
         }
         self.close_all();
-        self.run.engine.pool().keep_registers(take(self.frame.registers_mut()));
+        self.run.engine.pool().keep_registers_of(self.call.body.code(), self.frame.registers_mut());
         self.run.engine.pool().keep_bytes(take(&mut self.bytes));
         self.run.engine.pool().keep_bytes(take(&mut self.stored));
     }

@@ -3,7 +3,7 @@
 //! Most values own no memory. Telling so here spares a call for each that is copied or overwritten.
 
 use std::cell::RefCell;
-use std::mem::{ManuallyDrop, forget};
+use std::mem::{ManuallyDrop, forget, swap, take};
 
 use shardline_planner::code::{Code, Operand, Register};
 use shardline_value::Value;
@@ -31,13 +31,36 @@ impl Pool {
     /// All are NULL.
     #[inline(always)]
     pub(crate) fn registers_for(&self, code: &Code) -> Vec<Value> {
+        let mut registers = code.spare_registers.take();
+        if registers.is_empty() {
+            registers = self.other_registers_for(code);
+        }
+        registers
+    }
+
+    fn other_registers_for(&self, code: &Code) -> Vec<Value> {
         let mut registers = self.registers();
         extend(&mut registers, code.registers);
         registers
     }
 
+    /// Takes those that some code has run in.
     #[inline(always)]
-    pub(crate) fn keep_registers(&self, mut registers: Vec<Value>) {
+    pub(crate) fn keep_registers_of(&self, code: &Code, registers: &mut Vec<Value>) {
+        let mut spare = code.spare_registers.borrow_mut();
+        if !spare.is_empty()
+            || registers.len() != code.registers
+            || registers.capacity() > MOST_REGISTERS_KEPT
+        {
+            return self.keep_registers(take(registers));
+        }
+        for register in registers.iter_mut() {
+            register.assign(Value::Null);
+        }
+        swap(&mut *spare, registers);
+    }
+
+    fn keep_registers(&self, mut registers: Vec<Value>) {
         while let Some(last) = registers.last_mut() {
             last.release();
             forget(registers.pop());
@@ -73,7 +96,7 @@ pub(super) fn put(register: &mut Value, value: Value) {
 #[inline(always)]
 pub(super) fn put_copy(register: &mut Value, value: &Value) {
     match value {
-        Value::Int(integer) => register.assign(Value::Int(*integer)),
+        &Value::Int(integer) => put(register, integer.into()),
         other => put_clone(register, other),
     }
 }

@@ -16,10 +16,10 @@ use crate::execute::{Change, Flow, ShortRow};
 use crate::plan::Escrow;
 
 /// A row whose values are wherever they were worked out.
-struct Scattered<'a> {
-    operands: &'a [Operand],
-    registers: &'a [Value],
-    constants: &'a [Value],
+pub(super) struct Scattered<'a> {
+    pub operands: &'a [Operand],
+    pub registers: &'a [Value],
+    pub constants: &'a [Value],
 }
 
 impl Index<usize> for Scattered<'_> {

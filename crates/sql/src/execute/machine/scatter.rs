@@ -1,4 +1,4 @@
-//! Defers the insert of a row that has index entries or parents in other partitions.
+//! Defers the insert of a row that belongs in another partition, or has index entries or parents there.
 
 use shardline_planner::code::{Code, NewRow};
 use shardline_transaction::replication::ClusterVersion;
@@ -7,9 +7,11 @@ use shardline_value::key;
 use smallvec::SmallVec;
 
 use super::Machine;
+use super::rows::Scattered;
 use crate::catalog::Operation;
 use crate::execute::Flow;
 use crate::execute::remote::edits::{Edit, Edits};
+use crate::plan::{Operator, Plan};
 
 /// A bigger row is left to the general write, which can pause.
 const MOST_BYTES: usize = 4 << 10;
@@ -18,6 +20,57 @@ const MOST_BYTES: usize = 4 << 10;
 struct Shares(SmallVec<[(PartitionId, Edits); 4]>);
 
 impl Machine<'_> {
+    /// For a plan that is one insert. A block's pieces also tell their partitions of its statement.
+    #[inline(never)]
+    pub(super) fn may_defer_insert(&self, plan: &Plan) -> bool {
+        let run = self.run;
+        matches!(&plan.operator, Operator::Gather(gather) if run.may_defer(&gather.credit))
+            && run.here.is_some()
+            && !run.modes.read_only
+            && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4
+            && run.is_planned_for(&self.frame)
+            && !run.has_older_references()
+            && !self.has_unusual_upkeep()
+    }
+
+    /// Returns false, with nothing done, if the plan must be sent instead.
+    #[inline(never)]
+    pub(super) fn defer_insert(&mut self, row: &NewRow, plan: &Plan, code: &Code) -> Flow<bool> {
+        let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
+        let (true, Operator::Gather(gather), Some(distribution)) =
+            (std::mem::take(&mut self.is_checked), &plan.operator, table.distribution_column())
+        else {
+            return Ok(false);
+        };
+        let (registers, constants) = (self.frame.registers_mut(), &code.constants);
+        let (values, bytes) =
+            (Scattered { operands: &row.values, registers, constants }, &mut self.bytes);
+        let home = run.partition_in(table.bucket_width(distribution), &values[distribution]);
+        if Some(home) == run.here || relation.not_null.iter().any(|&at| values[at].is_null()) {
+            return Ok(false);
+        }
+        bytes.clear();
+        relation.append_key(&values, bytes);
+        let key_end = bytes.len();
+        relation.append_row(&values, bytes);
+        if bytes.len() > MOST_BYTES {
+            return Ok(false);
+        }
+        let ((key, stored), mut edits) = (bytes.split_at(key_end), Edits::new(&run.txn));
+        edits.push(Edit::Insert, table.space, key, stored);
+        if relation.published.contains(&Operation::Insert) {
+            edits.push(
+                Edit::Publish,
+                table.space,
+                &[],
+                &run.put_event(relation, key, None, stored)?,
+            );
+        }
+        run.defer_encoded(home, None, edits.into_job());
+        gather.credit.record(true);
+        Ok(true)
+    }
+
     /// Returns false, with nothing done, if it cannot be deferred.
     pub(super) async fn scatter(&mut self, row: &NewRow, code: &Code) -> Flow<bool> {
         let (run, mut shares) = (self.run, Shares::default());

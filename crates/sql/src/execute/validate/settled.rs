@@ -26,6 +26,11 @@ impl Basis {
         Scope::new(self.acting, &self.settings)
     }
 
+    #[inline(always)]
+    pub fn role_and_database(&self) -> (Oid, Oid) {
+        (self.acting.unwrap_or_else(|| self.settings.role().id), self.settings.database)
+    }
+
     #[inline]
     pub fn is_sweep(&self) -> bool {
         self.settings.is_sweep

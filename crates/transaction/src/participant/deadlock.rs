@@ -29,7 +29,7 @@ use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
 use crate::locks::Owner;
-use crate::message::{Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
+use crate::message::{HotRows, Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
 use crate::timeouts::{POLL, wounding_limit, yielding_limit};
 use crate::txn::account::LockNews;
@@ -85,9 +85,13 @@ impl State {
         }
         if let Some((wanted, _)) = primary.locks.wanted_by(initiator.attempt).filter(|_| round == 0)
         {
-            // No client hears of the others' deadlocks.
+            // No client hears of the others' deadlocks. A branch has the policy of its last step, and a
+            // block is cheap to retry only until its first is answered.
             let holders = primary.locks.holders_blocking(initiator.attempt).take(FAN_OUT);
-            let blocks = holders.filter(|it| !primary.branches[it].policy.is_cheap_to_retry);
+            let blocks = holders.filter(|it| {
+                let policy = primary.branches[it].policy;
+                !policy.is_cheap_to_retry || policy.hot_rows == HotRows::Lock
+            });
             let news = blocks.map(|it| (it, LockNews::Awaited(wanted.start().clone())));
             for (holder, news) in Vec::from_iter(news) {
                 self.tell_of_lock(partition, holder, news);

@@ -57,9 +57,10 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    /// What to run in a statement's place, if the time zone may have changed since it was prepared.
+    /// What to run in a statement's place, if `TimeZone` or `DateStyle` may have changed since it was prepared.
     pub fn for_another_zone(&mut self, prepared: &Prepared) -> Option<Prepared> {
-        let differs = prepared.time_zone()? != self.session.context().time_zone.name();
+        let (then, now) = (prepared.time_settings()?, self.session.context());
+        let differs = then != (now.time_zone.name(), now.date_order);
         (differs || self.batch.settings_use(&self.session).may_change)
             .then(|| prepared.with_offsets())
     }
@@ -68,7 +69,7 @@ impl<'a> Pipeline<'a> {
     #[inline(always)]
     pub fn call(&mut self, prepared: &Prepared, values: Vec<Value>, shape: Shape) {
         let other =
-            prepared.time_zone().and_then(|_| self.for_another_zone(prepared).map(Box::new));
+            prepared.time_settings().and_then(|_| self.for_another_zone(prepared).map(Box::new));
         let prepared = other.as_deref().unwrap_or(prepared);
         self.defer(Sink::Rows(shape)).push_prepared(prepared, values);
         self.batch.changes_schema |= prepared.query().is_ddl();

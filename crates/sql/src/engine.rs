@@ -170,8 +170,12 @@ impl SqlEngine {
         };
         let mut context = Context::default();
         settings.configure(&mut context);
-        let zoned = guard(|| planned.text_with_offsets(&context))?
-            .map(|text| (context.time_zone.name().into(), Query::new(&text, &planned.parameters)));
+        let zoned = guard(|| planned.text_with_offsets(&context))?.map(|text| {
+            (
+                (context.time_zone.name().into(), context.date_order),
+                Query::new(&text, &planned.parameters),
+            )
+        });
         Ok(Prepared {
             query,
             database,

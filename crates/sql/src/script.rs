@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_value::codec::Put;
-use shardline_value::{Type, Value};
+use shardline_value::{DateOrder, Type, Value};
 use smallvec::SmallVec;
 
 use crate::bind::{Digest, Origin, count_parameters};
@@ -31,9 +31,9 @@ pub struct Prepared {
     pub uses_session: bool,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
-    /// If it has literals that are read in a time zone: that of its preparation, and a query in which
-    /// they mean the same in any other.
-    pub(crate) zoned: Option<(Rc<str>, Query)>,
+    /// If it has literals that are read by a time zone or a `DateStyle`: those of its preparation, and a
+    /// query in which they mean the same under any others.
+    pub(crate) zoned: Option<((Rc<str>, DateOrder), Query)>,
 }
 
 /// How statements bear on the work that a connection does itself: preparing statements, reading
@@ -64,7 +64,7 @@ impl PartialEq for Prepared {
         Rc::ptr_eq(&self.query.source, &other.query.source)
             && Rc::ptr_eq(&self.origins, &other.origins)
             && (self.shape, &self.parameters) == (other.shape, &other.parameters)
-            && self.time_zone() == other.time_zone()
+            && self.time_settings() == other.time_settings()
     }
 }
 
@@ -78,13 +78,13 @@ impl Prepared {
         2 * (source.key.len() + zoned) + values
     }
 
-    /// The zone that it was prepared in, if that decides what its literals mean.
+    /// The zone and the order of dates that it was prepared with, if they decide what its literals mean.
     #[inline]
-    pub fn time_zone(&self) -> Option<&str> {
-        self.zoned.as_ref().map(|(zone, _)| &**zone)
+    pub fn time_settings(&self) -> Option<(&str, DateOrder)> {
+        self.zoned.as_ref().map(|((zone, order), _)| (&**zone, *order))
     }
 
-    /// The same statement, with literals that keep their meaning in another time zone.
+    /// The same statement, with literals that keep their meaning under another time zone or `DateStyle`.
     pub fn with_offsets(&self) -> Prepared {
         let query = self.zoned.as_ref().map_or(&self.query, |(_, query)| query).clone();
         Prepared { query, zoned: None, ..self.clone() }

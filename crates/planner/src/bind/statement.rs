@@ -84,7 +84,7 @@ pub struct Planned {
     zoned_literals: Vec<ZonedLiteral>,
 }
 
-/// A string that is read in a time zone.
+/// A string that is read in a time zone, or by a `DateStyle`.
 struct ZonedLiteral {
     /// With its quotes.
     span: Range<usize>,
@@ -325,6 +325,10 @@ fn zoned_literals(
         let is_relative = words.any(|it| ["now", "today", "tomorrow", "yesterday"].contains(&it));
         (!is_relative && readings.iter().all(|it| it.2 == *ty)).then_some(())?;
         let cast = Cast::find(Type::UNKNOWN, *ty, Coercion::Explicit)?;
+        let is_plain = matches!(layout, Layout::Builtin(_));
+        if is_plain && matches!(cast.apply_anywhere(&string.as_str().into()), Ok(Some(_))) {
+            return None;
+        }
         let span = span_of_string(text, *at, string)?;
         Some(ZonedLiteral { span, string: string.as_str().into(), cast, layout })
     });
@@ -335,7 +339,8 @@ fn is_zoned(layout: &Layout) -> bool {
     match layout {
         Layout::Builtin(ty) => {
             let scalar = ty.element().unwrap_or(*ty).base();
-            [Type::TIMESTAMPTZ, Type::TIMETZ].contains(&scalar.subtype().unwrap_or(scalar))
+            [Type::TIMESTAMPTZ, Type::TIMETZ, Type::TIMESTAMP, Type::DATE]
+                .contains(&scalar.subtype().unwrap_or(scalar))
         }
         Layout::Enum(..) => false,
         Layout::Row(_, fields) => fields.iter().any(is_zoned),

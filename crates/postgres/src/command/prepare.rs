@@ -111,7 +111,7 @@ pub async fn analyze(
     match statement {
         Statement::Query(query) => {
             let mut prepared = prepare(pipeline, query, &parsed.parameters).await?;
-            if prepared.time_zone().is_some()
+            if prepared.time_settings().is_some()
                 && pipeline.batch.settings_use(&pipeline.session).may_change
             {
                 pipeline.run_batch(Then::Continue).await?;

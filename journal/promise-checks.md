@@ -673,7 +673,9 @@ The rig now has clients that ask other nodes for `shardline_outcome`, idle in a 
 | Not judged | 106, and all that the rig does not try. No case of an earlier bug was run, and the tests that have changed were not read |
 
 - **34.** After a kill with an empty disk, a payment into an escrow row waited 3.7 s, against a control of 0.65 s. Three of the six nodes had just been failed over as slow, two of them before any fault.
-  The ledger then waited 10.5 s, and the cluster took about 70 s to be whole. With seed 51601 the same act cost the payers 0.24 s. It was not traced.
+  The ledger then waited 10.5 s, and the cluster took about 70 s to be whole. With seed 51601 the same act cost the payers 0.24 s.
+  The record shows that this payment began 0.86 s before the kill, and spanned two stalls of 1.9 s each. Each held about ten whole payments of any kind, mostly of the same payers, and released them together, while others went on.
+  No block was held. That points to a coordinator's start, as in `start_from_current_catalog`, and not to the escrow row or the empty disk. The logs cannot confirm it, and the cause is unknown.
 - **A control that excuses too much.** With seed 51601, starved nodes were failed over for two minutes after the last act of `everything`. That counts as no fault, so its controls are 2 s for a payment and 12 s for the ledger.
 - **44.** The acts of `splits` were played on six nodes and 32 partitions, beside `feed,transfers,backfill,copy,pages,sequences,constraints`, with `--split-size 100kB` and then `300kB`.
   That load adds rows about as fast as the starved nodes split them, so both runs reached 512 partitions. Four minutes after the last act, 432 and 56 had yet to move; the second was moving about one a second.

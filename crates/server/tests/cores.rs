@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{Client, NoTls};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Cluster, ask, eventually, fail, shardline};
 
@@ -131,4 +132,29 @@ fn an_impossible_number_of_cores_is_refused() {
     for cores in ["0", "257", "many"] {
         assert!(fail(shardline().args(["node", "--cores", cores])).contains("--cores"));
     }
+}
+
+#[test]
+fn a_removal_does_not_wait_for_primaries_to_change_cores() {
+    let cluster = Cluster::start_with(3, &["--partitions", "96", "--", "--cores", "4"]);
+    let mut block = cluster.connect(0);
+    ask(&mut block, "CREATE TABLE t (id bigint PRIMARY KEY)");
+    let staying = "SELECT string_agg(partition::text, ',') FROM shardline_partitions WHERE primary_node <> 'node-2'";
+    let staying = ask(&mut block, staying);
+    let partition = |id: &i64| (xxh3_64(&id.to_le_bytes()) % 96).to_string();
+    let ids = (0..2000).filter(|id| staying.split(',').any(|it| it == partition(id)));
+    let hold = format!("BEGIN; INSERT INTO t SELECT unnest(ARRAY{:?})", Vec::from_iter(ids));
+    assert_eq!(ask(&mut block, &hold), "");
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| cluster.run(&["remove", "--node", "2", "--timeout", "60"]));
+        // A block that idles would be ended.
+        while !removal.is_finished() {
+            assert_eq!(ask(&mut block, "SELECT 1 FROM pg_sleep(0.1)"), "1");
+        }
+    });
+    eventually("a handover waits", || {
+        assert_eq!(ask(&mut block, "SELECT 1"), "1");
+        (0..2).any(|node| cluster.metrics(node).contains("switchover_postponed_for_transaction"))
+    });
+    assert_eq!(ask(&mut block, "COMMIT"), "");
 }

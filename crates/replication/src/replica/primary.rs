@@ -256,7 +256,7 @@ impl Leader {
             Some(follower) if self.has_begun() => {
                 CopyState::Copying { to: follower.peer.node, sent_bytes }
             }
-            None if self.switchover.is_none()
+            None if self.switchover.as_ref().is_none_or(Switchover::only_awaits_handover)
                 && self.is_fully_replicated()
                 && cx.replicated(partition) == self.epoch
                 && self.epoch.peers().all(is_current) =>

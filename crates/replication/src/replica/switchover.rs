@@ -43,6 +43,11 @@ impl Switchover {
         matches!(self.step, Some((_, Phase::Draining { .. })))
     }
 
+    /// Whether its primary merely waits to change shards, which leaves the partition whole and in place.
+    pub(super) fn only_awaits_handover(&self) -> bool {
+        self.ends_term && self.target.is_none() && !self.is_draining()
+    }
+
     /// Ends the step under way. Returns whether there may be more to take.
     pub(super) fn finish_step(&mut self) -> bool {
         self.step = None;

@@ -48,8 +48,11 @@ impl Control<'_> {
     /// The least busy, since a primary pauses, and the system partition last of all.
     fn surplus(&self, role: Role) -> Option<PartitionId> {
         self.dealer.better_shard(self.cx.shard, role)?;
-        let rank =
-            |it: &&Replica| (it.partition != PartitionId::SYSTEM, Reverse(it.load()), it.partition);
+        let rank = |it: &&Replica| {
+            // Loads keep changing, and another primary would begin the wait for transactions anew.
+            let has_waited = self.cx.outgoing == Some(it.partition);
+            (it.partition != PartitionId::SYSTEM, has_waited, Reverse(it.load()), it.partition)
+        };
         self.movable(role).max_by_key(rank).map(|it| it.partition)
     }
 

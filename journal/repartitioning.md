@@ -26,7 +26,7 @@ Single runs on a crowded host, with no payments beside them. Four nodes have one
 
 The profile showed hash lookups first, since a shard interleaved 64 pieces, each with its own table. Hence `execute/turns.rs`.
 
-At 100 million no node passed 2.8 GiB. The statement that failed was charged 858 MiB, probably for messages that the network had long freed. Those no longer count, but that run has not been repeated.
+At 100 million no node passed 2.8 GiB. The statement that failed was charged 858 MiB, probably for messages that the network had long freed. Those no longer count, but that run has not been repeated. At a tenth of its size and memory, 10 million rows into a million groups with 410 MiB a node, it succeeded: in 20 s, with a dev build on a crowded host.
 
 ## Not built
 

@@ -56,5 +56,22 @@ The tests are `a_block_that_has_drawn_beside_another_addition_cannot_search_but_
 In one run of 25 s under faults, the checker found 371 faults of order among 4,775 entries before, and none among 4,462 after.
 A block that adds to a count, inserts and lists now gets `40001` when it first meets another, and queues from then on.
 
+## A place that is read by key
+A ledger may keep its latest place in a second row, and so never search. Its places came out as 0, 2, 1 by id.
+
+| Option | Verdict |
+|---|---|
+| Count every read by key as a search | Each `UPDATE` finds its row so. And a function's additions are noted as it starts, so a payment that draws first and credits last would lose its escrow lock. |
+| **Recognize the four steps in order: add, draw, read by key, store** | The table that is read must also be changed after the draw. An update counts as a read only if its row is used. |
+
+The planner sums a statement up for each of three stages at which it may begin, and the transaction joins those up (`store/src/lookups.rs`). A match is treated as a foreseen search is.
+The first version missed `DO`, whose body is planned only as it runs. An `EXECUTE` counts as the addition or the draw, whichever is next.
+
+A transaction that never reads a value after its draw keeps its escrow lock, and so does one that stores nothing after reading. Each statement pays for one lookup in its summary, whose instructions were not counted.
+But nothing follows the value: one that credits, inserts with a serial id, debits with `RETURNING` and inserts again now queues for the credited row, as in PostgreSQL.
+
+The tests are `a_whole_ledger_that_takes_its_place_by_key_is_in_order`, `a_block_that_has_drawn_beside_another_addition_cannot_take_its_place_by_key`, five more cases that must still share, and the checker's odd tills.
+
 ## What is left
-Those that never search after their draws may still commit in another order than they drew. That includes a ledger that keeps its latest place in a second row, and reads that by key.
+Those that read nothing after their draws may still commit in another order than they drew.
+The four steps are recognized in the order of the text. A deferred trigger counts where it is queued, and a loop's body once.

@@ -11,11 +11,12 @@ use crate::client;
 use crate::history::Outcome;
 use crate::wire::Connection;
 
-pub(crate) const SCHEMA: [&str; 4] = [
+pub(crate) const SCHEMA: [&str; 5] = [
     "CREATE TABLE tills (id bigint PRIMARY KEY, is_open boolean NOT NULL DEFAULT true,
      takings bigint NOT NULL DEFAULT 0)",
     "INSERT INTO tills SELECT generate_series(0, 67)",
     "CREATE TABLE till_entries (till bigint, id bigserial, place bigint, PRIMARY KEY (till, id))",
+    "CREATE TABLE till_heads (till bigint PRIMARY KEY, place bigint)",
     "CREATE FUNCTION enter_in_till(wanted bigint, by_update boolean) RETURNS text LANGUAGE plpgsql AS $$
      DECLARE latest bigint; entry bigint;
      BEGIN
@@ -61,15 +62,22 @@ impl Entry {
         Entry { till: LAST_TILL + 1 + (turn % ADDED_TILLS) as i64, in_block: fastrand::bool() }
     }
 
-    /// Draws its id first, and reads in a later statement.
+    /// Draws its id first, and reads in a later statement: by a search or, for an odd till, by key.
     fn send_addition(self, connection: &mut Connection) -> Result<String, Outcome> {
         let Entry { till, in_block } = self;
         let add = format!("UPDATE tills SET takings = takings + 1 WHERE id = {till}");
         let draw = "SELECT WHERE nextval('till_entries_id_seq') IS NULL";
+        let advance = format!(
+            "WITH head AS (INSERT INTO till_heads VALUES ({till}, 1) \
+             ON CONFLICT (till) DO UPDATE SET place = till_heads.place + 1 RETURNING place)"
+        );
+        let (with, place) = match till % 2 {
+            0 => (String::new(), next_place(till)),
+            _ => (advance, "(SELECT place FROM head)".into()),
+        };
         let enter = format!(
-            "INSERT INTO till_entries VALUES ({till}, currval('till_entries_id_seq'), {}) \
-             RETURNING id || ',' || place",
-            next_place(till)
+            "{with} INSERT INTO till_entries VALUES ({till}, currval('till_entries_id_seq'), {place}) \
+             RETURNING id || ',' || place"
         );
         if !in_block {
             return client::message(connection, &format!("{add}; {draw}; {enter}"));

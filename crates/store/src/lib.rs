@@ -11,6 +11,7 @@
 
 mod batch;
 mod image;
+mod lookups;
 mod mode;
 mod rows;
 mod slots;
@@ -21,6 +22,7 @@ pub use batch::{
     Batch, Change, SlotChange, changes, clock_header, clock_of, is_valid, split_staged,
 };
 pub use image::Image;
+pub use lookups::{LedgerStep, Lookups, PlannedLookups};
 pub use mode::Mode;
 pub use rows::{FIRST_ENGINE_SPACE, Rows, Space, Undo};
 pub use slots::{SLOT_OVERHEAD, Slot, SlotSpace};

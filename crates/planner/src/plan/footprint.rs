@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use shardline_store::LedgerStep;
 use shardline_value::{Type, Value, Volatility};
 
 use super::distribute::first_new_value;
 use super::ledger::LedgerUse;
 use super::locking::Touch;
-use super::{Action, Expr, Op, Operator, Plan, Route, Slot};
+use super::{Action, Expr, Op, Operator, Plan, Route, Slot, Write};
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Oid};
 use crate::plpgsql::Function;
@@ -153,7 +154,7 @@ impl Footprint {
 
     /// Adds a plan whose rows are needed.
     pub fn add_plan(&mut self, database: &Database, plan: &Plan) {
-        self.add_operator(database, plan, false);
+        self.add_operator(database, plan, false, None);
     }
 
     /// Adds a plan whose rows are at most counted, so that it may be deferred.
@@ -225,14 +226,24 @@ impl Footprint {
         });
     }
 
-    fn add_operator(&mut self, database: &Database, plan: &Plan, mut is_sent: bool) {
+    /// `fed` is the update or delete that the plan finds rows for.
+    fn add_operator<'a>(
+        &mut self,
+        database: &Database,
+        plan: &'a Plan,
+        mut is_sent: bool,
+        mut fed: Option<&'a Write>,
+    ) {
         if let Operator::Let(variables) = &plan.operator {
             variables.iter().for_each(|(_, value)| self.add_expr(database, value));
-            return self.add_operator(database, &plan.inputs[0], is_sent);
+            return self.add_operator(database, &plan.inputs[0], is_sent, fed);
         }
         if let Operator::Gather(gather) = &plan.operator {
             self.add_route(&gather.route);
             is_sent = true;
+        }
+        if let Operator::Write(write) = &plan.operator {
+            fed = if write.inserts() { None } else { Some(write) };
         }
         let is_narrowed = matches!(plan.operator, Operator::Join(_)) && plan.inputs.len() > 2;
         let touch = Touch::of(&database.schema, plan);
@@ -240,12 +251,17 @@ impl Footprint {
         self.add_touch(touch);
         for (position, input) in inputs.iter().enumerate() {
             let scattered = self.scatters;
-            self.add_operator(database, input, is_sent);
+            self.add_operator(database, input, is_sent, fed);
             if is_narrowed && position == 1 || super::partial::is_fallback(input) {
                 self.scatters = scattered;
             }
         }
         plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
+        if let Operator::Write(write) = &plan.operator
+            && write.parts().any(|part| part.escrow.is_some())
+        {
+            self.ledger_use.lookups.add_step(LedgerStep::Add);
+        }
         for trigger in plan.operator.triggers() {
             match database.function(trigger) {
                 // Where it goes depends on the rows.
@@ -259,6 +275,8 @@ impl Footprint {
                 let table = &database.schema.tables[&scan.table];
                 if scan.searches(table) {
                     self.ledger_use.add_search(scan.table, false);
+                } else if !fed.is_some_and(|it| it.parts().any(|part| part.table == scan.table)) {
+                    self.ledger_use.lookups.add_step(LedgerStep::LookUp(scan.table.0));
                 }
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
                 self.writes |= scan.locks_explicitly();
@@ -278,6 +296,12 @@ impl Footprint {
                     part.calling_checks(database)
                         .iter()
                         .for_each(|check| self.add_expr(database, check));
+                }
+                for part in write.parts().filter(|it| !it.inserts() || !it.assignments.is_empty()) {
+                    self.ledger_use.lookups.add_step(LedgerStep::Change(part.table.0));
+                    if part.escrow.is_none() && !part.returned.is_empty() {
+                        self.ledger_use.lookups.add_step(LedgerStep::LookUp(part.table.0));
+                    }
                 }
                 (self.writes, self.changes_rows) = (true, true);
                 self.roams |= !is_sent;

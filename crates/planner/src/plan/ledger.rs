@@ -4,6 +4,8 @@
 //! have kept out those who draw later. An escrow lock would not. What is not foreseen here is
 //! caught as it runs, at the price of a retry.
 
+use shardline_store::{LedgerStep, PlannedLookups};
+
 use crate::catalog::Oid;
 
 /// It is built up in the order in which the work is done.
@@ -16,6 +18,7 @@ pub struct LedgerUse {
     pub written: Vec<Oid>,
     /// Each with whether that may come after a draw.
     searched: Vec<(Oid, bool)>,
+    pub lookups: PlannedLookups,
 }
 
 impl LedgerUse {
@@ -29,9 +32,11 @@ impl LedgerUse {
 
     pub(super) fn add_draw(&mut self) {
         self.draws = true;
+        self.lookups.add_step(LedgerStep::Draw);
     }
 
     pub(super) fn add_write(&mut self, table: Oid) {
+        self.lookups.add_step(LedgerStep::Store);
         if !self.written.contains(&table) {
             self.written.push(table);
         }
@@ -47,6 +52,7 @@ impl LedgerUse {
     pub(super) fn add_later(&mut self, later: &LedgerUse) {
         later.written.iter().for_each(|&table| self.add_write(table));
         later.searched.iter().for_each(|&(table, is_late)| self.add_search(table, is_late));
+        self.lookups.add_later(&later.lookups);
         self.draws |= later.draws;
         self.adds |= later.adds;
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
+use shardline_store::LedgerStep;
 use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
@@ -766,6 +767,9 @@ impl<'a> Compiler<'a> {
                     footprint.add_anything();
                     footprint.changes_settings |= unit.is_ok();
                 }
+            }
+            if self.program.executed.iter().any(|it| it.0 == number) {
+                footprint.ledger_use.lookups.add_step(LedgerStep::Dynamic);
             }
         }
         if footprint.writes {

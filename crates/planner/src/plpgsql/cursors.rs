@@ -194,6 +194,7 @@ impl Parser<'_> {
     pub(super) fn dynamic_source(&mut self, ends: &[&str]) -> Result<Source> {
         self.program.is_dynamic = true;
         let text = self.expression(&[ends, &["using"]].concat(), Type::TEXT)?;
+        self.program.executed.push(text);
         Ok(Source::Text { text, arguments: self.using(ends)? })
     }
 

@@ -42,6 +42,7 @@ pub fn parse(routine: &Routine) -> Result<Program> {
         counters: None,
         needs_coordinator: false,
         is_dynamic: false,
+        executed: Vec::new(),
         has_rollback: false,
     };
     let tokens = Tokens::new(&routine.body);

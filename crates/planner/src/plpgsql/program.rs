@@ -21,6 +21,8 @@ pub struct Program {
     pub needs_coordinator: bool,
     /// Whether it uses cursors, or runs SQL that it makes up as it goes.
     pub is_dynamic: bool,
+    /// The fragments that give `EXECUTE` its text.
+    pub executed: Vec<FragmentId>,
     pub has_rollback: bool,
 }
 

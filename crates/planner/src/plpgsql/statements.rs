@@ -392,6 +392,7 @@ impl Parser<'_> {
     fn execute(&mut self) -> Result<Kind> {
         self.program.is_dynamic = true;
         let text = self.expression(&["into", "using"], Type::TEXT)?;
+        self.program.executed.push(text);
         let (mut arguments, mut into, mut is_strict) = (self.using(&["into"])?, None, false);
         if self.tokens.takes("into") {
             is_strict = self.tokens.takes("strict");

@@ -31,6 +31,7 @@ pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
     if function.footprint.needs_session && run.calls.awaits_procedure() {
         run.go_to_session()?;
     }
+    run.plan_statements_draws(&function.footprint);
     run.invoke(function, Vec::new()).await?;
     Ok("DO".into())
 }

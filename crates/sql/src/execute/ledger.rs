@@ -6,7 +6,13 @@ use crate::catalog::{Oid, Sequence, Table};
 use crate::plan::{Footprint, Plan, Scan};
 
 impl Run {
-    /// Before a statement or a function runs.
+    /// Before a statement runs.
+    pub fn plan_statements_draws(&self, footprint: &Footprint) {
+        self.plan_draws(footprint);
+        self.txn.expect_lookups(&footprint.ledger_use.lookups);
+    }
+
+    /// Before a function runs.
     pub fn plan_draws(&self, footprint: &Footprint) {
         let used = &footprint.ledger_use;
         if used.adds {

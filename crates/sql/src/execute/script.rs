@@ -446,7 +446,7 @@ impl Run {
     ) -> Flow<Outcome> {
         let values = take(step.values);
         if let Some(piece) = step.piece {
-            self.plan_draws(&planned.footprint);
+            self.plan_statements_draws(&planned.footprint);
             return Box::pin(self.copy_in(planned, values, piece)).await.map(Outcome::of);
         }
         let may_call = matches!(planned.tag, Tag::Other(_));

@@ -80,7 +80,7 @@ impl Run {
             code => self.admit(code.as_ref(), &planned.needs)?,
         };
         self.note_uses(&planned.needs);
-        self.plan_draws(&planned.footprint);
+        self.plan_statements_draws(&planned.footprint);
         Ok(settled)
     }
 

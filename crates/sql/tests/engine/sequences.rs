@@ -320,6 +320,14 @@ fn a_block_that_is_no_ledger_shares_its_row_to_the_end() {
     for (before, step) in [
         (&payment, "SELECT * FROM entries WHERE account = 1 AND id = 2"),
         (&payment, "SELECT max(n) FROM b"),
+        (&payment, "UPDATE b SET n = n * 2 WHERE id = 1 RETURNING n"),
+        (&payment, &format!("UPDATE b SET n = n * 2 WHERE id = 1; {ENTER}")),
+        (&payment, &format!("SELECT n FROM b WHERE id = 1; {ENTER}")),
+        (&format!("{ADD}; {ADVANCE}"), ENTER),
+        (
+            &format!("DO $$DECLARE p int; BEGIN {ENTER}; {ADVANCE} INTO p; {ADD}; {ENTER}; END$$"),
+            "SELECT 1",
+        ),
         (&format!("{DRAW}; {ADD}"), "SELECT max(id) FROM entries"),
         (&format!("{ADD}; SELECT {PLACE}"), "INSERT INTO entries (account) VALUES (1)"),
     ] {
@@ -338,6 +346,63 @@ fn a_whole_ledger_whose_search_is_not_foreseen_is_run_again() {
         ),
     ] {
         let node = shop_with_ledger();
+        let mut first = submit(&node, &payment.replace("DELAY", "1"));
+        assert!(node.wait_at_most(5 * A_WHILE, &mut first).is_none());
+        ask(&node, &payment.replace("DELAY", "0"));
+        assert_eq!(reply(node.wait(first)).error, None);
+        assert_eq!(ask(&node, PLACES), "0 1 2", "{payment}");
+    }
+}
+
+const ADVANCE: &str = "UPDATE b SET n = n + 1 WHERE id = 1 RETURNING n";
+const ENTER: &str = "INSERT INTO entries (account) VALUES (1)";
+
+#[test]
+fn a_block_that_has_drawn_beside_another_addition_cannot_take_its_place_by_key() {
+    let enter = "INSERT INTO entries VALUES (1, 100, 0, 1)";
+    for step in [
+        format!("{ADVANCE}; {enter}"),
+        format!("WITH h AS ({ADVANCE}) INSERT INTO entries SELECT 1, 100, 0, n FROM h"),
+        format!("SELECT n FROM b WHERE id = 1; {enter}; UPDATE b SET n = 1 WHERE id = 1"),
+        format!("UPDATE b SET n = n + 1 WHERE id = 1; SELECT n FROM b WHERE id = 1; {enter}"),
+        format!("DELETE FROM b WHERE id = 1 RETURNING n; {enter}"),
+        format!(
+            "INSERT INTO b VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = b.n + 1 RETURNING n; {enter}"
+        ),
+    ] {
+        assert!(!survives_overlap(&shop_with_ledger(), &format!("{ADD}; {DRAW}"), &step), "{step}");
+    }
+}
+
+#[test]
+fn a_whole_ledger_that_takes_its_place_by_key_is_in_order() {
+    let body = |add: &str, draw: &str, advance: &str| {
+        format!(
+            "$$DECLARE own int; p int; BEGIN {add}; {draw} INTO own; PERFORM pg_sleep(DELAY);
+             {advance} INTO p; INSERT INTO entries VALUES (1, own, 0, p); END$$"
+        )
+    };
+    let dynamic = |text| format!("EXECUTE $q${text}$q$");
+    for payment in [
+        format!("DO {}", body(ADD, DRAW, ADVANCE)),
+        format!("DO {}", body(&dynamic(ADD), DRAW, ADVANCE)),
+        format!("DO {}", body(ADD, &dynamic(DRAW), ADVANCE)),
+        format!("DO {}", body(ADD, DRAW, &dynamic(ADVANCE))),
+        "CALL post(DELAY)".into(),
+        format!("{ADD}; INSERT INTO entries (account, delay) VALUES (1, DELAY)"),
+    ] {
+        let node = shop_with_ledger();
+        let setup = format!(
+            "DELETE FROM b; INSERT INTO b VALUES (1, 0);
+             CREATE PROCEDURE post(delay int) LANGUAGE plpgsql AS {};
+             CREATE OR REPLACE FUNCTION place() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_sleep(NEW.delay); {ADVANCE} INTO NEW.place; RETURN NEW; END'",
+            body(ADD, DRAW, ADVANCE)
+        );
+        ask(&node, &setup);
+        if payment.starts_with(ADD) {
+            ask(&node, TRIGGER);
+        }
         let mut first = submit(&node, &payment.replace("DELAY", "1"));
         assert!(node.wait_at_most(5 * A_WHILE, &mut first).is_none());
         ask(&node, &payment.replace("DELAY", "0"));

@@ -4,7 +4,8 @@
 //! entry of another that drew later. In PostgreSQL the `UPDATE` keeps them apart. So one that adds,
 //! draws and then searches a table that could hold such numbers must have had its rows to itself since
 //! the draw. If the search is foreseen, it upgrades its escrow locks before it draws. Otherwise it does
-//! so before it answers, and aborts if it has shared one of them.
+//! so before it answers, and aborts if it has shared one of them. The same goes for one that takes its
+//! position from another row, by key; see [`Lookups`].
 //!
 //! For a while afterwards an addition to such a row takes an exclusive lock at once, so that a retry
 //! neither aborts again nor deadlocks with another upgrade.
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Time};
+use shardline_store::{Lookups, PlannedLookups};
 use smallvec::SmallVec;
 
 use crate::ids::{AttemptId, Key};
@@ -96,6 +98,7 @@ pub(super) struct Exclusion {
     /// What it has searched since, and whether one of those takes its numbers from such a sequence.
     searched: Ids,
     has_searched_numbered: Cell<bool>,
+    lookups: RefCell<Lookups>,
     /// How many ops each participant had been given by its last upgrade.
     done: RefCell<FxHashMap<PartitionId, (AttemptId, u32)>>,
 }
@@ -116,6 +119,18 @@ impl Txn {
         // Any spare numbers were taken without an upgrade.
         if !self.progress.exclusion.is_foreseen.replace(true) {
             self.note_observation();
+        }
+    }
+
+    /// Before each statement, but not again for the functions that it calls.
+    #[inline]
+    pub fn expect_lookups(&self, planned: &PlannedLookups) {
+        let Exclusion { lookups, has_searched_numbered, .. } = &self.progress.exclusion;
+        let mut lookups = lookups.borrow_mut();
+        lookups.add_later(planned);
+        if lookups.are_of_ledger() {
+            has_searched_numbered.update(|has| has || self.has_drawn_in_escrow());
+            self.expect_reads_after_draws();
         }
     }
 

@@ -140,7 +140,7 @@ impl<'a> Machine<'a> {
                 else {
                     return Err(has_no_rows().into());
                 };
-                run.plan_draws(&planned.footprint);
+                run.plan_statements_draws(&planned.footprint);
                 let plan = Query::Dynamic(planned);
                 (run.open_portal(&frame, plan, &function.footprint).await?, columns)
             }

@@ -683,5 +683,5 @@ The rig now has clients that ask other nodes for `shardline_outcome`, idle in a 
 - **112.** Payers were told `committed` 79 times and `aborted` 88 times, and the final tables agreed each time. None got NULL.
 - **44 in `everything`.** After a backup and a kill, at a load of about 200, nodes were failed over as slow and two partitions had not moved in 90 s. For 30 s calls ran at an eighth of their rate.
   The ledger waited 22 s, and three reads of `pg_stat_statements` 21 s. It looks like the earlier breaches under starvation, but the new clients, statistics and logs were not ruled out.
-- **105.** The instant fell in a power cut of all nodes, after two clocks had jumped. The manual lets that be refused if the nearest two are named. The error instead listed a span that included it.
+- **105.** The instant fell in a power cut of all nodes, after two clocks had jumped. The manual lets that be refused if the nearest two are named. The error instead listed a span that included it, which [is fixed](bugs/a-refused-restore-lists-its-own-time.md).
 - A mere read of `pg_locks` or `pg_stat_activity` can get 08007 while its node is cut off. That is true, but needless.

@@ -217,20 +217,29 @@ impl Index {
             None => latest.map(|it| Estimate { clock: *it.end(), doubt: None }),
         };
         let is_held = |found: &Estimate| windows.iter().any(|it| it.contains(&found.clock));
+        let refuse_doubt = |doubt: Option<[Moment; 2]>| match doubt {
+            Some([from, to]) => bail!(
+                "{} cannot tell which commits came before that time: a clock had been wrong, and \
+                 it has no node's time from {from} to {to}. Give a time outside those",
+                archive.place
+            ),
+            None => Ok(()),
+        };
+        let unplaced = time.filter(|_| estimate.is_none());
         if let Some(Estimate { clock, doubt }) = estimate.filter(is_held) {
-            if let Some([from, to]) = doubt {
-                bail!(
-                    "{} cannot tell which commits came before that time: a clock had been wrong, and \
-                     it has no node's time from {from} to {to}. Give a time outside those",
-                    archive.place
-                );
-            }
+            refuse_doubt(doubt)?;
             let point = self.point_at(archive, clock).await;
             // If the nodes' clocks are evenly split, some say that it was much earlier.
             let time = time.filter(|asked| *asked <= point.time.plus(2 * PRECISION));
             return Ok(Point { time: time.unwrap_or(point.time), ..point });
         }
         let periods = self.periods(archive).await;
+        if let Some(time) = unplaced
+            && periods.iter().any(|&[from, to]| from < time && time < to)
+        {
+            // Every node was down then, and only a wrong clock has shown that time.
+            refuse_doubt(timeline.known_around(time).await)?;
+        }
         let periods =
             Vec::from_iter(periods.iter().map(|[from, to]| format!("from {from} to {to}")));
         let has = match periods.is_empty() {

@@ -20,6 +20,8 @@ const VOTERS: usize = 7;
 const SKEW: Duration = Duration::from_millis(500);
 /// A time is refused if the commits from so long before it might be missing.
 pub(crate) const PRECISION: Duration = Duration::from_secs(1);
+/// Times are shown rounded to this.
+const SHOWN: Duration = Duration::from_millis(1);
 /// The latest instant is the one most asked for, and is within so many segments of a volume's end.
 const RECENT_SEGMENTS: u64 = 4;
 
@@ -105,6 +107,22 @@ impl<'a> Timeline<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// The last known time before an outage, and the first after it.
+    pub async fn known_around(&self, time: Moment) -> Option<[Moment; 2]> {
+        let inside = |[first, last]: [Sample; 2]| [first.wall.plus(SHOWN), last.wall.minus(SHOWN)];
+        let mut ends = Vec::from_iter(self.volumes.iter().flat_map(|it| inside(it.samples)));
+        ends.sort_by_key(|it| it.distance(time));
+        let nearest = async |is_later: bool| {
+            for &end in ends.iter().filter(|&&it| (it > time) == is_later) {
+                if let Ok(Some(Estimate { doubt: None, .. })) = self.clock_at(end).await {
+                    return Some(end);
+                }
+            }
+            None
+        };
+        Some([nearest(false).await?, nearest(true).await?])
     }
 
     pub async fn time_at(&self, clock: u64) -> Moment {

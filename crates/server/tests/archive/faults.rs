@@ -189,6 +189,27 @@ fn an_instant_in_an_outage_is_not_late_between_two_fast_clocks() {
     mend_a_fast_clock_in_an_outage(3600);
 }
 
+#[test]
+fn a_power_cut_that_a_clock_has_jumped_over_is_refused_with_its_nearest_instants() {
+    let source = start(3);
+    let clock = Clock::of(&source, 2, 0);
+    succeed(&mut archive(&source));
+    clock.set(3600);
+    await_success(&mut check(&source, SystemTime::now() + Duration::from_secs(3)));
+    source.run(&["stop"]);
+    let midway = SystemTime::now() + Duration::from_secs(2);
+    sleep(Duration::from_secs(4));
+    succeed(&mut source.start_command());
+    await_success(&mut check(&source, SystemTime::now() + Duration::from_secs(2)));
+
+    let error = fail(&mut check(&source, midway));
+    let (_, named) = error.split_once("no node's time from ").expect(&error);
+    for nearest in named.split(". ").next().unwrap().split(" to ") {
+        let nearest = humantime::parse_rfc3339_weak(nearest.trim_end_matches("+00")).unwrap();
+        succeed(&mut check(&source, nearest));
+    }
+}
+
 fn put_back(away: &std::path::Path, source: &Cluster) {
     // A write that was under way may have made the directory again.
     _ = std::fs::remove_dir_all(place(source));

@@ -35,7 +35,8 @@ pub struct CopyStatus {
     pub state: CopyState,
     pub bytes: u64,
     pub load: u32,
-    /// On the primary: how far the log is durable, and how far the arbiter knows it to be.
+    /// On the primary: how far the log may be durable, and how far the arbiter knows it to be. The
+    /// first is the log's end, since a client can hear from the backup before the primary does.
     pub durable: Option<RecordId>,
     pub witnessed: Option<RecordId>,
 }

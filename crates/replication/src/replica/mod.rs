@@ -345,7 +345,7 @@ impl Replica {
             state,
             bytes: self.history.as_ref().map_or(0, History::bytes),
             load: self.load(),
-            durable: self.leader.as_ref().map(|leader| leader.durable),
+            durable: self.leader.as_ref().and(self.history.as_ref()).map(History::tip),
             witnessed: self.leader.as_ref().map(|leader| leader.witness.acknowledged),
         })
     }

@@ -1,5 +1,6 @@
 //! Messages that reach a third node as soon as both replicas' disks have their record.
 
+use shardline_replication::Status;
 use shardline_replication::timeouts::FAILOVER;
 use shardline_store::Batch;
 
@@ -64,4 +65,29 @@ fn halves_of_two_epochs_make_no_message() {
     late.iter().for_each(|packet| cluster.deliver(old, packet));
     cluster.step();
     assert_eq!(cluster.processes[third].node.received, []);
+}
+
+/// The receiver may run `cluster wait` before the primary has heard from its backup.
+#[test]
+fn what_has_arrived_directly_is_not_witnessed_until_the_arbiter_knows_of_it() {
+    let (mut cluster, [primary, _, third]) = Cluster::with_roles(RELEASE);
+    let statuses = |of: &Cluster| Vec::from_iter(of.processes.iter().map(|it| it.node.status()));
+    cluster.run(FAILOVER);
+    cluster.append_for(primary, third);
+    let deaf = cluster.processes[primary].node.me().node;
+    let mut late = Vec::new();
+    for _ in 0..2 {
+        for (from, packet) in cluster.take_turns() {
+            match packet.to == deaf {
+                true => late.push((from, packet)),
+                false => cluster.deliver(from, &packet),
+            }
+        }
+    }
+    assert_eq!(cluster.processes[third].node.received.len(), 1);
+    let earlier = statuses(&cluster);
+    assert!(!Status::is_witnessed(&earlier, &earlier));
+    late.iter().for_each(|(from, packet)| cluster.deliver(*from, packet));
+    cluster.run(FAILOVER);
+    assert!(Status::is_witnessed(&earlier, &statuses(&cluster)));
 }

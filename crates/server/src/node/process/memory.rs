@@ -216,7 +216,10 @@ impl MemoryWatch {
 impl<P: Process + Default> Gauge<P> {
     fn of(process: P) -> &'static Gauge<P> {
         let (checks_since_asked, checks_since_big) = (u32::MAX.into(), u32::MAX.into());
-        let gauge = Gauge { process, checks_since_asked, checks_since_big, ..Gauge::default() };
+        // What the process has at its first check is no statement's growth.
+        let settled = u64::MAX.into();
+        let gauge =
+            Gauge { process, settled, checks_since_asked, checks_since_big, ..Gauge::default() };
         Box::leak(Box::new(gauge))
     }
 
@@ -353,6 +356,15 @@ mod tests {
         };
         assert!(calm_if_it_writes_every(30) > CALM_ONCE_GROWN);
         assert!(calm_if_it_writes_every(2) < CALM_CHECKS);
+    }
+
+    #[test]
+    fn what_a_node_starts_with_is_not_taken_for_growth() {
+        let limit = LARGE / 2;
+        let gauge = Gauge::of(Fake { in_use: (limit / 2).into(), ..Fake::default() });
+        assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
+        gauge.tick(limit / 2, 0);
+        assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
     }
 
     #[test]

@@ -106,7 +106,12 @@ impl Retries {
         // Locking would not let it win against an older one. And in a backlog all lose to those: if they
         // locked, they would commit one at a time, and make the rest lose to them and lock in turn.
         self.lost_to_younger += u32::from(!defeat.was_in_the_way);
-        if self.lost_to_younger > CHEAP_RETRIES && defeat.is_overdue {
+        let has_diverged = self.hot_rows == HotRows::SpeculateWithoutEscrow;
+        if has_diverged && defeat.is_overdue && !defeat.was_in_the_way {
+            // Speculation has failed it once already. And these counts start again when its
+            // coordinator moves, so only its age shows how long it has been yielding.
+            self.cheap_retries = 0;
+        } else if self.lost_to_younger > CHEAP_RETRIES && defeat.is_overdue {
             self.cheap_retries = CHEAP_RETRIES;
         } else if defeat.has_speculated {
             self.cheap_retries = CHEAP_SPECULATIONS;
@@ -283,5 +288,23 @@ impl Shared {
         let ready = self.timeout(FAILOVER, self.request_aged(partition, Body::Ready, retries.age));
         retries.regained = matches!(ready.await, Some(Ok(_))).then_some(partition);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_has_diverged_and_is_overdue_stops_yielding_to_younger_ones() {
+        let yields_after = |hot_rows, is_overdue, was_in_the_way| {
+            let mut retries = Retries { hot_rows, ..Retries::new(Age { micros: 0, tie: 0 }) };
+            retries.lose_deadlock(Defeat { has_speculated: true, was_in_the_way, is_overdue });
+            retries.is_cheap_to_retry()
+        };
+        assert!(!yields_after(HotRows::SpeculateWithoutEscrow, true, false));
+        assert!(yields_after(HotRows::SpeculateWithoutEscrow, true, true));
+        assert!(yields_after(HotRows::SpeculateWithoutEscrow, false, false));
+        assert!(yields_after(HotRows::Speculate, true, false));
     }
 }

@@ -242,6 +242,28 @@ fn the_version_rises_only_when_it_is_finalized_and_every_member_is_ready() {
 }
 
 #[test]
+fn a_node_restarts_with_the_epochs_of_partitions_that_have_left_it() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    (3..9).for_each(|rank| cluster.start(rank, USUAL).unwrap());
+    (0..2).for_each(|_| cluster.settle());
+    assert!(cluster.count("replica_retired") > 0);
+    let epochs = |of: &Process| [0, 1, 2, 3].map(|it| of.node.route(PartitionId(it)).number);
+    for rank in 0..9 {
+        let before = epochs(&cluster.processes[rank]);
+        cluster.start_alone(rank, USUAL);
+        assert_eq!(epochs(&cluster.processes[rank]), before);
+    }
+}
+
+#[test]
+fn a_cluster_is_not_whole_while_a_node_lacks_some_of_the_directory() {
+    let cluster = Cluster::of(&[USUAL; 4]);
+    let mut statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    statuses[3].directory_digest = None;
+    assert_eq!(Status::problems(&statuses), ["3 has not caught up with the directory"]);
+}
+
+#[test]
 fn a_newcomer_and_an_old_disk_learn_the_version() {
     let mut cluster = Cluster::of(&[2, 2, 1]);
     cluster.start(2, 2).unwrap();

@@ -65,6 +65,10 @@ impl Ramp {
         let (bytes, since) = std::mem::replace(&mut self.sample, (0, now));
         let (sent, resent) = (f64::from(sent.max(1)), f64::from(resent));
         let loss = resent / sent;
+        if self.background_loss.is_none() {
+            // The first report hardly tests the path, so the growth before it is not built upon.
+            self.rate = self.rate.min(FIRST_RATE);
+        }
         let background = self.background_loss.get_or_insert(loss.min(MOST_FIRST_LOSS));
         let is_congested = resent > STRAY_SEGMENTS + sent * (STRAY_SHARE + 2.0 * *background);
         if self.rate < 1.25 * LEAST_RATE || loss < *background {

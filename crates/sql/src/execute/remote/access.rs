@@ -30,6 +30,8 @@ const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 const MOST_BYTES_A_JOB: usize = 1 << 20;
 /// More would queue on a link ahead of the heartbeats, so these are answered before the next are sent.
 const MOST_BYTES_IN_FLIGHT: usize = 16 << 20;
+/// The replies of thousands would fill this node's network for so long that it seemed to have failed.
+const MOST_CALLS_IN_FLIGHT: usize = 256;
 /// A partition's deferred jobs all go in one message.
 const MOST_BYTES_DEFERRED: usize = 256 << 10;
 /// Every node takes in a change of the catalog at once, and more would make them seem dead.
@@ -366,7 +368,7 @@ impl Run {
             let Place::Partition(partition) = place else { continue };
             let (mut accesses, mut positions) = (accesses.into_iter(), positions.into_iter());
             while let (count @ 1.., bytes) = next_job(accesses.as_slice()) {
-                if in_flight > MOST_BYTES_IN_FLIGHT {
+                if in_flight > MOST_BYTES_IN_FLIGHT || calls.len() >= MOST_CALLS_IN_FLIGHT {
                     replies.extend(self.finish_calls(std::mem::take(&mut calls), Ok(())).await?);
                     in_flight = 0;
                 }

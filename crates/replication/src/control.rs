@@ -248,6 +248,7 @@ impl Control<'_> {
         self.release_vacated();
         limit_backlogs(&mut self.cx, self.replicas);
         busy |= self.even_out();
+        busy |= self.spread_route_news();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
             busy |= self
                 .driver
@@ -258,7 +259,7 @@ impl Control<'_> {
         }
         self.gossip();
         self.warn_of_stall();
-        self.routing.expire(now);
+        self.routing.expire(self.cx.detector.callers_pause(), now);
         self.cx.relays.retain(|_, relay| now < relay.until);
         self.aggregation.tick(&mut self.cx);
         direct::tick(&mut self.cx, self.replicas);
@@ -271,6 +272,8 @@ impl Control<'_> {
             self.in_transit.values().for_each(|it| self.cx.log.keep_also_from(it.redo_point));
         }
         self.summarize_hearing();
+        let nodes = self.cx.cache.present;
+        self.cx.detector.set_cluster_size(nodes);
         let heard_at = |node| self.summaries.heard_at(self.cx.local, node);
         for node in self.cx.detector.tick(now, heard_at) {
             self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });

@@ -483,6 +483,12 @@ impl Replication {
         Vec::from_iter(self.node().common.directory.present()).into_iter()
     }
 
+    /// How many those are.
+    #[inline]
+    pub fn node_count(&self) -> usize {
+        self.local.cache.present
+    }
+
     #[inline]
     pub fn partition_count(&self) -> u32 {
         self.local.routes.len() as u32

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use shardline_replication::Address;
+use shardline_replication::{Address, Time};
 
 use crate::ids::Age;
 use crate::message::Message;
 use crate::state::State;
-use crate::timeouts::TIDY;
+use crate::timeouts::{FEW_NODES, TICK, TIDY};
 
 /// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
 /// stay close without trusting a wall clock, and a jump cannot starve anyone.
@@ -17,6 +17,7 @@ use crate::timeouts::TIDY;
 pub(crate) struct Ages {
     offset: Option<u64>,
     last: u64,
+    may_correct_at: Time,
     /// The latest that any of the node's shards has given to an interactive transaction.
     pub last_of_blocks: Arc<AtomicU64>,
 }
@@ -54,8 +55,12 @@ impl State {
     pub fn compare_ages(&mut self, from: Address, age: Age) {
         self.observe(age);
         let lag = self.age_clock().saturating_sub(age.micros);
-        if (!age.is_dated() || lag > TIDY.as_micros() as u64) && from != self.replication.address()
-        {
+        let lags = lag > TIDY.as_micros() as u64 && self.now() >= self.ages.may_correct_at;
+        if (!age.is_dated() || lags) && from != self.replication.address() {
+            // To a node that is swamped, all seem to lag.
+            if self.replication.node_count() > FEW_NODES {
+                self.ages.may_correct_at = self.now() + TICK;
+            }
             self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
         }
     }

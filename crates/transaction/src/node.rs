@@ -799,7 +799,8 @@ impl State {
                 Some(Event::Rerouted(partition)) => rerouted.push_back(partition),
                 None => {
                     let Some(partition) = rerouted.pop_front() else { return };
-                    self.flow_control.borrow_mut().start_slowly(partition, self.now());
+                    let callers = self.replication.node_count();
+                    self.flow_control.borrow_mut().start_slowly(partition, callers, self.now());
                     self.poll_requests(Some(partition));
                     self.poll_attempts(Some(partition));
                 }

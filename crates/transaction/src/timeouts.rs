@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardline_replication::Replication;
 use shardline_replication::timeouts::REFRESH;
 /// `TIDY` is the period of housekeeping that nobody waits for.
-pub use shardline_replication::timeouts::{FAILOVER, HEARTBEAT as TIDY, TICK};
+pub use shardline_replication::timeouts::{FAILOVER, FEW_NODES, HEARTBEAT as TIDY, TICK};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -57,7 +57,9 @@ pub fn backup_lag(replication: &Replication) -> Duration {
 
 /// How long the leader of a cut keeps commits paused for a node that does not reply.
 pub fn pause_limit(replication: &Replication, usual: Duration, tries: u32) -> Duration {
-    (commit_time(replication).max(3 * usual) * (1 << tries.min(4))).min(FAILOVER / 6)
+    let others = replication.node_count().saturating_sub(FEW_NODES);
+    ((commit_time(replication) + fan_out(others)).max(3 * usual) * (1 << tries.min(4)))
+        .min(FAILOVER / 6)
 }
 
 /// The time that one node may take to get round so many participants, which is added to every wait

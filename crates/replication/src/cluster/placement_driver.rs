@@ -12,7 +12,7 @@ use crate::cluster::holdings::{ADMIT_PERCENT, Holdings, Occupancy};
 use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
-use crate::timeouts::{ABSENCE, REFRESH};
+use crate::timeouts::{ABSENCE, FEW_NODES, REFRESH};
 use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed};
 
 /// How many moves a node takes part in at once.
@@ -22,6 +22,10 @@ const MAX_MOVES_PER_NODE: usize = 4;
 const TURNOVER: Duration = Duration::from_secs(16);
 const FEWEST_PARTITIONS: u32 = 256;
 const BUSY_LOAD: u32 = 100;
+/// In a large cluster, every node finds out each move for itself, with its transactions' locks held. So
+/// under load, swaps that only even out the work come this far apart, or a few at once.
+const SWAP_GAP: Duration = Duration::from_millis(50);
+const SWAPS_AT_ONCE: u32 = 8;
 /// After so many intervals without a report, a node is asked for one, and then counts as down. A
 /// report through a collector can take two.
 const OVERDUE: u32 = 3;
@@ -379,14 +383,24 @@ impl PlacementDriver {
 
     /// Whether a partition may start to move now.
     fn take_turn(&mut self, cx: &Context, partition: PartitionId) -> bool {
-        if self.planned_from.0.get(&partition) < Some(&BUSY_LOAD) {
+        let primary = cx.route(partition).primary.node;
+        let is_unhurried_swap = cx.cache.present > FEW_NODES
+            && self.planned_from.0.values().any(|&load| load >= BUSY_LOAD)
+            && self.goal(partition).primary != primary
+            && self.hosts.contains(&primary)
+            && self.is_up(cx, primary)
+            && self.newcomers(cx, partition).next().is_none();
+        let (gap, most_unused) = if is_unhurried_swap {
+            (SWAP_GAP, SWAPS_AT_ONCE * SWAP_GAP)
+        } else if self.planned_from.0.get(&partition) >= Some(&BUSY_LOAD) {
+            (TURNOVER / FEWEST_PARTITIONS.max(cx.routes.len() as u32), report_interval(cx))
+        } else {
             return true;
-        }
+        };
         let has_come = self.next_turn <= cx.now;
         if has_come {
             // Unused slots carry over from one survey to the next.
-            let unused = (cx.now - self.next_turn).min(report_interval(cx));
-            let gap = TURNOVER / FEWEST_PARTITIONS.max(cx.routes.len() as u32);
+            let unused = (cx.now - self.next_turn).min(most_unused);
             self.next_turn = Time(cx.now.0 - unused.as_micros() as u64) + gap;
         }
         has_come

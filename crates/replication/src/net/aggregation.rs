@@ -11,6 +11,7 @@
 //!
 //! Only the route changes. Messages may be lost or reordered, as on any other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,13 +23,20 @@ use crate::net::health::Health;
 use crate::net::packet::{Addressing, Frame, Kind, encode};
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, FAILOVER, REFRESH};
-use crate::{Destination, LogicalTime, Malformed, NodeId, Peer, Time};
+use crate::{Destination, LogicalTime, Malformed, NodeId, PartitionId, Peer, Time};
 
-/// An aggregator sends at most one packet inwards in this long.
+/// An aggregator sends at most one packet inwards in this long, or in longer if there are more of them.
 const BATCH_DELAY: Duration = Duration::from_micros(700);
 /// With fewer callers for each aggregator than this, an aggregation tree would merge too little to
 /// be worth two hops.
 const CALLERS_PER_AGGREGATOR: usize = 3;
+/// With more than this, an aggregator would be about as busy as the hot node.
+const NODES_PER_AGGREGATOR: usize = 12;
+const MOST_AGGREGATORS: usize = 32;
+
+fn aggregator_count(local: &Local) -> usize {
+    (local.cache.present / NODES_PER_AGGREGATOR).min(MOST_AGGREGATORS).max(local.config.aggregators)
+}
 
 /// Goes before a message of the layer above, on its way through an aggregator.
 #[derive(Deserialize, Serialize)]
@@ -49,6 +57,7 @@ pub(crate) struct Aggregation {
     rate: u32,
     /// This node's own aggregators, while it is hot.
     aggregators: Vec<NodeId>,
+    assigned: Assignment,
     paths: FxHashMap<NodeId, Path>,
     /// As an aggregator: for each hot node, when its next packet may leave, and what waits for
     /// that.
@@ -56,6 +65,8 @@ pub(crate) struct Aggregation {
 }
 
 type Gathered = (Addressing, Vec<u8>);
+/// Each caller's aggregator.
+type Assignment = BTreeMap<NodeId, NodeId>;
 
 #[derive(Clone, Copy)]
 struct Path {
@@ -211,7 +222,8 @@ impl Aggregation {
         let mut next = Time::NEVER;
         for (&to, (due, bodies)) in self.batches.iter_mut().filter(|(_, (_, b))| !b.is_empty()) {
             if *due <= cx.now || cx.outbox.has_packet_for(to) {
-                *due = cx.now + BATCH_DELAY;
+                let (count, least) = (aggregator_count(cx), cx.config.aggregators.max(1));
+                *due = cx.now + BATCH_DELAY * count as u32 / least as u32;
                 for (addressing, body) in bodies.drain(..) {
                     cx.outbox.push_addressed(to, Kind::Aggregated, addressing, |bytes| {
                         bytes.extend_from_slice(&body)
@@ -259,30 +271,67 @@ impl Aggregation {
 
     fn invite(&mut self, cx: &mut Context) {
         // Ranked by a hash, so that the choice is steady and differs between hot nodes. Its own
-        // backups come last, since they have enough to do.
-        let me = cx.me.node;
+        // backups come last, since they have enough to do. So do the system partition's replicas, and
+        // the first √N nodes, which relay to those.
+        let (me, count) = (cx.me.node, aggregator_count(cx));
         let rank =
             |a: NodeId, b: NodeId| fastrand::Rng::with_seed(a.0 ^ b.0.rotate_left(7)).u64(..);
         let led = cx.routes.iter().filter(|epoch| epoch.primary.node == me);
-        let backups: Vec<NodeId> = led.filter_map(|epoch| Some(epoch.backup?.node)).collect();
+        let mut busy: Vec<NodeId> = led.filter_map(|epoch| Some(epoch.backup?.node)).collect();
+        busy.extend(cx.route(PartitionId::SYSTEM).copies().map(|it| it.node));
+        busy.extend(cx.directory.present().take(cx.cache.present.isqrt()));
         let mut others: Vec<NodeId> = cx.directory.members().keys().copied().collect();
         others.retain(|&node| cx.suits(node, &[me]));
-        others.sort_by_key(|&node| (backups.contains(&node), rank(node, me)));
-        others.truncate(2 * cx.config.aggregators);
+        others.sort_by_key(|&node| (busy.contains(&node), rank(node, me)));
+        others.truncate(2 * count);
         others.retain(|&node| !is_unfit(cx, node));
-        others.truncate(cx.config.aggregators);
+        others.truncate(count);
         // If most seem unfit, the trouble is here, and the callers had better stay where they are.
-        if 2 * others.len() < cx.config.aggregators {
+        if 2 * others.len() < count {
             return;
         }
         self.aggregators = others;
 
-        for &caller in self.callers.iter().filter(|caller| !self.aggregators.contains(caller)) {
-            if let Some(&aggregator) =
-                self.aggregators.iter().min_by_key(|&&aggregator| rank(aggregator, caller))
-            {
-                cx.send(caller, &Message::Invitation { aggregator, rate: self.rate });
-            }
+        let calls = |it: &NodeId| self.callers.contains(it) && !self.aggregators.contains(it);
+        let callers = Vec::from_iter(cx.directory.present().filter(calls));
+        self.assigned = assign(&callers, &self.aggregators, &self.assigned);
+        for (&caller, &aggregator) in &self.assigned {
+            cx.send(caller, &Message::Invitation { aggregator, rate: self.rate });
         }
+    }
+}
+
+/// Gives the aggregators equal parts of the callers. As many as can keep the one that they had.
+fn assign(callers: &[NodeId], aggregators: &[NodeId], before: &Assignment) -> Assignment {
+    let most = callers.len().div_ceil(aggregators.len().max(1));
+    let mut parts = BTreeMap::from_iter(aggregators.iter().map(|&it| (it, Vec::new())));
+    let mut others = Vec::new();
+    for &caller in callers {
+        match before.get(&caller).and_then(|it| parts.get_mut(it)) {
+            Some(part) if part.len() < most => part.push(caller),
+            _ => others.push(caller),
+        }
+    }
+    for caller in others {
+        parts.values_mut().min_by_key(|it| it.len()).into_iter().for_each(|it| it.push(caller));
+    }
+    let pairs = parts.iter().flat_map(|(&to, part)| part.iter().map(move |&caller| (caller, to)));
+    pairs.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn aggregators_keep_equal_parts_when_a_third_of_all_nodes_are_lost() {
+        let nodes = |ids: std::ops::Range<u64>| Vec::from_iter(ids.map(NodeId));
+        let before = assign(&nodes(100..136), &nodes(0..6), &Assignment::new());
+        assert_eq!(assign(&nodes(100..136), &nodes(0..6), &before), before);
+        let after = assign(&nodes(112..136), &nodes(2..8), &before);
+        for aggregator in nodes(2..8) {
+            assert_eq!(after.values().filter(|&&it| it == aggregator).count(), 4);
+        }
+        assert!(after.iter().all(|(caller, it)| before[caller] == *it || before[caller].0 < 2));
     }
 }

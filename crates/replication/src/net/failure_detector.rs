@@ -10,11 +10,15 @@ use rustc_hash::FxHashMap;
 use crate::net::echo::{Echo, Echoes, Inquiry};
 use crate::net::health::Health;
 use crate::net::probe_limiter::{MAX_CONCURRENT, ProbeLimiter};
-use crate::timeouts::{ECHO, EXPIRY, FAILURE, HEARTBEAT, LATE, REFRESH, SUSPICION};
+use crate::timeouts::{ECHO, EXPIRY, FAILURE, FEW_NODES, HEARTBEAT, LATE, REFRESH, SUSPICION};
 use crate::{Incarnation, NodeId, Peer, Time};
 
 /// An RTT this long most likely includes a retransmission.
 const RESENT: Duration = Duration::from_millis(150);
+
+/// Every node of a cluster may be waiting for the same late one, whose network their questions alone
+/// would fill. So each asks less often, by this much for every node beyond [`FEW_NODES`].
+const PAUSE_A_NODE: Duration = Duration::from_micros(400);
 
 /// Why a peer is considered failed.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -40,6 +44,8 @@ pub(crate) struct FailureDetector {
     /// Added to every timeout, where many nodes share a machine's CPUs. Looking into each late pong
     /// would make all the next ones late.
     cpu_allowance: Duration,
+    /// See [`PAUSE_A_NODE`]. A node's few partners, who would fail it over, never pause.
+    callers_pause: Duration,
     limiter: ProbeLimiter,
     pub echoes: Echoes,
     /// How many nodes were watched at the last tick only because they were being waited for.
@@ -53,6 +59,8 @@ struct Link {
     watched_since: Time,
     watched_until: Time,
     probed_at: Option<Time>,
+    /// Added to the period of its pings, and so to the silence that it is allowed.
+    pause: Duration,
     ping_at: Time,
     pinged_at: Time,
     /// When the first ping since the last pong was sent.
@@ -85,6 +93,14 @@ impl FailureDetector {
             self.revision += 1;
             Link { watched_since: now, ..Link::default() }
         })
+    }
+
+    pub fn set_cluster_size(&mut self, nodes: usize) {
+        self.callers_pause = PAUSE_A_NODE * nodes.saturating_sub(FEW_NODES) as u32;
+    }
+
+    pub fn callers_pause(&self) -> Duration {
+        self.callers_pause
     }
 
     pub fn revision(&self) -> u64 {
@@ -137,7 +153,15 @@ impl FailureDetector {
     }
 
     pub fn watch(&mut self, node: NodeId, now: Time) {
-        self.link(node, now).watched_until = now + EXPIRY;
+        let link = self.link(node, now);
+        link.watched_until = now + EXPIRY;
+        if !std::mem::take(&mut link.pause).is_zero() {
+            link.ping_at = now;
+            // It has been silent only because it was not asked.
+            if link.awaited_since.is_none() {
+                link.watched_since = now;
+            }
+        }
     }
 
     /// Watches a node for as long as it is asked about, subject to the rate limit. When many are
@@ -180,6 +204,9 @@ impl FailureDetector {
                 if link.awaited_since.is_some() { EXPIRY } else { REFRESH + link.extra_delay };
             now < link.watched_until || link.probed_at.is_some_and(|at| now - at < span)
         });
+        for link in self.links.values_mut() {
+            link.pause = if now < link.watched_until { Duration::ZERO } else { self.callers_pause };
+        }
         self.ask_for_echoes(now);
         self.probes = self.links.values().filter(|link| link.watched_until <= now).count();
         let heard = self.links.values().filter(|link| link.pong.is_some());
@@ -197,6 +224,7 @@ impl FailureDetector {
         due.map(|(&node, link)| {
             let redialling = link.broken.is_some_and(|(since, _)| now - since < REFRESH);
             let after = if now < link.watched_until { now } else { now + link.extra_delay / 2 };
+            let after = after + link.pause;
             link.ping_at = if redialling { now } else { Time((after.0 / beat + 1) * beat) };
             link.pinged_at = now;
             link.awaited_since.get_or_insert(now);
@@ -324,7 +352,7 @@ impl FailureDetector {
             (link.disk_stalled, Failure::DiskStalled),
             (
                 link.silence(now).min(now - since)
-                    > FAILURE + link.extra_delay + self.cpu_allowance,
+                    > FAILURE + link.extra_delay + link.pause + self.cpu_allowance,
                 Failure::Silent,
             ),
             (
@@ -357,7 +385,8 @@ impl FailureDetector {
         self.links.get(&node).is_some_and(|link| {
             link.broken.is_some()
                 || self.is_mute(node)
-                || link.silence(now) > SUSPICION + link.extra_delay + self.cpu_allowance
+                || link.silence(now)
+                    > SUSPICION + link.extra_delay + link.pause + self.cpu_allowance
         })
     }
 
@@ -408,8 +437,10 @@ impl FailureDetector {
 }
 
 impl Link {
+    /// When to ask for echoes.
     fn late_at(&self, cpu_allowance: Duration) -> Option<Time> {
-        self.awaited_since.map(|since| since + LATE + 2 * self.rtt + cpu_allowance)
+        let since = self.awaited_since.filter(|_| self.pause.is_zero())?;
+        Some(since + LATE + 2 * self.rtt + cpu_allowance)
     }
 
     fn silence(&self, now: Time) -> Duration {

@@ -11,5 +11,6 @@ pub(crate) mod packet;
 pub(crate) mod probe_limiter;
 mod ramp;
 pub(crate) mod relay;
+mod route_news;
 pub(crate) mod routing;
 pub(crate) mod throttle;

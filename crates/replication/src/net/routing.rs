@@ -11,6 +11,7 @@ use crate::control::Control;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
 use crate::net::packet::{Addressing, Kind, encode};
+use crate::net::route_news::RouteNews;
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT, REFRESH, TICK};
 use crate::{Destination, Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication, Time};
@@ -27,6 +28,7 @@ pub(crate) struct Routing {
     loss_suspected_until: FxHashMap<NodeId, Time>,
     /// How often each node has connected.
     pub connections: FxHashMap<NodeId, u64>,
+    pub(super) news: RouteNews,
 }
 
 impl Routing {
@@ -40,9 +42,9 @@ impl Routing {
             || local.relays.contains_key(&node)
     }
 
-    pub fn expire(&mut self, now: Time) {
+    pub fn expire(&mut self, callers_pause: Duration, now: Time) {
         self.asked_at.retain(|_, at| now - *at < EXPIRY);
-        self.askers.retain(|_, (_, at)| now - *at < REFRESH);
+        self.askers.retain(|_, (_, at)| now - *at < REFRESH + callers_pause);
         self.loss_suspected_until.retain(|_, until| now < *until);
     }
 }
@@ -264,6 +266,7 @@ impl Control<'_> {
             None if now - since < REFRESH => return,
             None => REFRESH,
         };
+        let pause = pause.max(self.cx.detector.callers_pause());
         if now - asked_at < pause + self.cx.detector.extra_delay(first_hop(&self.cx, partition)) {
             return;
         }

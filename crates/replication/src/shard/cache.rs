@@ -15,6 +15,8 @@ use crate::{EpochNumber, Incarnation, NodeId, Time};
 pub(crate) struct NodeCache {
     /// Each member, with its incarnation unless it has left.
     pub members: FxHashMap<NodeId, Option<Incarnation>>,
+    /// How many have not.
+    pub present: usize,
     /// For each partition, the latest epoch that is fully replicated.
     pub replicated: Vec<EpochNumber>,
     pub founding_partitions: u32,
@@ -41,7 +43,9 @@ impl NodeCache {
         }
         for member in &new.members {
             let incarnation = member.is_present().then_some(member.incarnation);
-            self.members.insert(member.profile.id(), incarnation);
+            let before = self.members.insert(member.profile.id(), incarnation).flatten();
+            self.present += usize::from(incarnation.is_some());
+            self.present -= usize::from(before.is_some());
         }
         for (partition, epoch) in &new.replicated {
             match self.replicated.get_mut(partition.index()) {

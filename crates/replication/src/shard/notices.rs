@@ -185,6 +185,12 @@ impl Control<'_> {
         }
         self.answer_askers(partition);
         if epoch.primary != known.primary {
+            if epoch.primary == self.cx.me
+                && !epoch.has_copy_on(known.primary.node)
+                && self.is_own(partition)
+            {
+                self.note_takeover(partition);
+            }
             self.aggregation.on_primary_change(&self.cx, known.primary.node, epoch.primary.node);
             self.routing.suspect_loss(epoch.primary.node, self.cx.now + 2 * LATE);
             self.cx.events.push_back(Event::Rerouted(partition));

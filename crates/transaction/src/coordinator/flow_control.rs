@@ -7,7 +7,8 @@
 //!
 //! A transaction that finds the window full gives up its locks and waits here, oldest first. If too
 //! many have waited too long, newcomers are refused. A new primary starts with a window too, since
-//! all that its failover has held up comes at once.
+//! all that its failover has held up comes at once. Among hundreds of nodes every partition does:
+//! they could send it seconds of work before its first reply was late.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -24,7 +25,13 @@ use crate::timeouts::{FAILOVER, POLL, TIDY};
 const LATE_REPLIES: u32 = 8;
 /// Every reply is late to a node whose own path is slow, and it must not starve for that.
 const LEAST_WINDOW: usize = 16;
+/// What all nodes together may have in flight to a partition at first, if that is less.
+const ALL_FIRST_WINDOWS: usize = 2048;
 const LONG_QUEUE: usize = 128;
+
+fn first_window(callers: usize) -> usize {
+    (ALL_FIRST_WINDOWS / callers.max(1)).clamp(1, LEAST_WINDOW)
+}
 
 #[derive(Default)]
 pub(crate) struct FlowControl(FxHashMap<PartitionId, Flow>);
@@ -60,9 +67,13 @@ impl Flow {
 
 impl FlowControl {
     /// Whether an attempt may send a partition its first work.
-    pub fn admits(&mut self, partition: PartitionId, age: Age, now: Time) -> bool {
+    pub fn admits(&mut self, partition: PartitionId, callers: usize, age: Age, now: Time) -> bool {
+        if callers * LEAST_WINDOW > ALL_FIRST_WINDOWS {
+            self.0.entry(partition).or_default().window.get_or_insert(first_window(callers));
+        }
         let Some(flow) = self.0.get_mut(&partition) else { return true };
         let Some(window) = flow.window else { return true };
+        let window = window.max(first_window(callers));
         let has_room = flow.waiting.is_empty() && flow.in_flight.len() < window;
         match has_room {
             true => flow.in_flight.push((age, now)),
@@ -71,9 +82,9 @@ impl FlowControl {
         has_room
     }
 
-    pub fn start_slowly(&mut self, partition: PartitionId, now: Time) {
+    pub fn start_slowly(&mut self, partition: PartitionId, callers: usize, now: Time) {
         let flow = self.0.entry(partition).or_default();
-        (flow.window, flow.needed_at) = (Some(LEAST_WINDOW), now);
+        (flow.window, flow.needed_at) = (Some(first_window(callers)), now);
     }
 
     pub fn on_reply(&mut self, partition: PartitionId, age: Age, is_late: bool, now: Time) {
@@ -87,7 +98,7 @@ impl FlowControl {
         flow.late_at = if is_late { now } else { flow.late_at };
         if is_late && count >= LATE_REPLIES && now - since >= POLL {
             flow.window =
-                Some(flow.window.map_or(LEAST_WINDOW, |it| (it * 2 / 3).max(LEAST_WINDOW)));
+                Some(flow.window.map_or(LEAST_WINDOW, |it| (it * 2 / 3).max(it.min(LEAST_WINDOW))));
             (flow.streak, flow.resized_at, flow.needed_at) = (None, now, now);
         } else if !is_late && !flow.waiting.is_empty() && now - flow.resized_at >= POLL {
             (flow.window, flow.resized_at) = (flow.window.map(|it| it + 1 + it / 4), now);
@@ -102,6 +113,7 @@ impl FlowControl {
             flow.in_flight.retain(|&(_, since)| now - since < limit);
             flow.admit_waiters(now);
             !flow.waiting.is_empty()
+                || flow.window < Some(LEAST_WINDOW) && !flow.in_flight.is_empty()
                 || now - flow.late_at < TIDY
                 || flow.window.is_some() && now - flow.needed_at < FAILOVER
         });

@@ -281,6 +281,9 @@ impl Attempt {
             None => finish,
         };
         let omits_read_set = participant.omits_read_set && participant.is_ready;
+        // A share's holder has few callers.
+        let is_in_share = matches!(ops.first(), Some(Op::InShare(_)));
+        let callers = if is_in_share { 1 } else { node.node_count() };
         let work =
             Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set };
         let flow_control = flow_control.as_ref().filter(|_| step == 0);
@@ -288,7 +291,9 @@ impl Attempt {
             Some(_) => participant.bounced.is_some() || !participant.later.is_empty(),
             None => self.tries.is_none() && step > 0 && participant.answered == 0,
         };
-        if flow_control.is_some_and(|it| !it.borrow_mut().admits(partition, age, node.now())) {
+        if flow_control
+            .is_some_and(|it| !it.borrow_mut().admits(partition, callers, age, node.now()))
+        {
             participant.is_held_back = true;
             node.send(
                 node.address(),

@@ -13,6 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
     Address, ClusterVersion, Destination, EpochNumber, Incarnation, NodeId, PartitionId,
@@ -88,6 +89,7 @@ pub(super) struct Exchange {
     poller: Poller,
     pairing: Option<Pairing>,
     topology: Topology,
+    silences: Silences,
     /// Each with the ticket of this shard's own that will do for it.
     askers: VecDeque<(u64, Asker)>,
     /// The last of those that is for another node.
@@ -110,6 +112,34 @@ struct Topology {
     nodes: u32,
     asks_first_shard: bool,
     relays: Vec<NodeId>,
+}
+
+/// Which relays owe an answer. The next makes up for one that is gone, so no probe would find that out.
+#[derive(Default)]
+struct Silences {
+    /// When each was first and last asked since it answered.
+    asked: FxHashMap<NodeId, (Time, Time)>,
+    any_answered_at: Time,
+}
+
+impl Silences {
+    fn on_request(&mut self, relay: NodeId, now: Time) {
+        self.asked.entry(relay).or_insert((now, now)).1 = now;
+    }
+
+    fn on_answer(&mut self, from: NodeId, now: Time) {
+        if !self.asked.is_empty() && self.asked.remove(&from).is_some() {
+            self.any_answered_at = now;
+        }
+    }
+
+    /// Whether it is far behind another, and has been tried lately.
+    fn passes_over(&self, relay: NodeId, now: Time) -> bool {
+        let asked = self.asked.get(&relay);
+        asked.is_some_and(|&(first, last)| {
+            self.any_answered_at - first > POLL && now - last < FAILOVER
+        })
+    }
 }
 
 impl Topology {
@@ -192,7 +222,11 @@ impl State {
                 || overdue_for > Some(RELAY_PATIENCE);
             let start = (me.0.wrapping_add(ticket) % relays.len() as u64) as usize;
             let mut in_turn = relays[start..].iter().chain(&relays[..start]).copied();
-            let relay = in_turn.find(|&it| !is_direct && !replication.is_unreachable(it));
+            let (silences, now) = (&mut exchange.silences, replication.now());
+            let relay = in_turn.find(|&it| {
+                !is_direct && !replication.is_unreachable(it) && !silences.passes_over(it, now)
+            });
+            relay.into_iter().for_each(|it| silences.on_request(it, now));
             if let Some(relay) = relay.filter(|_| overdue_for >= Some(POLL)) {
                 replication.probe(relay);
             }
@@ -242,6 +276,7 @@ impl State {
             }
             TicketMessage::AskRelay => self.relay(asker),
             TicketMessage::Answer(to, answer) => {
+                self.feed.exchange.silences.on_answer(from.peer.node, self.replication.now());
                 if to == self.replication.me().incarnation && ticket < self.clock.tickets.next() {
                     self.on_answer_to(ticket, answer);
                 }

@@ -10,7 +10,7 @@ use shardline_replication::{Address, ClusterVersion, Destination, NodeId, Partit
 use super::members::Roster;
 use super::{Attendance, CutId, CutMessage, Pins, Scope, Stamp};
 use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, POLL, TICK, TIDY, pause_limit};
+use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TICK, TIDY, fan_out, pause_limit};
 
 /// What is missing from a cut may spoil it later, when its reader can no longer start again unseen.
 /// So a slow node gets this many more chances, and a partition that is being moved this many.
@@ -18,6 +18,7 @@ const TRIES_FOR_NODES: u32 = 2;
 const TRIES_FOR_PARTITIONS: u32 = 6;
 /// After so many its reader may be gone. If not, it asks again.
 const MOST_TRIES: u32 = 10;
+const CUT_PERIOD_IN_FAN_OUTS: u32 = 7;
 
 #[derive(Default)]
 pub(crate) struct Leader {
@@ -279,6 +280,9 @@ impl Shared {
             let rest = self.state().cuts.leader.rest_after(paused_for, &scope);
             // Readers that have had to wait for a failure are not to wait as long again after it.
             let next = began + paused_for + if is_usable { rest } else { rest.min(TIDY) };
+            // Each cut takes four packets a node, and this one has its own partitions to serve.
+            let others = self.state().replication.node_count().saturating_sub(FEW_NODES);
+            let next = next.max(began + CUT_PERIOD_IN_FAN_OUTS * fan_out(others));
             let now = self.state().now();
             self.sleep(next - now).await;
         }

@@ -124,12 +124,16 @@ pub fn lone_shards() -> [Node; 2] {
 
 impl Cluster {
     pub fn start() -> Cluster {
+        Cluster::of_size(NODES, PARTITIONS)
+    }
+
+    pub fn of_size(size: usize, partitions: u32) -> Cluster {
         let engine = Rc::<Closures>::default();
-        let nodes = Vec::from_iter((0..NODES).map(|rank| start_node(rank, &engine, Time(0))));
-        for (one, other) in (0..NODES * NODES).map(|pair| (pair / NODES, pair % NODES)) {
+        let nodes = Vec::from_iter((0..size).map(|rank| start_node(rank, &engine, Time(0))));
+        for (one, other) in (0..size * size).map(|pair| (pair / size, pair % size)) {
             nodes[one].on_hello(nodes[other].hello()).unwrap();
         }
-        nodes[0].bootstrap(PARTITIONS).unwrap();
+        nodes[0].bootstrap(partitions).unwrap();
         let (clients, now, in_flight, held, paused, hot, largest_write) = Default::default();
         let (largest_packet, loses_from) = Default::default();
         let mut cluster = Cluster {

@@ -2,7 +2,7 @@
 
 use super::cluster::{Cluster, Pending, Reply, millis, put};
 use crate::PartitionId;
-use crate::timeouts::{FAILOVER, FEW_NODES, POLL};
+use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TICK};
 
 const NODES: usize = FEW_NODES + 4;
 
@@ -34,7 +34,7 @@ fn a_deadlock_is_found_though_all_that_its_waiters_first_sent_is_lost() {
     let (mut cluster, all) = start_deadlock();
     cluster.until(POLL, |it| it.count("deadlock_probe") >= 3);
     (0..NODES).for_each(|rank| cluster.lose_packets_to(rank));
-    cluster.run(POLL / 2);
+    cluster.run(TICK);
     assert_eq!(cluster.count("abort_by_deadlock"), 0);
     cluster.until(FAILOVER / 2, |it| it.count("abort_by_deadlock") > 0);
     all.into_iter().for_each(|it| _ = cluster.wait(FAILOVER, it).unwrap());

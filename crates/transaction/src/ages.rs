@@ -9,7 +9,7 @@ use shardline_replication::{Address, Time};
 use crate::ids::Age;
 use crate::message::Message;
 use crate::state::State;
-use crate::timeouts::{FEW_NODES, TICK, TIDY};
+use crate::timeouts::{TICK, TIDY};
 
 /// Ages run on this node's clock, moved up to the latest age that it has seen. So all nodes
 /// stay close without trusting a wall clock, and a jump cannot starve anyone.
@@ -58,7 +58,7 @@ impl State {
         let lags = lag > TIDY.as_micros() as u64 && self.now() >= self.ages.may_correct_at;
         if (!age.is_dated() || lags) && from != self.replication.address() {
             // To a node that is swamped, all seem to lag.
-            if self.replication.node_count() > FEW_NODES {
+            if self.replication.is_large() {
                 self.ages.may_correct_at = self.now() + TICK;
             }
             self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));

@@ -27,6 +27,9 @@ use crate::{Destination, LogicalTime, Malformed, NodeId, PartitionId, Peer, Time
 
 /// An aggregator sends at most one packet inwards in this long, or in longer if there are more of them.
 const BATCH_DELAY: Duration = Duration::from_micros(700);
+/// While the hot node's network has a queue, it waits for a part of that, so that the queue drains.
+const BATCHES_A_QUEUE: u32 = 3;
+const LONGEST_BATCH_DELAY: Duration = Duration::from_millis(8);
 /// With fewer callers for each aggregator than this, an aggregation tree would merge too little to
 /// be worth two hops.
 const CALLERS_PER_AGGREGATOR: usize = 3;
@@ -62,6 +65,8 @@ pub(crate) struct Aggregation {
     /// As an aggregator: for each hot node, when its next packet may leave, and what waits for
     /// that.
     batches: FxHashMap<NodeId, (Time, Vec<Gathered>)>,
+    /// For each of those, by how much its pongs have lately been late.
+    queues: FxHashMap<NodeId, Duration>,
 }
 
 type Gathered = (Addressing, Vec<u8>);
@@ -223,7 +228,9 @@ impl Aggregation {
         for (&to, (due, bodies)) in self.batches.iter_mut().filter(|(_, (_, b))| !b.is_empty()) {
             if *due <= cx.now || cx.outbox.has_packet_for(to) {
                 let (count, least) = (aggregator_count(cx), cx.config.aggregators.max(1));
-                *due = cx.now + BATCH_DELAY * count as u32 / least as u32;
+                let for_queue = self.queues.get(&to).copied().unwrap_or_default() / BATCHES_A_QUEUE;
+                let usual = BATCH_DELAY * count as u32 / least as u32;
+                *due = cx.now + for_queue.min(LONGEST_BATCH_DELAY).max(usual);
                 for (addressing, body) in bodies.drain(..) {
                     cx.outbox.push_addressed(to, Kind::Aggregated, addressing, |bytes| {
                         bytes.extend_from_slice(&body)
@@ -239,6 +246,12 @@ impl Aggregation {
     pub fn tick(&mut self, cx: &mut Context) {
         self.paths.retain(|_, path| cx.now < path.until);
         self.batches.retain(|_, (due, bodies)| !bodies.is_empty() || cx.now < *due + REFRESH);
+        let kept = 1.0 - (cx.now - cx.ticked_at).div_duration_f32(REFRESH).min(1.0);
+        let queue = |&to: &NodeId| {
+            let before = self.queues.get(&to).copied().unwrap_or_default();
+            (to, cx.detector.rtt(to).saturating_sub(cx.distance(to)).max(before.mul_f32(kept)))
+        };
+        self.queues = self.batches.keys().map(queue).collect();
         for path in self.paths.values().filter(|path| path.is_inward) {
             cx.detector.watch(path.aggregator, cx.now);
         }

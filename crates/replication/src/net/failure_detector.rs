@@ -292,6 +292,11 @@ impl FailureDetector {
         self.links.get(&node).map_or(Duration::ZERO, |link| link.extra_delay)
     }
 
+    /// That of a watched node's last pong.
+    pub fn rtt(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.rtt)
+    }
+
     pub fn was_last_pong_late(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.rtt > LATE + self.cpu_allowance)
     }

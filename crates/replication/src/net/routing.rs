@@ -191,6 +191,13 @@ impl Replication {
             || self.trouble(node, |it| it.is_in_trouble(node, self.local.now))
     }
 
+    /// Whether a partition's primary is still heard from, with no sign that anything was lost.
+    pub fn is_audible(&self, partition: PartitionId) -> bool {
+        let node = self.primary_peer(partition).node;
+        self.local.heard.get(&node).is_some_and(|&(.., at)| self.local.now - at < 2 * HEARTBEAT)
+            && !self.routing.suspects_loss(&self.local, node)
+    }
+
     /// How long to wait for an overdue reply before polling.
     #[inline]
     pub fn retry_delay(&self) -> Duration {

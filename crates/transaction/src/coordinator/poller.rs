@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use shardline_replication::timeouts::SUSPICION;
 use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::timeouts::{FAILOVER, POLL};
@@ -23,7 +24,12 @@ impl Poller {
         let now = replication.now();
         let began_at = *self.began_at.get_or_insert(now);
         let is_suspect = replication.may_have_lost_messages(partition);
-        let is_early = !is_suspect && now - began_at + POLL < replication.retry_delay();
+        // If hundreds asked after a node that is only busy, their questions would keep it so.
+        let is_spared = replication.is_large()
+            && now - began_at < SUSPICION
+            && replication.is_audible(partition);
+        let is_early =
+            is_spared || !is_suspect && now - began_at + POLL < replication.retry_delay();
         let silence = now - self.asked_at.max(began_at);
         let asks = if is_early || !replication.rediscover(partition) {
             self.skipped_at = now;

@@ -398,7 +398,12 @@ impl Txn {
             }
             let review_at = self.with_primary(|primary, _| primary.blocks_until(self.attempt))?;
             // A cycle can also close when a lock changes hands, and then only a later round finds it.
-            let doublings = if round < EAGER_ROUNDS { round.min(2) } else { 4 };
+            let doublings = match round {
+                // Those of all who wait behind a late node's work end at that node.
+                _ if self.shared.state().replication.is_large() => round.min(2) + 2,
+                ..EAGER_ROUNDS => round.min(2),
+                _ => 4,
+            };
             let pause = (TICK * (1 << doublings)).min(review_at - now);
             if let Some(result) = self.wait_ends_within(pause.min(deadline - now)).await {
                 break result.map(|()| true);

@@ -19,6 +19,7 @@ const TRIES_FOR_PARTITIONS: u32 = 6;
 /// After so many its reader may be gone. If not, it asks again.
 const MOST_TRIES: u32 = 10;
 const CUT_PERIOD_IN_FAN_OUTS: u32 = 7;
+const CUT_PERIOD_IN_PAUSES: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Leader {
@@ -283,6 +284,8 @@ impl Shared {
             // Each cut takes four packets a node, and this one has its own partitions to serve.
             let others = self.state().replication.node_count().saturating_sub(FEW_NODES);
             let next = next.max(began + CUT_PERIOD_IN_FAN_OUTS * fan_out(others));
+            // Among many nodes some one is often late, and every pause then runs to its limit.
+            let next = next.max(began + CUT_PERIOD_IN_PAUSES * paused_for * others.min(1) as u32);
             let now = self.state().now();
             self.sleep(next - now).await;
         }

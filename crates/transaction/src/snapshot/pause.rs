@@ -21,6 +21,8 @@ use crate::timeouts::{FAILOVER, GIVE_UP, TIDY};
 pub(crate) struct Member {
     pauses: Vec<Pause>,
     writers: Vec<Waker>,
+    /// How often those have been woken.
+    wakings: u64,
     held: FxHashMap<CutId, Held>,
     pub moves_held_until: Time,
     /// Of nodes that have lately given up their last partitions, each with when it came.
@@ -198,6 +200,7 @@ impl State {
     ) -> Option<Pause> {
         self.cuts.watch.note_cut(self.replication.now());
         let member = &mut self.cuts.member;
+        member.wakings += 1;
         member.writers.drain(..).for_each(Waker::wake);
         let pause = member.pauses.extract_if(.., |it| it.cut == cut).next();
         // A duplicated message could have paused it again, but not with the same stamp.
@@ -327,12 +330,12 @@ impl Shared {
                 pause.until - now
             };
             self.state().replication.count("commit_paused");
-            let mut is_woken = false;
+            // If a stray wake-up ended this wait, it would leave a timer and a waker that make two more.
+            let mut seen = None;
             let woken = self.within(left, |state, waker| {
-                if !is_woken {
-                    state.cuts.member.writers.push(waker.clone());
-                }
-                std::mem::replace(&mut is_woken, true).then_some(())
+                let Member { writers, wakings, .. } = &mut state.cuts.member;
+                writers.extend(seen.is_none().then(|| waker.clone()));
+                (*seen.get_or_insert(*wakings) != *wakings).then_some(())
             });
             woken.await;
         }

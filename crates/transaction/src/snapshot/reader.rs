@@ -340,7 +340,12 @@ impl Txn {
                 // Placement keeps primaries on healthy machines.
                 let all = (0..replication.partition_count()).map(PartitionId);
                 let mut primaries = all.map(|it| replication.primary_of(it));
-                let sound = primaries.find(|&it| !replication.is_suspect(it.node));
+                // Many nodes' passing doubts would give them many leaders, each of which pauses all.
+                let is_patient = replication.is_large() && waited < GIVE_UP / 4;
+                let sound = primaries.find(|&it| match is_patient {
+                    true => !replication.is_unreachable(it.node),
+                    false => !replication.is_suspect(it.node),
+                });
                 let leader = sound.unwrap_or(replication.address().into());
                 if waited > GIVE_UP {
                     return Err(Abort::Lost(PartitionId::SYSTEM));

@@ -397,7 +397,7 @@ pub fn rereading(text: &str) -> usize {
 }
 
 #[inline(always)]
-fn is_word(byte: u8) -> bool {
+pub(crate) fn is_word(byte: u8) -> bool {
     static TABLE: [bool; 256] = {
         let (mut table, mut at) = ([true; 256], 0);
         while at < 0x80 {

@@ -52,6 +52,8 @@ pub struct SqlEngine(Rc<Caches>);
 #[derive(Default)]
 struct Caches {
     statements: Cache<Statement>,
+    /// See [`parse::Outline::lift`].
+    outlines: Cache<Option<Rc<Query>>>,
     /// Connections that prepare the same statement share its text, which then stays in the CPU cache.
     prepared: Cache<Query>,
     databases: RefCell<Vec<Rc<Database>>>,
@@ -125,6 +127,9 @@ impl SqlEngine {
         if (1..=16).contains(&word.len()) && word.bytes().all(|it| it.is_ascii_alphabetic()) {
             return Ok(vec![guard(|| self.classify(word, &[]))??]);
         }
+        if let Some(query) = guard(|| self.query_by_outline(text))? {
+            return Ok(vec![Statement::Query(query)]);
+        }
         let statements = parse::split(text).map(|text| {
             if let Some(lifted) = parse::lift_literals(text)
                 && let Ok(Statement::Query(query)) = self.classify(&lifted.text, &lifted.types)
@@ -134,6 +139,22 @@ impl SqlEngine {
             self.classify(text, &[])
         });
         guard(|| statements.collect())?
+    }
+
+    fn query_by_outline(&self, text: &str) -> Option<Query> {
+        let outline = parse::Outline::of(text)?;
+        let lift = || {
+            let Some(lifted) = outline.lift() else { return Ok(None) };
+            let Statement::Query(query) = self.classify(&lifted.text, &lifted.types)? else {
+                return Ok(None);
+            };
+            Ok(Some(Rc::new(Query { literals: lifted.values, ..query })))
+        };
+        let shared = self.0.outlines.get_or_make(&outline.key, lift).ok()??;
+        Some(Query {
+            source: shared.source.clone(),
+            literals: outline.into_literals(&shared.literals),
+        })
     }
 
     fn classify(&self, text: &str, types: &[Type]) -> Result<Statement> {

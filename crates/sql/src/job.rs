@@ -3,8 +3,8 @@
 //! A job holds all that is needed to run it. A statement goes as its text and a piece as its plan;
 //! either way the bytes are the key to the receiver's cache, so that a warm node never looks inside.
 //!
-//! The derived code defines the format. Headers, scripts and pieces are also written and read field by
-//! field, which is far quicker, and the tests hold the two together.
+//! The derived code defines the format. Headers, scripts, pieces and calls are also written and read field
+//! by field, which is far quicker, and the tests hold the two together.
 
 use std::borrow::Cow;
 
@@ -91,6 +91,7 @@ pub enum Job<'a> {
 /// The numbers of some variants of [`Job`], and of one of [`Step`].
 pub const SCRIPT: u8 = 0;
 pub const PIECE: u8 = 1;
+pub const CALL: u8 = 2;
 pub const NAMED_PIECE: u8 = 6;
 pub const STATEMENT: u8 = 0;
 
@@ -109,11 +110,16 @@ impl<'a> Header<'a> {
     /// For a job that no other has sent on.
     #[inline(always)]
     pub fn new(context: &'a Context, settings: &'a Settings, modes: TransactionModes) -> Self {
+        Header { modes, ..Header::plain(Cow::Borrowed(context), settings.bytes()) }
+    }
+
+    #[inline(always)]
+    fn plain(context: Cow<'a, Context>, settings: &'a [u8]) -> Self {
         Header {
-            context: Cow::Borrowed(context),
-            settings: settings.bytes(),
+            context,
+            settings,
             acting: None,
-            modes,
+            modes: TransactionModes { read_only: false, may_write_later: false, deferrable: false },
             command: Default::default(),
             is_assumed: false,
             is_nowait: false,
@@ -148,21 +154,21 @@ impl<'a> Header<'a> {
 
     #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (context, settings) = (Cow::Owned(Context::read(reader)?), reader.bytes()?);
-        let acting = reader.optional()?.map(Oid);
+        let mut header = Header::plain(Cow::Owned(Context::read(reader)?), reader.bytes()?);
+        if let Some((&[0, 0, 0, 0, 0, is_assumed @ ..2, 0, 0, 0], rest)) =
+            reader.0.split_first_chunk()
+        {
+            (header.is_assumed, reader.0) = (is_assumed == 1, rest);
+            return Some(header);
+        }
+        header.acting = reader.optional()?.map(Oid);
         let [read_only, may_write_later, deferrable] = reader.flags()?;
-        let (command, [is_assumed, is_nowait]) = (reader.number()?.into(), reader.flags()?);
-        Some(Header {
-            context,
-            settings,
-            acting,
-            modes: TransactionModes { read_only, may_write_later, deferrable },
-            command,
-            is_assumed,
-            is_nowait,
-            open_statement: reader.optional()?,
-            order: reader.optional::<u64>()?.map(CommandId::from),
-        })
+        header.modes = TransactionModes { read_only, may_write_later, deferrable };
+        header.command = reader.number()?.into();
+        [header.is_assumed, header.is_nowait] = reader.flags()?;
+        header.open_statement = reader.optional()?;
+        header.order = reader.optional::<u64>()?.map(CommandId::from);
+        Some(header)
     }
 }
 
@@ -232,12 +238,24 @@ pub fn read_rest_of_piece(
     reader.flags().map(|[must_find_one]| must_find_one)
 }
 
+/// Reads a [`Job::Call`], and appends its arguments.
+pub fn read_call(mut reader: Reader, arguments: &mut Vec<Value>) -> Option<FunctionId> {
+    reader.skip([CALL]).then_some(())?;
+    let function = reader.any()?;
+    reader.values_into(arguments).map(|()| function)
+}
+
 impl Job<'_> {
     /// Appends it to its header.
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Job::Piece { piece, values, must_find_one } => {
                 write_piece(out, (None, piece), values.iter(), *must_find_one)
+            }
+            Job::Call { function, arguments } => {
+                out.push(CALL);
+                out.put_any(function);
+                out.put_values(arguments);
             }
             _ => out.put_any(self),
         }
@@ -330,6 +348,17 @@ mod tests {
             assert_eq!(must_find_one, Some(digest.is_some()));
             assert_eq!(variables, ["a".into(), Value::Null, Value::Int(-9)]);
         }
+    }
+
+    #[test]
+    fn so_is_a_call() {
+        let (function, values) = (Oid(70_000).into(), [Value::Int(-9), "a".into(), Value::Null]);
+        let job = Job::Call { function, arguments: values.to_vec() };
+        let (mut bytes, mut arguments) = (Vec::new(), Vec::new());
+        job.write(&mut bytes);
+        assert_eq!(bytes, encode(&job));
+        assert!(read_call(Reader(&bytes), &mut arguments) == Some(function));
+        assert_eq!(arguments, values);
     }
 
     #[test]

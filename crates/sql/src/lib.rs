@@ -33,7 +33,7 @@ pub use ddl::{
     review_old_tables,
 };
 pub use engine::{Coordinator, SqlEngine};
-pub use execute::{Suspended, Unfetched};
+pub use execute::{Suspended, Unfetched, boxed};
 pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedPages, FeedRelation, FeedRound, FeedStart,

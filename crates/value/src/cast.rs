@@ -92,7 +92,7 @@ impl Cast {
     }
 
     /// What [`Cast::apply`] would give, for a number that stays the same.
-    #[inline]
+    #[inline(always)]
     pub fn short_cut(self, value: &Value) -> Option<Value> {
         match (value, self.to.kind()) {
             (&Value::Int(int), Kind::Int8) if self.from.is_integer() => Some(Value::Int(int)),

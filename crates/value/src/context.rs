@@ -74,7 +74,9 @@ impl Context {
     /// The start time is mixed in, so two transactions collide only if their seeds do and they
     /// began in the same microsecond.
     pub fn random(&self) -> u64 {
-        let draw = self.random.draws.fetch_add(1, Ordering::Relaxed);
+        // Another thread gets a fork, so this needs no locked instruction, which would wait for all stores.
+        let draw = self.random.draws.load(Ordering::Relaxed);
+        self.random.draws.store(draw.wrapping_add(1), Ordering::Relaxed);
         let input = [draw.to_le_bytes(), self.now.to_le_bytes(), self.random.seed.to_le_bytes()];
         xxh3_64_with_seed(input.as_flattened(), self.random.seed)
     }

@@ -48,7 +48,7 @@ const INFINITY: u8 = 5;
 const NAN: u8 = 6;
 
 /// Appends one column of a key. Values share what bytes cannot, so it counts its steps, and may pause.
-#[inline]
+#[inline(always)]
 pub fn encode(value: &Value, key: &mut Vec<u8>) {
     match value {
         Value::Int(int) => encode_int(*int, key),
@@ -120,7 +120,7 @@ fn encode_bytes(bytes: &[u8], key: &mut Vec<u8>) {
     key.push(END);
 }
 
-#[inline]
+#[inline(always)]
 fn encode_int(int: i64, key: &mut Vec<u8>) {
     if (0..=i64::from(LAST_INLINE - ZERO)).contains(&int) {
         return key.push(ZERO + int as u8);

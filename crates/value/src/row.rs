@@ -381,8 +381,11 @@ pub fn add_to_counter(row: &[u8], column: u16, delta: i128) -> Vec<u8> {
     };
     let mut updated = Vec::with_capacity(row.len() + 8);
     updated.extend_from_slice(before);
-    // The lock manager calls this in the middle of a change.
-    unbroken(|| push(&sum.expect("escrow bounds keep a counter in range"), &mut updated));
+    match sum.expect("escrow bounds keep a counter in range") {
+        Value::Int(sum) => push_int(sum, &mut updated),
+        // The lock manager calls this in the middle of a change.
+        sum => unbroken(|| push(&sum, &mut updated)),
+    }
     updated.extend_from_slice(reader.0);
     updated
 }

@@ -76,7 +76,9 @@ impl Value {
     /// Whether it is in the form that a type's values have. Of an array, one element is looked at.
     #[inline(always)]
     pub fn is_of(&self, ty: Type) -> bool {
-        matches!(self, Self::Int(_)) && ty.is_integer() || self.is_of_any(ty)
+        matches!(self, Self::Int(_)) && ty.is_integer()
+            || matches!((self, ty.kind()), (Self::TimestampTz(_), crate::Kind::TimestampTz))
+            || self.is_of_any(ty)
     }
 
     fn is_of_any(&self, ty: Type) -> bool {

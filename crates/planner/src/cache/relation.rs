@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use shardline_value::{Result, Value, key, row};
+use shardline_value::{Result, Type, Value, key, row};
 
 use super::Database;
 use crate::bind;
@@ -24,6 +24,8 @@ pub struct Relation {
     pub table: Table,
     /// The columns in a stored row, in order.
     pub stored: Vec<usize>,
+    /// Each column's, and whether that has been dropped. The columns themselves lie several cache lines apart.
+    types: Vec<(Type, bool)>,
     /// The conditions of `table.checks`. A partition's bound is among them here, without a name.
     pub checks: Vec<Expr>,
     /// Those that call a function, by their positions. They may wait, so `checks` has only `true` for them.
@@ -124,6 +126,9 @@ impl Relation {
                 None => Vec::new(),
             },
             derived,
+            types: Vec::from_iter(
+                table.columns.iter().map(|it| (it.ty, it.presence == Presence::Dropped)),
+            ),
             table: with_bound,
             stored: positions.clone().filter(is_stored).collect(),
             checks,
@@ -218,9 +223,10 @@ impl Relation {
     /// fails, and not every later one that reads the row.
     #[inline]
     fn encode_key(&self, values: &(impl Columns + ?Sized), column: usize, bytes: &mut Vec<u8>) {
-        let (start, ty) = (bytes.len(), self.table.columns[column].ty);
-        key::encode(&values[column], bytes);
-        if !(ty.is_integer() && matches!(values[column], Value::Int(_))) {
+        let (start, ty) = (bytes.len(), self.types[column].0);
+        let value = &values[column];
+        key::encode(value, bytes);
+        if !(ty.is_integer() && matches!(value, Value::Int(_))) {
             let mut encoded = &bytes[start..];
             key::skip(&mut encoded, ty);
             assert!(encoded.is_empty(), "a value of a key is not of its column's type");
@@ -239,9 +245,9 @@ impl Relation {
 
     pub fn append_row(&self, values: &(impl Columns + ?Sized), bytes: &mut Vec<u8>) {
         for &column in &self.stored {
-            match self.table.columns[column].presence {
-                Presence::Dropped => row::push(&Value::Null, bytes),
-                _ => self.encode_value(&values[column], column, bytes),
+            match self.types[column] {
+                (_, true) => row::push(&Value::Null, bytes),
+                (_, false) => self.encode_value(&values[column], column, bytes),
             }
         }
     }
@@ -249,8 +255,7 @@ impl Relation {
     /// As for a key, a value of another type must not outlast its statement.
     #[inline(always)]
     fn encode_value(&self, value: &Value, column: usize, bytes: &mut Vec<u8>) {
-        let ty = self.table.columns[column].ty;
-        assert!(value.is_of(ty), "a value is not of its column's type");
+        assert!(value.is_of(self.types[column].0), "a value is not of its column's type");
         row::push(value, bytes);
     }
 

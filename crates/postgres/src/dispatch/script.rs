@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shardline_sql::{Coordinator, Reply, Script};
+use shardline_sql::{Coordinator, Reply, Script, boxed};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Failure};
 use shardline_value::{DateOrder, Result, SqlError, SqlState};
@@ -175,7 +175,7 @@ impl Dispatch<'_, '_> {
         // It may wait for an advisory lock, which says nothing about its coordinator.
         pass.leave_row();
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
-        Box::pin(run_step(session, watch, job, reply)).await
+        boxed(|| run_step(session, watch, job, reply)).await
     }
 
     pub async fn commit_block(&mut self) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use shardline_fiber::step;
 use shardline_transaction::{Halt, Txn};
-use shardline_value::codec::{Reader, malformed};
+use shardline_value::codec::{Put, Reader, malformed};
 use shardline_value::{Result, SqlError, Value, row};
 
 use super::machine::{Calls, Machine};
@@ -12,7 +12,7 @@ use super::script::ScriptState;
 use super::session::SessionState;
 use super::validate::SchemaView;
 use super::write::WriteState;
-use super::{Flow, Run, Stop};
+use super::{Flow, Run, Stop, boxed};
 use crate::cache::CompiledPiece;
 use crate::feed::Order;
 use crate::job::{self, Header, Job, ScriptJob};
@@ -92,8 +92,10 @@ impl Run {
             let compiled = self.find_piece(&mut job)?;
             let (piece, code) = &*compiled;
             let settled = self.admit(code.as_ref(), &piece.needs)?;
-            let mut variables =
-                code.as_ref().map_or(Vec::new(), |it| self.engine.pool().registers_for(it));
+            let mut variables = match code {
+                Some(code) => self.engine.pool().registers_for(code),
+                None => Vec::new(),
+            };
             let must_find_one = job::read_rest_of_piece(job, &piece.variables, &mut variables)
                 .ok_or_else(malformed)?;
             let rows = (!is_assumed).then_some(&mut reply);
@@ -110,8 +112,15 @@ impl Run {
             if must_find_one && count != 1 {
                 return Err(misjudged());
             }
+        } else if job.0.first() == Some(&job::CALL) {
+            self.check_room_to_hold(self.txn.bytes_held_by_big_transactions())?;
+            let mut arguments = self.engine.pool().registers();
+            let function = job::read_call(job, &mut arguments).ok_or_else(malformed)?;
+            let result = boxed(|| self.call(function, arguments, true)).await?;
+            reply.reserve(64);
+            reply.put_value(&result);
         } else {
-            (reply, has_events) = Box::pin(self.serve_other(job.0, is_assumed)).await?;
+            (reply, has_events) = boxed(|| self.serve_other(job.0, is_assumed)).await?;
         }
         self.wait_for_outbox().await?;
         if self.events.may_have_any() {
@@ -158,17 +167,16 @@ impl Run {
     /// Also says whether events are to follow its answer.
     async fn serve_other(&self, job: &[u8], is_assumed: bool) -> Flow<(Vec<u8>, bool)> {
         let job: Job = job::decode(job)?;
-        if matches!(job, Job::Call { .. } | Job::Accesses { .. }) {
+        let has_events = !matches!(job, Job::Accesses { .. });
+        if !has_events {
             self.check_room_to_hold(self.txn.bytes_held_by_big_transactions())?;
         }
-        let has_events = !matches!(job, Job::Accesses { .. });
         let answer = match job {
-            Job::Script { .. } | Job::Piece { .. } | Job::NamedPiece { .. } => Err(malformed())?,
+            Job::Script { .. } | Job::Piece { .. } | Job::NamedPiece { .. } | Job::Call { .. } => {
+                Err(malformed())?
+            }
             Job::Session(operation) => Box::pin(operation.run(&self.txn)).await?,
             Job::Feed(operation) => Box::pin(operation.run(&self.txn)).await?,
-            Job::Call { function, arguments } => {
-                job::encode(&Box::pin(self.call(function, arguments, true)).await?)
-            }
             Job::Accesses { accesses } => match Box::pin(self.access_here(accesses)).await? {
                 answers if is_assumed && answers.contains(&Answer::Failed) => Err(misjudged())?,
                 _ if is_assumed => Vec::new(),

@@ -196,7 +196,9 @@ impl Txn {
     pub fn relied_on(&self) -> Vec<u32> {
         let definers =
             self.with_attempt(|attempt, _| attempt.schema.definers().clone()).unwrap_or_default();
-        definers.iter().filter_map(|space| space.0.checked_sub(FIRST_DEFINER)).collect()
+        let mut numbers = Vec::with_capacity(definers.len());
+        numbers.extend(definers.iter().filter_map(|space| space.0.checked_sub(FIRST_DEFINER)));
+        numbers
     }
 
     /// For a whole transaction that has all its locks and is about to end. It went by the old

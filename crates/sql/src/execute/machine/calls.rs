@@ -10,7 +10,7 @@ use shardline_value::{Result, Value};
 
 use super::advance::Break;
 use super::commit::Suspended;
-use super::registers::{copy, put_copy};
+use super::registers::{copy, extend, put_copy};
 use super::{Activation, Body, End, Machine};
 use crate::catalog::{Definer, Language, Returns};
 use crate::execute::read::snapshot::Latest;
@@ -95,7 +95,9 @@ impl Run {
         if depth >= DEEPEST {
             shardline_fiber::raise(Failure::Interrupted(Interrupt::StackTooDeep));
         }
-        registers.extend(function.initial_values.iter().skip(registers.len()).map(copy));
+        let given = registers.len();
+        extend(&mut registers, function.code.registers);
+        initialize(&mut registers, &function.code, given);
         let settled = self.begin_call(&function);
         let settled = if self.is_watched() { Settled::NOTHING } else { settled };
         let is_outermost = self.calls.awaits_procedure.take();
@@ -135,11 +137,22 @@ impl Run {
     }
 }
 
+/// Gives their first values to the variables that are not among so many arguments.
+#[inline(always)]
+fn initialize(registers: &mut [Value], code: &Code, arguments: usize) {
+    for (register, value) in code.initial_values.iter().filter(|it| it.0.index() >= arguments) {
+        put_copy(&mut registers[register.index()], value);
+    }
+}
+
 impl Machine<'_> {
     pub(super) fn arguments(&mut self, call: &Call, code: &Code) -> Vec<Value> {
         // They become its registers.
         let (mut values, registers) = (Vec::with_capacity(32), self.frame.registers_mut());
-        values.extend(call.arguments.iter().map(|it| copy(it.read(registers, &code.constants))));
+        extend(&mut values, call.arguments.len());
+        for (value, argument) in values.iter_mut().zip(&call.arguments) {
+            put_copy(value, argument.read(registers, &code.constants));
+        }
         values
     }
 
@@ -168,11 +181,7 @@ impl Machine<'_> {
         for (register, argument) in registers.iter_mut().zip(&call.arguments) {
             put_copy(register, argument.read(own, &code.constants));
         }
-        for (register, value) in &function.code.initial_values {
-            if register.index() >= call.arguments.len() {
-                put_copy(&mut registers[register.index()], value);
-            }
-        }
+        initialize(&mut registers, &function.code, call.arguments.len());
         let settled = match call.is_included && self.call.settled.includes(Settled::AT_START) {
             true => function.code.certain,
             false => run.begin_call(&function),

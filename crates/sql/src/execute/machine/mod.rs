@@ -34,7 +34,7 @@ use self::registers::put_copy;
 use super::validate::Basis;
 use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop, boxed};
 use crate::access::Need;
-use crate::plan::{Gather, Plan};
+use crate::plan::{Gather, Operator, Plan};
 use crate::plpgsql::Function;
 
 pub(super) struct Machine<'a> {
@@ -289,6 +289,14 @@ impl<'a> Machine<'a> {
                     let row = it.first_row(body.plan(fragment), sent, looks_further).await?;
                     let registers = &mut it.frame.registers_mut()[first.range()];
                     registers.iter_mut().zip(row).for_each(|(register, value)| *register = value);
+                    Ok(())
+                })
+            }
+            &Instruction::Perform { fragment, is_count_needed }
+                if let plan @ Plan { operator: Operator::Gather(_), .. } = body.plan(fragment) =>
+            {
+                self.then_next(async move |it| {
+                    it.count = run.perform_now(&it.frame, plan, is_count_needed).await?;
                     Ok(())
                 })
             }

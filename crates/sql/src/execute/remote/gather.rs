@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::access::Privilege;
 use crate::bail;
 use crate::catalog::{BucketWidth, Definer, FunctionId, Table};
-use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, breathe};
+use crate::execute::{Boxed, Flow, Frame, ITEM_STEPS, Run, ShortRow, Sink, Stop, boxed, breathe};
 use crate::job::{self, Header, Job};
 use crate::plan::{
     Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Repartition, Route, Stake,
@@ -67,7 +67,9 @@ impl Run {
                         return self.gather_here(frame, gather, input, sink);
                     }
                     Ok(partition) if gather.top.is_none() => {
-                        return Box::pin(self.gather_one(frame, (gather, input), partition, sink));
+                        return boxed(move || {
+                            self.gather_one(frame, (gather, input), partition, sink)
+                        });
                     }
                     partition => partition.map(|partition| vec![partition]).map_err(Stop::from),
                 }
@@ -315,6 +317,16 @@ impl Run {
         if self.try_to_defer(frame, plan, is_count_needed)? {
             return Ok(1);
         }
+        self.perform_now(frame, plan, is_count_needed).await
+    }
+
+    /// The same, for a plan that could not be deferred.
+    pub async fn perform_now(
+        &self,
+        frame: &Frame<'_>,
+        plan: &Plan,
+        is_count_needed: bool,
+    ) -> Flow<u64> {
         let credit = self.remote_write(frame, plan)?.map(|(gather, _)| &gather.credit);
         let mut count = 0;
         let mut tally = |_: &[Value]| {

@@ -110,9 +110,8 @@ impl UsedObjects {
         }
         let (mut key, settings) = (Vec::with_capacity(256), run.settings());
         let roles = u64::from(run.current_role().0) << 32 | u64::from(run.session_role().0);
-        for word in [self.number, database.number, run.database().number, roles] {
-            key.extend_from_slice(&word.to_le_bytes());
-        }
+        let words = [self.number, database.number, run.database().number, roles];
+        key.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
         key.extend_from_slice(&kind);
         key.extend_from_slice(&[run.modes.read_only.into(), settings.search_path.is_some().into()]);
         settings.search_path.iter().for_each(|path| key.put_bytes(path.as_bytes()));

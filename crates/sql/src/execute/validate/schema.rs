@@ -85,37 +85,41 @@ impl Run {
     /// Has the statement run again if one of these is redefined before it ends.
     #[inline]
     pub fn rely_on<'a>(&self, definers: impl IntoIterator<Item = Definer<'a>>) {
-        let mut new = SmallVec::<[u32; 8]>::new();
+        let mut new = SmallVec::new();
         for number in definers.into_iter().map(Definer::number) {
             if !self.view.relies_on(number) {
                 new.push(number);
             }
         }
         if !new.is_empty() {
-            self.rely_on_numbers(&new);
+            self.rely_on_new(&mut new);
         }
     }
 
     pub(super) fn rely_on_numbers(&self, numbers: &[u32]) {
-        let mut new = SmallVec::<[u32; 16]>::new();
+        let mut new = SmallVec::new();
         for &number in numbers.iter().filter(|&&number| !self.view.relies_on(number)) {
             new.push(number);
         }
+        if !new.is_empty() {
+            self.rely_on_new(&mut new);
+        }
+    }
+
+    fn rely_on_new(&self, new: &mut SmallVec<[u32; 16]>) {
         let mut known = self.view.relied_on.borrow_mut();
         if self.is_away_from_block() && new.contains(&Definer::Anything.number()) {
             new.push(Definer::Unnoted.number());
         }
-        if new.is_empty() {
-            return;
-        } else if !new.is_sorted_by(|one, next| one < next) {
+        if !new.is_sorted_by(|one, next| one < next) {
             new.sort_unstable();
             new.dedup();
         }
-        self.txn.rely_on(&new);
+        self.txn.rely_on(new);
         if known.is_empty() {
-            *known = new;
+            std::mem::swap(&mut *known, new);
         } else {
-            for number in new {
+            for &number in new.iter() {
                 let position = known.partition_point(|&it| it < number);
                 known.insert(position, number);
             }

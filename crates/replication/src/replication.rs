@@ -519,7 +519,7 @@ impl Replication {
         let replica = self.replicas.get_mut(&partition);
         let led = replica.and_then(|replica| replica.leader.as_mut().zip(replica.history.as_mut()));
         let (leader, history) = led.expect("only a primary reads and writes");
-        leader.load.count = leader.load.count.saturating_add(1);
+        leader.load.note_use();
         (leader, history)
     }
 

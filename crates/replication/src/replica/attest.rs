@@ -45,6 +45,9 @@ impl Replication {
 
     /// For a read that its reader will confirm with the backup. The record may have been appended lazily.
     pub fn make_durable(&mut self, partition: PartitionId, seen: Lsn) -> Barrier {
+        if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+            leader.load.note_use();
+        }
         let barrier = Barrier::for_write(seen);
         if !self.has_passed(partition, barrier) {
             self.dirty.push(partition);

@@ -74,10 +74,15 @@ pub(crate) struct Leader {
 #[derive(Default)]
 pub(crate) struct Load {
     pub rate: u32,
-    pub count: u32,
+    count: u32,
 }
 
 impl Load {
+    #[inline]
+    pub fn note_use(&mut self) {
+        self.count = self.count.saturating_add(1);
+    }
+
     pub fn sample(&mut self, over: Duration) {
         let latest = f64::from(std::mem::take(&mut self.count)) / over.as_secs_f64().max(0.001);
         let weight = (over.as_secs_f64() / 3.0).min(1.0);

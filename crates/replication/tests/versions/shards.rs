@@ -150,7 +150,7 @@ fn two_busy_primaries_of_one_shard_are_parted_once() {
             for shard in cluster.processes.iter_mut().flat_map(|it| &mut it.node.shards) {
                 for &id in (0..(STEP * rate).as_secs()).flat_map(|_| &busy) {
                     if shard.replication.term(id).is_some() {
-                        shard.replication.read_index(id, Default::default());
+                        shard.replication.make_durable(id, Default::default());
                     }
                 }
             }

@@ -10,6 +10,7 @@
 //! turns a pinned view back into batches. Nothing here knows of types, or holds a lock.
 
 mod batch;
+mod cache;
 mod image;
 mod lookups;
 mod mode;
@@ -21,6 +22,7 @@ pub mod varint;
 pub use batch::{
     Batch, Change, SlotChange, changes, clock_header, clock_of, is_valid, split_staged,
 };
+pub use cache::prefetch;
 pub use image::Image;
 pub use lookups::{LedgerStep, Lookups, PlannedLookups};
 pub use mode::Mode;

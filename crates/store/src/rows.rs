@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use crate::slots::{SLOT_SPACES, Slots};
-use crate::tree::Prefetcher;
+use crate::tree::{MOST_PREFETCHED, Prefetcher, Warmth};
 use crate::{Batch, Change, Slot, SlotChange, SlotSpace, Tree, changes, clock_of, split_staged};
 
 const FEW_SPACES: usize = 16;
+/// Room for the staged rows that some batches commit, whose slots are reused before they are applied.
+const STAGED_BYTES: usize = 1 << 10;
 
 /// The keyspace of one table or index.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -116,55 +119,54 @@ impl Rows {
     }
 
     pub fn apply(&mut self, batch: &[u8]) {
-        let clock = clock_of(batch);
-        self.clock = self.clock.max(clock);
-        for change in changes(batch) {
-            match change {
-                Change::Slot(slot, change) => self.change_slot(slot, change, clock, Trees::apply),
-                change => self.trees.apply(change),
+        let clock = self.observe(batch);
+        changes(batch).for_each(|change| self.apply_change(change, clock));
+    }
+
+    #[inline]
+    fn apply_change(&mut self, change: Change, clock: u64) {
+        match change {
+            Change::Slot(slot, change) => {
+                change_slot(&mut self.slots, slot, change, clock, |_, staged| {
+                    self.trees.apply_staged(staged)
+                })
             }
+            change => self.trees.apply(change, Warmth::Cold),
         }
     }
 
-    /// Applies batches in order. It first starts loading their rows, so that the cache misses overlap.
-    pub fn apply_all<'a>(&mut self, batches: impl Iterator<Item = &'a [u8]> + Clone) {
-        self.prefetch(batches.clone());
-        batches.for_each(|batch| self.apply(batch));
-    }
-
-    fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
-        let mut rows = Prefetcher::default();
+    /// Applies batches in order. It holds their rows back a few at a time, so that the cache misses overlap.
+    pub fn apply_all<'a>(&mut self, batches: impl Iterator<Item = &'a [u8]>) {
+        let mut room = &mut [0; STAGED_BYTES][..];
+        let mut held = Held::new();
         for batch in batches {
+            let clock = self.observe(batch);
             for change in changes(batch) {
-                // A commit's first row. One that was staged in these same batches is missed.
-                let change = match change {
-                    _ if rows.is_full() => return rows.finish(),
-                    Change::Slot(slot, SlotChange::Commit) => {
-                        changes(split_staged(self.slot(slot).unwrap_or_default()).0).next()
-                    }
-                    change => Some(change),
+                let Change::Slot(slot, change) = change else {
+                    self.trees.apply_soon(change, &mut held);
+                    continue;
                 };
-                if let Some(Change::Put(space, key, _)) = change {
-                    rows.add(self.tree(space), key);
-                }
+                change_slot(&mut self.slots, slot, change, clock, |_, staged| {
+                    if !staged.is_empty() {
+                        self.trees.apply_staged_soon(staged, &mut room, &mut held);
+                    }
+                });
             }
         }
-        rows.finish();
+        self.trees.apply_held(&mut held);
     }
 
     /// Returns the range that it has added to `undo`.
     pub fn apply_with_undo(&mut self, batch: &[u8], undo: &mut Undo) -> Range<usize> {
-        let clock = clock_of(batch);
-        self.clock = self.clock.max(clock);
-        let start = undo.opposites.as_bytes().len();
+        let (clock, start) = (self.observe(batch), undo.opposites.as_bytes().len());
         for change in changes(batch) {
             let Change::Slot(slot, change) = change else {
                 self.trees.apply_with_undo(change, undo);
                 continue;
             };
-            undo.opposites.write_slot(slot, 0, [self.slot(slot).unwrap_or_default()]);
-            self.change_slot(slot, change, clock, |trees, staged| {
-                trees.apply_with_undo(staged, undo)
+            change_slot(&mut self.slots, slot, change, clock, |old, staged| {
+                undo.opposites.write_slot(slot, 0, [old]);
+                changes(staged).for_each(|change| self.trees.apply_with_undo(change, undo));
             });
         }
         start..undo.opposites.as_bytes().len()
@@ -180,34 +182,40 @@ impl Rows {
                 Change::Clear(space) => {
                     self.set_tree(space, cleared.next().expect("a tree for each clear").clone());
                 }
-                Change::Slot(slot, change) => self.change_slot(slot, change, None, Trees::apply),
-                opposite => self.trees.apply(opposite),
+                opposite => self.apply_change(opposite, 0),
             }
         }
     }
 
+    /// Takes up a batch's clock, and returns it for dating its slots.
     #[inline(always)]
-    fn change_slot(
-        &mut self,
-        slot: Slot,
-        change: SlotChange,
-        clock: Option<u64>,
-        mut apply: impl FnMut(&mut Trees, Change),
-    ) {
-        let slots = &mut self.slots[slot.space()];
-        match change {
-            SlotChange::Write { kept, rest } => slots.write(slot.index(), kept, rest, None),
-            SlotChange::Dated { kept, rest } => {
-                slots.write(slot.index(), kept, rest, clock.or(Some(0)))
-            }
-            SlotChange::Commit => {
-                let (staged, _) = split_staged(slots.get(slot.index()));
-                changes(staged).for_each(|change| apply(&mut self.trees, change));
-                slots.write(slot.index(), 0, &[], None);
-            }
-        }
+    fn observe(&mut self, batch: &[u8]) -> u64 {
+        let Some(clock) = clock_of(batch) else { return 0 };
+        self.clock = Some(clock.max(self.clock.unwrap_or(0)));
+        clock
     }
 }
+
+/// `see` is shown the slot's old value, and the batch that the change commits, which may be empty.
+#[inline(always)]
+fn change_slot(
+    slots: &mut [Slots; SLOT_SPACES],
+    slot: Slot,
+    change: SlotChange,
+    clock: u64,
+    see: impl FnOnce(&[u8], &[u8]),
+) {
+    let (new, commits) = match change {
+        SlotChange::Write { kept, rest } => ((kept, rest, None), false),
+        SlotChange::Dated { kept, rest } => ((kept, rest, Some(clock)), false),
+        SlotChange::Commit => ((0, &[][..], None), true),
+    };
+    slots[slot.space()]
+        .write(slot.index(), new, |old| see(old, if commits { split_staged(old).0 } else { &[] }));
+}
+
+/// Changes of rows that have yet to be applied, in order.
+type Held<'a> = ArrayVec<Change<'a>, MOST_PREFETCHED>;
 
 impl Trees {
     #[inline]
@@ -216,9 +224,49 @@ impl Trees {
         self.find(space).map_or(&EMPTY, |index| &self.0[index].1)
     }
 
-    fn apply(&mut self, change: Change) {
+    #[inline(always)]
+    fn apply_soon<'a>(&mut self, change: Change<'a>, held: &mut Held<'a>) {
+        held.push(change);
+        if held.is_full() {
+            self.apply_held(held);
+        }
+    }
+
+    fn apply_staged_soon<'a>(
+        &mut self,
+        staged: &[u8],
+        room: &mut &'a mut [u8],
+        held: &mut Held<'a>,
+    ) {
+        let Some(copy) = room.split_off_mut(..staged.len()) else {
+            self.apply_held(held);
+            return self.apply_staged(staged);
+        };
+        copy.copy_from_slice(staged);
+        changes(copy).for_each(|change| self.apply_soon(change, held));
+    }
+
+    fn apply_held(&mut self, held: &mut Held) {
+        let mut rows = Prefetcher::default();
+        for change in &*held {
+            if let Change::Put(space, key, _) | Change::Delete(space, key) = *change {
+                rows.add(self.get(space), key);
+            }
+        }
+        rows.descend();
+        held.iter().for_each(|&change| self.apply(change, Warmth::Prefetched));
+        held.clear();
+    }
+
+    fn apply_staged(&mut self, staged: &[u8]) {
+        changes(staged).for_each(|change| self.apply(change, Warmth::Cold));
+    }
+
+    fn apply(&mut self, change: Change, warmth: Warmth) {
         match change {
-            Change::Put(space, key, value) => self.edit(space, |tree| tree.put(key, value)),
+            Change::Put(space, key, value) => {
+                self.edit(space, |tree| tree.put_seeing(key, value, warmth, |_| ()))
+            }
             Change::Delete(space, key) => self.edit(space, |tree| tree.remove(key)),
             Change::DeleteBelow(space, key) => self.edit(space, |tree| tree.remove_below(key)),
             Change::Clear(space) => self.edit(space, |tree| *tree = Tree::new()),
@@ -233,7 +281,7 @@ impl Trees {
     fn apply_with_undo(&mut self, change: Change, Undo { opposites, cleared }: &mut Undo) {
         match change {
             Change::Put(space, key, value) => self.edit(space, |tree| {
-                tree.put_seeing(key, value, |old| match old {
+                tree.put_seeing(key, value, Warmth::Cold, |old| match old {
                     Some(old) => opposites.put(space, key, old),
                     None => opposites.delete(space, key),
                 });
@@ -244,11 +292,11 @@ impl Trees {
             Change::Clear(space) | Change::DeleteBelow(space, _) => {
                 cleared.push((opposites.as_bytes().len(), self.get(space).clone()));
                 opposites.clear_space(space);
-                self.apply(change);
+                self.apply(change, Warmth::Cold);
             }
             Change::Swap(one, other) => {
                 opposites.swap_spaces(one, other);
-                self.apply(change);
+                self.apply(change, Warmth::Cold);
             }
             Change::Slot(..) => {}
         }

@@ -4,13 +4,16 @@
 
 use std::fmt;
 
-use triomphe::Arc;
+use triomphe::{Arc, UniqueArc};
 
-/// A filled slot's cell, and its buffer's reference count.
+/// Roughly what a filled slot takes beside its value.
 pub const SLOT_OVERHEAD: usize = 32;
 pub(crate) const SLOT_SPACES: usize = 4;
-const PAGE_CELLS: usize = 32;
-/// The first page's slots keep a buffer of up to this size when they are freed.
+const PAGE_CELLS: usize = 16;
+/// What fits in a cache line, beside a tag and a length.
+const SHORT_BYTES: usize = 62;
+/// So many pages stay when they are empty, and each of their slots keeps a buffer of up to `KEPT_BYTES`.
+const KEPT_PAGES: usize = 2;
 const KEPT_BYTES: usize = 512;
 
 /// One of four independent arrays of slots.
@@ -43,57 +46,77 @@ impl Slot {
 
 #[derive(Clone, Default)]
 pub(crate) struct Slots {
-    /// None for a page with nothing in it. The last is not.
-    pages: Vec<Option<Arc<Page>>>,
+    /// The last has cells.
+    pages: Vec<Page>,
     bytes: usize,
 }
 
 #[derive(Clone, Default)]
 struct Page {
     filled: usize,
-    cells: [Cell; PAGE_CELLS],
+    cells: Option<Arc<[Cell; PAGE_CELLS]>>,
 }
 
-/// It is free if its value is empty.
-#[derive(Clone, Default)]
-struct Cell {
-    buffer: Option<Arc<[u8]>>,
-    len: usize,
+/// A value's length, and its bytes. It is free if its value is empty.
+#[derive(Clone)]
+#[repr(align(64))]
+enum Cell {
+    Short(u8, [u8; SHORT_BYTES]),
+    Long(usize, Arc<[u8]>),
+}
+
+const _: () = assert!(size_of::<Cell>() == 64);
+
+impl Default for Cell {
+    fn default() -> Cell {
+        Cell::Short(0, [0; _])
+    }
 }
 
 impl Cell {
-    #[inline]
-    fn value(&self) -> &[u8] {
-        self.buffer.as_ref().map_or(&[], |buffer| &buffer[..self.len])
-    }
-
-    /// A buffer of up to `slack` bytes stays, however little is in it.
     #[inline(always)]
-    fn write(&mut self, kept: usize, rest: &[u8], date: Option<u64>, slack: usize) {
-        let kept = kept.min(self.len);
-        let date = date.map(u64::to_le_bytes);
-        let len = kept + rest.len() + date.map_or(0, |it| it.len());
-        if len == 0 {
-            self.buffer.take_if(|buffer| buffer.len() > slack);
-        } else if let Some(buffer) = self.buffer.as_mut().and_then(Arc::get_mut)
-            && (len..=slack.max(2 * len)).contains(&buffer.len())
-        {
-            if let Some(date) = date {
-                buffer[len - date.len()..len].copy_from_slice(&date);
-            }
-            buffer[kept..kept + rest.len()].copy_from_slice(rest);
-        } else {
-            self.replace_buffer(kept, rest, date);
+    fn value(&self) -> &[u8] {
+        match self {
+            Cell::Short(len, bytes) => &bytes[..usize::from(*len)],
+            Cell::Long(len, buffer) => &buffer[..*len],
         }
-        self.len = len;
     }
 
-    #[inline(never)]
-    fn replace_buffer(&mut self, kept: usize, rest: &[u8], date: Option<[u8; 8]>) {
-        self.buffer = Some(match (kept, date) {
-            (0, None) => Arc::from(rest),
-            _ => Arc::from([&self.value()[..kept], rest, date.as_slice().as_flattened()].concat()),
-        });
+    /// Gives its value another length, and returns the room after the first `kept` bytes. A buffer of up
+    /// to `slack` bytes stays, however little is in it.
+    #[inline(always)]
+    fn resize(&mut self, kept: usize, len: usize, slack: usize) -> &mut [u8] {
+        let fits = match self {
+            Cell::Short(..) => len <= SHORT_BYTES,
+            Cell::Long(_, it) => (len..=slack.max(2 * len)).contains(&it.len()) && it.is_unique(),
+        };
+        if !fits {
+            self.move_value(kept, len);
+        }
+        match self {
+            Cell::Short(own, bytes) => {
+                *own = len as u8;
+                &mut bytes[kept..len]
+            }
+            Cell::Long(own, buffer) => {
+                *own = len;
+                &mut Arc::get_mut(buffer).expect("it is not shared")[kept..len]
+            }
+        }
+    }
+
+    #[cold]
+    fn move_value(&mut self, kept: usize, len: usize) {
+        let kept = &self.value()[..kept];
+        *self = if len <= SHORT_BYTES {
+            let mut bytes = [0; SHORT_BYTES];
+            bytes[..kept.len()].copy_from_slice(kept);
+            Cell::Short(0, bytes)
+        } else {
+            let mut buffer = UniqueArc::from_iter(std::iter::repeat_n(0, len));
+            buffer[..kept.len()].copy_from_slice(kept);
+            Cell::Long(0, buffer.shareable())
+        };
     }
 }
 
@@ -105,10 +128,8 @@ impl Slots {
     /// Empty if it is free.
     #[inline]
     pub fn get(&self, index: u32) -> &[u8] {
-        match self.pages.get(index as usize / PAGE_CELLS) {
-            Some(Some(page)) => page.cells[index as usize % PAGE_CELLS].value(),
-            _ => &[],
-        }
+        let cells = self.pages.get(index as usize / PAGE_CELLS).and_then(|it| it.cells.as_ref());
+        cells.map_or(&[], |it| it[index as usize % PAGE_CELLS].value())
     }
 
     /// The filled ones, in order.
@@ -117,38 +138,58 @@ impl Slots {
         all.filter(|(_, value)| !value.is_empty())
     }
 
-    /// Replaces all but the first `kept` bytes of a value, by `rest` and then any `date`.
-    #[inline]
-    pub fn write(&mut self, index: u32, kept: usize, rest: &[u8], date: Option<u64>) {
+    /// Shows a value to `see`, and then replaces all but its first `kept` bytes, by `rest` and any `date`.
+    #[inline(always)]
+    pub fn write(
+        &mut self,
+        index: u32,
+        (kept, rest, date): (usize, &[u8], Option<u64>),
+        see: impl FnOnce(&[u8]),
+    ) {
         let number = index as usize / PAGE_CELLS;
-        let page = match self.pages.get_mut(number).and_then(|it| Arc::get_mut(it.as_mut()?)) {
+        let (filled, cells) = match self.pages.get_mut(number).and_then(Page::unshared) {
             Some(page) => page,
             None => own_page(&mut self.pages, number),
         };
-        let cell = &mut page.cells[index as usize % PAGE_CELLS];
-        if cell.len > 0 {
-            (page.filled, self.bytes) = (page.filled - 1, self.bytes - cell.len - SLOT_OVERHEAD);
+        let cell = &mut cells[index as usize % PAGE_CELLS];
+        let old_len = cell.value().len();
+        see(cell.value());
+        let kept = kept.min(old_len);
+        let len = kept + rest.len() + date.map_or(0, |it| size_of_val(&it));
+        let room = cell.resize(kept, len, if number < KEPT_PAGES { KEPT_BYTES } else { 0 });
+        if old_len > 0 {
+            (*filled, self.bytes) = (*filled - 1, self.bytes - old_len - SLOT_OVERHEAD);
         }
-        cell.write(kept, rest, date, if number == 0 { KEPT_BYTES } else { 0 });
-        if cell.len > 0 {
-            (page.filled, self.bytes) = (page.filled + 1, self.bytes + cell.len + SLOT_OVERHEAD);
-        } else if page.filled == 0 && number > 0 {
+        if len > 0 {
+            (*filled, self.bytes) = (*filled + 1, self.bytes + len + SLOT_OVERHEAD);
+            let (for_rest, for_date) = room.split_at_mut(rest.len());
+            date.into_iter().for_each(|it| for_date.copy_from_slice(&it.to_le_bytes()));
+            for_rest.copy_from_slice(rest);
+        } else if *filled == 0 && number >= KEPT_PAGES {
             self.free_page(number);
         }
     }
 
     #[cold]
     fn free_page(&mut self, number: usize) {
-        self.pages[number] = None;
-        while self.pages.pop_if(|page| page.is_none()).is_some() {}
+        self.pages[number].cells = None;
+        while self.pages.pop_if(|page| page.cells.is_none()).is_some() {}
+    }
+}
+
+impl Page {
+    #[inline(always)]
+    fn unshared(&mut self) -> Option<(&mut usize, &mut [Cell; PAGE_CELLS])> {
+        Some((&mut self.filled, Arc::get_mut(self.cells.as_mut()?)?))
     }
 }
 
 /// Makes a page that is missing, or copies one that is pinned.
 #[cold]
-fn own_page(pages: &mut Vec<Option<Arc<Page>>>, number: usize) -> &mut Page {
-    pages.resize(pages.len().max(number + 1), None);
-    Arc::make_mut(pages[number].get_or_insert_default())
+fn own_page(pages: &mut Vec<Page>, number: usize) -> (&mut usize, &mut [Cell; PAGE_CELLS]) {
+    pages.resize_with(pages.len().max(number + 1), Page::default);
+    let Page { filled, cells } = &mut pages[number];
+    (filled, Arc::make_mut(cells.get_or_insert_default()))
 }
 
 impl PartialEq for Slots {

@@ -198,8 +198,37 @@ proptest! {
     }
 
     #[test]
+    fn batches_that_are_applied_together_keep_their_order(
+        records in vec((edits(), 0..4usize, 0..3u32, 0..3u8), 0..40),
+    ) {
+        let mut rows = Rows::default();
+        // Three levels, beside trees of one.
+        let mut deep = Tree::new();
+        (0..400u16).for_each(|key| deep.put(&key.to_be_bytes(), &[0; 1000]));
+        rows.set_tree(Space(1), deep);
+        let (mut together, mut batches) = (rows.clone(), Vec::new());
+        for (mut edits, count, index, kind) in records {
+            edits.truncate(count.pow(3));
+            let edits = batch_of(&edits, &mut BTreeMap::new());
+            let (slot, mut batch) = (Slot::new(SlotSpace(0), index), Batch::new());
+            match kind {
+                0 => batch = Batch::from(edits),
+                _ if rows.slot(slot).is_some() => batch.commit_slot(slot),
+                _ => batch.stage(slot, &edits, &[kind]),
+            }
+            rows.apply(batch.as_bytes());
+            batches.push(batch);
+        }
+        together.apply_all(batches.iter().map(Batch::as_bytes));
+        assert!(together == rows && together.bytes() == rows.bytes());
+    }
+
+    #[test]
     fn slots_are_written_committed_pinned_copied_and_taken_back(
-        steps in vec((0..4u8, prop_oneof![0..3u32, 62..66u32], 0..4u8, 0..30usize, 0..700usize), 0..60),
+        steps in vec(
+            (0..4u8, prop_oneof![0..3u32, 62..66u32], 0..4u8, 0..30usize, prop_oneof![0..70usize, 0..700usize]),
+            0..60,
+        ),
         max_bytes in 0..3000usize,
     ) {
         let (mut rows, mut undo, mut history) = (Rows::default(), Undo::default(), Vec::new());

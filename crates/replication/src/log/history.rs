@@ -16,7 +16,7 @@ use crate::{EpochNumber, Lsn, RecordId};
 
 const LONG_TAIL_BYTES: u64 = 4 << 20;
 /// A follower applies records once it has so many, or so many bytes, so that their cache misses overlap.
-const GROUP_RECORDS: usize = 8;
+const GROUP_RECORDS: usize = 16;
 const GROUP_BYTES: usize = 4 << 10;
 /// The epoch of a pending record, which keeps the tail in order.
 const UNSEQUENCED: EpochNumber = EpochNumber(u64::MAX);

@@ -6,12 +6,15 @@ use arrayvec::ArrayVec;
 use triomphe::Arc;
 
 use super::{MAX_PREFIX, Node, Sibling, search};
+use crate::prefetch;
 
 const MAX_CHILDREN: usize = 62;
 /// A leaf can split in three, and the branch is split only after it has taken them in.
 const CAPACITY: usize = MAX_CHILDREN + 2;
 
+/// In this order, so that the counts of references and of children are next to the separators.
 #[derive(Clone, Default)]
+#[repr(C)]
 pub struct Branch {
     separators: Separators,
     children: ArrayVec<Node, CAPACITY>,
@@ -55,8 +58,22 @@ impl Branch {
     /// The child in which `key` belongs.
     #[inline(always)]
     pub fn route(&self, key: &[u8]) -> usize {
-        search::prefetch::<_, CAPACITY>(&self.separators.heads);
-        search::prefetch::<_, CAPACITY>(&self.children);
+        self.prefetch();
+        self.route_prefetched(key)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(self);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_separators(&self) {
+        prefetch(&self.separators);
+    }
+
+    #[inline(always)]
+    pub fn route_prefetched(&self, key: &[u8]) -> usize {
         self.separators.find(key).map_or_else(|index| index, |index| index + 1)
     }
 

@@ -16,6 +16,7 @@ use std::cmp::Ordering;
 use triomphe::Arc;
 
 use super::{MAX_PREFIX, Node, Sibling, search};
+use crate::cache::prefetch_first;
 use crate::varint;
 
 /// The reference count in front of a page. With it, its size is one that allocators have.
@@ -90,41 +91,46 @@ impl Leaf {
 
     /// For a scan, which will read all the cells, and not in the order in which they lie.
     pub fn warm(&self) {
-        self.0.chunks(512).take(MAX_PAGE.div_ceil(512)).for_each(search::prefetch::<_, 512>);
+        self.0.chunks(512).take(MAX_PAGE.div_ceil(512)).for_each(|it| prefetch_first(it, 512));
     }
 
     /// Slots seldom take more than this, and the header need not be awaited.
     #[inline(always)]
     pub fn prefetch_slots(&self) {
-        search::prefetch::<_, { MAX_PAGE / 8 }>(&self.0);
+        prefetch_first(&self.0, MAX_PAGE / 8);
     }
 
     /// The cell that a write of `key` is likely to replace, or else the room for a new one.
+    #[inline(always)]
     pub fn prefetch_cell(&self, key: &[u8]) {
         let directory = self.directory();
         let cell = match directory.find_by(key, |_| Ordering::Equal) {
             Ok(index) => directory.cell(index),
             Err(_) => field(&self.0, CELLS_START).saturating_sub(TYPICAL_CELL),
         };
-        search::prefetch::<_, { TYPICAL_CELL + 1 }>(&self.0[cell..]);
+        prefetch_first(&self.0[cell..], TYPICAL_CELL + 1);
     }
 
     /// The index of `key`, or else the index that it would get.
     pub fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        self.prefetch_slots();
         self.locate(key).map(|(index, ..)| index)
     }
 
-    /// The same, with where its cell starts and its value.
+    /// The same, with where its cell starts and its value. The slots should have been prefetched.
     #[inline(always)]
     pub fn locate(&self, key: &[u8]) -> Result<(usize, usize, &[u8]), usize> {
-        self.prefetch_slots();
         let (directory, last_seen) = (self.directory(), Cell::new((0, &[][..])));
-        let index = directory.find_by(key, |index| {
-            let cell = directory.cell(index);
-            let (other, value) = read_cell(&self.0[cell..]);
-            last_seen.set((cell, value));
-            other.cmp(key)
-        })?;
+        let index = directory.find_by(
+            key,
+            #[inline(always)]
+            |index| {
+                let cell = directory.cell(index);
+                let (other, value) = read_cell(&self.0[cell..]);
+                last_seen.set((cell, value));
+                other.cmp(key)
+            },
+        )?;
         let (cell, value) = last_seen.get();
         Ok((index, cell, value))
     }
@@ -171,8 +177,11 @@ impl Leaf {
         }
         self.grow(content, Spare::Little);
         let page = self.page_mut();
-        remove_cell(page, index);
-        add_cell(page, index, row);
+        let offset = offset_start(page, index);
+        let cell = close_gap(page, field(page, offset), gap) - cell_size(row);
+        set_field(page, offset, cell);
+        set_field(page, CELLS_START, cell);
+        write_cell(&mut page[cell..], row);
         if content < before {
             self.shrink_if_half_empty();
         }
@@ -273,7 +282,7 @@ impl Leaf {
         let to = from + page.len() - self.0.len();
         page[..slots_end].copy_from_slice(&self.0[..slots_end]);
         page[to..].copy_from_slice(&self.0[from..]);
-        move_cells(page, |cell| cell - from as u16 + to as u16);
+        move_cells(page, MAX_PAGE, to as i16 - from as i16);
         set_field(page, CELLS_START, to);
         *self = leaf;
     }
@@ -371,17 +380,22 @@ fn page_size(needed: usize) -> usize {
 
 #[inline]
 fn insert_row(page: &mut [u8], index: usize, row: Row) {
-    let len = field(page, LEN);
-    let (head, offset) = (head_start(page, index), offset_start(page, index));
-    page.copy_within(offset..offset + (len - index) * OFFSET, offset + SLOT);
-    page.copy_within(head..offset, head + HEAD);
+    let (len, prefix_len) = (field(page, LEN), field(page, PREFIX_LEN));
+    let cell = field(page, CELLS_START) - cell_size(row);
     set_field(page, LEN, len + 1);
-    set_head(page, index, row.0);
-    add_cell(page, index, row);
+    set_field(page, CELLS_START, cell);
+    write_cell(&mut page[cell..], row);
+    let slots = &mut page[HEADER + prefix_len..][..(len + 1) * SLOT];
+    let (head, offset) = (index * HEAD, len * HEAD + index * OFFSET);
+    slots.copy_within(offset..len * SLOT, offset + SLOT);
+    slots.copy_within(head..offset, head + HEAD);
+    slots[head..][..HEAD].copy_from_slice(&search::short_head(&row.0[prefix_len..]).to_le_bytes());
+    set_field(slots, offset + HEAD, cell);
 }
 
 fn remove_row(page: &mut [u8], index: usize) {
-    remove_cell(page, index);
+    let cell = field(page, offset_start(page, index));
+    close_gap(page, cell, cell_size(read_cell(&page[cell..])));
     let len = field(page, LEN);
     let (head, offset) = (head_start(page, index), offset_start(page, index));
     page.copy_within(head + HEAD..offset, head);
@@ -389,32 +403,37 @@ fn remove_row(page: &mut [u8], index: usize) {
     set_field(page, LEN, len - 1);
 }
 
+/// Drops a cell of `gap` bytes, and returns where the cells now start. A row whose length keeps
+/// changing comes to lie first, so little moves.
 #[inline(always)]
-fn add_cell(page: &mut [u8], index: usize, row: Row) {
-    let cell = field(page, CELLS_START) - cell_size(row);
-    set_field(page, offset_start(page, index), cell);
-    set_field(page, CELLS_START, cell);
-    write_cell(&mut page[cell..], row);
-}
-
-/// Closes the gap at once. A row whose length keeps changing comes to lie first, so little moves.
-fn remove_cell(page: &mut [u8], index: usize) {
-    let (first, removed) = (field(page, CELLS_START), field(page, offset_start(page, index)));
-    let gap = cell_size(read_cell(&page[removed..]));
+fn close_gap(page: &mut [u8], removed: usize, gap: usize) -> usize {
+    let first = field(page, CELLS_START);
     set_field(page, CELLS_START, first + gap);
     if first < removed {
         page.copy_within(first..removed, first + gap);
-        move_cells(page, |cell| cell + if cell < removed as u16 { gap as u16 } else { 0 });
+        move_cells(page, removed, gap as i16);
     }
+    first + gap
 }
 
-/// Tells every slot where its cell has gone. The offsets lie side by side so that this is vectorised.
-#[inline]
-fn move_cells(page: &mut [u8], moved: impl Fn(u16) -> u16) {
+/// Tells their slots that the cells which started before `end` have moved. The offsets lie side by side,
+/// and are taken as signed, so that this is vectorised.
+fn move_cells(page: &mut [u8], end: usize, by: i16) {
+    const LANES: usize = 8;
+    let moved = |offset| {
+        let cell = i16::from_le_bytes(offset);
+        (cell + if cell < end as i16 { by } else { 0 }).to_le_bytes()
+    };
+    let move_all =
+        |offsets: &mut [[u8; OFFSET]]| offsets.iter_mut().for_each(|it| *it = moved(*it));
     let offsets = offset_start(page, 0)..offset_start(page, field(page, LEN));
-    for offset in page[offsets].as_chunks_mut().0 {
-        *offset = moved(u16::from_le_bytes(*offset)).to_le_bytes();
-    }
+    let offsets = page[offsets].as_chunks_mut().0;
+    // The last vector overlaps the others, which spares a scalar loop.
+    let Some(mut last) = offsets.last_chunk::<LANES>().copied() else { return move_all(offsets) };
+    let count = offsets.len();
+    move_all(&mut last);
+    move_all(&mut offsets[..count / LANES * LANES]);
+    offsets[count - LANES..].copy_from_slice(&last);
 }
 
 #[inline(always)]

@@ -22,10 +22,12 @@ pub use range::Range;
 // With no weak references, a write sees that a node is not shared by a plain load.
 use triomphe::Arc;
 
+use crate::prefetch;
+
 /// A small row's share of slots, free room and branches, as measured after random inserts.
 pub const ROW_OVERHEAD: usize = 16;
 const MAX_PREFIX: usize = 64;
-const MOST_PREFETCHED: usize = 16;
+pub(crate) const MOST_PREFETCHED: usize = 16;
 const LARGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
@@ -42,6 +44,13 @@ enum Node {
     Branch(Arc<Branch>),
 }
 
+/// Whether a [`Prefetcher`] has loaded all that a descent will read.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Warmth {
+    Cold,
+    Prefetched,
+}
+
 /// A node that a split made, to go on the right of the one that was split.
 struct Sibling {
     /// Above every key on the left, and not above any key of `node`.
@@ -55,7 +64,9 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.leaf_for(key)?.locate(key).ok().map(|(.., value)| value)
+        let leaf = self.leaf_for(key)?;
+        leaf.prefetch_slots();
+        leaf.locate(key).ok().map(|(.., value)| value)
     }
 
     #[inline(always)]
@@ -70,7 +81,7 @@ impl Tree {
     }
 
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.put_seeing(key, value, |_| ());
+        self.put_seeing(key, value, Warmth::Cold, |_| ());
     }
 
     pub fn remove(&mut self, key: &[u8]) {
@@ -119,7 +130,13 @@ impl Tree {
     }
 
     /// Like `put`, and shows `see` the value that is replaced.
-    pub(crate) fn put_seeing(&mut self, key: &[u8], value: &[u8], see: impl FnOnce(Option<&[u8]>)) {
+    pub(crate) fn put_seeing(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        warmth: Warmth,
+        see: impl FnOnce(Option<&[u8]>),
+    ) {
         self.payload += key.len() + value.len();
         let count = |old: Option<&[u8]>| {
             match old {
@@ -138,13 +155,19 @@ impl Tree {
             match node {
                 Node::Leaf(leaf) => break leaf,
                 Node::Branch(branch) => {
-                    let branch = Arc::make_mut(branch);
-                    let index = branch.route(key);
+                    if warmth == Warmth::Cold {
+                        branch.prefetch();
+                    }
+                    let branch = unshared(branch);
+                    let index = branch.route_prefetched(key);
                     is_last &= index == branch.len() - 1;
                     node = branch.child_mut(index);
                 }
             }
         };
+        if warmth == Warmth::Cold {
+            leaf.prefetch_slots();
+        }
         if !leaf.put((key, value), is_last, count) {
             self.put_repacking(key, value);
         }
@@ -196,24 +219,53 @@ impl Tree {
     }
 }
 
-/// Starts loading a few rows: the slots of all their leaves, and then the cells.
+/// `Arc::make_mut`, without a call and its large frame unless the branch is shared.
+#[inline(always)]
+fn unshared(branch: &mut Arc<Branch>) -> &mut Branch {
+    #[cold]
+    fn copy(branch: &mut Arc<Branch>) -> &mut Branch {
+        Arc::make_mut(branch)
+    }
+    if branch.is_unique() { Arc::get_mut(branch).expect("it is not shared") } else { copy(branch) }
+}
+
+/// Descends to a few rows side by side. Each step reads only what the last has asked for.
 #[derive(Default)]
-pub(crate) struct Prefetcher<'a>(ArrayVec<(&'a Leaf, &'a [u8]), MOST_PREFETCHED>);
+pub(crate) struct Prefetcher<'a>(ArrayVec<(&'a Node, &'a [u8]), MOST_PREFETCHED>);
 
 impl<'a> Prefetcher<'a> {
-    pub fn is_full(&self) -> bool {
-        self.0.is_full()
-    }
-
+    #[inline]
     pub fn add(&mut self, tree: &'a Tree, key: &'a [u8]) {
-        if let Some(leaf) = tree.leaf_for(key) {
-            leaf.prefetch_slots();
-            self.0.push((leaf, key));
-        }
+        tree.root.iter().for_each(|root| self.0.push((root, key)));
     }
 
-    pub fn finish(&self) {
-        self.0.iter().for_each(|(leaf, key)| leaf.prefetch_cell(key));
+    #[inline]
+    pub fn descend(mut self) {
+        loop {
+            let mut are_leaves = true;
+            for (node, _) in &self.0 {
+                match node {
+                    Node::Leaf(leaf) => leaf.prefetch_slots(),
+                    Node::Branch(branch) => {
+                        branch.prefetch_separators();
+                        are_leaves = false;
+                    }
+                }
+            }
+            for (node, key) in &mut self.0 {
+                match node {
+                    Node::Leaf(leaf) if are_leaves => leaf.prefetch_cell(key),
+                    Node::Leaf(_) => {}
+                    Node::Branch(branch) => {
+                        *node = branch.child(branch.route_prefetched(key));
+                        prefetch(*node);
+                    }
+                }
+            }
+            if are_leaves {
+                return;
+            }
+        }
     }
 }
 

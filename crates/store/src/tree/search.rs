@@ -6,8 +6,6 @@
 
 use std::cmp::Ordering;
 
-const CACHE_LINE: usize = 64;
-
 /// The first bytes of `suffix`, padded with zeros. A lower head means a lower key.
 #[inline(always)]
 pub fn head(suffix: &[u8]) -> u64 {
@@ -88,12 +86,4 @@ pub fn find<Entry, Head: Ord>(
         }
     }
     Err(low)
-}
-
-/// Starts loading the first `COUNT` items, or the memory where they would be. All their misses then
-/// overlap, where a search would meet them one after another.
-#[inline(always)]
-pub fn prefetch<Item, const COUNT: usize>(items: &[Item]) {
-    let step = CACHE_LINE / size_of::<Item>();
-    (0..COUNT.div_ceil(step)).for_each(|line| prefetch_index::prefetch_index(items, line * step));
 }

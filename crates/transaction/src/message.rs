@@ -451,7 +451,7 @@ pub(crate) struct Handoff {
     pub attempt: AttemptId,
     pub ran_for: std::time::Duration,
     /// Each with the number of steps that it has been sent, and what it has yet to be told.
-    pub participants: Vec<(PartitionId, u32, Vec<Op>)>,
+    pub participants: Vec<(PartitionId, u32, Ops)>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -511,12 +511,15 @@ pub(crate) struct Work {
     pub policy: Policy,
     /// How many participants the attempt has.
     pub breadth: u32,
-    pub ops: Vec<Op>,
+    pub ops: Ops,
     pub finish: Finish,
     /// See `last_agent::forecast`. Only the compact encoding has room for this.
     #[serde(skip)]
     pub omits_read_set: bool,
 }
+
+/// Most work is one job.
+pub(crate) type Ops = smallvec::SmallVec<[Op; 1]>;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Op {

@@ -12,6 +12,7 @@ use shardline_replication::{
     LogQueue, LogWrite, Malformed, Member, MemberState, NodeId, Packet, PartitionId, Peer,
     Placement, Profile, Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
 };
+use shardline_store::prefetch;
 
 use crate::ids::{Age, AttemptId};
 use crate::last_agent::delegation::decide;
@@ -19,6 +20,7 @@ use crate::last_agent::handover::Verdict;
 use crate::message::{
     Ack, Done, Message, Outcome, Request, RequestId, ToCoordinator, ToGateway, ToPrimary, Work,
 };
+use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
 use crate::participant::step::Step;
 use crate::wire::Reader;
@@ -357,7 +359,7 @@ impl Node {
     ) {
         let branch =
             state.primaries.get_mut(&partition).and_then(|it| it.branches.get_mut(&attempt));
-        if !branch.is_some_and(|branch| branch.is_heavy()) {
+        if !branch.inspect(|it| prefetch::<Branch>(it)).is_some_and(|it| it.is_heavy()) {
             return end(state);
         }
         let shared = self.shared.clone();
@@ -512,6 +514,7 @@ impl Node {
         }
         if due(&self.swept_at, GIVE_UP) {
             state.attempts.trim();
+            state.gateway.trim();
             state.primaries.values_mut().for_each(|p| p.sweep(&mut state.replication));
             let primaries = state.primaries.values_mut();
             let forsaken: Vec<_> = primaries.flat_map(|p| p.forsaken_attempts(now)).collect();
@@ -810,7 +813,8 @@ impl State {
 
     fn on_leading(&mut self, partition: PartitionId, term: replication::EpochNumber) {
         if self.replication.term(partition).is_some_and(|(first, _)| first == term) {
-            let mut primary = Primary::new(partition, term, self.clock.clone(), &self.replication);
+            let (clock, spares) = (self.clock.clone(), self.spare_branches.clone());
+            let mut primary = Primary::new(partition, term, clock, spares, &self.replication);
             // After a restart of the whole cluster, nobody else knows the time.
             self.observe(Age { micros: primary.ceiling.micros(), tie: 0 });
             if !primary.branches.is_empty() {

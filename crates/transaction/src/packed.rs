@@ -12,12 +12,13 @@ use rustc_hash::FxBuildHasher;
 
 const SIZE: usize = 32;
 
-/// Each with its digest.
+/// Each begins with its digest and its head. They lie in the same places, so reading them takes no branch.
 #[derive(Clone, Eq, PartialEq)]
+#[repr(u32)]
 pub(crate) enum Packed {
     /// The bytes, then zeroes, and in the last place the length.
     Short(u32, Padded),
-    Long(u32, Box<[u8]>),
+    Long(u32, [u8; 4], Box<[u8]>),
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -53,21 +54,22 @@ impl Packed {
 
     #[inline(never)]
     fn long(head: [u8; 4], rest: &[u8]) -> Packed {
-        Packed::Long(FxBuildHasher.hash_one((head, rest)) as u32, [&head, rest].concat().into())
+        Packed::Long(
+            FxBuildHasher.hash_one((head, rest)) as u32,
+            head,
+            [&head, rest].concat().into(),
+        )
     }
 
     #[inline]
     pub fn head(&self) -> [u8; 4] {
-        let bytes = match self {
-            Packed::Short(_, Padded(bytes)) => &bytes[..],
-            Packed::Long(_, bytes) => bytes,
-        };
-        *bytes.first_chunk().expect("it was made with a head")
+        let (Packed::Short(_, Padded([a, b, c, d, ..])) | Packed::Long(_, [a, b, c, d], _)) = *self;
+        [a, b, c, d]
     }
 
     #[inline]
     pub fn digest(&self) -> u32 {
-        let (Packed::Short(digest, _) | Packed::Long(digest, _)) = self;
+        let (Packed::Short(digest, _) | Packed::Long(digest, ..)) = self;
         *digest
     }
 }
@@ -79,7 +81,7 @@ impl Deref for Packed {
     fn deref(&self) -> &[u8] {
         match self {
             Packed::Short(_, Padded(bytes)) => &bytes[..usize::from(bytes[SIZE - 1]) % SIZE],
-            Packed::Long(_, bytes) => bytes,
+            Packed::Long(.., bytes) => bytes,
         }
     }
 }

@@ -1,26 +1,38 @@
 //! Keeping what a transaction has allocated, for the next.
 
-/// Each partition has pools of its own, so they are small.
-const MOST_SPARE: usize = 16;
+use std::cell::RefCell;
+use std::rc::Rc;
 
-pub(crate) struct Pool<T>(Vec<Box<T>>);
+const MOST_SPARE: usize = 256;
+
+/// A handle. A shard's partitions share one, so that what is taken was given back a moment ago, and is
+/// still in the CPU's cache.
+pub(crate) struct Pool<T>(Rc<RefCell<Vec<Box<T>>>>);
 
 impl<T> Default for Pool<T> {
     fn default() -> Self {
-        Pool(Vec::new())
+        Pool(Rc::default())
+    }
+}
+
+impl<T> Clone for Pool<T> {
+    fn clone(&self) -> Self {
+        Pool(self.0.clone())
     }
 }
 
 impl<T> Pool<T> {
-    pub fn take(&mut self) -> Option<Box<T>> {
-        self.0.pop()
+    #[inline]
+    pub fn take(&self) -> Option<Box<T>> {
+        self.0.borrow_mut().pop()
     }
 
     /// `reset` must leave nothing of its last user in it.
-    pub fn give(&mut self, mut spare: Box<T>, reset: impl FnOnce(&mut T)) {
-        if self.0.len() < MOST_SPARE {
+    #[inline]
+    pub fn give(&self, mut spare: Box<T>, reset: impl FnOnce(&mut T)) {
+        if self.0.borrow().len() < MOST_SPARE {
             reset(&mut spare);
-            self.0.push(spare);
+            self.0.borrow_mut().push(spare);
         }
     }
 }

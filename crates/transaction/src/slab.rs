@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 
 pub(crate) type Place = u32;
 
-const NOWHERE: Place = Place::MAX;
+pub(crate) const NOWHERE: Place = Place::MAX;
 const LEAST_CHAINS: usize = 16;
 /// So many slots are kept, however few are in use.
 const ALWAYS_KEPT: usize = 64;

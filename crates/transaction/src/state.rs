@@ -24,6 +24,7 @@ use crate::memory::Memory;
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primaries, Primary, Then};
+use crate::pool::Pool;
 use crate::runtime::scheduler::Scheduler;
 use crate::shards::own_number;
 use crate::share::offer::Offers;
@@ -36,13 +37,12 @@ pub(crate) struct State {
     pub engine: Rc<dyn Engine>,
     /// The partitions that this node leads.
     pub primaries: Primaries,
+    pub spare_branches: Pool<Branch>,
     pub cuts: Cuts,
     pub clock: Clock,
     pub feed: Feed,
     pub memory: Memory,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
-    /// Large values are boxed in all such maps: the allocator reuses memory that is in the CPU cache,
-    /// where a hash table would scatter them.
     pub attempts: Table<AttemptId, Box<Attempt>>,
     pub gateway: Gateway,
     pub catalogs: Catalogs,
@@ -66,6 +66,7 @@ impl State {
             replication,
             engine,
             primaries: Primaries::default(),
+            spare_branches: Pool::default(),
             cuts: Cuts::default(),
             feed: Feed::default(),
             memory: Memory::default(),

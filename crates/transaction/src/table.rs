@@ -1,8 +1,10 @@
-//! A hash table that remembers where its last entry was.
+//! A hash table whose entries lie together, and that remembers where its last entry was.
 //!
 //! A task works on one attempt, and asks for that, its branch and its locks many times in a row. Only
-//! the first of those hashes, and the others compare one key. It probes linearly, and entries move,
-//! so large values should be boxed.
+//! the first of those hashes, and the others compare one key.
+//!
+//! Most tables are sized by a burst and then hold a few short-lived entries. Open addressing would put
+//! each in a cache line that has gone cold. Here the place that was freed last is used next.
 
 use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
@@ -10,71 +12,79 @@ use std::ops::Index;
 
 use rustc_hash::FxBuildHasher;
 
-const LEAST_CELLS: usize = 8;
+use crate::slab::{NOWHERE, Place};
+
+const LEAST_CHAINS: usize = 16;
 
 pub(crate) struct Table<K, V> {
-    /// None, or a power of two, of which at most half are filled.
-    cells: Box<[Option<(K, V)>]>,
+    entries: Vec<Entry<K, V>>,
+    /// The first entry with each remainder of its hash. None, or a power of two that is no less than the entries.
+    chains: Box<[Place]>,
+    /// The first of the vacant entries, which have a chain of their own.
+    vacant: Place,
+    last: Cell<Place>,
     len: usize,
-    last: Cell<usize>,
+}
+
+struct Entry<K, V> {
+    key: K,
+    next: Place,
+    value: Option<V>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Table { cells: Box::default(), len: 0, last: Cell::new(0) }
+        let (entries, chains, len) = Default::default();
+        Table { entries, chains, vacant: NOWHERE, last: Cell::new(NOWHERE), len }
     }
 }
 
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
     #[inline(always)]
-    fn wrap(&self, place: usize) -> usize {
-        place & self.cells.len().wrapping_sub(1)
+    fn chain_of(&self, key: &K) -> usize {
+        FxBuildHasher.hash_one(key) as usize & self.chains.len().wrapping_sub(1)
     }
 
+    /// The last entry is never a vacant one.
     #[inline(always)]
-    fn home_of(&self, key: &K) -> usize {
-        self.wrap(FxBuildHasher.hash_one(key) as usize)
+    fn is_last(&self, key: &K) -> bool {
+        self.entries.get(self.last.get() as usize).is_some_and(|it| it.key == *key)
     }
 
-    /// Where a key is, or else where it would go.
+    /// `NOWHERE` if it has none.
     #[inline(always)]
-    fn probe(&self, key: &K) -> usize {
-        let mut place = self.home_of(key);
-        while matches!(self.cells.get(place), Some(Some((other, _))) if other != key) {
-            place = self.wrap(place + 1);
+    fn search(&self, key: &K) -> Place {
+        let mut place = self.chains.get(self.chain_of(key)).copied().unwrap_or(NOWHERE);
+        while let Some(other) = self.entries.get(place as usize).filter(|it| it.key != *key) {
+            place = other.next;
         }
         self.last.set(place);
         place
     }
 
-    #[inline(always)]
-    fn is_last(&self, key: &K) -> bool {
-        matches!(self.cells.get(self.last.get()), Some(Some((last, _))) if last == key)
+    #[inline(never)]
+    fn look_up(&self, key: K) -> Option<&V> {
+        self.entries.get(self.search(&key) as usize)?.value.as_ref()
     }
 
     #[inline(never)]
-    fn look_up(&self, key: &K) -> Option<&V> {
-        Some(&self.cells.get(self.probe(key))?.as_ref()?.1)
-    }
-
-    #[inline(never)]
-    fn look_up_mut(&mut self, key: &K) -> Option<&mut V> {
-        Some(&mut self.cells.get_mut(self.probe(key))?.as_mut()?.1)
+    fn look_up_mut(&mut self, key: K) -> Option<&mut V> {
+        self.at(self.search(&key))
     }
 
     #[inline(always)]
     pub fn get(&self, key: &K) -> Option<&V> {
         match self.is_last(key) {
-            true => Some(&self.cells[self.last.get()].as_ref()?.1),
-            false => self.look_up(key),
+            true => self.entries[self.last.get() as usize].value.as_ref(),
+            false => self.look_up(*key),
         }
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         match self.is_last(key) {
-            true => Some(&mut self.cells[self.last.get()].as_mut()?.1),
-            false => self.look_up_mut(key),
+            true => self.at(self.last.get()),
+            false => self.look_up_mut(*key),
         }
     }
 
@@ -85,7 +95,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
 
     #[inline(always)]
     pub fn insert(&mut self, key: K, value: V) -> &mut V {
-        &mut self.claim(&key).insert((key, value)).1
+        self.claim(key).1.insert(value)
     }
 
     #[inline(always)]
@@ -98,60 +108,99 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
 
     #[inline(always)]
     pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
-        let cell = match self.is_last(&key) {
-            true => &mut self.cells[self.last.get()],
-            false => self.claim(&key),
-        };
-        &mut cell.get_or_insert_with(|| (key, new())).1
+        self.place_or_insert_with(key, new).1
     }
 
-    /// A key's cell, which the caller must fill if it is empty.
+    /// The same, with a place that is the entry's until it is removed or the table is trimmed.
+    #[inline(always)]
+    pub fn place_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> (Place, &mut V) {
+        let (place, value) = match self.is_last(&key) {
+            true => (self.last.get(), &mut self.entries[self.last.get() as usize].value),
+            false => self.claim(key),
+        };
+        (place, value.get_or_insert_with(new))
+    }
+
+    #[inline(always)]
+    pub fn at(&mut self, place: Place) -> Option<&mut V> {
+        self.entries.get_mut(place as usize)?.value.as_mut()
+    }
+
+    /// A key's place and value, which the caller must fill if there is none.
     #[inline(never)]
-    fn claim(&mut self, key: &K) -> &mut Option<(K, V)> {
-        if 2 * self.len >= self.cells.len() {
-            self.resize(LEAST_CELLS.max(2 * self.cells.len()));
+    fn claim(&mut self, key: K) -> (Place, &mut Option<V>) {
+        let mut place = self.search(&key);
+        if place == NOWHERE {
+            place = self.occupy(&key);
         }
-        let cell = &mut self.cells[self.probe(key)];
-        self.len += usize::from(cell.is_none());
-        cell
+        (place, &mut self.entries[place as usize].value)
+    }
+
+    #[inline(always)]
+    fn occupy(&mut self, key: &K) -> Place {
+        if self.vacant == NOWHERE {
+            self.grow(*key);
+        }
+        let (place, chain) = (self.vacant, self.chain_of(key));
+        let entry = &mut self.entries[place as usize];
+        (self.vacant, entry.key) = (entry.next, *key);
+        entry.next = std::mem::replace(&mut self.chains[chain], place);
+        self.len += 1;
+        self.last.set(place);
+        place
+    }
+
+    /// Adds a vacant entry to a table that has none. Any key will do.
+    #[cold]
+    fn grow(&mut self, key: K) {
+        if self.entries.len() == self.chains.len() {
+            self.chains = vec![NOWHERE; LEAST_CHAINS.max(2 * self.chains.len())].into();
+            for place in 0..self.entries.len() {
+                let chain = self.chain_of(&self.entries[place].key);
+                self.entries[place].next =
+                    std::mem::replace(&mut self.chains[chain], place as Place);
+            }
+        }
+        self.vacant = self.entries.len() as Place;
+        self.entries.push(Entry { key, next: NOWHERE, value: None });
     }
 
     #[inline(always)]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let place = if self.is_last(key) { self.last.get() } else { self.probe(key) };
-        let (_, value) = self.cells.get_mut(place)?.take()?;
-        self.len -= 1;
-        if self.cells[self.wrap(place + 1)].is_some() {
-            self.close_gap(place);
-        }
-        Some(value)
+        self.vacate(key)?.take()
     }
 
-    /// Moves back each entry that a probe could no longer reach.
-    fn close_gap(&mut self, mut gap: usize) {
-        let mut place = self.wrap(gap + 1);
-        while let Some((key, _)) = &self.cells[place] {
-            let distance = |from: usize| self.wrap(place.wrapping_sub(from));
-            if distance(self.home_of(key)) >= distance(gap) {
-                self.cells.swap(std::mem::replace(&mut gap, place), place);
+    /// The same for a value that is not wanted, which is then not moved.
+    #[inline(always)]
+    pub fn delete(&mut self, key: &K) {
+        self.vacate(key).into_iter().for_each(|value| *value = None);
+    }
+
+    /// Returns the value, which the caller must take.
+    #[inline(always)]
+    fn vacate(&mut self, key: &K) -> Option<&mut Option<V>> {
+        let chain = self.chain_of(key);
+        let first = self.chains.get_mut(chain)?;
+        let (mut earlier, mut place) = (NOWHERE, *first);
+        let next = loop {
+            let entry = self.entries.get_mut(place as usize)?;
+            if entry.key == *key {
+                break std::mem::replace(&mut entry.next, self.vacant);
             }
-            place = self.wrap(place + 1);
-        }
-    }
-
-    #[cold]
-    fn resize(&mut self, cells: usize) {
-        let new = std::iter::repeat_with(|| None).take(cells).collect();
-        for (key, value) in std::mem::replace(&mut self.cells, new).into_iter().flatten() {
-            self.cells[self.probe(&key)] = Some((key, value));
-        }
+            (earlier, place) = (place, entry.next);
+        };
+        *self.entries.get_mut(earlier as usize).map_or(first, |it| &mut it.next) = next;
+        (self.vacant, self.len) = (place, self.len - 1);
+        self.last.set(NOWHERE);
+        Some(&mut self.entries[place as usize].value)
     }
 
     /// Gives back what a burst has left unused.
     pub fn trim(&mut self) {
-        let cells = (4 * self.len).next_power_of_two().max(4 * LEAST_CELLS);
-        if cells < self.cells.len() {
-            self.resize(cells);
+        if self.entries.len() > (4 * self.len).max(2 * LEAST_CHAINS) {
+            for Entry { key, value, .. } in std::mem::take(self).entries {
+                value.into_iter().for_each(|value| _ = self.insert(key, value));
+            }
         }
     }
 
@@ -164,15 +213,11 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
-        self.cells.iter().filter_map(Option::as_ref).take(self.len).map(|(key, value)| (key, value))
+        self.entries.iter().filter_map(|it| Some((&it.key, it.value.as_ref()?))).take(self.len)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.cells
-            .iter_mut()
-            .filter_map(Option::as_mut)
-            .take(self.len)
-            .map(|(key, value)| (&*key, value))
+        self.entries.iter_mut().filter_map(|it| Some((&it.key, it.value.as_mut()?))).take(self.len)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> + Clone {
@@ -215,6 +260,7 @@ mod tests {
                 2 => assert_eq!(table.get(&key), map.get(&key)),
                 3 => assert_eq!(table.get_mut(&key), map.get_mut(&key)),
                 4 if step % 50 == 0 => table.trim(),
+                4 => _ = (table.delete(&key), map.remove(&key)),
                 _ => assert_eq!(table.remove(&key), map.remove(&key)),
             }
             assert_eq!(
@@ -223,5 +269,16 @@ mod tests {
             );
             assert!(table.iter().all(|(key, value)| map[key] == *value));
         }
+    }
+
+    #[test]
+    fn places_are_reused_and_a_burst_is_given_back() {
+        let mut table = Table::default();
+        (0..1000).for_each(|key| _ = table.insert(key, key));
+        (0..998).for_each(|key| table.delete(&key));
+        assert_eq!(table.place_or_insert_with(5000, || 5000).0, 997);
+        table.trim();
+        assert_eq!(table.entries.len(), 3);
+        assert!([998, 999, 5000].iter().all(|key| table[key] == *key));
     }
 }

@@ -235,6 +235,7 @@ pub(crate) struct Outbox {
     me: NodeId,
     own: Vec<u8>,
     packets: Vec<Packet>,
+    /// The places of those after the first few.
     packet_for: FxHashMap<NodeId, usize>,
 }
 
@@ -274,15 +275,17 @@ impl Outbox {
         *length = u32::try_from(body.len()).expect("a message is under 4 GB").to_le_bytes();
     }
 
+    #[inline(always)]
+    fn place_of(&self, to: NodeId) -> Option<usize> {
+        let (few, more) = self.packets.split_at(self.packets.len().min(FEW_PACKETS));
+        let place = few.iter().position(|packet| packet.to == to);
+        place.or_else(|| more.first().and_then(|_| self.packet_for.get(&to).copied()))
+    }
+
     fn packet_to(&mut self, to: NodeId) -> &mut Vec<u8> {
         // Set each time, since the node may have joined a cluster since the packet was begun.
         let cluster = self.cluster.unwrap_or_default().0.to_le_bytes();
-        let place = match self.packets.len() {
-            _ if to == self.me => None,
-            ..=FEW_PACKETS => self.packets.iter().position(|packet| packet.to == to),
-            _ => self.packet_for.get(&to).copied(),
-        };
-        let bytes = match place {
+        let bytes = match self.place_of(to) {
             Some(place) => &mut self.packets[place].bytes,
             None if to == self.me && !self.own.is_empty() => &mut self.own,
             None => self.begin_packet(to),
@@ -300,18 +303,22 @@ impl Outbox {
             return &mut self.own;
         }
         let place = self.packets.len();
-        self.packet_for.insert(to, place);
+        if place >= FEW_PACKETS {
+            self.packet_for.insert(to, place);
+        }
         self.packets.push(Packet { to, bytes });
         &mut self.packets[place].bytes
     }
 
     pub fn has_packet_for(&self, to: NodeId) -> bool {
-        to == self.me || self.packet_for.contains_key(&to)
+        to == self.me || self.place_of(to).is_some()
     }
 
     pub fn poll_packet(&mut self, sent: LogicalTime) -> Option<Packet> {
         let mut packet = self.packets.pop()?;
-        self.packet_for.remove(&packet.to);
+        if self.packets.len() >= FEW_PACKETS {
+            self.packet_for.remove(&packet.to);
+        }
         self.finish_header(&mut packet.bytes, sent);
         Some(packet)
     }

@@ -155,7 +155,7 @@ impl StoredBranches {
     pub fn commit(&mut self, batch: &mut Batch, rows: &Rows, attempt: AttemptId, writes: &Writes) {
         match self.index.release(&attempt) {
             Some(slot) => {
-                let (staged, _) = split_staged(rows.slot(slot).expect("it has prepared"));
+                let staged = || split_staged(rows.slot(slot).expect("it has prepared")).0;
                 if writes.stages_just(staged) {
                     return batch.commit_slot(slot);
                 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shardline_replication::{Address, PartitionId, Time};
+use shardline_store::prefetch;
 
 use super::attempt::Attempt;
 use crate::ids::AttemptId;
@@ -144,8 +145,10 @@ impl State {
         let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
             return;
         };
+        prefetch::<Attempt>(attempt);
         attempt.participants.have_published |= publishes;
         let Some(participant) = attempt.participants.get_mut(&partition) else { return };
+        prefetch(participant);
         if participant.stale_answers > 0
             && matches!(done.result, Err(Halt::Abort(why)) if why == Abort::Lost(partition))
         {

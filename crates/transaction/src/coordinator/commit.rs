@@ -8,7 +8,7 @@
 use shardline_replication::{Barrier, PartitionId};
 
 use super::attempt::Attempt;
-use super::decision::Decision;
+use super::decision::{Awaited, Decision};
 use super::participants::Participant;
 use super::readers::UnloggedReaders;
 use crate::snapshot::Stamp;
@@ -250,13 +250,17 @@ impl Txn {
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         attempt.release_readers(&mut state.replication);
         let primary = state.primaries.get_mut(&here).expect("the branch was just seen");
-        let prepared = attempt.participants.iter().filter(|(_, it)| it.is_prepared);
-        let mut prepared: Vec<PartitionId> = prepared.map(|(&partition, _)| partition).collect();
+        let mut prepared = Awaited::new();
+        for (&partition, _) in attempt.participants.iter().filter(|(_, it)| it.is_prepared) {
+            prepared.push(partition);
+        }
         // It then hears the outcome like any participant. So a bulky commit can take many records,
         // and no node ever goes by a catalog that is not durable.
         let prepares_too = primary.branch(self.attempt).writes.slices > 0
             || primary.locks.catalog_changer() == Some(self.attempt);
-        prepared.extend(prepares_too.then_some(here));
+        if prepares_too {
+            prepared.push(here);
+        }
         let (mut batch, spans) = (primary.new_record(), !prepared.is_empty());
         primary.record_reply(&state.replication, &mut batch, request, reply);
         if spans {

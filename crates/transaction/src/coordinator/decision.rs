@@ -6,14 +6,13 @@
 //! participant never decides alone: it asks its coordinator, which after a failover is whoever leads
 //! that partition.
 
-use std::collections::hash_map::Entry;
-
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
     Address, Destination, NodeId, PartitionId, Replication, ShardId, Time,
 };
 use shardline_store::{Batch, Rows, Slot};
+use smallvec::SmallVec;
 
 use crate::Abort;
 use crate::bookkeeping::decisions::{Finished, StoredDecisions};
@@ -23,20 +22,23 @@ use crate::message::{Ack, FinalWrites, Message, Outcome, ToCoordinator, ToPrimar
 use crate::participant::primary::{Primary, Then};
 use crate::snapshot::Stamp;
 use crate::state::State;
+use crate::table::Table;
 use crate::timeouts::{FAILOVER, TIDY, fan_out};
 use crate::wire;
 
 pub(crate) struct Decisions {
     stored: StoredDecisions,
-    open: FxHashMap<AttemptId, Decision>,
+    open: Table<AttemptId, Decision>,
     /// Each is overwritten by a later decision, or else deleted at the next tidying.
     finished: Vec<Finished>,
 }
 
+pub(crate) type Awaited = SmallVec<[PartitionId; 4]>;
+
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Decision {
     /// Who has yet to acknowledge it. In order, since there may be thousands.
-    pub awaited: Vec<PartitionId>,
+    pub awaited: Awaited,
     pub stamp: Stamp,
     /// If a last agent made it, or it is a share's.
     pub writes: Vec<(PartitionId, FinalWrites)>,
@@ -48,7 +50,7 @@ pub(crate) struct Decision {
 }
 
 impl Decision {
-    pub fn new(mut awaited: Vec<PartitionId>, stamp: Stamp) -> Decision {
+    pub fn new(mut awaited: Awaited, stamp: Stamp) -> Decision {
         awaited.sort_unstable();
         Decision { awaited, writes: Vec::new(), repeat_at: None, slot: None, stamp }
     }
@@ -71,7 +73,7 @@ impl Decisions {
     pub fn new(rows: &Rows) -> Decisions {
         Decisions {
             stored: StoredDecisions::load(rows),
-            open: FxHashMap::default(),
+            open: Table::default(),
             finished: Vec::new(),
         }
     }
@@ -104,8 +106,13 @@ impl Decisions {
             is_records,
             self.finished.pop(),
         );
-        let earlier = self.open.insert(attempt, decision);
-        assert!(earlier.is_none(), "an attempt is decided once");
+        let count = self.open.len();
+        self.open.insert(attempt, decision);
+        assert!(self.open.len() > count, "an attempt is decided once");
+    }
+
+    pub fn trim(&mut self) {
+        self.open.trim();
     }
 
     pub fn is_open(&self, attempt: AttemptId) -> bool {
@@ -320,13 +327,13 @@ impl State {
         else {
             return;
         };
-        let Entry::Occupied(mut open) = decisions.open.entry(attempt) else { return };
-        let awaited = &mut open.get_mut().awaited;
+        let Some(Decision { awaited, slot, .. }) = decisions.open.get_mut(&attempt) else { return };
         if let Ok(rank) = awaited.binary_search(&participant) {
             awaited.remove(rank);
         }
         if awaited.is_empty() {
-            decisions.finished.push((attempt, open.remove().slot));
+            decisions.finished.push((attempt, *slot));
+            decisions.open.delete(&attempt);
         }
     }
 }

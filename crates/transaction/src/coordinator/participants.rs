@@ -13,7 +13,9 @@ use super::flow_control::FlowControl;
 use super::poller::Poller;
 use super::readers::UnloggedReaders;
 use crate::feed::ticket::Need;
-use crate::message::{Bytes, Finish, HotRows, Message, Op, Outcome, Registration, ToPrimary, Work};
+use crate::message::{
+    Bytes, Finish, HotRows, Message, Op, Ops, Outcome, Registration, ToPrimary, Work,
+};
 use crate::participant::work::refusal;
 use crate::state::tell;
 use crate::timeouts::{POLL, TIDY, fan_out};
@@ -145,7 +147,7 @@ pub(crate) struct Participant {
     pub answered: u32,
     /// How many ops it has been given, those that are still `unsent` included.
     pub ops: u32,
-    pub unsent: Vec<Op>,
+    pub unsent: Ops,
     /// The hash that all of them were deferred by, if there is one.
     pub only_hash: Option<u64>,
     pub wrote: bool,
@@ -186,7 +188,7 @@ pub(crate) struct Participant {
 
 impl Participant {
     /// One that an interactive transaction's gateway has handed on.
-    pub fn resumed(steps: u32, unsent: Vec<Op>) -> Participant {
+    pub fn resumed(steps: u32, unsent: Ops) -> Participant {
         Participant { steps, answered: steps, unsent, ..Participant::default() }
     }
 
@@ -239,10 +241,7 @@ impl Attempt {
         let participant = self.participants.enlist(partition);
         participant.ops += 1;
         (participant.is_ready, participant.only_hash) = (false, None);
-        match participant.unsent.capacity() {
-            0 => participant.unsent = vec![op],
-            _ => participant.unsent.push(op),
-        }
+        participant.unsent.push(op);
     }
 
     /// Sends a partition its queued ops, and returns the number of that step.

@@ -43,9 +43,8 @@ const MERGED_TOMBSTONE: &[u8] = &[];
 
 pub(crate) struct Slots {
     stored: StoredReplies,
-    seen: Vec<Seen>,
-    /// Where each is among those, for the whole term.
-    places: Table<(Peer, u32), u32>,
+    /// Each keeps its place for the whole term.
+    seen: Table<(Peer, u32), Seen>,
     /// The requests that are not to commit in this term; see `outcome`.
     pub fenced: FxHashSet<RequestId>,
     /// What the last sweep found expendable, by key and request number, and this one deletes.
@@ -66,9 +65,8 @@ impl Slots {
     pub fn new(rows: &Rows) -> Slots {
         Slots {
             stored: StoredReplies::load(rows),
-            seen: Vec::new(),
+            seen: Table::default(),
             fenced: FxHashSet::default(),
-            places: Table::default(),
             expiring: FxHashSet::default(),
         }
     }
@@ -76,21 +74,17 @@ impl Slots {
     /// A request's slot, with its place.
     #[inline]
     pub fn slot_of(&mut self, id: RequestId) -> (u32, &mut Seen) {
-        let place = *self.places.get_or_insert_with(id.slot(), || {
-            self.seen.push(Seen::default());
-            self.seen.len() as u32 - 1
-        });
-        (place, &mut self.seen[place as usize])
+        self.seen.place_or_insert_with(id.slot(), Seen::default)
     }
 
     /// The same slot again, unless its gateway has moved on.
     #[inline]
     pub fn latest(&mut self, place: u32, id: RequestId) -> Option<&mut Seen> {
-        Some(&mut self.seen[place as usize]).filter(|seen| seen.number == id.number)
+        self.seen.at(place).filter(|seen| seen.number == id.number)
     }
 
     pub fn running(&mut self, id: RequestId) -> Option<&mut Running> {
-        self.latest(*self.places.get(&id.slot())?, id)?.running.as_mut()
+        self.seen.get_mut(&id.slot()).filter(|seen| seen.number == id.number)?.running.as_mut()
     }
 }
 
@@ -247,9 +241,8 @@ impl Primary {
         reply: &[u8],
     ) {
         let (head, rest) = row_of(request.number, reply, replication.version());
-        let (place, _) = self.slots.slot_of(request);
         let stored = (self.rows(replication), replication.version());
-        let hint = &mut self.slots.seen[place as usize].reply_slot;
+        let hint = &mut self.slots.seen.get_or_default(request.slot()).reply_slot;
         self.slots.stored.put(batch, stored, (&request.key(), hint), head, rest);
     }
 
@@ -309,7 +302,7 @@ impl Primary {
 
     /// Cancels the requests that their gateways no longer ask after, and returns their attempts.
     pub fn forsaken_attempts(&mut self, now: Time) -> Vec<AttemptId> {
-        let running = self.slots.seen.iter_mut().filter_map(|it| it.running.as_mut());
+        let running = self.slots.seen.values_mut().filter_map(|it| it.running.as_mut());
         let forsaken = running.filter(|it| now - it.heard_at > 3 * GIVE_UP);
         let cancel = |running: &mut Running| {
             running.canceled = true;

@@ -4,12 +4,11 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use shardline_replication::{ClusterVersion, PartitionId, Peer, Replication, Time};
 
 use super::rpc::Rpcs;
@@ -22,15 +21,15 @@ use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::shards::own_number;
 use crate::snapshot::idle_readers::LateWriters;
 use crate::state::{Shared, State, tell};
+use crate::table::Table;
 use crate::timeouts::{GIVE_UP, OUTCOME_KEPT, POLL, TICK};
 use crate::txn::engine_locks::Named;
 use crate::{Abort, Failure, OutcomeId, TxnName};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
-    pending: FxHashMap<u64, Box<Pending>>,
-    /// For each partition, the slots that are free and how many there are in all.
-    slots: Vec<(Vec<u32>, u32)>,
+    pending: Table<u64, Pending>,
+    slots: RequestSlots,
     /// The slots of requests whose outcomes are unknown, each with when it is free again.
     kept_slots: VecDeque<(Time, PartitionId, u32)>,
     /// Interactive transactions that have been handed to their coordinators.
@@ -40,6 +39,10 @@ pub(crate) struct Gateway {
     pub rpcs: Rpcs,
     pub sightings: Rc<RefCell<Sightings>>,
 }
+
+/// For each partition, the slots that are free and how many there are in all. It is not a vector, since a
+/// peer's message can name any partition.
+type RequestSlots = Table<PartitionId, (Vec<u32>, u32)>;
 
 struct Pending {
     coordinator: PartitionId,
@@ -84,6 +87,11 @@ impl Pending {
         self.sent_to = Some(replication.route(self.coordinator).primary);
         self.poll_at = replication.now() + POLL;
         tell(replication, self.coordinator, ToPrimary::Request(Cow::Borrowed(&self.request)));
+    }
+
+    #[inline]
+    fn free_slot(&self, slots: &mut RequestSlots) {
+        slots.get_or_default(self.coordinator).0.push(self.request.slot);
     }
 
     fn send_later(&mut self, now: Time) {
@@ -140,6 +148,10 @@ impl Gateway {
         self.pending.is_empty()
     }
 
+    pub fn trim(&mut self) {
+        self.pending.trim();
+    }
+
     /// This node has not run for a while, so its coordinators' silence means nothing.
     pub fn restart_waits(&mut self, now: Time) {
         for pending in self.pending.values_mut().filter(|pending| pending.outcome.is_none()) {
@@ -185,7 +197,7 @@ impl State {
             self.gateway.kept_slots.front().filter(|it| it.0 <= now)
         {
             self.gateway.kept_slots.pop_front();
-            self.gateway.slots[coordinator.0 as usize].0.push(slot);
+            self.gateway.slots.get_or_default(coordinator).0.push(slot);
         }
         for pending in self.gateway.pending.values_mut().filter(|p| p.outcome.is_none()) {
             if Some(pending.coordinator) == moved {
@@ -213,50 +225,42 @@ impl Shared {
 impl State {
     fn start_request(&mut self, coordinator: PartitionId, body: Body, age: Age) -> u64 {
         let (number, now) = (self.next_number(), self.now());
-        let (slots, at) = (&mut self.gateway.slots, coordinator.0 as usize);
-        if slots.len() <= at {
-            slots.resize_with(at + 1, Default::default);
-        }
-        let (free, count) = &mut slots[at];
+        let (free, count) = self.gateway.slots.get_or_default(coordinator);
         let slot = free.pop().unwrap_or_else(|| {
             own_number(&self.replication, std::mem::replace(count, *count + 1).into()) as u32
         });
         let (try_number, epoch, canceled) = Default::default();
-        let mut pending = Box::write(
-            Box::new_uninit(),
-            Pending {
-                coordinator,
-                request: message::Request {
-                    slot,
-                    number,
-                    try_number,
-                    epoch,
-                    first_epoch: epoch,
-                    age,
-                    canceled,
-                    body,
-                },
-                tries_out: 0,
-                unsent: true,
-                started_at: now,
-                heard_at: now,
-                poll_at: now,
-                poller: Poller::default(),
-                sent_to: None,
-                casualties: Casualties::default(),
-                is_poison: false,
-                outcome: None,
-                waker: None,
-                is_slow: false,
+        let pending = self.gateway.pending.get_or_insert_with(number, || Pending {
+            coordinator,
+            request: message::Request {
+                slot,
+                number,
+                try_number,
+                epoch,
+                first_epoch: epoch,
+                age,
+                canceled,
+                body,
             },
-        );
+            tries_out: 0,
+            unsent: true,
+            started_at: now,
+            heard_at: now,
+            poll_at: now,
+            poller: Poller::default(),
+            sent_to: None,
+            casualties: Casualties::default(),
+            is_poison: false,
+            outcome: None,
+            waker: None,
+            is_slow: false,
+        });
         if self.replication.partition_count() > 0 {
             pending.send(&mut self.replication);
         } else {
             pending
                 .finish(Err(Failure::Unavailable { partition: coordinator, missing: Vec::new() }));
         }
-        self.gateway.pending.insert(number, pending);
         self.nudge();
         number
     }
@@ -274,7 +278,7 @@ pub struct Request {
 impl Request {
     pub fn name(&self) -> TxnName {
         let state = self.shared.state();
-        let Pending { coordinator, ref request, .. } = *state.gateway.pending[&self.number];
+        let Pending { coordinator, ref request, .. } = state.gateway.pending[&self.number];
         let (gateway, slot, number) = (state.replication.me(), request.slot, self.number);
         TxnName(Named::Whole(coordinator, RequestId { gateway, slot, number }))
     }
@@ -298,21 +302,20 @@ impl Future for Request {
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let Request { shared, number, has_ended } = self.get_mut();
         let state = &mut *shared.state();
-        let Entry::Occupied(mut entry) = state.gateway.pending.entry(*number) else {
-            panic!("polled after its outcome")
-        };
-        if entry.get().outcome.is_none() {
-            entry.get_mut().waker = Some(cx.waker().clone());
+        let Gateway { pending: all, slots, .. } = &mut state.gateway;
+        let pending = all.get_mut(number).expect("it is not polled after its outcome");
+        let Some(outcome) = pending.outcome.take() else {
+            pending.waker = Some(cx.waker().clone());
             return Poll::Pending;
-        }
-        let mut pending = entry.remove();
+        };
         *has_ended = true;
-        if let Some(Err(Failure::Unknown { partition, .. })) = pending.outcome {
-            let id = state.keep_outcome(&pending);
+        if let Err(Failure::Unknown { partition, .. }) = outcome {
+            let id = all.remove(number).and_then(|pending| state.keep_outcome(&pending));
             return Poll::Ready(Err(Failure::Unknown { partition, id }));
         }
-        state.gateway.free_slot(&pending);
-        pending.outcome.take().map_or(Poll::Pending, Poll::Ready)
+        pending.free_slot(slots);
+        all.delete(number);
+        Poll::Ready(outcome)
     }
 }
 
@@ -325,7 +328,7 @@ impl State {
         if !matches!(request.body, Body::Run(_) | Body::Commit(_))
             || self.replication.version() < ClusterVersion::RELEASE_0_4
         {
-            self.gateway.free_slot(pending);
+            pending.free_slot(&mut self.gateway.slots);
             return None;
         }
         self.gateway.kept_slots.push_back((self.now() + OUTCOME_KEPT, coordinator, slot));
@@ -335,19 +338,12 @@ impl State {
     }
 }
 
-impl Gateway {
-    #[inline]
-    fn free_slot(&mut self, pending: &Pending) {
-        self.slots[pending.coordinator.0 as usize].0.push(pending.request.slot);
-    }
-}
-
 impl Request {
     #[cold]
     fn abandon(&self) {
         self.cancel();
         let gateway = &mut self.shared.state().gateway;
-        gateway.pending.remove(&self.number).inspect(|pending| gateway.free_slot(pending));
+        gateway.pending.remove(&self.number).inspect(|it| it.free_slot(&mut gateway.slots));
     }
 }
 

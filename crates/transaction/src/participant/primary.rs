@@ -122,6 +122,7 @@ impl Primary {
         partition: PartitionId,
         term: EpochNumber,
         clock: Clock,
+        spare_branches: Pool<Branch>,
         replication: &Replication,
     ) -> Primary {
         let rows = replication.rows(partition).expect("a primary has rows");
@@ -155,7 +156,7 @@ impl Primary {
             outbox: Outbox::default(),
             locks,
             branches,
-            spare_branches: Pool::default(),
+            spare_branches,
             prepared: StoredBranches::load(rows),
             spare_record: Batch::new(),
             record_clock: None,
@@ -307,6 +308,7 @@ impl Primary {
     pub fn sweep(&mut self, replication: &mut Replication) {
         self.locks.trim();
         self.branches.trim();
+        self.decisions.trim();
         self.sweep_replies(replication);
         let mut batch = Batch::new();
         self.prepared.forget_names(&mut batch, self.rows(replication));

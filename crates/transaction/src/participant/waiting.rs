@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use shardline_replication::Barrier;
+use shardline_store::prefetch;
 
 use super::primary::Then;
 
@@ -36,7 +37,14 @@ impl Waiting {
             self.writes.extend(self.others.extract_if(.., |it| has_passed(it.0)));
             self.writes.rotate_left(writes);
         }
-        self.writes.iter().take_while(|it| has_passed(it.0)).count()
+        let mut count = 0;
+        while let Some((_, then)) = self.writes.get(count).filter(|it| has_passed(it.0)) {
+            if let Then::Vote(step) = then {
+                prefetch(&**step);
+            }
+            count += 1;
+        }
+        count
     }
 
     #[inline(always)]

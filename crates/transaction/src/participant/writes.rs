@@ -121,14 +121,18 @@ struct Written {
 impl Written {
     /// Only a whole row of the engine's, whose commit needs nothing that is not yet known.
     #[inline]
+    fn can_be_staged(&self) -> bool {
+        !(self.is_replaced
+            || self.key.space() < FIRST_ENGINE_SPACE
+            || matches!(self.change, Change::Add(_)))
+    }
+
     fn staged(&self) -> Option<BatchChange<'_>> {
         let (space, key) = (self.key.space(), self.key.bytes());
-        match &self.change {
-            _ if self.is_replaced || space < FIRST_ENGINE_SPACE => None,
-            Change::Put(row) => Some(BatchChange::Put(space, key, row)),
-            Change::Delete => Some(BatchChange::Delete(space, key)),
-            Change::Add(_) => None,
-        }
+        self.can_be_staged().then(|| match &self.change {
+            Change::Put(row) => BatchChange::Put(space, key, row),
+            _ => BatchChange::Delete(space, key),
+        })
     }
 
     fn event_bytes(&self) -> usize {
@@ -481,7 +485,7 @@ impl Writes {
     /// Adds the engine's whole rows to a batch, and returns how many there are.
     pub fn stage_into(&self, batch: &mut Batch) -> usize {
         let mut count = 0;
-        for Written { key, change, .. } in self.changes.iter().filter(|it| it.staged().is_some()) {
+        for Written { key, change, .. } in self.changes.iter().filter(|it| it.can_be_staged()) {
             match change {
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 _ => batch.delete(key.space(), key.bytes()),
@@ -492,8 +496,9 @@ impl Writes {
     }
 
     /// Whether `stage_into` would give this batch, which is its slot's.
-    pub fn stages_just(&self, batch: &[u8]) -> bool {
-        let is_same = || self.changes.iter().filter_map(Written::staged).eq(changes(batch));
+    #[inline]
+    pub fn stages_just<'a>(&'a self, batch: impl Fn() -> &'a [u8]) -> bool {
+        let is_same = || self.changes.iter().filter_map(Written::staged).eq(changes(batch()));
         debug_assert!(!self.is_staged.get() || is_same());
         self.is_staged.get() || is_same()
     }
@@ -507,7 +512,7 @@ impl Writes {
     #[inline]
     pub fn staged_at(&self, key: &Key) -> Option<usize> {
         (self.changes.len() <= FEW || !self.index.is_empty()).then_some(())?;
-        self.position(key).filter(|&at| self.changes[at].staged().is_some())
+        self.position(key).filter(|&at| self.changes[at].can_be_staged())
     }
 
     /// Whether its change to a key is just to add each of these claims' deltas to a column of its own.
@@ -532,7 +537,7 @@ impl Writes {
     /// All but those rows, in a form that decodes as `Writes`.
     pub fn unstaged(&self) -> impl Serialize {
         let mut changes = SmallVec::<[_; 4]>::new();
-        for written in self.latest().filter(|it| it.staged().is_none()) {
+        for written in self.latest().filter(|it| !it.can_be_staged()) {
             changes.push((&written.key, &written.change, None::<usize>, false));
         }
         (changes, &self.dropped, &self.shadowed, self.slices, &self.published)
@@ -556,7 +561,7 @@ impl Writes {
 
     /// Adds to a commit record the writes that `stage_into` leaves, but for the events.
     pub fn commit_into(&self, batch: &mut Batch, rows: &Rows, stamp: Stamp, engine: &dyn Engine) {
-        for Written { key, change, .. } in self.latest().filter(|it| it.staged().is_none()) {
+        for Written { key, change, .. } in self.latest().filter(|it| !it.can_be_staged()) {
             match change {
                 _ if key.space() == EVENTS => {}
                 Change::Put(row) if key.space() == SHARES => {

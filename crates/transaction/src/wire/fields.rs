@@ -133,9 +133,11 @@ pub(super) fn take_bytes(from: &mut &[u8]) -> Option<Bytes> {
 /// Their count is a field of its own.
 #[inline(always)]
 pub(super) fn put_definers(definers: &[Space], to: &mut Vec<u8>) {
-    for definer in definers {
-        to.extend_from_slice(&definer.0.to_le_bytes());
+    let (fours, rest) = definers.as_chunks::<4>();
+    for four in fours {
+        to.extend_from_slice(four.map(|it| it.0.to_le_bytes()).as_flattened());
     }
+    rest.iter().for_each(|it| to.extend_from_slice(&it.0.to_le_bytes()));
 }
 
 #[inline(always)]

@@ -17,7 +17,7 @@ use shardline_store::varint::append;
 
 use crate::ids::AttemptId;
 use crate::message::{
-    Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request,
+    Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Ops, Outcome, Policy, Report, Request,
     ToCoordinator, ToGateway, ToPrimary, Versions, Work,
 };
 use crate::snapshot::Stamp;
@@ -374,9 +374,9 @@ fn read_work(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     Some(())
 }
 
-#[inline]
-fn take_jobs(from: &mut &[u8]) -> Option<Vec<Op>> {
-    let mut ops = Vec::with_capacity(if from.is_empty() { 0 } else { 2 });
+#[inline(always)]
+fn take_jobs(from: &mut &[u8]) -> Option<Ops> {
+    let mut ops = Ops::new();
     while let Some([is_assumed]) = unpack_flags(from) {
         let job = take_bytes(from)?;
         ops.push(if is_assumed { Op::Assumed(job) } else { Op::Job(job) });

@@ -40,8 +40,11 @@ impl Control<'_> {
     }
 
     /// See [`relief`](super::relief).
-    fn too_busy(&self) -> Option<PartitionId> {
+    fn too_busy(&mut self) -> Option<PartitionId> {
         let (partition, _) = self.summaries.relief.due(self.cx.now)?;
+        if self.checkpointer.is_writing(partition) {
+            self.summaries.relief.restart(self.cx.now);
+        }
         self.movable(Role::Primary).map(|it| it.partition).find(|&it| it == partition)
     }
 

@@ -52,6 +52,11 @@ impl Relief {
         self.wanted.filter(|&(.., due)| due <= now).map(|(partition, to, _)| (partition, to))
     }
 
+    /// For a move that could not be tried so far, and so has held up nobody.
+    pub fn restart(&mut self, now: Time) {
+        self.wanted = self.wanted.map(|(partition, to, _)| (partition, to, now));
+    }
+
     pub fn note_move(&mut self, partition: PartitionId, loads: &[Loads], now: Time) {
         let own = loads.iter().flatten().filter(|it| it.0 == partition);
         self.moved.extend(own.map(|&(_, load)| (partition, load, now + SETTLING)));
@@ -83,6 +88,24 @@ fn useful_moves(loads: &[Loads]) -> Vec<(PartitionId, ShardId)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_move_that_is_held_off_is_given_up_unless_it_was_never_tried() {
+        let loads = [vec![(PartitionId(1), 6000), (PartitionId(2), 6000)], Vec::new()];
+        for (is_tried, last) in [(true, 4), (false, 19)] {
+            let mut relief = Relief::default();
+            let due = (0..20).filter(|&second| {
+                let now = Time(0) + Duration::from_secs(second);
+                relief.review(&loads, now);
+                let is_due = relief.due(now).is_some();
+                if is_due && !is_tried {
+                    relief.restart(now);
+                }
+                is_due
+            });
+            assert!(due.eq(2..=last));
+        }
+    }
 
     #[test]
     fn only_a_busy_primary_beside_another_is_moved() {

@@ -43,7 +43,7 @@ A commit with events always has its readers log. So does a whole transaction tha
 
 ## Left to try
 
-- A range counts as written by the partition's last record. Times for ranges would spare the second round in `fare-caps`.
+- Times for ranges have since [been built](busy-tenants.md).
 - One message for each shard, where a step confirms many partitions.
 - A block's commit goes to a coordinator first, which is two hops that a gateway on a written partition is spared.
 

@@ -98,6 +98,20 @@ fn a_full_node_lets_its_slots_be_read_advanced_and_dropped() {
 }
 
 #[test]
+fn a_full_node_says_how_to_resume_a_paused_expiry() {
+    let (_cluster, mut client) = full_node(
+        "CREATE TABLE a (at date) WITH (ttl_expiration_expression = 'at');
+        SELECT shardline_pause_expiry('a'); INSERT INTO a VALUES ('2020-01-01')",
+    );
+    eventually("the hint names the function", || {
+        let error = client.batch_execute("INSERT INTO t VALUES (1)").unwrap_err();
+        error.as_db_error().unwrap().hint().is_some_and(|it| it.contains("shardline_resume_expiry"))
+    });
+    client.batch_execute("SELECT shardline_resume_expiry('a')").unwrap();
+    eventually("the row has expired", || ask(&mut client, "SELECT count(*) FROM a") == "0");
+}
+
+#[test]
 fn a_full_node_does_whatever_frees_memory() {
     let (_cluster, mut client) = full_node(
         "CREATE TABLE a (id int PRIMARY KEY, at timestamptz UNIQUE); CREATE INDEX by_time ON a (at);

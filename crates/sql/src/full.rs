@@ -22,6 +22,9 @@ pub(crate) fn fits_on_disk(bytes: usize, txn: &Txn) -> bool {
     bytes + UNCOMMITTED_BYTES.with(Tally::of_others) <= txn.disk_room()
 }
 
+pub(crate) const PAUSED_EXPIRY_HINT: &str = "A table's expiry is paused, and shardline_expiry says why. \
+    Once its consumers have every row, run SELECT shardline_resume_expiry('TABLE'). Or add nodes, or delete rows.";
+
 #[cold]
 pub(crate) fn no_room_for(what: &str, txn: &Txn) -> SqlError {
     if txn.disk_is_short() {

@@ -7,6 +7,9 @@
 //! A backlog that no writer adds to is never hurried, and nor is a scan that finds little.
 //!
 //! Sweeps that overrun their period make the next start as if it were that much older.
+//!
+//! Before it hurries, it deletes more rows in each transaction. One whose table has a global index
+//! commits in nearly every partition whatever its size, so that costs the writers far less for each row.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -21,6 +24,18 @@ const HURRY_LASTS: Duration = Duration::from_secs(1);
 
 /// At this age a sweep has all its lanes, and hardly rests.
 const LONGEST_HEAD_START: Duration = Duration::from_secs(24);
+
+/// A sweep that rests for less than this multiple may join its batches, up to so many.
+const JOINING_REST: f64 = 4.0;
+const MOST_JOINED: usize = 8;
+/// It joins no more than take about this long to delete, since their rows are locked meanwhile.
+const LONGEST_JOINED: Duration = Duration::from_millis(800);
+
+/// How many batches a transaction can take, given how long one with so many has taken.
+pub fn affordable_batches(batches: usize, took: Duration) -> usize {
+    let fitting = LONGEST_JOINED.div_duration_f64(took) * batches as f64;
+    (fitting as usize).clamp(1, MOST_JOINED)
+}
 
 pub struct Pace {
     began: Instant,
@@ -51,6 +66,10 @@ impl Pace {
         (now - sent).mul_f64(self.multiple(now).max(if is_behind { 0.0 } else { 1.0 }))
     }
 
+    pub fn may_join_batches(&self, now: Instant) -> bool {
+        self.multiple(now) < JOINING_REST
+    }
+
     pub fn lanes(&self, now: Instant) -> u32 {
         match self.behind_at.get().is_some_and(|at| now - at < HURRY_LASTS) {
             true => ((f64::from(USUAL_LANES) / self.multiple(now)) as u32)
@@ -76,6 +95,15 @@ mod tests {
         assert_eq!(pace_at(24, false), (64, 4));
         assert_eq!(pace_at(18, true), (16, 16));
         assert_eq!(pace_at(600, true), (0, 64));
+    }
+
+    #[test]
+    fn batches_are_joined_only_in_an_old_sweep_and_while_they_are_quick() {
+        let (began, millis) = (Instant::now(), Duration::from_millis);
+        let may_join = |age| Pace::new(began, Duration::ZERO).may_join_batches(began + millis(age));
+        assert_eq!([5000, 7000].map(may_join), [false, true]);
+        let after = |(batches, took)| affordable_batches(batches, millis(took));
+        assert_eq!([(1, 0), (1, 300), (8, 1500), (1, 4000)].map(after), [8, 2, 4, 1]);
     }
 
     #[test]

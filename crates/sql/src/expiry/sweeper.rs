@@ -16,7 +16,7 @@ use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
-use super::pace::{MOST_LANES, Pace};
+use super::pace::{MOST_LANES, Pace, affordable_batches};
 use super::{Candidate, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
@@ -57,6 +57,8 @@ pub struct Sweeps {
     held: RefCell<BTreeMap<(Oid, PartitionId), Held>>,
     totals: Cell<ExpiryMetrics>,
     caught_up_at: Cell<Option<Instant>>,
+    /// Whether the last sweep has found a table paused.
+    pub(crate) is_any_paused: Cell<bool>,
     pub(super) time: ClusterTime,
 }
 
@@ -72,6 +74,8 @@ pub(crate) struct Progress {
     from: ByteBuf,
     /// How many records the partition had logged when that began.
     records: u64,
+    /// How many batches its next transaction could take. Zero if that is not known.
+    affordable_batches: usize,
 }
 
 /// Batches of expired rows that wait for the slots.
@@ -114,6 +118,10 @@ struct Sweep<'a> {
     undeleted: u64,
     /// What the slots may lack. Each transaction goes on with the search from where the last ended.
     written: Written,
+    /// The batches for its next transaction.
+    joined: Vec<Vec<Candidate>>,
+    /// How long its last one took.
+    took: Duration,
 }
 
 impl Sweeps {
@@ -139,6 +147,11 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         if find_delivered(&engine, client, &mut tables).await.is_err() {
             continue;
         }
+        let is_paused = tables.iter().any(|it| it.pause.is_some());
+        if !sweeps.is_any_paused.replace(is_paused) && partitions.contains(&PartitionId::SYSTEM) {
+            let pause = tables.iter().find_map(|it| it.pause.as_ref());
+            pause.inspect(|it| tracing::warn!(why = it.message, "expiry is paused"));
+        }
         let Some(now) = earliest_time(&engine, client, &partitions, &tables).await else {
             continue;
         };
@@ -161,7 +174,6 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         });
         join_all(lanes).await;
         head_start = pace.next_head_start(Instant::now(), PERIOD);
-        let is_paused = tables.iter().any(|it| it.pause.is_some());
         if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
@@ -295,6 +307,8 @@ impl<'a> Sweep<'a> {
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             undeleted: 0,
             written: Written::default(),
+            joined: Vec::new(),
+            took: Duration::ZERO,
         }
     }
 
@@ -321,8 +335,9 @@ impl<'a> Sweep<'a> {
             return None;
         }
         for batch in std::mem::take(&mut self.held).batches {
-            self.delete(&batch).await?;
+            self.join(batch).await?;
         }
+        self.delete_joined().await?;
         let (mut next, mut held) = (Some(std::mem::take(&mut self.progress.from)), 0);
         while let Some(from) = next {
             if held >= MOST_HELD {
@@ -334,7 +349,7 @@ impl<'a> Sweep<'a> {
             self.is_dense = found.expired.len() == DELETED_ROWS;
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
             if delivered.is_none() {
-                self.delete(&found.expired).await?;
+                self.join(found.expired).await?;
             } else if !found.expired.is_empty() {
                 held += found.expired.len();
                 self.held.batches.push(found.expired);
@@ -342,19 +357,34 @@ impl<'a> Sweep<'a> {
             }
             next = found.next;
         }
-        Some(())
+        self.delete_joined().await
+    }
+
+    async fn join(&mut self, batch: Vec<Candidate>) -> Option<()> {
+        self.is_dense = batch.len() == DELETED_ROWS;
+        self.joined.push(batch);
+        let wants_more = self.is_behind()
+            && self.pace.may_join_batches(Instant::now())
+            && self.joined.len() < self.progress.affordable_batches;
+        if wants_more { Some(()) } else { self.delete_joined().await }
     }
 
     /// A batch that fails is halved until the rows at fault are alone.
-    async fn delete(&mut self, batch: &[Candidate]) -> Option<()> {
-        self.is_dense = batch.len() == DELETED_ROWS;
-        let mut batches = vec![batch];
+    async fn delete_joined(&mut self) -> Option<()> {
+        let all = Vec::from_iter(self.joined.drain(..).flatten());
+        let mut batches = vec![&all[..]];
         while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
             if self.undeleted == MOST_FAILURES {
                 self.progress.from = rows[0].key.clone();
                 return None;
             }
-            match self.try_to_delete(rows.to_vec()).await? {
+            let answer = self.try_to_delete(rows.to_vec()).await;
+            self.progress.affordable_batches = match (&answer, rows.len() / DELETED_ROWS) {
+                (Some(Ok(_)), 0) => self.progress.affordable_batches,
+                (Some(Ok(_)), full) => affordable_batches(full, self.took),
+                _ => 0,
+            };
+            match answer? {
                 Ok(count) => {
                     self.progress.deleted += count;
                     self.sweeps
@@ -425,6 +455,7 @@ impl<'a> Sweep<'a> {
                 return None;
             }
         };
+        self.took = sent.elapsed();
         let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
         // A transaction that was held up by a failover says nothing about the load.
         let rest = rest.min(IDLE_POLL);

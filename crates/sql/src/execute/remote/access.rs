@@ -674,7 +674,9 @@ impl Run {
         if !self.txn.memory_is_short() {
             return Ok(());
         }
-        Err(crate::full::no_room_for("the new rows, or their backup replica,", &self.txn))
+        let error = crate::full::no_room_for("the new rows, or their backup replica,", &self.txn);
+        let is_paused = self.engine.sweeps().is_any_paused.get();
+        Err(if is_paused { error.with_hint(crate::full::PAUSED_EXPIRY_HINT) } else { error })
     }
 }
 

@@ -88,4 +88,4 @@ Rustls read a peer's socket 4 kB at a time, and once more to find it empty. It i
 ## Real nodes
 
 Four nodes of one core on a host with four times its load, logs in memory, 512 clients for 7 s, in turn. `production` did 18,000, 16,900 and 22,000 a second, and plain 21,600, 24,200 and 23,600.
-A payment took 107, 116 and 94 µs, against those 86, 85 and 80. The slot's median lag was under 0.2 s. A quiet machine has yet to confirm it.
+A payment took 107, 116 and 94 µs, against those 86, 85 and 80. The slot's median lag was under 0.2 s. It has since been [timed on a quiet machine](production-measured.md).

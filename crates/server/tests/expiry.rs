@@ -464,3 +464,32 @@ fn a_lesser_role_gains_nothing_by_a_schema_on_the_path_of_a_sweeps_definer() {
         client.batch_execute(again).unwrap();
     }
 }
+
+#[test]
+fn a_sweep_that_is_behind_its_writers_joins_batches_and_deletes_each_row_once() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, at date); CREATE INDEX ON t (at);
+        CREATE TABLE batches (size int); CREATE TABLE other (n int);
+        INSERT INTO t SELECT n, CASE WHEN n % 10 > 0 THEN date '2020-01-01' END FROM generate_series(1, 8000) n;
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN PERFORM pg_sleep(0.1); INSERT INTO batches SELECT count(*) FROM gone; RETURN NULL; END';
+        CREATE TRIGGER note AFTER DELETE ON t REFERENCING OLD TABLE AS gone EXECUTE FUNCTION note()";
+    client.batch_execute(schema).unwrap();
+    let is_done = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for mut writer in [(); 16].map(|()| cluster.connect(0)) {
+            scope.spawn(move || {
+                for _ in (0..5000).take_while(|_| !is_done.load(Relaxed)) {
+                    writer.batch_execute("INSERT INTO other VALUES (1)").unwrap();
+                }
+            });
+        }
+        expire(client, "t", "at");
+        comes_to(client, "SELECT count(at) || ' of ' || count(*) FROM t", "0 of 800");
+        is_done.store(true, Relaxed);
+    });
+    assert_eq!(ask(client, "SELECT sum(size) FROM batches"), "7200");
+    assert_eq!(ask(client, "SELECT max(size) BETWEEN 257 AND 2048 FROM batches"), "t");
+}

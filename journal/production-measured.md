@@ -1,0 +1,66 @@
+# `production`, measured
+
+## The problem
+
+[A real schema's costs](a-real-schema.md) had been counted, and never timed on a quiet machine. The targets are 0.7 of plain Kestrel flat out, with one slot under 2 s behind; 0.55 with TLS and an expiry that keeps up; and under 10% for [the archive](the-archive.md).
+
+## The first timing
+
+`scripts/measure --nodes 4`, flat out with 2,048 clients, on 32 cores (AMD EPYC). The build is `cargo build --release`, without a profile. Each case has 6 s after 2 of warm-up, but the last has 25 after 50, with `-Dkeep=10`.
+The VM's CPUs waited 50, 31 and 0.2 s for the host in the three rounds of short cases, and 88, 0.5 and 0.3 s in the long ones.
+
+| | tx/s | Cross-shard p99, ms | The slot's lag at the end, s |
+|---|---|---|---|
+| `kestrel` | 258,142; 241,479; 360,904 | 24; 30; 17 | |
+| `production`, decoded on a shard | 187,654; 195,703; 220,945 | 45; 42; 67 | 0.70; 0.30; 0.35 |
+| `production` | 189,561; 219,632; 242,970 | 38; 42; 36 | 0.15; 0.23; 0.06 |
+| `production+archive` | 174,056; 227,063; 267,786 | 39; 45; 24 | 0.12; 0.04; 0.28 |
+| `production+tls` | 212,946; 212,895; 232,600 | 31; 28; 42 | 0.11; 0.05; 0.28 |
+| `kestrel-expiring:production+tls` | 134,134; 158,196; 160,401 | 57; 64; 61 | 0.07; 1.5; 0.27 |
+
+So `production` had 0.73, 0.91 and 0.67 of plain's rate, and with everything 0.52, 0.66 and 0.44. Only the last of each is from a quiet round.
+The archive's threads took 0.37 of a core in all, and its cost is lost in the differences between runs. Sweeps deleted 185,000, 167,000 and 230,000 rows a second, of about 1.33 for each payment, and the oldest was 33 s old each time. One is normally up to 30.
+
+Two clusters differ by 10% in one quiet round. In the slower, the hot row's p99 is well above the rest, and at worst its payments were refused and sent again: 4,695 in one run.
+The likely cause is flow control for the settlement row's partition, which also has that account's index entries. It was not traced.
+
+## A thread for each slot
+
+The profile of `production` less plain's is flat: no function adds over 1% of a payment's time. But by thread, the shard that served the slot spent about 1.4 µs on each of the *cluster's* payments, and a shard has about 4 µs for each.
+That grows with the cluster, and holds up every payment that touches the shard.
+
+| Option | Against |
+|---|---|
+| Each partition writes `pgoutput` | Each would need the schema as of the slot's position, and its settings. The merge would still be in one place |
+| Write text straight from stored rows | A second decoder, and it only shrinks the share |
+| Send each batch to a pool | Schemas and values are not `Send` |
+| **The slot's own thread merges, decodes and encodes** | A thread for each slot that is read |
+
+The shard still fetches the pages, checks the role and writes the socket. By itself that gained 1%, 12% and 10% above. The thread takes a third of a core, so one slot should reach about 600,000 payments a second; that was not tried.
+
+## Expiry's batches
+
+With expiry a payment took 131 µs of CPU, for 90 without. A batch of 256 ledger rows has index entries in most of 256 partitions, and each of those prepares and commits two entries.
+Plain `DELETE`s of such rows took 20 and 19 µs each in batches of 256, and 8 and 9 in batches of 2,048, on a crowded host.
+So a sweep that is 6 s old and behind its writers joins up to eight batches, as long as they take under 0.8 s. Always to do so would put pauses of milliseconds into a lightly loaded shard.
+
+Not built: removing many rows from a leaf in one pass, and pinning only the tables that a report reads. With 50 s of rows a report takes a second, so there is always a pin, and most writes copy a leaf.
+
+## The guided build
+
+Its training had no index, foreign key, feed, expiry, TLS or archive, so all that code was laid out as cold. It now has them, and blocks with savepoints and range reads, for 45 s more. The gain was not measured.
+
+## Half an hour
+
+`production` with TLS, rows kept for 60 s, a report each second and one slot read, before the two changes above. Four nodes of two cores shared a host with a load of 66 to 190, where a shard waited for a CPU 2.7 times as long as it ran.
+Their peak there was only 8,644 tx/s, so they ran at 4,322 for 1,800 s.
+
+| | |
+|---|---|
+| Payments | 7.8 million. None failed or was sent again, and there was no failover. Cross-shard p50 78 ms, p99 264 |
+| The books | Right, and again after a cold start |
+| The feed | 10.7 million changes, in order. Their counts and sums equal those of the stored and expired rows. Its lag was under 1 s wherever it was sampled |
+| Expiry | 10.0 million rows, at a lag of at most 48 s |
+| A node's rows | 32 to 36 MB from the second minute on |
+| Its resident memory | 151 to 160 MB after five minutes, and 158 to 167 at the end. That rise was not traced |
+| Disk, for all | 785 to 839 MB from the third minute on |

@@ -42,7 +42,7 @@ The shard still fetches the pages, checks the role and writes the socket. By its
 
 With expiry a payment took 131 µs of CPU, for 90 without. A batch of 256 ledger rows has index entries in most of 256 partitions, and each of those prepares and commits two entries.
 Plain `DELETE`s of such rows took 20 and 19 µs each in batches of 256, and 8 and 9 in batches of 2,048, on a crowded host.
-So a sweep that is 6 s old and behind its writers joins up to eight batches, as long as they take under 0.8 s. Always to do so would put pauses of milliseconds into a lightly loaded shard.
+So a sweep that is 6 s old and behind its writers joins up to eight batches, as long as they take under 0.8 s and memory is ample. Always to do so would put pauses of milliseconds into a lightly loaded shard.
 
 Not built: removing many rows from a leaf in one pass, and pinning only the tables that a report reads. With 50 s of rows a report takes a second, so there is always a pin, and most writes copy a leaf.
 

@@ -41,6 +41,8 @@ const LONGEST_TRANSACTION: Duration = Duration::from_secs(5);
 const MOST_FAILURES: u64 = 32;
 /// How many rows of one table in one partition may wait for the slots. The rest are found later.
 const MOST_HELD: usize = 1 << 20;
+/// Several times what its rows, locks and records take while it is deleted.
+const ROOM_FOR_A_BATCH: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpiryMetrics {
@@ -365,8 +367,14 @@ impl<'a> Sweep<'a> {
         self.joined.push(batch);
         let wants_more = self.is_behind()
             && self.pace.may_join_batches(Instant::now())
-            && self.joined.len() < self.progress.affordable_batches;
+            && self.joined.len() < self.progress.affordable_batches.min(self.batches_in_room());
         if wants_more { Some(()) } else { self.delete_joined().await }
+    }
+
+    /// How many batches the node's free memory allows each lane.
+    fn batches_in_room(&self) -> usize {
+        let room = self.client.memory_room_for(self.partition);
+        room / self.pace.lanes(Instant::now()) as usize / ROOM_FOR_A_BATCH
     }
 
     /// A batch that fails is halved until the rows at fault are alone.

@@ -120,10 +120,10 @@ At a164a409. **C** is the changelog. What a promise that is not checked here res
 | # | Promise | Source | Check | At a164a409 |
 |---|---|---|---|---|
 | 76 | A draw from a sequence that begins after another has ended gets a later number, unless `CACHE` is above 1. | D11, sql | + sequences | held |
-| 77 | A ledger that locks its account, or adds to it, finds its latest entry by the highest id. ▲ Not if it adds, draws and then reads by a unique key. | sql | + sequences; *bugs* | Rig held. **BROKEN** by that known issue |
+| 77 | A ledger that locks its account, or adds to it, finds its latest entry by the highest id. | sql | + sequences; *bugs* | Rig held. **BROKEN** if it then read by a unique key; see 114 |
 | 78 | Each change in the feed has a higher LSN than the one before, and the same one whenever it is sent. | operations, C | + feed, batches (queue) | held |
 | 79 | `SKIP LOCKED` and `NOWAIT` wait for a transaction that has only read the row. With 24, which the record now judges. | D28, sql | + jobs (queue) | Held. `NOWAIT` not checked |
-| 80 | Expiry is paused wherever a consumer may lack rows, through failovers and restarts, until it is resumed. ▲ The known issues list four kinds of exception. | operations | *bugs* | Its case passes; not checked under faults. **BROKEN** by those |
+| 80 | Expiry is paused wherever a consumer may lack rows, through failovers and restarts, until it is resumed. ▲ The known issues list exceptions; see 115. | operations | *bugs* | Its case passes; not checked under faults. **BROKEN** by those |
 | 81 | The recipe catches up an archive that is not empty. | operations | (The server's tests) | Not checked |
 | 82 | A transaction that takes a table out of a publication commits within an hour, or gets 40001. | operations, C | (The server's tests) | Not checked |
 | 83 | On a full node, deletes, `TRUNCATE`, `DROP`, expiry and every use of a slot go on. ▲ limits refuses big deletes, and lets expiry pass the memory limit, against 58. | operations | By hand | Held for dropping a slot and a publication |
@@ -171,3 +171,17 @@ Added at bd614d8b.
 | 111 | A GIN index changes no answer. | schema | `indexes` |
 | 112 | After 08007, any node's `shardline_outcome` is true and final. It is NULL only after an hour, or a restart of the node that gave the error. | D, clients | `outcomes` (doubts, everything) |
 | 113 | The views of locks, sessions and statements, and the audit log, neither harm a node nor stop payments. | P5, P6 | `monitor`, `no-crash`, the waits. What they show is not judged |
+
+## With the last changes of release 0.4
+
+Added at b2cc592a.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 114 | A ledger that adds, draws an id and reads its place by key numbers its entries in order. ▲ The steps are recognized in the order of the text, which a loop or a deferred trigger can hide. | sql | + sequences: the odd tills |
+| 115 | Expiry is also paused between two slots, outside a publication, before a subscriber's `REFRESH`, and after a restore. ▲ The known issues keep three exceptions. | operations, C | (The server's tests) |
+| 116 | 24 and 79 hold though a queue's workers reserve their rows. | D28, sql | + jobs. The order in which jobs are taken is not judged |
+| 117 | `cluster wait` succeeds only once the arbiters know of every acknowledged commit, even one that a backup answered. It does not wait for primaries to change cores. | D, operations | `two-disks`; (the simulator) |
+| 118 | A busy primary changes cores with no error, and only a brief wait. | architecture | (The tests of `replication`.) The rig's load is too light to cause it |
+| 119 | A prepared statement keeps the time zone and `DateStyle` of its preparation. A text that is parsed again goes by the schema, role and settings of then. | sql | (The server's tests); by hand |
+| 120 | Every promise holds with over 32 nodes, where questions are paced and a new primary tells its callers. | B, R | All verdicts (`zones --nodes 36`) |

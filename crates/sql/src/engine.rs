@@ -145,7 +145,7 @@ impl SqlEngine {
         let outline = parse::Outline::of(text)?;
         let lift = || {
             let Some(lifted) = outline.lift() else { return Ok(None) };
-            let Statement::Query(query) = self.classify(&lifted.text, &lifted.types)? else {
+            let Ok(Statement::Query(query)) = self.classify(&lifted.text, &lifted.types) else {
                 return Ok(None);
             };
             Ok(Some(Rc::new(Query { literals: lifted.values, ..query })))

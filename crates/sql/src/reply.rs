@@ -1,6 +1,6 @@
 //! What a job answers. The reply of a transaction that wrote is stored with it, so it is kept small.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,40 @@ const NOTHING_ELSE: [u8; 8] = [0; 8];
 thread_local! {
     /// The outcomes of a reply that has been written to its client, for their allocations.
     static SPARE: Cell<Vec<Outcome>> = const { Cell::new(Vec::new()) };
+    /// The latest first.
+    static DESCRIPTIONS: RefCell<Vec<Description>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Some columns, and the bytes that they were read from. A simple query is sent them with each result.
+struct Description {
+    bytes: Box<[u8]>,
+    columns: Rc<[Column]>,
+}
+
+impl Description {
+    const MOST_KEPT: usize = 16;
+    const MOST_BYTES: usize = 2048;
+
+    /// No encoding is the start of another, so a known one that comes next is the whole of it.
+    fn read(reader: &mut Reader) -> Option<Rc<[Column]>> {
+        let start = reader.0;
+        let known = DESCRIPTIONS.with_borrow(|all| {
+            let known = all.iter().find(|it| start.starts_with(&it.bytes))?;
+            reader.0 = &start[known.bytes.len()..];
+            Some(known.columns.clone())
+        });
+        known.or_else(|| {
+            let columns = reader.any::<Option<Rc<[Column]>>>()??;
+            let bytes = &start[..start.len() - reader.0.len()];
+            if bytes.len() <= Description::MOST_BYTES {
+                DESCRIPTIONS.with_borrow_mut(|all| {
+                    all.truncate(Description::MOST_KEPT - 1);
+                    all.insert(0, Description { bytes: bytes.into(), columns: columns.clone() });
+                });
+            }
+            Some(columns)
+        })
+    }
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -97,7 +131,8 @@ impl Reply {
             && rows.iter().all(|row| row.capacity() <= 64)
         {
             rows.iter_mut().for_each(Vec::clear);
-            if self.outcomes[0].notices.is_empty() && self.outcomes[0].columns.is_none() {
+            self.outcomes[0].columns = None;
+            if self.outcomes[0].notices.is_empty() {
                 SPARE.set(std::mem::take(&mut self.outcomes));
             }
         }
@@ -270,7 +305,7 @@ impl Outcome {
             _ => reader.any()?,
         };
         if !reader.skip([0]) {
-            self.columns = reader.any()?;
+            self.columns = Some(Description::read(reader)?);
         }
         let count = reader.count()?;
         self.rows.truncate(count);

@@ -74,3 +74,4 @@ Adding the table of prepared statements and the input's header gained nothing in
 No item is above a fifth. The connection has 1,500 in tokio and the socket, 1,500 in the gateway's request, 1,800 in Bind and Execute, and 600 in routing.
 A tap's job has 2,200 in the machine's loop, 2,000 in its two calls, 2,400 in encoding and decoding rows, and about 5,000 around the machine.
 Upserts, deletes and lookups by an index still use the general operators, and they are much of `wallet`.
+[A later round](other-ways-to-send-a-statement.md) gained little here, but much for other protocols.

@@ -30,6 +30,7 @@ const NOTABLY_LATE: Duration = Duration::from_millis(300);
 /// A shard that has no time to spare writes to a link no sooner than this after the last write, so
 /// that the packets of several shards share a system call.
 const WRITE_SPACING: Duration = Duration::from_micros(150);
+const LONG_TURN: Duration = Duration::from_micros(500);
 
 /// What a shard needs of its process.
 pub trait Host {
@@ -165,6 +166,10 @@ impl Driver {
             let pause: Duration = (next_turn - now).min(next_maintenance - instant);
             due = instant + pause;
             self.take_input(&mut port).await;
+            // In its runtime, the links' event may be behind those of thousands of clients.
+            if self.is_first && instant.elapsed() > LONG_TURN {
+                port.poll(self);
+            }
             if !pause.is_zero() && !self.inbox.is_woken() {
                 let idle_since = Instant::now();
                 self.wait(&mut port, &mut polling, due, timer.as_mut()).await;

@@ -39,7 +39,7 @@ Failovers in those 1,000 seeds rose from 4,384 to 4,818.
 
 ## What is left
 
-Rows that are contended still take over 0.3 s at times, which is not traced. A stalled disk and a stuck thread take 0.6 s as before. Ten minutes flat out have not been run.
+Rows that are contended still take over 0.3 s at times, which is not traced. A stalled disk and a stuck thread take 0.6 s as before. [A later entry](the-runtimes-targets.md) has ten minutes flat out, and real nodes at half of their peak.
 
 ## Attack
 

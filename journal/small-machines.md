@@ -9,7 +9,7 @@ On a quiet virtual machine, each of four nodes got four CPUs, with a load genera
 
 | | 32 CPUs, 20,000 tx/s | 32 CPUs, 100,000 | 4 × 4 CPUs, 4,400 | 4 × 4, 20,000 | The same, and a spinning process on each | 4 × 4, flat out |
 |---|---|---|---|---|---|---|
-| Spin for 50 µs, then naps of 25 | **2.12/2.9**, 12.8 | **2.38/3.3**, 21.6 | 4.95/6.3, 7.8 | 6.96/9.9, 11.8 | 8.73/13.9 | 62,400 |
+| Always spin for 50 µs, then naps of 25 | **2.12/2.9**, 12.8 | **2.38/3.3**, 21.6 | 4.95/6.3, 7.8 | 6.96/9.9, 11.8 | 8.73/13.9 | 62,400 |
 | Sleep at once | 2.58/3.5, 10.6 | 2.70/3.7, 19.8 | **4.85/5.8**, 5.2 | 6.43/9.1, 9.8 | 7.92/11.9 | 59,200 |
 | Only spin, for 100 µs | 2.54/3.5, 10.7 | 2.38/3.4, 21.3 | 4.86/5.9, 5.3 | 6.78/9.9, 10.0 | 8.90/15.7 | 60,000 |
 | Naps of 50 µs | 2.39/3.2, 9.1 | 2.80/3.8, 18.6 | 4.96/6.4, 5.8 | 6.53/9.0, 10.4 | 8.29/14.0 | 64,800 |
@@ -22,6 +22,9 @@ On a quiet virtual machine, each of four nodes got four CPUs, with a load genera
 
 No one way is best, but the run queue tells the cases apart. The bold entries are what a shard now chooses: short naps while it queues for under 4% of the time, long ones above 18%, and sleep in between.
 Before, it slept above 15% and otherwise polled, so a lightly loaded small machine was at the threshold.
+
+In a later sitting the finished rule had 2.1/3.2 with 12.2 CPUs in the first column, 5.1/6.5 with 5.7 in the third, 7.0/9.9 with 10.2 in the fourth, and 63,000 flat out.
+Those are whole runs of 4 or 5 s, one each, with no run of the old rule beside them. So they show the saving of CPU, but no gain in latency.
 
 **A wrong guess:** that polling burns the CPUs at 20,000 tx/s. It takes 2 of the 13. Sleeping and waking take most of the rest.
 

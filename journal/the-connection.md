@@ -61,4 +61,4 @@ A separate path for Bind, Execute and Sync together, with no portal, script or d
 ## Logins
 
 Handshakes are on their own thread, and the node lets logins start only so fast: 2,000 a second with TLS. The others wait in the lobby, where addresses take turns. With a debug build on a crowded host, 5,000 at once
-caused no failover and no failed payment. What they cost the p99 on a quiet host is not measured.
+caused no failover and no failed payment. On a quiet host they [still cost far too much](bugs/a-storm-of-logins-stalled-payments.md), until that was fixed.

@@ -54,6 +54,8 @@ and each setting is compared with its neighbours in time. Closed loops of 512 or
 
 ## What is left
 
+[A later entry](the-runtimes-targets.md) traces the p99.9 further, and [another](small-machines.md) changes the polling.
+
 - **One run of three missed the p99.9.** It was not traced. Traced runs showed one shard with several turns of 5 ms in a row, and once all of a node's shards in a page fault for 13 ms.
 - **Checkpoints** cost 6 to 8% of the rate and of the p99 while they run, which is a quarter of the time. At 40% of the pace they cannot be seen, but the log would have to be longer.
 - **A switchover costs what it did.** They are only rarer.

@@ -12,7 +12,7 @@ use crate::epoch::recovery::onlookers;
 use crate::log::history::History;
 use crate::message::Topic;
 use crate::timeouts::REFRESH;
-use crate::{Peer, RecordId, Time};
+use crate::{Epoch, NodeId, Peer, RecordId, Time};
 
 /// The primary's side.
 #[derive(Default)]
@@ -21,6 +21,23 @@ pub(super) struct Witness {
     pub acknowledged: RecordId,
     reported: RecordId,
     report_at: Time,
+    /// The latest that any node without a replica has fsynced, and how many reports have reached none.
+    known_outside: RecordId,
+    unheard_reports: usize,
+}
+
+impl Witness {
+    /// If the onlookers are silent too, as many of the next members are tried with each report,
+    /// until one answers. A recovery's roll call reaches any member.
+    fn further_stand_ins(&mut self, cx: &Context, epoch: Epoch, reported: RecordId) -> Vec<NodeId> {
+        self.unheard_reports += usize::from(self.known_outside < reported);
+        if self.unheard_reports < 2 {
+            return Vec::new();
+        }
+        let ring = Vec::from_iter(onlookers(epoch, cx.directory.active(), usize::MAX));
+        let passed = (self.unheard_reports - 1) * cx.config.onlookers % ring.len().max(1);
+        ring.into_iter().cycle().skip(passed).take(cx.config.onlookers).collect()
+    }
 }
 
 impl Replica {
@@ -55,6 +72,7 @@ impl Replica {
                     // A silent arbiter is not replaced until the backup is complete, which may take
                     // long. Those whom a recovery of this epoch would ask stand in for it.
                     others.extend(around(leader.epoch));
+                    others.extend(leader.witness.further_stand_ins(cx, leader.epoch, reported));
                 } else if others.contains(&witness.node) {
                     others.clear();
                 }
@@ -78,7 +96,11 @@ impl Replica {
     }
 
     pub(super) fn on_witnessed(&mut self, from: Peer, durable: RecordId) {
-        if let Some(leader) = self.leader.as_mut().filter(|it| it.epoch.witness() == Some(from)) {
+        let Some(leader) = &mut self.leader else { return };
+        if !leader.epoch.has_copy_on(from.node) {
+            leader.witness.known_outside = leader.witness.known_outside.max(durable);
+        }
+        if leader.epoch.witness() == Some(from) {
             leader.witness.acknowledged = leader.witness.acknowledged.max(durable);
         }
     }

@@ -181,3 +181,29 @@ fn a_primary_at_its_memory_limit_ends_the_grace() {
     cluster.run_without(away, 200);
     assert_eq!(cluster.count("snapshot_installed"), 2);
 }
+
+/// In the grace the directory does not yet have the epoch, and its arbiter and onlookers may be away.
+#[test]
+fn any_one_member_that_is_left_witnesses_a_failover() {
+    for witness in 0..12 {
+        let mut cluster = Cluster::of(&[4; 12]);
+        for key in 0..3 {
+            cluster.put_everywhere(key, 40_000);
+            cluster.run(Duration::from_secs(1));
+        }
+        let epoch = cluster.processes[0].node.route(PartitionId(0));
+        let rank_of = |peer| cluster.processes.iter().position(|it| Some(it.node.me()) == peer);
+        let pair = [epoch.backup, epoch.arbiter].map(|it| rank_of(it).unwrap());
+        if epoch.nodes().any(|it| it == cluster.processes[witness].node.me().node) {
+            continue;
+        }
+        let old_disks = pair.map(|it| (it, cluster.processes[it].log.clone()));
+        let away = Vec::from_iter((0..12).filter(|it| *it != witness && !pair.contains(it)));
+        cluster.run_without_all(&away, 800);
+        assert!(cluster.processes[pair[0]].node.term(PartitionId(0)).is_some());
+        old_disks.into_iter().for_each(|(rank, log)| cluster.processes[rank].log = log);
+        (0..12).for_each(|rank| cluster.start_alone(rank, 4));
+        cluster.run(Duration::from_secs(10));
+        assert!(cluster.processes.iter().all(|it| it.node.term(PartitionId(0)).is_none()));
+    }
+}

@@ -31,6 +31,8 @@ pub(crate) struct Participants {
     pub(super) unanswered: usize,
     pub(super) answered_at: Time,
     pub(super) have_published: bool,
+    /// Whether any was sent work before cluster version 4, and so may not say how much it published.
+    pub(super) may_omit_counts: bool,
     pub need: Need,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,
@@ -251,7 +253,8 @@ impl Attempt {
             self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
         let (catalog, breadth) = (self.catalog.versions(&self.schema), self.participants.len());
         let place = self.participants.make_place(partition);
-        let Participants { all, unanswered, flow_control, .. } = &mut self.participants;
+        let Participants { all, unanswered, flow_control, may_omit_counts, .. } =
+            &mut self.participants;
         let participant = &mut *all[place].1;
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
@@ -263,10 +266,9 @@ impl Attempt {
         (participant.heard_at, participant.poll_at) =
             (node.now(), node.now() + POLL + fan_out(breadth));
         let (attempt, age, mut policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
-        if policy.hot_rows == HotRows::Lock
-            && self.tries.is_some()
-            && node.version() >= ClusterVersion::RELEASE_0_4
-        {
+        if node.version() < ClusterVersion::RELEASE_0_4 {
+            *may_omit_counts = true;
+        } else if policy.hot_rows == HotRows::Lock && self.tries.is_some() {
             policy.hot_rows = HotRows::LockForWhole;
         }
         let cut = self.snapshot.cut().map(|cut| cut.id);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shardline_replication::{Config, Incarnation, Peer, Profile, Replay, Status, Time};
+use shardline_replication::{Config, Incarnation, Peer, Profile, Release, Replay, Status, Time};
 use shardline_store::Space;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -106,10 +106,10 @@ pub struct Cluster {
     pub loses_from: Option<usize>,
 }
 
-fn start_node(rank: usize, engine: &Rc<Closures>, now: Time) -> Node {
+fn start_node(rank: usize, release: Release, engine: &Rc<Closures>, now: Time) -> Node {
     let name = rank.to_string();
-    let profile = Profile { machine: name.clone(), name, ..Profile::default() };
-    let config = Config::new(profile, Incarnation(rank as u64 + 1));
+    let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
+    let config = Config::new(profile, Incarnation(rank as u64 + 1 + now.0));
     let config = Config { chunk_bytes: CHUNK_BYTES, ..config };
     Node::new(config, Replay::default(), engine.clone(), now)
 }
@@ -128,8 +128,13 @@ impl Cluster {
     }
 
     pub fn of_size(size: usize, partitions: u32) -> Cluster {
-        let engine = Rc::<Closures>::default();
-        let nodes = Vec::from_iter((0..size).map(|rank| start_node(rank, &engine, Time(0))));
+        Cluster::of_releases(&vec![Release::default(); size], partitions)
+    }
+
+    pub fn of_releases(releases: &[Release], partitions: u32) -> Cluster {
+        let (engine, size) = (Rc::<Closures>::default(), releases.len());
+        let start = |rank: usize| start_node(rank, releases[rank].clone(), &engine, Time(0));
+        let nodes = Vec::from_iter((0..size).map(start));
         for (one, other) in (0..size * size).map(|pair| (pair / size, pair % size)) {
             nodes[one].on_hello(nodes[other].hello()).unwrap();
         }
@@ -154,14 +159,20 @@ impl Cluster {
         cluster
     }
 
-    /// Starts one more node, which greets all but a paused one.
     pub fn add_node(&mut self) {
-        let new = start_node(self.nodes.len(), &self.engine, self.now);
-        for (_, old) in self.nodes.iter().enumerate().filter(|it| self.paused != Some(it.0)) {
+        self.nodes.push(self.empty_node(self.nodes.len()));
+    }
+
+    /// Starts a node, which greets all but a paused one.
+    pub fn empty_node(&self, rank: usize) -> Node {
+        let new = start_node(rank, Release::default(), &self.engine, self.now);
+        for (_, old) in
+            self.nodes.iter().enumerate().filter(|it| it.0 != rank && self.paused != Some(it.0))
+        {
             old.on_hello(new.hello()).unwrap();
             new.on_hello(old.hello()).unwrap();
         }
-        self.nodes.push(new);
+        new
     }
 
     pub fn is_whole(&self) -> bool {

@@ -790,9 +790,7 @@ impl State {
                 Some(Event::Leading(partition, term)) => self.on_leading(partition, term),
                 Some(Event::Deposed(partition)) => self.on_deposed(partition),
                 Some(Event::Advanced(partition)) => self.on_advanced(partition),
-                Some(Event::ChangedShards(partition)) => {
-                    self.handovers.note(partition, self.replication.now())
-                }
+                Some(Event::ChangedShards(partition)) => self.on_changed_shards(partition),
                 Some(Event::Quiescing(partition)) => {
                     self.quiescing.retain(|&(it, _)| it != partition);
                     self.quiescing.push((partition, self.now()));

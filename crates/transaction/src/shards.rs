@@ -45,7 +45,7 @@ impl ShardSeed {
     }
 }
 
-/// When this shard was last handed each replica. A question that it gets soon afterwards may have
+/// When this shard was last handed each primary. A question that it gets soon afterwards may have
 /// overtaken the work that it is about, which the last shard is going to return.
 #[derive(Default)]
 pub(crate) struct Handovers(FxHashMap<PartitionId, Time>);
@@ -72,6 +72,13 @@ pub(crate) fn owner_of(replication: &Replication, number: u64) -> ShardId {
 }
 
 impl State {
+    /// Work is sent only to a primary. A backup that takes over must call it lost at once.
+    pub fn on_changed_shards(&mut self, partition: PartitionId) {
+        if self.replication.route(partition).primary == self.replication.me() {
+            self.handovers.note(partition, self.replication.now());
+        }
+    }
+
     /// This shard's part of one of the node's limits.
     pub fn part_of(&self, bytes: usize) -> usize {
         bytes / usize::from(self.replication.shard_count())

@@ -143,7 +143,10 @@ fn a_question_that_overtakes_a_blocks_work_within_a_node_does_not_end_the_block(
         let state = gateway.0.state();
         (state.replication.address(), *state.attempts.keys().next().unwrap())
     };
-    cluster.client(2).0.state().handovers.note(second, cluster.now);
+    let backup = cluster.client(cluster.roles_in(second)[1]);
+    backup.0.state().on_changed_shards(second);
+    assert!(!backup.0.state().handovers.is_recent(second, cluster.now));
+    cluster.client(2).0.state().on_changed_shards(second);
     cluster.client(2).0.state().on_is_working(asker, second, attempt, 0);
     cluster.run(millis(20));
     cluster.held.clear();

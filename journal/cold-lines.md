@@ -48,7 +48,7 @@ These cannot be switched in a running node, and were measured only together, by 
 - **A slot of up to 62 bytes lies in its cell,** which is one line. A commit that knows its rows to be staged no longer reads its slot.
 
 A backup now parses a record once, not twice, which is about 1,000 of the instructions. Inline ops and lists of participants spare `pay` five allocations, but hardly any instructions, since more is copied.
-Decoding a packet's header lazily gained nothing, and was taken back.
+Decoding a packet's header lazily gained nothing, and was taken back. With `production`, the bytes allocated rose by 2 to 3% over the same commits, which include others; the cause was not traced.
 
 ## What statistics cost
 

@@ -46,6 +46,26 @@ So a sweep that is 6 s old and behind its writers joins up to eight batches, as 
 
 Not built: removing many rows from a leaf in one pass, and pinning only the tables that a report reads. With 50 s of rows a report takes a second, so there is always a pin, and most writes copy a leaf.
 
+Without the test of memory, nodes with a limit of 160 MiB reached 213 as they worked off a backlog. With it they reach 169, and before joining 172.
+
+## The second timing
+
+Commit `60a19874`, in the same way. No run waited over 1.3 s for the host.
+
+| | tx/s | Cross-shard p99, ms |
+|---|---|---|
+| `kestrel` | 307,861; 345,260; 327,588 | 19; 17; 18 |
+| The same once, for 25 s after 50 | 327,163 | 18 |
+| `production` | 226,561; 252,091; 212,330 | 38; 28; 82 |
+| `production@110000` | All of it | 7.0; 6.5; 6.4 |
+| `production+archive@110000` | All of it | 7.6; 6.7; 7.1 |
+| `kestrel-expiring:production+tls` | 148,724; 150,069; 164,566 | 71; 59; 39 |
+
+`production` has 0.74, 0.73 and 0.65 of plain's rate, and the slot ended at most 0.73 s behind. The archive adds 9%, 3% and 11% to the p99. **With TLS and expiry it has 0.48, 0.43 and 0.50, which misses 0.55.**
+
+**Joining batches did not raise the rate.** Sweeps deleted more, 250,000 to 260,000 rows a second, so they were catching up. But the oldest was 48, 48 and 33 s old, and the slowest report took 5 to 7 s, for 2.3 to 3.4 before.
+The two builds were not run in turn, and 75 s is too short for a steady state. A run of several minutes should decide whether joining stays; `MOST_JOINED = 1` turns it off.
+
 ## The guided build
 
 Its training had no index, foreign key, feed, expiry, TLS or archive, so all that code was laid out as cold. It now has them, and blocks with savepoints and range reads, for 45 s more. The gain was not measured.

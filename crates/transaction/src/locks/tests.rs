@@ -249,3 +249,17 @@ fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {
         }
     }
 }
+
+#[test]
+fn a_row_that_is_lent_to_a_second_agent_no_longer_shares_the_first_ones_loan() {
+    let lent_to = |partition| {
+        let (partition, term) = (PartitionId(partition), EpochNumber(1));
+        LockMode::Lent(Borrower { partition, term, generation: 0 })
+    };
+    let mut table = LockTable::default();
+    let mut waits = |who, agent| {
+        table.acquire(owner(who), Target::Key(key("row")), lent_to(agent)) == Grant::Queued
+    };
+    assert!(!waits("t1", 0) && !waits("t2", 0));
+    assert!(waits("t1", 1));
+}

@@ -3,7 +3,7 @@
 use shardline_store::{Batch, Space};
 
 use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis};
-use crate::{Abort, Failure, Interactive, Mode, PartitionId, Shows};
+use crate::{Abort, Failure, Halt, Interactive, Mode, PartitionId, Shows};
 
 static REFERENCE: Space = Space(SPACE.0 + 1);
 
@@ -250,4 +250,19 @@ fn an_old_row_does_not_seem_new_in_a_partition_that_the_gateway_seldom_uses() {
     let before = cluster.count("step_reconfirmed");
     drop(cluster.block_after(0, &[first, seldom]));
     assert_eq!(cluster.count("step_reconfirmed"), before);
+}
+
+#[test]
+fn a_pipelined_step_shows_no_error_once_an_earlier_lock_is_lost() {
+    let cluster = &mut Cluster::start();
+    let [first, second] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let mut block = cluster.begin(first, cluster.putter(b"a", b""));
+    cluster.lose_locks(first);
+    let read = cluster.getter(b"b", Mode::Shared);
+    let failing = cluster.job(async move |txn| {
+        txn.set_shows(Shows::Acknowledgement);
+        Err(Halt::Error(txn.call(second, read.clone()).await?))
+    });
+    let step = cluster.spawn(async move { block.step(failing).await });
+    assert_eq!(cluster.wait(millis(100), step), Err(Failure::Aborted(Abort::Lost(first))));
 }

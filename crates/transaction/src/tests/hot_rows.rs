@@ -320,3 +320,28 @@ fn deadlocks_lost(first: Duration, later: Duration) -> Option<usize> {
     cluster.wait(millis(1000), whole).unwrap();
     lost
 }
+
+/// The participant's question overtakes the delegation.
+#[test]
+fn a_last_agent_that_has_said_abort_does_not_commit_that_attempt() {
+    let cluster = &mut Cluster::start();
+    let [coordinator, agent, participant] = [1, 2, 3].map(|rank| cluster.partition_on(rank));
+    let rows = [(coordinator, b"debit" as &[u8]), (agent, b"hot"), (participant, b"payment")];
+    let pay = cluster.calls(&rows.map(|(partition, key)| (partition, cluster.putter(key, &[1]))));
+    cluster.hot.push((agent, b"hot"));
+    let paying = cluster.submit(coordinator, pay);
+    cluster.until(millis(100), |it| it.count("decision_delegated") == 1);
+    cluster.held.push((1, 2));
+    let attempt = *cluster.client(1).0.state().attempts.keys().next().unwrap();
+    let asker = cluster.client(3).0.state().replication.address();
+    cluster.client(2).0.state().on_ask(asker, agent, attempt, participant);
+    cluster.run(millis(10));
+    cluster.held.clear();
+
+    assert_eq!(cluster.wait(millis(5000), paying), Ok(Vec::new()));
+    assert!(cluster.count("doubt_ended_in_abort") > 0);
+    for (partition, key) in rows {
+        let row = cluster.transact(partition, cluster.getter(key, Mode::Shared));
+        assert_eq!(row, [1], "{}", key.escape_ascii());
+    }
+}

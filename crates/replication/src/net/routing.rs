@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::control::Control;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
+use crate::net::health::Health;
 use crate::net::packet::{Addressing, Kind, encode};
 use crate::net::route_news::RouteNews;
 use crate::shard::Local;
@@ -189,6 +190,11 @@ impl Replication {
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.routing.suspects_loss(&self.local, node)
             || self.trouble(node, |it| it.is_in_trouble(node, self.local.now))
+    }
+
+    /// Whether a watched node says that its disk or network is slow. This takes the node's lock.
+    pub fn reports_degraded(&self, node: NodeId) -> bool {
+        self.node().common.detector.health(node) == Some(Health::Degraded)
     }
 
     /// Whether a partition's primary is still heard from, with no sign that anything was lost.

@@ -246,11 +246,17 @@ impl Attempt {
         participant.unsent.push(op);
     }
 
+    /// A slow link to one participant has a block keep its locks long at the others too. Only a few are
+    /// looked at, since this is asked for each.
+    fn is_slowed(&self, node: &Replication, partition: PartitionId) -> bool {
+        let mut some = self.participants.partitions().take(4).chain([partition]);
+        node.is_degraded() || some.any(|it| node.extra_delay(it) > TIDY)
+    }
+
     /// Sends a partition its queued ops, and returns the number of that step.
     pub fn send(&mut self, node: &mut Replication, partition: PartitionId, finish: Finish) -> u32 {
         assert_eq!(self.phase, Phase::Running, "only a running attempt sends work");
-        self.policy.is_degraded =
-            self.tries.is_none() && (node.is_degraded() || node.extra_delay(partition) > TIDY);
+        self.policy.is_degraded = self.tries.is_none() && self.is_slowed(node, partition);
         let (catalog, breadth) = (self.catalog.versions(&self.schema), self.participants.len());
         let place = self.participants.make_place(partition);
         let Participants { all, unanswered, flow_control, may_omit_counts, .. } =

@@ -224,7 +224,10 @@ impl State {
             let mut in_turn = relays[start..].iter().chain(&relays[..start]).copied();
             let (silences, now) = (&mut exchange.silences, replication.now());
             let relay = in_turn.find(|&it| {
-                !is_direct && !replication.is_unreachable(it) && !silences.passes_over(it, now)
+                !(is_direct
+                    || replication.is_unreachable(it)
+                    || silences.passes_over(it, now)
+                    || overdue_for >= Some(POLL) && replication.reports_degraded(it))
             });
             relay.into_iter().for_each(|it| silences.on_request(it, now));
             if let Some(relay) = relay.filter(|_| overdue_for >= Some(POLL)) {

@@ -16,4 +16,4 @@ It was that small cluster's only relay. A real cluster has none or at least four
 | Option | Against |
 |---|---|
 | Pass over relays that are `is_suspect` | Under overload all may be. Every node would then ask the oracle, which [has saturated it before](../tickets.md#measured) |
-| Pass over those that report themselves degraded | Not built. It needs a directed test, and a run of the scale simulator |
+| Pass over those that report themselves degraded | [Built](a-lossy-machine-holds-others-up-twice-more.md) only for tickets that are overdue, since it takes the lock of the node |

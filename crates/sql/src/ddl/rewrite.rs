@@ -14,6 +14,12 @@ use crate::execute::{Buffer, Change, Flow, Stop, breathe};
 use crate::plan::{Credit, Expr, Gather, Route, Scan};
 use crate::refuse;
 
+/// Rows are collected up to about this size before their parents are looked up. Each lookup may call
+/// every partition, so one for each share would cost calls by the square of the partitions.
+const LOOKUP_BYTES: usize = 64 << 20;
+/// About what a lookup needs for each row, beside the row.
+const PROBE_BYTES: usize = 256;
+
 /// What a statement has yet to do to the rows of one table.
 pub struct Pending {
     /// The definition that they are stored by.
@@ -158,7 +164,8 @@ impl Editor<'_> {
         }
         let (run, relation) = (self.run, self.run.database().relation(table)?);
         let (frame, table) = (run.frame(Vec::new()), &relation.table);
-        for share in self.run.shares(table) {
+        let mut shares = self.run.shares(table).into_iter();
+        while let Some(share) = shares.next() {
             let rows = self.read_share(table, &share).await?;
             match consequence {
                 Consequence::Fill(id) => {
@@ -167,6 +174,7 @@ impl Editor<'_> {
                     }
                 }
                 Consequence::CheckParents(id) => {
+                    let rows = self.read_on(table, rows, &mut shares).await?;
                     for key in table.foreign_keys.iter().filter(|key| key.id == id) {
                         run.check_parents(&relation, key, &rows).await?;
                     }
@@ -189,6 +197,27 @@ impl Editor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Adds further shares to the rows of one, until there are enough for a lookup.
+    async fn read_on(
+        &self,
+        table: &Table,
+        mut latest: Buffer,
+        shares: &mut impl Iterator<Item = Vec<PartitionId>>,
+    ) -> Flow<Buffer> {
+        let room = LOOKUP_BYTES.min(shardline_fiber::memory_limit() / 64);
+        let (mut rows, mut bytes) = (Buffer::default(), 0);
+        loop {
+            for row in latest.into_rows() {
+                let heap: usize = row.iter().map(Value::heap_size).sum();
+                bytes += PROBE_BYTES + size_of_val(&row[..]) + heap;
+                rows.push(row);
+            }
+            let next = if bytes < room { shares.next() } else { None };
+            let Some(share) = next else { return Ok(rows) };
+            latest = self.read_share(table, &share).await?;
+        }
     }
 
     /// Gives a table its key, and new empty spaces for its rows and indexes.

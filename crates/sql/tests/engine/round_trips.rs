@@ -278,3 +278,32 @@ fn an_insert_that_is_deferred_fails_as_one_that_is_waited_for() {
         "SELECT count(*), sum(balance)::int, (SELECT sum(city - 1) FROM wallets) FROM accounts";
     assert_eq!(node.run(totals).outcomes[0].rows, [[141.into(), 210.into(), 40.into()]]);
 }
+
+#[test]
+fn a_new_foreign_key_looks_up_the_parents_of_many_partitions_together() {
+    let node = TestNode::with_peers(512, 2);
+    let trips = |text: &str| {
+        node.idle(4 * ROUND_TRIP);
+        let start = node.now.get();
+        assert_eq!(node.run(text).error, None);
+        (node.now.get() - start).as_micros() / ROUND_TRIP.as_micros()
+    };
+    trips("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY, p int)");
+    let add = "ALTER TABLE c ADD CONSTRAINT k FOREIGN KEY (p) REFERENCES p";
+    let drop = "ALTER TABLE c DROP CONSTRAINT k";
+    let empty = trips(add);
+    trips(drop);
+    trips("INSERT INTO p SELECT generate_series(1, 5000); INSERT INTO c SELECT -id, id FROM p");
+    let full = trips(add);
+    assert!(full <= empty + 8, "{full} round trips, and {empty} without rows");
+    trips(drop);
+
+    // Now it takes several lookups, and an orphan may be in any of them.
+    shardline_fiber::set_memory_limit(32 << 20);
+    for id in 1..=16 {
+        trips(&format!("UPDATE c SET p = 0 WHERE id = -{id}"));
+        let code = node.run(add).error.map(|it| it.code);
+        assert_eq!(code, Some(shardline_value::SqlState::FOREIGN_KEY_VIOLATION), "{id}");
+        trips(&format!("DELETE FROM c WHERE id = -{id}"));
+    }
+}

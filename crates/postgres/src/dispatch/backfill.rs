@@ -9,10 +9,14 @@ use super::script::{Dispatch, Then};
 use crate::refusal;
 use crate::watch::Watch;
 
-/// Each holds a batch's rows locked, and takes its share of the nodes' time from the traffic.
-const PARTITIONS_AT_ONCE: usize = 4;
 /// A batch is harmless to repeat, so it outlasts a partition that is away for a few minutes.
 const TRIES_MAX: u32 = 20;
+
+/// Each holds a batch's rows locked, and takes its share of the nodes' time from the traffic. The upper
+/// bound is for an index with a very common first value, whose partition takes part in every batch.
+fn partitions_at_once(nodes: usize) -> usize {
+    (nodes / 4).clamp(4, 64)
+}
 
 pub async fn backfill(dispatch: &mut Dispatch<'_, '_>, backfill: Backfill) -> Result<()> {
     // For as long as it is shown, nobody takes the index for abandoned.
@@ -38,7 +42,7 @@ async fn run_batches(dispatch: &mut Dispatch<'_, '_>, backfill: Backfill) -> Res
             let partitions = stream::iter(std::mem::replace(&mut done, known)..known);
             let each = partitions
                 .map(|it| go_through(client, backend, &session, backfill, PartitionId(it)));
-            let mut counts = each.buffer_unordered(PARTITIONS_AT_ONCE);
+            let mut counts = each.buffer_unordered(partitions_at_once(client.nodes().len()));
             while let Some(count) = counts.try_next().await? {
                 known = known.max(count);
             }
@@ -88,5 +92,16 @@ async fn go_through(
             }
             Err(_) => tries += 1,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::partitions_at_once;
+
+    #[test]
+    fn a_backfill_widens_with_a_large_cluster_up_to_a_bound() {
+        assert_eq!([0, 1, 4, 19].map(partitions_at_once), [4; 4]);
+        assert_eq!([20, 200, 1000].map(partitions_at_once), [5, 50, 64]);
     }
 }

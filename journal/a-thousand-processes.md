@@ -133,3 +133,17 @@ the console, the busiest node of 1,000 kept 53 MB, where it had kept 79.
 - That memory is still over 30 MB. We think that the rest is scattered blocks after all.
 - A starved machine still causes takeovers, and each aborts every transaction that touches all partitions. On 200
   nodes held to four busy cores, one node taken for dead cost 49 aborts of `COPY`s, for 54 that committed.
+
+## With 0.4
+
+Once nodes [no longer all dialled each other](bugs/every-node-dials-every-other.md), 1,000 were whole in 30 s, on a host whose compilers wanted every core. But Kestrel's schema had not been made after 120 s.
+300 nodes made it in 4 s. The profile was flat: ticks, wake-ups and packets. A pong that is 30 ms late starts echo requests, 5 ms ticks and a path probe, each of which makes other pongs late, and none of them
+heeded the allowance for many nodes on one machine. Now all do.
+
+| One run each, on that crowded host | Whole | The schema | Messages relayed until it was whole; and for the schema |
+|---|---|---|---|
+| Before | 30 s | 6 of 19 changes in 25 s | 19,144; 48,190 |
+| With the allowance | 24 s | 41 s | 0; 0 |
+
+They then served 1,150 of 2,000 a second, with the books right, and 24 partitions were failed over from nodes that took their long round trips for a fault of their own. So those now have the allowance too, and such a node ignores its steal.
+The price is that among more than 32 nodes on one machine, a starved one is kept until it is silent.

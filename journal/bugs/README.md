@@ -518,3 +518,45 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Two additions together overflowed the sum in a check](two-additions-overflow-a-check.md)
 - [Two partial indexes made a query return a row that failed its conditions](two-partial-indexes-vouch-for-each-other.md)
 - [A backlog sent a household back to locks](a-backlog-sends-a-household-back-to-locks.md)
+- [A backfill did not widen with the cluster](a-backfill-did-not-widen-with-the-cluster.md)
+- [A backup that had just changed cores kept transactions waiting after a kill](a-backup-that-changed-cores-is-slow-to-take-over.md)
+- [A big transaction is refused on a roomy disk](a-big-transaction-is-refused-on-a-roomy-disk.md)
+- [A child took rows from an aborted split](a-child-took-rows-from-an-aborted-split.md)
+- [A clone mixes two histories in one archive](a-clone-mixes-two-histories-in-one-archive.md)
+- [A commit looked for its lease in a snapshot](a-commit-looked-for-its-lease-in-a-snapshot.md)
+- [A damaged partition number exhausted a node's memory](a-damaged-partition-number-exhausts-memory.md)
+- [A deadlock's error left out the victim's own row](a-deadlocks-error-omits-the-victims-row.md)
+- [A detached node aborts in a process namespace](a-detached-node-aborts-in-a-process-namespace.md)
+- [A drain, a restart or a split leaves a gap in the archive](a-drain-a-restart-or-a-split-leaves-a-gap-in-the-archive.md)
+- [A failover had no witness during its grace, though a member was alive](a-failover-in-its-grace-has-no-witness.md)
+- [A later grant opened an earlier snapshot](a-later-grant-opens-an-earlier-snapshot.md)
+- [A lossy machine held others up in two more ways](a-lossy-machine-holds-others-up-twice-more.md)
+- [A lossy node stays a relay for tickets](a-lossy-node-stays-a-relay-for-tickets.md)
+- [A lost zone's new primaries were found one by one](a-lost-zones-primaries-were-found-one-by-one.md)
+- [A monitor reads a password](a-monitor-reads-a-password.md)
+- [A move restarted a transaction's retries](a-move-restarts-a-transactions-retries.md)
+- [The promotion of a moved standby never ends](a-moved-standby-is-promoted-for-ever.md)
+- [A new foreign key called every partition for each share](a-new-foreign-key-called-every-partition-for-each-share.md)
+- [A node that had just started refused big statements](a-new-node-refuses-big-statements.md)
+- [A new partition that moves and then fails over leaves a gap in the archive](a-new-partition-that-moves-leaves-a-gap.md)
+- [A prepared statement's date followed a later `DateStyle`](a-prepared-date-follows-a-later-datestyle.md)
+- [A planned move cost a block 40001](a-question-overtakes-a-blocks-work.md)
+- [A rebuild flooded a narrow network](a-rebuild-floods-a-narrow-network.md)
+- [A refused restore lists a span with its own time](a-refused-restore-lists-its-own-time.md)
+- [A restore into an outage of the archive is early or late](a-restore-into-an-outage-is-early-or-late.md)
+- [A restore names a later time than it has](a-restore-names-a-later-time-than-it-has.md)
+- [A storm of logins stalled payments](a-storm-of-logins-stalled-payments.md)
+- [Inserting an entry and then updating its wallet deadlocked](an-entry-and-then-its-balance-deadlocks.md)
+- [An idle reader stopped payments](an-idle-reader-stops-payments.md)
+- [`cluster wait` missed a commit that was answered directly](cluster-wait-misses-a-direct-answer.md)
+- [Only one limit of control groups was read](control-groups-were-half-read.md)
+- [`COPY TO` is checked in the wrong encoding](copy-to-is-checked-in-the-wrong-encoding.md)
+- [Deadlock victims formed a convoy at hot rows](deadlock-victims-form-a-convoy.md)
+- [Each change of schema went over every table](each-change-of-schema-goes-over-every-table.md)
+- [A commit that spanned `cluster finalize` had more events than numbers](finalizing-leaves-events-without-numbers.md)
+- [Disks that filled stopped every node, for good](full-disks-stop-every-node.md)
+- [Moves crawled beside blocks that use every partition](moves-crawl-beside-wide-blocks.md)
+- [Moves starved among transactions that queue](moves-starve-among-queued-transactions.md)
+- [Shards reordered a link's packets](shards-reordered-a-links-packets.md)
+- [Unique jobs deadlocked on an unused index](unique-jobs-deadlock-on-an-unused-index.md)
+- [Uses that the audit log missed](uses-that-the-audit-log-missed.md)

@@ -28,7 +28,7 @@ from one more, and went to nodes of all three. MinIO held the archive on a machi
 The p99 of 250 ms is that of the median part, and nine times the bare one. The target was four.
 
 **The collapse.** The 66 machines were cut off, and lost power a second later. The rate was 153,000, 212,000, 246,000 and 202,000 in the next four seconds, so the failovers and the news of them worked.
-Then it fell by a third each second. It did not recover when the zone returned 55 s later. The counts have 3.1 million aborts for overload, 2.8 million for a cancel and 3.5 million deadlock probes.
+Then it fell by about a quarter each second. It did not recover when the zone returned 55 s later. The counts have 3.1 million aborts for overload, 2.8 million for a cancel and 3.5 million deadlock probes.
 Our clients left a node after 1.5 s, which was less than the backlog's wait, and so canceled work that was about to end and sent it again. That will have fed the collapse, but
 [two simulated seeds of eight](swamped-nodes.md) collapse too. Nearly all failures are requests that clients gave up on after 30 s, with unknown outcomes.
 
@@ -39,7 +39,7 @@ Afterwards each wallet agreed with its statement, no money had appeared or vanis
 The median part's p99 was about 115 ms before the loss, 0.6, 1.7 and 1.8 s in the three seconds from it on, and about 120 ms without the zone. Those three seconds include the 1.5 s that a dead node's clients wait.
 The zone's return cost a p99 of 0.5 to 1.1 s for four seconds, and twice more after that. One part's last payments waited 15 s, which is not traced. The slot ended 0.3 s behind.
 
-**Four cores a node did worse than one**, in one run of each. Its p99 crept up from 140 ms, and it fell behind after 13 s, with 54 failovers. A third as many payments ran in shares of the hot row. That is not traced either.
+**Four cores a node did worse than one**, in one run of each. Its p99 crept up from 140 ms, and it fell behind after 13 s, with 54 failovers. Under half as many payments ran in shares of the hot row. That is not traced either.
 
 ### What else it showed
 
@@ -49,7 +49,7 @@ The zone's return cost a p99 of 0.5 to 1.1 s for four seconds, and twice more af
 
 ### What we got wrong
 
-Nine machines had set `production` up in 5 s, and we took that to hold for 200. Then we took the ledger to be empty, though the load fills it. Four runs went by with only a part of the schema, which is where the middle rows come from.
+Nine machines had set `production` up in 5 s, and we took that to hold for 200. Then we took the ledger to be empty, though the load fills it. Three runs went by with only a part of the schema, which is where the middle rows come from.
 A fifth is void: with the foreign keys made first, the parts' `COPY`s raced each other's parents, some failed, and many waited in deadlocks. In the end the indexes were made before the load, and the foreign keys after it as `NOT VALID`.
 That cost half of the visit's 30 minutes. A rehearsal needs the large cluster's number of partitions, not only its script.
 

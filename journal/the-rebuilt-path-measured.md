@@ -12,9 +12,9 @@ By the medians, four nodes do 1.5 times what 0.3 did on sixteen, and 1.6 times w
 0.3 (`bcdd59e6`) and 0.4 at `f077cd9b` ran in turn, three times, on a VM with 32 cores (AMD EPYC) that ran nothing else. Each was built by its own `make build`, in 591 s and 315 s, and both made their profile.
 Every trial had a fresh database. [The benchmarks](../docs/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out. No change is measured by itself.
 
-The host had other tenants. `vcpu_wait_s` is the seconds that the VM's CPUs together waited for it. It is known for a round, not for each trial. The trials ran in the order of the tables, except that PostgreSQL's Kestrel came before ours.
+The host had other tenants. *Stolen* is the seconds that the VM's CPUs together waited for it. It is known for a round, not for each trial. The trials ran in the order of the tables, except that PostgreSQL's Kestrel came before ours.
 
-| | `vcpu_wait_s` | CPU seconds used | Length of the round, s |
+| | Stolen, s | CPU seconds used | Length of the round, s |
 |---|---|---|---|
 | 0.3 | 3.25; 1.07; **278.87** | 805; 801; 594 | 66; 65; 70 |
 | 0.4, with PostgreSQL's trials | 12.01; **112.05**; **772.09** | 2,344; 2,220; 1,595 | 145; 145; 151 |

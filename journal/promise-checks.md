@@ -685,3 +685,19 @@ The rig now has clients that ask other nodes for `shardline_outcome`, idle in a 
   The ledger waited 22 s, and three reads of `pg_stat_statements` 21 s. It looks like the earlier breaches under starvation, but the new clients, statistics and logs were not ruled out.
 - **105.** The instant fell in a power cut of all nodes, after two clocks had jumped. The manual lets that be refused if the nearest two are named. The error instead listed a span that included it, which [is fixed](bugs/a-refused-restore-lists-its-own-time.md).
 - A mere read of `pg_locks` or `pg_stat_activity` can get 08007 while its node is cut off. That is true, but needless.
+
+## 75e561ac to 242f46bd, as the features of 0.4 closed
+
+Optimised builds without LTO, beside other work. Of the first four rows only short notes are left, without seeds or counts, and nothing more is claimed for them. The last is from the rig's records.
+
+**No lost data, wrong answer or crash was found. But `everything` was twice not whole again in 90 s (44), and the second time its moves cost long waits and errors (45 and 46).**
+
+| Build | What was run | Result |
+|---|---|---|
+| 75e561ac | 36 nodes in three zones | Held. |
+| 457e6957 | `everything`, `queue`, `zones`, `outages`, and `upgrade` from 0.3 | `whole-again` **broke** in `everything`, so its restores did not run. At a load of 120, nodes were failed over as starved during a split to 32 partitions, and four moves were left. The others held, but the waits of `upgrade` are unsure. |
+| f37e5d51 | `everything`, and the checks of rights and of the ledger | All held, with ten restores, two lost disks and the waits. |
+| c1c81200 | `outages` | Held. One wait, of 1.04 s, is unsure. |
+| 242f46bd | Seed 61715: `everything`, `one-machine`, `zones`, `moves` and `upgrade`; 40 acts and 750,509 acknowledged transactions | `whole-again`, `wait:move` and `no-error:move` **broke** in the third act of `everything`, a zone's drain and restart. Blocks waited 4.8 s and the ledger 21 s, and twelve blocks and reports got 40001. Its other acts, its restores and its two lost disks did not run. `wait:one-machine` is unsure in `upgrade`, where the ledger waited 1.3 s against a control of 1.1 s. All else held. |
+
+`everything` was started again with that seed, to trace it, on a quieter host. It was whole after each of nine acts, the drain among them, and was stopped in the tenth. So it has no verdict.

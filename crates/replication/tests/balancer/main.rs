@@ -149,17 +149,41 @@ proptest! {
         busy in vec((0..256usize, 2000..30_000u32), 0..4),
         noise in vec(85..=115u32, 257),
     ) {
-        let mut cluster = Cluster::new(0..nodes, 256);
-        let busy: BTreeMap<usize, u32> = busy.into_iter().collect();
-        let mut round = |number: usize| {
-            let usual = |partition| busy.get(&partition).copied().unwrap_or(1000);
-            let noise = |partition: usize| noise[(partition + number % 10 * 25) % noise.len()];
-            set_loads(&mut cluster, |partition| usual(partition) * noise(partition) / 100);
-            cluster.balance()
-        };
-        assert!((0..20).all(|number| round(number).copies == 0));
-        assert!((20..30).all(|number| round(number) == Cost::default()));
+        assert_settles(nodes, busy, &noise);
     }
+}
+
+fn assert_settles(nodes: usize, busy: Vec<(usize, u32)>, noise: &[u32]) {
+    let mut cluster = Cluster::new(0..nodes, 256);
+    let busy: BTreeMap<usize, u32> = busy.into_iter().collect();
+    let mut round = |number: usize| {
+        let usual = |partition| busy.get(&partition).copied().unwrap_or(1000);
+        let noise = |partition: usize| noise[(partition + number % 10 * 25) % noise.len()];
+        set_loads(&mut cluster, |partition| usual(partition) * noise(partition) / 100);
+        cluster.balance()
+    };
+    assert!((0..20).all(|number| round(number).copies == 0));
+    assert!((20..30).all(|number| round(number) == Cost::default()));
+}
+
+#[test]
+fn noise_that_swings_the_mean_load_settles() {
+    let noise = [
+        115, 109, 94, 99, 98, 115, 92, 107, 89, 109, 108, 103, 98, 107, 89, 104, 92, 91, 113, 94,
+        86, 114, 107, 103, 89, 88, 107, 100, 110, 91, 91, 95, 85, 89, 106, 91, 106, 99, 114, 92,
+        99, 112, 99, 114, 94, 108, 106, 95, 94, 111, 91, 107, 96, 105, 95, 113, 103, 109, 95, 86,
+        104, 86, 102, 89, 105, 97, 114, 113, 106, 107, 95, 105, 89, 109, 88, 103, 94, 93, 88, 113,
+        108, 104, 101, 100, 86, 99, 106, 109, 95, 104, 98, 89, 96, 112, 93, 114, 89, 93, 95, 104,
+        108, 104, 111, 99, 88, 112, 105, 93, 97, 97, 107, 109, 94, 86, 90, 91, 90, 106, 100, 99,
+        94, 96, 86, 108, 96, 105, 104, 110, 86, 110, 115, 93, 92, 111, 102, 103, 104, 88, 110, 93,
+        89, 86, 102, 93, 106, 105, 91, 100, 99, 111, 97, 109, 107, 110, 113, 93, 94, 110, 111, 104,
+        99, 88, 92, 110, 105, 103, 107, 99, 113, 102, 93, 88, 100, 92, 103, 115, 99, 110, 113, 111,
+        94, 87, 89, 104, 107, 100, 97, 103, 105, 110, 92, 103, 97, 93, 94, 96, 100, 102, 102, 102,
+        110, 92, 109, 104, 91, 89, 94, 107, 90, 105, 92, 107, 88, 94, 98, 85, 88, 90, 110, 100, 98,
+        91, 88, 89, 105, 109, 104, 105, 92, 96, 103, 109, 112, 87, 99, 108, 105, 90, 112, 91, 93,
+        104, 95, 88, 97, 86, 113, 87, 87, 92, 106, 109, 89, 89, 98, 92, 97,
+    ];
+    assert_settles(7, vec![(119, 17_725), (57, 24_570)], &noise);
 }
 
 #[test]

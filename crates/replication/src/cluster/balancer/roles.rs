@@ -30,6 +30,9 @@ struct Planner {
     /// The primary, then the backup.
     roles: Vec<[Node; 2]>,
     band: Band,
+    /// The band's top at the other end of the weights' ranges. Relief begins only above it, since the
+    /// band swings with the noise, and would keep finding new nodes just outside it.
+    tolerated: usize,
     /// Of the partitions counted so far, at their primaries.
     burdens: PerNode<Weight>,
     /// The ordinary partitions that each node leads, by their backup.
@@ -46,10 +49,14 @@ pub fn assign(nodes: &Nodes, shards: &[Shard], mut roles: Vec<[Node; 2]>) -> Vec
     // However busy a partition is, it can fill only one node.
     let one_node = shards.len().div_ceil(nodes.count());
     let weights = weigh(shards, one_node);
-    let total: usize = weights.iter().map(|weight| weight.least.min(one_node)).sum();
+    let band_at = |end: fn(&Weight) -> usize| {
+        let total: usize = weights.iter().map(|weight| end(weight).min(one_node)).sum();
+        Band::around(total as f64 / nodes.count() as f64, TOLERANCE)
+    };
     let mut planner = Planner {
         roles,
-        band: Band::around(total as f64 / nodes.count() as f64, TOLERANCE),
+        band: band_at(|weight| weight.least),
+        tolerated: band_at(|weight| weight.most).high,
         burdens: nodes.each(|_| Weight::default()),
         led: nodes.each(|_| BTreeMap::new()),
     };
@@ -107,6 +114,9 @@ impl Planner {
         let mut has_swapped = true;
         while std::mem::take(&mut has_swapped) {
             for node in nodes.all() {
+                if (self.band.high + 1..=self.tolerated).contains(&self.burdens[node].least) {
+                    continue;
+                }
                 while let Some(chain) = self.relief_for(node) {
                     chain.into_iter().for_each(|[primary, backup]| self.swap(primary, backup));
                     has_swapped = true;

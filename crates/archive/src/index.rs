@@ -13,7 +13,7 @@ use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
-use crate::timeline::{Estimate, PRECISION, Timeline};
+use crate::timeline::{PRECISION, Timeline};
 use crate::{Archive, Moment};
 
 const READS_AT_ONCE: usize = 32;
@@ -212,33 +212,33 @@ impl Index {
     pub async fn point(&self, archive: &Archive, time: Option<Moment>) -> Result<Point> {
         let (timeline, windows) = (Timeline::of(archive, self), self.windows());
         let latest = windows.last().filter(|_| self.flaws.is_empty());
-        let estimate = match time {
-            Some(time) => timeline.clock_at(time).await?,
-            None => latest.map(|it| Estimate { clock: *it.end(), doubt: None }),
+        let clock_at = async |time| {
+            let clock =
+                timeline.clock_at(time).await?.filter(|it| it.is_precise).map(|it| it.clock);
+            anyhow::Ok(clock.filter(|clock| windows.iter().any(|it| it.contains(clock))))
         };
-        let is_held = |found: &Estimate| windows.iter().any(|it| it.contains(&found.clock));
-        let refuse_doubt = |doubt: Option<[Moment; 2]>| match doubt {
-            Some([from, to]) => bail!(
-                "{} cannot tell which commits came before that time: a clock had been wrong, and \
-                 it has no node's time from {from} to {to}. Give a time outside those",
-                archive.place
-            ),
-            None => Ok(()),
+        let clock = match time {
+            Some(time) => clock_at(time).await?,
+            None => latest.map(|it| *it.end()),
         };
-        let unplaced = time.filter(|_| estimate.is_none());
-        if let Some(Estimate { clock, doubt }) = estimate.filter(is_held) {
-            refuse_doubt(doubt)?;
+        if let Some(clock) = clock {
             let point = self.point_at(archive, clock).await;
             // If the nodes' clocks are evenly split, some say that it was much earlier.
             let time = time.filter(|asked| *asked <= point.time.plus(2 * PRECISION));
             return Ok(Point { time: time.unwrap_or(point.time), ..point });
         }
         let periods = self.periods(archive).await;
-        if let Some(time) = unplaced
-            && periods.iter().any(|&[from, to]| from < time && time < to)
+        if let Some(time) = time
+            && let Some(&[first, last]) = periods.iter().find(|it| it[0] < time && time < it[1])
         {
-            // Every node was down then, and only a wrong clock has shown that time.
-            refuse_doubt(timeline.known_around(time).await)?;
+            let is_known = async |time| matches!(clock_at(time).await, Ok(Some(_)));
+            bail!(
+                "{} cannot tell which commits came before that time: a clock had been wrong, and \
+                 it has no node's time from {} to {}. Give a time outside those",
+                archive.place,
+                time.search_towards(first, &is_known).await,
+                time.search_towards(last, &is_known).await
+            );
         }
         let periods =
             Vec::from_iter(periods.iter().map(|[from, to]| format!("from {from} to {to}")));

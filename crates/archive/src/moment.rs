@@ -33,6 +33,27 @@ impl Moment {
     pub(crate) fn distance(self, other: Moment) -> Duration {
         Duration::from_micros(self.0.abs_diff(other.0))
     }
+
+    /// An exponential search for a near time that is wanted, or else `bound`. It tries only whole
+    /// milliseconds, since times are shown so.
+    pub(crate) async fn search_towards(
+        self,
+        bound: Moment,
+        is_wanted: impl AsyncFn(Moment) -> bool,
+    ) -> Moment {
+        const STEP_MICROS: i64 = 100_000;
+        let direction = (bound.0 - self.0).signum();
+        let (mut near, mut far, mut found) = (0i64, (bound.0 - self.0).abs(), bound);
+        while far - near > STEP_MICROS {
+            let next = near.midpoint(far).min(2 * near + STEP_MICROS);
+            let time = Moment((self.0 + direction * next).div_euclid(1000) * 1000);
+            match is_wanted(time).await {
+                true => (far, found) = (next, time),
+                false => near = next,
+            }
+        }
+        found
+    }
 }
 
 /// The offset is required: to guess a zone could restore to hours after the mistake.

@@ -20,8 +20,6 @@ const VOTERS: usize = 7;
 const SKEW: Duration = Duration::from_millis(500);
 /// A time is refused if the commits from so long before it might be missing.
 pub(crate) const PRECISION: Duration = Duration::from_secs(1);
-/// Times are shown rounded to this.
-const SHOWN: Duration = Duration::from_millis(1);
 /// The latest instant is the one most asked for, and is within so many segments of a volume's end.
 const RECENT_SEGMENTS: u64 = 4;
 
@@ -71,8 +69,8 @@ impl Interval {
 pub(crate) struct Estimate {
     /// It had reached this.
     pub clock: u64,
-    /// If it may have been far beyond that, the nearest times at which it is known.
-    pub doubt: Option<[Moment; 2]>,
+    /// If not, it may have been far beyond that.
+    pub is_precise: bool,
 }
 
 pub(crate) struct Timeline<'a> {
@@ -87,7 +85,8 @@ impl<'a> Timeline<'a> {
 
     /// None if the time is before the archive or after it.
     pub async fn clock_at(&self, time: Moment) -> Result<Option<Estimate>> {
-        let votes = self.intervals(|sample| sample.wall <= time).await?;
+        let is_before = |sample: Sample| sample.wall <= time;
+        let votes = self.intervals(&self.spanning(is_before), is_before).await?;
         // A node that was paused just then, or whose clock was set, knows less than the others.
         let (precise, vague): (Vec<_>, _) =
             votes.into_iter().partition(|it| it.is_precise_at(time));
@@ -97,32 +96,15 @@ impl<'a> Timeline<'a> {
                 // A node whose time is wrong may be the only one that has seen this time.
                 let vote = votes.remove((votes.len() - 1) / 2);
                 let clock = vote.clock_at(time);
-                let witnesses = self.intervals(|sample| sample.clock <= clock).await?;
+                let witnesses = self.intervals_at(clock).await?;
                 let earlier = witnesses.iter().filter(|it| it.0[1].wall.plus(SKEW) < time).count();
                 let later = witnesses.iter().filter(|it| it.0[0].wall.minus(SKEW) > time).count();
                 if 2 * earlier.max(later) <= witnesses.len() {
-                    let doubt = (!vote.is_precise_at(time)).then(|| vote.0.map(|it| it.wall));
-                    return Ok(Some(Estimate { clock, doubt }));
+                    return Ok(Some(Estimate { clock, is_precise: vote.is_precise_at(time) }));
                 }
             }
         }
         Ok(None)
-    }
-
-    /// The last known time before an outage, and the first after it.
-    pub async fn known_around(&self, time: Moment) -> Option<[Moment; 2]> {
-        let inside = |[first, last]: [Sample; 2]| [first.wall.plus(SHOWN), last.wall.minus(SHOWN)];
-        let mut ends = Vec::from_iter(self.volumes.iter().flat_map(|it| inside(it.samples)));
-        ends.sort_by_key(|it| it.distance(time));
-        let nearest = async |is_later: bool| {
-            for &end in ends.iter().filter(|&&it| (it > time) == is_later) {
-                if let Ok(Some(Estimate { doubt: None, .. })) = self.clock_at(end).await {
-                    return Some(end);
-                }
-            }
-            None
-        };
-        Some([nearest(false).await?, nearest(true).await?])
     }
 
     pub async fn time_at(&self, clock: u64) -> Moment {
@@ -136,7 +118,7 @@ impl<'a> Timeline<'a> {
 
     /// If no segment says, it goes by the nearest sample in a manifest.
     async fn vote(&self, clock: u64, time: fn(Interval, u64) -> Moment) -> Moment {
-        let votes = self.intervals(|sample| sample.clock <= clock).await.unwrap_or_default();
+        let votes = self.intervals_at(clock).await.unwrap_or_default();
         let mut times = Vec::from_iter(votes.iter().map(|&it| time(it, clock)));
         times.sort_unstable();
         let nearest = || self.ends().min_by_key(|it| it.clock.abs_diff(clock)).unwrap_or_default();
@@ -147,10 +129,35 @@ impl<'a> Timeline<'a> {
         self.volumes.iter().flat_map(|volume| volume.samples)
     }
 
-    /// For a few nodes, the interval in which `is_before` ceased to hold.
-    async fn intervals(&self, is_before: impl Fn(Sample) -> bool) -> Result<Vec<Interval>> {
-        let spans_it = |it: &&&Manifest| is_before(it.samples[0]) && !is_before(it.samples[1]);
-        let voters = self.volumes.iter().filter(spans_it).take(VOTERS);
+    /// The volumes in which `is_before` ceased to hold.
+    fn spanning(&self, is_before: impl Fn(Sample) -> bool) -> Vec<&'a Manifest> {
+        let spans_it = |it: &&Manifest| is_before(it.samples[0]) && !is_before(it.samples[1]);
+        self.volumes.iter().copied().filter(spans_it).collect()
+    }
+
+    /// Readings beyond the last record die in a power cut, so a clock that was ahead passes them again.
+    /// Only that second time can have records.
+    fn witnesses(&self, clock: u64) -> Vec<&'a Manifest> {
+        let all = self.spanning(|sample| sample.clock <= clock);
+        let stands = |volume: &&Manifest| {
+            volume.spans.iter().any(|span| span.closed >= clock)
+                || all.iter().all(|it| volume.writer.peers.contains(&it.writer.incarnation))
+        };
+        let standing = Vec::from_iter(all.iter().copied().filter(stands));
+        if standing.is_empty() { all } else { standing }
+    }
+
+    async fn intervals_at(&self, clock: u64) -> Result<Vec<Interval>> {
+        self.intervals(&self.witnesses(clock), |sample| sample.clock <= clock).await
+    }
+
+    /// For a few of the volumes, the interval in which `is_before` ceased to hold.
+    async fn intervals(
+        &self,
+        volumes: &[&Manifest],
+        is_before: impl Fn(Sample) -> bool,
+    ) -> Result<Vec<Interval>> {
+        let voters = volumes.iter().take(VOTERS);
         let mut votes = join_all(voters.map(|it| self.bisect(it, &is_before))).await;
         if votes.is_empty() {
             // No node was shipping just then.
@@ -196,32 +203,4 @@ impl<'a> Timeline<'a> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(seconds: i64) -> Moment {
-        Moment(seconds * 1_000_000)
-    }
-
-    /// From 100 s to 700 s, with the clock so many seconds ahead at each end.
-    fn power_cut(leads: [i64; 2]) -> Interval {
-        let sample = |wall, lead| Sample { wall: at(wall), clock: ticks(at(wall + lead)) as u64 };
-        Interval([sample(100, leads[0]), sample(700, leads[1])])
-    }
-
-    #[test]
-    fn a_clock_that_stood_still_vouches_only_for_the_start_of_its_interval() {
-        let interval = power_cut([3600, 3001]);
-        assert_eq!(interval.time_before(interval.0[0].clock + 10), at(100));
-    }
-
-    #[test]
-    fn a_long_interval_places_a_time_only_if_no_clock_was_ahead() {
-        assert!(power_cut([0, 0]).is_precise_at(at(400)));
-        assert_eq!(i128::from(power_cut([0, 0]).clock_at(at(400))), ticks(at(400)));
-        for interval in [[3600, 3001], [3600, 3600]].map(power_cut) {
-            assert_eq!(interval.clock_at(at(400)), interval.0[0].clock);
-            assert!(interval.is_precise_at(at(101)) && !interval.is_precise_at(at(400)));
-        }
-    }
-}
+mod tests;

@@ -1,0 +1,113 @@
+use std::ops::Range;
+
+use shardline_replication::{ClusterId, EpochNumber, Incarnation, Lsn, PartitionId, RecordId};
+use shardline_store::clock_header;
+
+use super::*;
+use crate::format::manifest::Writer;
+use crate::format::segment::Part;
+use crate::{Place, Source};
+
+fn at(seconds: i64) -> Moment {
+    Moment(seconds * 1_000_000)
+}
+
+/// From 100 s to 700 s, with the clock so many seconds ahead at each end.
+fn power_cut(leads: [i64; 2]) -> Interval {
+    let sample = |wall, lead| Sample { wall: at(wall), clock: ticks(at(wall + lead)) as u64 };
+    Interval([sample(100, leads[0]), sample(700, leads[1])])
+}
+
+#[test]
+fn a_clock_that_stood_still_vouches_only_for_the_start_of_its_interval() {
+    let interval = power_cut([3600, 3001]);
+    assert_eq!(interval.time_before(interval.0[0].clock + 10), at(100));
+}
+
+#[test]
+fn a_long_interval_places_a_time_only_if_no_clock_was_ahead() {
+    assert!(power_cut([0, 0]).is_precise_at(at(400)));
+    assert_eq!(i128::from(power_cut([0, 0]).clock_at(at(400))), ticks(at(400)));
+    for interval in [[3600, 3001], [3600, 3600]].map(power_cut) {
+        assert_eq!(interval.clock_at(at(400)), interval.0[0].clock);
+        assert!(interval.is_precise_at(at(101)) && !interval.is_precise_at(at(400)));
+    }
+}
+
+/// What a process has read at each second.
+struct Process {
+    incarnation: u64,
+    knows: Range<u64>,
+    samples: Vec<Sample>,
+    /// The clock of its last record.
+    closed: u64,
+}
+
+/// `read` gives the time of day and the clock, both in milliseconds, at each true second.
+fn process(
+    incarnation: u64,
+    knows: Range<u64>,
+    seconds: Range<i64>,
+    read: impl Fn(i64) -> (i64, i64),
+) -> Process {
+    let sample = |second| {
+        let (wall, clock) = read(second);
+        Sample { wall: Moment(wall * 1000), clock: reading(clock) }
+    };
+    let samples = Vec::from_iter(seconds.clone().map(sample));
+    Process { incarnation, knows, closed: samples[samples.len() - 1].clock, samples }
+}
+
+fn reading(millis: i64) -> u64 {
+    ticks(Moment(millis * 1000)) as u64
+}
+
+fn with_timeline(processes: impl IntoIterator<Item = Process>, check: impl AsyncFn(&Timeline)) {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Source { place: Place::Directory(directory.path().into()), key_file: None };
+    let run = async {
+        let (archive, mut index) =
+            (Archive::create(&source, ClusterId(1), 1).await?, Index::default());
+        for Process { incarnation, knows, samples, closed } in processes {
+            let mut manifest = Manifest::new(samples[0]);
+            let peers = knows.map(Incarnation).collect();
+            manifest.writer = Writer { incarnation: Incarnation(incarnation), peers };
+            for pair in samples.windows(2) {
+                let mut part = Part::new(PartitionId::SYSTEM, RecordId::default());
+                let id = RecordId { epoch: EpochNumber::default(), lsn: Lsn(1) };
+                part.push(id, &clock_header(pair[1].clock.min(closed)));
+                let (name, parts) = (segment::name(manifest.volume, manifest.segments), [part]);
+                let path = directory.path().join(&name);
+                // Not through the archive, which would sync each.
+                std::fs::create_dir_all(path.parent().unwrap())?;
+                std::fs::write(path, segment::assemble(&archive.seal(&name), pair, &parts))?;
+                manifest.add_segment(pair[1], &parts, 1);
+            }
+            index.manifests.push(manifest);
+        }
+        check(&Timeline::of(&archive, &index)).await;
+        Ok(())
+    };
+    crate::block_on(run).unwrap();
+}
+
+const HOUR: i64 = 3_600_000;
+
+/// The clock runs an hour ahead. The last record is from 9 s, and the cluster restarts from that at 100 s.
+#[test]
+fn readings_that_a_power_cut_has_lost_do_not_date_the_commits_after_it() {
+    let before = (0..3).map(|node| Process {
+        closed: reading(HOUR + 9000),
+        ..process(node, 0..3, 0..12, |second| (second * 1000, HOUR + second * 1000))
+    });
+    let after = (3..6).map(|node| {
+        process(node, 0..6, 100..130, |second| (second * 1000, HOUR + 9000 + (second - 100) * 50))
+    });
+    with_timeline(before.chain(after), async |timeline| {
+        assert_eq!(timeline.time_at(reading(HOUR + 9500)).await, at(111));
+        assert!(timeline.clock_at(at(10)).await.unwrap().is_none());
+        for (second, clock) in [(8, HOUR + 8000), (110, HOUR + 9500)] {
+            assert_eq!(timeline.clock_at(at(second)).await.unwrap().unwrap().clock, reading(clock));
+        }
+    });
+}

@@ -57,6 +57,13 @@ impl Replication {
         self.append_lazily(partition, batch);
     }
 
+    /// On the primary: has them keep all, unless it has a mark already.
+    pub fn begin_archiving(&mut self, partition: PartitionId) {
+        if !self.is_archived(partition) {
+            self.mark_archived(partition, RecordId::default(), &[]);
+        }
+    }
+
     /// On the primary: has them keep no more.
     pub fn stop_archiving(&mut self, partition: PartitionId) {
         if self.is_archived(partition) {

@@ -154,8 +154,7 @@ impl State {
         let close = |&partition: &PartitionId| {
             match marks.get(&partition) {
                 Some((through, notes)) => replication.mark_archived(partition, *through, notes),
-                None if replication.is_archived(partition) => {}
-                None => replication.mark_archived(partition, RecordId::default(), &[]),
+                None => replication.begin_archiving(partition),
             }
             (partition, replication.close_clock(partition).1)
         };
@@ -165,8 +164,8 @@ impl State {
     /// As a term begins. A new partition must keep its records from the first, or the cluster could
     /// not be restored to the time between its birth and its first base.
     pub fn mark_if_new(&mut self, partition: PartitionId) {
-        if !self.replication.is_archived(partition) && self.archive_setting().is_some() {
-            self.replication.mark_archived(partition, RecordId::default(), &[]);
+        if self.archive_setting().is_some() {
+            self.replication.begin_archiving(partition);
         }
     }
 }

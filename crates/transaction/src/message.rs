@@ -578,6 +578,8 @@ pub(crate) enum Op {
     FinishSplit,
     /// Replies whether all of the branch's locks are those of plain reads. Since cluster version 4.
     HasOnlyRead,
+    /// For the child of a parent that is archived, before it is filled. Since cluster version 4.
+    KeepForArchive,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -274,6 +274,7 @@ impl Txn {
             | Op::LockSchema(_)
             | Op::CloseCounter(_)
             | Op::Import(_)
+            | Op::KeepForArchive
             | Op::BeginSplit(_)
             | Op::FinishSplit
             | Op::InShare(_)
@@ -350,6 +351,9 @@ impl Txn {
             }
             Op::KeepSpaces(kept) => Box::pin(self.keep_spaces(kept)).await?,
             Op::Import(batch) => Box::pin(self.import_here(batch)).await?,
+            Op::KeepForArchive => {
+                self.with_primary(|primary, node| node.begin_archiving(primary.partition))?;
+            }
             Op::BeginSplit(child) => Box::pin(self.begin_split(child)).await?,
             Op::FinishSplit => Box::pin(self.finish_split()).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,

@@ -56,6 +56,10 @@ impl Txn {
                 attempt.policy.is_cheap_to_retry = false;
             })?;
         }
+        // A child's node may have no catalog yet, and so know of no archive.
+        if self.with_primary(|primary, replication| replication.is_archived(primary.partition))? {
+            self.do_all(wave.iter().map(|&(_, child)| (child, Op::KeepForArchive))).await?;
+        }
         self.do_all(wave.iter().map(|&(_, child)| (child, Op::Import(None)))).await?;
         let mut own = Split::begin(self, first_child)?;
         let copied =

@@ -16,6 +16,21 @@ fn keys_in(rows: &Rows) -> Vec<Vec<u8>> {
     rows.tree(SPACE).range(&[], None).map(|(key, _)| key.to_vec()).collect()
 }
 
+/// Returns how many rows it has put.
+fn fill(cluster: &mut Cluster, partition: PartitionId) -> usize {
+    let (map, keys) = (cluster.client(0).0.state().map(), (0..1000u16).map(u16::to_be_bytes));
+    let keys = Vec::from_iter(keys.filter(|key| map.partition_of(xxh3_64(key)) == partition));
+    let count = keys.len();
+    let job = cluster.job(async move |txn| {
+        for key in &keys {
+            put(txn, key, b"row").await?;
+        }
+        Ok(Vec::new())
+    });
+    cluster.transact(partition, job);
+    count
+}
+
 /// Adds the empty children, which the cluster then fills.
 fn double(cluster: &Cluster) {
     let system = cluster.client(cluster.primary_of(PartitionId::SYSTEM));
@@ -27,6 +42,36 @@ fn double(cluster: &Cluster) {
 fn begin_splits(cluster: &mut Cluster) {
     double(cluster);
     cluster.until(millis(60_000), |it| it.count("split_begun") > 0);
+}
+
+/// Once it has rows, only its mark makes a move or a checkpoint carry its first records.
+#[test]
+fn a_child_whose_node_knows_of_no_archive_is_marked_before_it_has_rows() {
+    let cluster = &mut Cluster::start();
+    let (client, map) = (cluster.client(0), cluster.client(0).0.state().map());
+    for (parent, _) in map.next_splits() {
+        fill(cluster, parent);
+    }
+    let unaware = client.0.state().catalogs.latest.clone();
+    let set = cluster.spawn(async move { client.set_archive(Some(Vec::new())).await });
+    cluster.wait(millis(1000), set).unwrap();
+    let nodes = Vec::from_iter(cluster.nodes.iter().map(|it| it.client()));
+    for node in nodes.clone() {
+        let round = cluster.spawn(async move { node.next_shipment(&Default::default(), 1).await });
+        cluster.wait(millis(1000), round);
+    }
+    nodes.iter().for_each(|node| node.0.state().catalogs.latest = unaware.clone());
+
+    double(cluster);
+    cluster.until(millis(60_000), |cluster| {
+        let has_rows = |&(_, child): &(_, PartitionId)| {
+            let node = &nodes[cluster.primary_of(child)].0.state().replication;
+            let has_rows = node.rows(child).is_some_and(|rows| !keys_in(rows).is_empty());
+            assert!(!has_rows || node.is_archived(child), "partition {child} has no mark");
+            has_rows
+        };
+        map.next_splits().filter(has_rows).count() == PARTITIONS as usize
+    });
 }
 
 /// That try has a branch again, as after a repeat of its first step.
@@ -53,16 +98,7 @@ fn a_pin_that_is_paused_through_a_split_has_the_rows_that_its_parent_keeps() {
     let cluster = &mut Cluster::start();
     let map = cluster.client(0).0.state().map();
     let (parent, _) = map.next_splits().nth(1).unwrap();
-    let keys = (0..1000u16).map(u16::to_be_bytes);
-    let keys = Vec::from_iter(keys.filter(|key| map.partition_of(xxh3_64(key)) == parent));
-    let count = keys.len();
-    let fill = cluster.job(async move |txn| {
-        for key in &keys {
-            put(txn, key, b"row").await?;
-        }
-        Ok(Vec::new())
-    });
-    cluster.transact(parent, fill);
+    let count = fill(cluster, parent);
     begin_splits(cluster);
 
     let node = cluster.client(cluster.primary_of(parent));

@@ -24,13 +24,39 @@ Each reading also raises the node's idle shards to the last one. Otherwise a com
 
 A time used to need half of the nodes within 2 s of it, so three clocks that were 3 s apart refused every time. It now needs only to be the median.
 
+## Restarts within the outage
+
+Readings died with their process. So a clock that went wrong and came right within one outage was not seen if every node had also restarted: a restore gave 0 payments for 1,391 to 2,545.
+
+| Option | Against |
+|---|---|
+| Refuse every time that has no readings | So would every power cut be, with right clocks |
+| Refuse those with records nearby | A power cut has some too, on both sides. And a rolling restart in an outage would cost all of it |
+| **Once a round is 2 s late, append the readings to a file on the node's own disk** | A small sync each second of an outage |
+
+The next process stores that file as a volume without records, before its own first segment.
+
+## Splits
+
+While the network is split, clocks that stand still count apart, and no one reading is the same time on both sides. The smaller side was outvoted, as if its times of day were wrong.
+
+| Option | Against |
+|---|---|
+| Refuse if any node disagrees | One wrong clock, or one node that is cut off, would refuse everything |
+| Refuse if two disagree alike | So does a zone with a bad time server. And a side of one fast node and one right one does not |
+| **Refuse if two are out of step by their monotonic time as well** | Each reading says how far its time of day has been set, in about a byte. A restore bisects every node's volume, not seven |
+
+A node's monotonic time is compared with the cluster's time of day at five places in its volume. A side of fewer than two nodes commits nothing.
+The same field shows a clock that jumped over a time, which is then no witness of it, and decides between two voters.
+
 ## What is left
 
-- While the network is split, clocks that stand still count apart on the two sides, and no one reading is the same time on both.
-- A clock that goes wrong and comes right wholly within an outage of the archive is not seen if every node has also restarted by its end.
+- A split is not seen if only one node of the smaller side shipped records, or if it took up most of those nodes' volumes.
+- Readings are lost if every node's disk is also replaced within the outage, or after its third day.
 
 Either gives a consistent instant, but from elsewhere within that split or outage.
 
 ## Tests and cost
 
-`an_instant_in_an_outage_is_not_early_after_a_fast_clock` and its neighbour in `crates/server/tests/archive/faults.rs` gave the figures above. Each shard is asked ten times a second, and a segment has about 170 more bytes.
+`an_instant_in_an_outage_is_not_early_after_a_fast_clock` and the next two in `crates/server/tests/archive/faults.rs` gave the figures above.
+Splits are tested only on made-up readings, in `crates/archive/src/timeline/tests.rs`. Each shard is asked ten times a second, and a segment has about 170 more bytes.

@@ -215,7 +215,10 @@ impl Index {
         let clock_at = async |time| {
             let clock =
                 timeline.clock_at(time).await?.filter(|it| it.is_precise).map(|it| it.clock);
-            anyhow::Ok(clock.filter(|clock| windows.iter().any(|it| it.contains(clock))))
+            match clock.filter(|clock| windows.iter().any(|it| it.contains(clock))) {
+                Some(clock) if timeline.was_split(time, clock).await => Ok(None),
+                held => anyhow::Ok(held),
+            }
         };
         let clock = match time {
             Some(time) => clock_at(time).await?,

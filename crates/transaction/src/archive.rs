@@ -23,6 +23,7 @@ pub type ArchiveMarks = BTreeMap<PartitionId, (RecordId, Vec<u8>)>;
 /// A shard's time of day, as it was given to [`crate::Node::set_wall_clock`], and its clock just then.
 pub struct ClockReading {
     pub wall_micros: u64,
+    pub monotonic_micros: u64,
     pub clock: u64,
 }
 
@@ -86,7 +87,11 @@ impl Client {
         state.advance_clock();
         let clock = state.replication.clock();
         clock.observe(seen);
-        ClockReading { wall_micros: state.physical_time().micros(), clock: clock.tick() - 1 }
+        ClockReading {
+            wall_micros: state.physical_time().micros(),
+            monotonic_micros: state.now().0,
+            clock: clock.tick() - 1,
+        }
     }
 
     /// Marks this shard's partitions, closes their clocks, and returns about `room` bytes of their

@@ -22,6 +22,15 @@ const HEAD_BYTES: u64 = 32 << 10;
 pub struct Sample {
     pub wall: Moment,
     pub clock: u64,
+    /// How far the time of day has been set forward since its shipper began.
+    pub stepped_millis: i64,
+}
+
+impl Sample {
+    /// Only differences within one volume have a meaning.
+    pub fn monotonic_micros(self) -> i64 {
+        self.wall.0 - self.stepped_millis * 1000
+    }
 }
 
 #[derive(Deserialize, Serialize)]

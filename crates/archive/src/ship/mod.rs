@@ -1,6 +1,6 @@
 //! A node's shipper. Once a second it stores its primaries' new records, and beside that their bases.
 //!
-//! It owns nothing that must survive it. How far each partition has got is in that partition's mark,
+//! Only its `spool` outlives it. How far each partition has got is in that partition's mark,
 //! and records that two nodes both ship are simply skipped by a restore.
 
 mod bases;
@@ -8,11 +8,13 @@ mod cursor;
 mod monitor;
 mod rounds;
 mod samples;
+mod spool;
 mod upkeep;
 
 use std::cell::{Cell, RefCell};
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +34,7 @@ use bases::Bases;
 
 use monitor::Task;
 use samples::Samples;
+use spool::Spool;
 
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -85,6 +88,7 @@ struct Shipper<'a, S> {
     setting: &'a Setting,
     archive: &'a Archive,
     samples: &'a Samples,
+    spool: &'a Spool,
     /// What is known to be in the archive, with a manifest that lists it.
     cursors: RefCell<Cursors>,
     /// The current volume, and the number of its next segment.
@@ -112,7 +116,8 @@ impl<S: Shards> Shipper<'_, S> {
     }
 }
 
-pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallible {
+/// It makes the directory `spool`, on the node's own disk, if the archive is ever away.
+pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path) -> Infallible {
     loop {
         let stored = shards.setting().await;
         let setting: Option<Setting> = stored.as_ref().and_then(|it| postcard::from_bytes(it).ok());
@@ -122,14 +127,16 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor) -> Infallibl
                 sleep(PERIOD / 2).await;
             }
         };
-        let samples = Samples::default();
-        match &setting {
-            None => change.await,
-            Some(setting) => tokio::select! {
-                () = change => {}
-                never = samples.read_for_ever(shards) => match never {},
-                never = ship(shards, monitor, setting, &samples) => match never {},
-            },
+        let Some(setting) = &setting else {
+            change.await;
+            continue;
+        };
+        let (samples, spool) = (&Samples::default(), &Spool::new(spool, setting.archive));
+        tokio::select! {
+            () = change => {}
+            never = samples.read_for_ever(shards) => match never {},
+            never = spool.keep_for_ever(shards, samples) => match never {},
+            never = ship(shards, monitor, setting, samples, spool) => match never {},
         }
     }
 }
@@ -139,6 +146,7 @@ async fn ship(
     monitor: &Monitor,
     setting: &Setting,
     samples: &Samples,
+    spool: &Spool,
 ) -> Infallible {
     let open = async || {
         let archive = Archive::open(&setting.source).await?;
@@ -153,6 +161,7 @@ async fn ship(
         setting,
         archive,
         samples,
+        spool,
         cursors,
         position,
         first_clock,

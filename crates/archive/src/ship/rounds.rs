@@ -39,15 +39,22 @@ impl<S: Shards> Shipper<'_, S> {
         // Before the records, so that some of those follow each base.
         let bases = self.bases.borrow_mut().take_finished();
         let shipments = self.shards.shipments(Arc::new(cursors.marks()), SEGMENT_BYTES).await;
-        let samples = self.samples.take(self.shards).await;
+        let samples = self.samples.up_to_now(self.shards).await;
+        let clock = samples[samples.len() - 1].clock;
         let partitions = shipments.iter().map(|it| it.partition_count).max().unwrap_or(0);
         let has_more = shipments.iter().flat_map(|it| &it.partitions).any(|it| it.has_more);
         let parts = cursors.advance(shipments, &bases, self.setting.run, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
+            if volume.is_none() {
+                // Before the records that they date.
+                persist(self.monitor, async || self.spool.store_leftovers(self.archive).await)
+                    .await;
+            }
             let manifest = self.current_manifest(volume, samples[0]).await;
             self.store(manifest, (samples, parts), &bases, partitions).await;
         }
+        self.samples.forget_before(clock);
         self.monitor.note_round(now, cursors.0.values());
         self.cursors.replace(cursors);
         self.bases.borrow_mut().note_listed(&bases);

@@ -2,7 +2,7 @@
 //!
 //! After a fast clock the hybrid ones stand still, and only these readings can place a time.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -16,9 +16,13 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// Beyond about seven hours' worth, every other one is dropped.
 const MOST_SAMPLES: usize = 1 << 18;
 
-/// The last that a segment was given, and all since.
 #[derive(Default)]
-pub struct Samples(RefCell<Vec<Sample>>);
+pub struct Samples {
+    /// The last of the latest round that has ended, and all since.
+    waiting: RefCell<Vec<Sample>>,
+    /// Of the time of day from the monotonic time.
+    first_offset: OnceCell<i64>,
+}
 
 impl Samples {
     pub async fn read_for_ever(&self, shards: &impl Shards) -> Infallible {
@@ -30,14 +34,17 @@ impl Samples {
 
     /// An idle shard takes up the last reading, or its next commit could pass for an earlier one.
     async fn read(&self, shards: &impl Shards) {
-        let last = self.0.borrow().last().map_or(0, |it| it.clock);
+        let last = self.waiting.borrow().last().map_or(0, |it| it.clock);
         let readings = shards.read_clocks(last).await;
         let latest = readings.iter().max_by_key(|it| it.clock).expect("a node has a shard");
-        self.push(Sample { wall: Moment(latest.wall_micros as i64), clock: latest.clock });
+        let wall = Moment(latest.wall_micros as i64);
+        let offset = wall.0 - latest.monotonic_micros as i64;
+        let stepped_millis = (offset - self.first_offset.get_or_init(|| offset)) / 1000;
+        self.push(Sample { wall, clock: latest.clock, stepped_millis });
     }
 
     fn push(&self, sample: Sample) {
-        let all = &mut *self.0.borrow_mut();
+        let all = &mut *self.waiting.borrow_mut();
         if all.len() > MOST_SAMPLES {
             *all = all.iter().copied().step_by(2).collect();
         }
@@ -48,8 +55,20 @@ impl Samples {
     }
 
     /// For the next segment. The last is no earlier than any record that has been collected.
-    pub async fn take(&self, shards: &impl Shards) -> Vec<Sample> {
+    pub async fn up_to_now(&self, shards: &impl Shards) -> Vec<Sample> {
         self.read(shards).await;
-        self.0.replace_with(|all| all[all.len() - 1..].to_vec())
+        self.waiting.borrow().clone()
+    }
+
+    pub fn forget_before(&self, clock: u64) {
+        let all = &mut *self.waiting.borrow_mut();
+        all.drain(..all.partition_point(|it| it.clock < clock).min(all.len() - 1));
+    }
+
+    /// Those above a clock, if no round has ended for about so long.
+    pub fn overdue(&self, wait: Duration, above: u64) -> Option<Vec<Sample>> {
+        let all = self.waiting.borrow();
+        (PERIOD * all.len() as u32 > wait)
+            .then(|| all[all.partition_point(|it| it.clock <= above)..].to_vec())
     }
 }

@@ -3,6 +3,8 @@
 //! The hybrid clock can be trusted for order, and no one node's time of day can. So the nodes that were
 //! shipping at an instant vote on what time it was.
 
+mod splits;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -61,7 +63,17 @@ impl Interval {
     }
 
     fn is_precise_at(self, time: Moment) -> bool {
-        time <= self.time_before(self.clock_at(time)).plus(PRECISION)
+        time <= self.time_before(self.clock_at(time)).plus(PRECISION) && !self.jumps_over(time)
+    }
+
+    fn jumps_over(self, time: Moment) -> bool {
+        let [first, last] = self.0;
+        last.stepped_millis - first.stepped_millis > PRECISION.as_millis() as i64
+            && (first.wall.plus(SKEW)..last.wall.minus(SKEW)).contains(&time)
+    }
+
+    fn has_been_set(self) -> bool {
+        Duration::from_millis(self.0[0].stepped_millis.unsigned_abs()) > SKEW
     }
 }
 
@@ -87,10 +99,13 @@ impl<'a> Timeline<'a> {
     pub async fn clock_at(&self, time: Moment) -> Result<Option<Estimate>> {
         let is_before = |sample: Sample| sample.wall <= time;
         let votes = self.intervals(&self.spanning(is_before), is_before).await?;
+        let is_pair = votes.iter().filter(|it| it.is_precise_at(time)).count() == 2;
         // A node that was paused just then, or whose clock was set, knows less than the others.
         let (precise, vague): (Vec<_>, _) =
             votes.into_iter().partition(|it| it.is_precise_at(time));
-        for mut votes in [precise, vague] {
+        // Either of two nodes passes for a majority, so one whose time has not been set goes first.
+        let (set, steady) = precise.into_iter().partition(|it| is_pair && it.has_been_set());
+        for mut votes in [steady, set, vague] {
             votes.sort_by_key(|it| it.clock_at(time));
             while !votes.is_empty() {
                 // A node whose time is wrong may be the only one that has seen this time.
@@ -164,7 +179,11 @@ impl<'a> Timeline<'a> {
             let first = self.ends().filter(|&it| is_before(it)).max_by_key(|it| it.clock);
             let later = self.ends().filter(|it| first.is_some_and(|first| it.clock > first.clock));
             let ends = first.zip(later.min_by_key(|it| it.clock));
-            return Ok(Vec::from_iter(ends.map(|it| Interval(it.into()))));
+            // The steps of two processes cannot be compared.
+            let plain = |sample| Sample { stepped_millis: 0, ..sample };
+            return Ok(Vec::from_iter(
+                ends.map(|(first, last)| Interval([first, last].map(plain))),
+            ));
         } else if 2 * votes.iter().filter(|it| it.is_ok()).count() > votes.len() {
             votes.retain(Result::is_ok);
         }

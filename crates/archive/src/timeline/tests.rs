@@ -14,7 +14,11 @@ fn at(seconds: i64) -> Moment {
 
 /// From 100 s to 700 s, with the clock so many seconds ahead at each end.
 fn power_cut(leads: [i64; 2]) -> Interval {
-    let sample = |wall, lead| Sample { wall: at(wall), clock: ticks(at(wall + lead)) as u64 };
+    let sample = |wall, lead| Sample {
+        wall: at(wall),
+        clock: ticks(at(wall + lead)) as u64,
+        stepped_millis: 0,
+    };
     Interval([sample(100, leads[0]), sample(700, leads[1])])
 }
 
@@ -52,7 +56,8 @@ fn process(
 ) -> Process {
     let sample = |second| {
         let (wall, clock) = read(second);
-        Sample { wall: Moment(wall * 1000), clock: reading(clock) }
+        let stepped_millis = wall - read(seconds.start).0 - (second - seconds.start) * 1000;
+        Sample { wall: Moment(wall * 1000), clock: reading(clock), stepped_millis }
     };
     let samples = Vec::from_iter(seconds.clone().map(sample));
     Process { incarnation, knows, closed: samples[samples.len() - 1].clock, samples }
@@ -108,6 +113,80 @@ fn readings_that_a_power_cut_has_lost_do_not_date_the_commits_after_it() {
         assert!(timeline.clock_at(at(10)).await.unwrap().is_none());
         for (second, clock) in [(8, HOUR + 8000), (110, HOUR + 9500)] {
             assert_eq!(timeline.clock_at(at(second)).await.unwrap().unwrap().clock, reading(clock));
+        }
+    });
+}
+
+const SPLIT: Range<i64> = 40..70;
+
+/// After a fast clock.
+fn standing(second: i64) -> i64 {
+    HOUR + second * 100
+}
+
+/// The same, on a side that counts at so many hundredths of the other's pace.
+fn standing_apart(pace: i64) -> impl Fn(i64) -> (i64, i64) + Copy {
+    move |second| {
+        let lag = if SPLIT.contains(&second) { (second - SPLIT.start) * (100 - pace) } else { 0 };
+        (second * 1000, standing(second) - lag)
+    }
+}
+
+/// Adds three nodes with the right time of day, and expects their clock unless it is refused.
+fn expect_beside_three(clock: fn(i64) -> i64, others: [Process; 2], is_refused: bool) {
+    let three = (0..3).map(|node| process(node, 0..5, 0..100, |it| (it * 1000, clock(it))));
+    with_timeline(three.chain(others), async |timeline| {
+        for second in [20, 39, 50, 55, 60, 71, 90] {
+            let found = timeline.clock_at(at(second)).await.unwrap().unwrap().clock;
+            let was_split = timeline.was_split(at(second), found).await;
+            assert_eq!(was_split, is_refused && SPLIT.contains(&second), "at {second} s");
+            assert!(was_split || found == reading(clock(second)), "at {second} s");
+        }
+    });
+}
+
+#[test]
+fn a_split_is_found_while_the_clocks_stand_still() {
+    for (pace, end) in [(10, 100), (70, 100), (10, 65)] {
+        let side = [3, 4].map(|node| process(node, 0..5, 0..end, standing_apart(pace)));
+        expect_beside_three(standing, side, true);
+    }
+}
+
+#[test]
+fn a_split_is_found_if_a_clock_jumps_on_its_smaller_side() {
+    let fast_from = |start, second| second * 1000 + if second >= start { HOUR } else { 0 };
+    let side = [(3, 45), (4, 100)].map(|(node, start)| {
+        process(node, 0..5, 0..100, |second| (fast_from(start, second), fast_from(45, second)))
+    });
+    expect_beside_three(|it| it * 1000 + if it >= SPLIT.end { HOUR } else { 0 }, side, true);
+}
+
+#[test]
+fn wrong_times_of_day_and_one_node_that_is_cut_off_are_no_split() {
+    for (error, during) in [(3000, SPLIT), (-20_000, SPLIT), (3000, 0..100)] {
+        let wrong = |node| {
+            process(node, 0..5, 0..100, |second| {
+                (second * 1000 + if during.contains(&second) { error } else { 0 }, standing(second))
+            })
+        };
+        expect_beside_three(standing, [wrong(3), wrong(4)], false);
+        let alone = process(4, 0..5, 0..100, standing_apart(10));
+        expect_beside_three(standing, [wrong(3), alone], false);
+    }
+}
+
+#[test]
+fn of_two_nodes_the_one_whose_time_has_been_set_is_not_believed() {
+    let fast = |second| second * 1000 + if second >= 10 { 20_000 } else { 0 };
+    let nodes = [
+        process(0, 0..2, 0..60, |second| (second * 1000, fast(second))),
+        process(1, 0..2, 0..60, |second| (fast(second), fast(second))),
+    ];
+    with_timeline(nodes, async |timeline| {
+        for second in [20, 50] {
+            let found = timeline.clock_at(at(second)).await.unwrap().unwrap();
+            assert_eq!(found.clock, reading(fast(second)), "at {second} s");
         }
     });
 }

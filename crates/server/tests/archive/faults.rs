@@ -189,6 +189,27 @@ fn an_instant_in_an_outage_is_not_late_between_two_fast_clocks() {
     mend_a_fast_clock_in_an_outage(3600);
 }
 
+/// By the end, the time of day has caught up with the clocks.
+#[test]
+fn a_clock_that_was_fast_only_within_an_outage_is_not_forgotten_in_a_restart() {
+    let source = start(3);
+    let clock = Clock::of(&source, 2, 0);
+    let (mut history, away) = (History::begin(&source), source.dir().join("away"));
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("the lag shows", || gauge(&source, 1, "lag_seconds") > Some(2));
+    clock.set(8);
+    sleep(Duration::from_secs(1));
+    clock.set(0);
+    let midway = SystemTime::now() + Duration::from_secs(5);
+    history.phase(|| sleep(Duration::from_secs(7)));
+    history.instants = vec![midway];
+    sleep(Duration::from_secs(5));
+    source.run(&["stop"]);
+    put_back(&away, &source);
+    succeed(&mut source.start_command());
+    history.verify();
+}
+
 #[test]
 fn a_power_cut_that_a_clock_has_jumped_over_is_refused_with_its_nearest_instants() {
     let source = start(3);

@@ -1,5 +1,6 @@
 //! The thread that ships to the archive, and its way to the shards.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -11,12 +12,12 @@ use tokio::task::spawn_local;
 
 use crate::node::shard::Remote;
 
-pub fn start(shards: Vec<Remote>) -> Result<Arc<Monitor>> {
+pub fn start(shards: Vec<Remote>, spool: PathBuf) -> Result<Arc<Monitor>> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().thread_name("archive").build()?;
     let monitor = Arc::<Monitor>::default();
     let shared = monitor.clone();
-    let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &shared));
+    let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &shared, &spool));
     std::thread::Builder::new().name("archive".into()).spawn(ship)?;
     Ok(monitor)
 }

@@ -73,6 +73,10 @@ impl Directory {
         self.path.join(LOG)
     }
 
+    pub fn archive_spool(&self) -> PathBuf {
+        self.path.join("archive-spool")
+    }
+
     /// The log that it replaces is kept. Each step can be repeated after a crash.
     pub fn take_up_restored_log(&self, address: &str) -> Result<()> {
         let (next, place) = (self.path.join(NEXT_LOG), self.path.join("place"));

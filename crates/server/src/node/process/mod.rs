@@ -167,7 +167,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         common: common.clone(),
         credentials: credentials.clone(),
         memory,
-        archive: archiving::start(remotes.clone())?,
+        archive: archiving::start(remotes.clone(), directory.archive_spool())?,
         restorer,
         disk_space: DiskWatch::new(&directory.log())?,
     });

@@ -21,8 +21,8 @@ Two more failures, 5500000423 and 5500004260, came up while mutants were hunted.
 | 5500000423 | [A failover had no witness](bugs/a-failover-in-its-grace-has-no-witness.md) | Fixed |
 | 407420000138 | [A commit had more events than numbers](bugs/finalizing-leaves-events-without-numbers.md) | Fixed |
 | Five | [Waits of up to 806 ms after a kill](bugs/a-backup-that-changed-cores-is-slow-to-take-over.md) | Fixed |
-| 1208420140016, 1208420140006 | [A gap in the archive](bugs/a-new-partition-that-moves-leaves-a-gap.md) | Open |
-| 1200420140027, 1201420140034 | The archive never reached the cluster's highest clock. Both add nodes that may get no role. The check probably waits for the clock of one that no primary hears from, but that is not confirmed. | Open |
+| 1208420140016, 1208420140006 | [A gap in the archive](bugs/a-new-partition-that-moves-leaves-a-gap.md) | Fixed |
+| 1200420140027, 1201420140034 | The archive never reached the cluster's highest clock. That was on a node with no role, from which no primary hears. The check now leaves those out, and its last restore must still have every commit. | The check was wrong |
 | 408420000009, 408420070030 | Partitions had yet to move after 60 s. The first was still splitting, on shards that stall for 0.2 s. The second was not traced. | Open |
 | 100420070098 | A wait of 523 ms in a move, where 500 are allowed. Not traced. | Open |
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use shardline_store::Rows;
-use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{ClusterId, Genesis, Incarnation, Member, MemberState};
+use shardline_transaction::{Node, PartitionId};
 
 use super::{PATIENCE, Scenario};
 use crate::Violation::{self, Stuck, Wrong};
@@ -17,6 +17,12 @@ use crate::workload::{Repertoire, Workload};
 use crate::world::{Contents, World};
 
 const RESTORES: usize = 6;
+
+/// No primary need ever hear from a node that has no role, however fast its clock is.
+fn clock_if_in_use(shard: &Node) -> Option<u64> {
+    let (clock, me) = (shard.client().read_clock(0).clock, shard.me().node);
+    shard.routes().iter().any(|epoch| epoch.nodes().any(|node| node == me)).then_some(clock)
+}
 
 impl Scenario {
     /// Returns a clock to which the cluster can be restored.
@@ -34,7 +40,7 @@ impl Scenario {
     async fn await_archive(&self) -> Result<u64, Violation> {
         let began = self.now();
         while self.now() < began + PATIENCE {
-            let clock = self.world().nodes().map(|it| it.client().read_clock(0).clock).max();
+            let clock = self.world().nodes().filter_map(clock_if_in_use).max();
             for _ in 0..5 {
                 self.sleep(seconds(1)).await;
                 if let Some(clock) =

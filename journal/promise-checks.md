@@ -701,3 +701,6 @@ Optimised builds without LTO, beside other work. Of the first four rows only sho
 | 242f46bd | Seed 61715: `everything`, `one-machine`, `zones`, `moves` and `upgrade`; 40 acts and 750,509 acknowledged transactions | `whole-again`, `wait:move` and `no-error:move` **broke** in the third act of `everything`, a zone's drain and restart. Blocks waited 4.8 s and the ledger 21 s, and twelve blocks and reports got 40001. Its other acts, its restores and its two lost disks did not run. `wait:one-machine` is unsure in `upgrade`, where the ledger waited 1.3 s against a control of 1.1 s. All else held. |
 
 `everything` was started again with that seed, to trace it, on a quieter host. It was whole after each of nine acts, the drain among them, and was stopped in the tenth. So it has no verdict.
+
+**Then it ran on twelve cores of its own,** with the same build and seed: 15 acts and 232,762 transactions. It was whole after each, and the moves held. [The breach was traced](bugs/starved-nodes-are-held-down-in-turn.md) by starving it on purpose, and one of three causes is fixed.
+But `archive` **broke** (105): nine instants were restored and right, and [the tenth was refused](bugs/a-lone-node-keeps-no-time-for-the-archive.md), so no two disks were lost. `wait:one-machine` is unsure, by 1.004 s for the ledger.

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::cluster::directory::Directory;
+use crate::context::Context;
 use crate::net::health::Health;
+use crate::timeouts::LONG_HOLD_DOWN;
 use crate::{NodeId, Time};
 
 pub(crate) const FIRST_PERIOD: Duration = Duration::from_secs(4);
@@ -17,6 +18,7 @@ const RESET_AFTER: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(crate) struct HoldDown {
     healths: BTreeMap<NodeId, Health>,
+    degraded_at: BTreeMap<NodeId, Time>,
     /// The length of each node's latest period, and its end.
     periods: BTreeMap<NodeId, (Duration, Time)>,
 }
@@ -26,25 +28,34 @@ impl HoldDown {
         self.periods.get(&node).is_some_and(|&(_, until)| now < until)
     }
 
-    pub fn on_report(&mut self, from: NodeId, health: Health, directory: &Directory, now: Time) {
+    pub fn on_report(&mut self, cx: &Context, from: NodeId, health: Health) {
+        let now = cx.now;
         self.healths.insert(from, health);
+        if health == Health::Degraded {
+            self.degraded_at.insert(from, now);
+        }
         let period = match self.periods.get(&from) {
             Some(&(period, until)) if now < until && health != Health::Healthy => period,
             _ if health != Health::Degraded => return,
             Some(&(period, until)) if now - until < RESET_AFTER => LONGEST_PERIOD.min(2 * period),
             _ => FIRST_PERIOD,
         };
-        if self.is_slowness_rare(directory) {
+        if self.is_slowness_rare(cx) {
             self.periods.insert(from, (period, now + period));
         }
     }
 
     /// Whether most machines are healthy. If not, there is nowhere better for the roles to be.
-    fn is_slowness_rare(&self, directory: &Directory) -> bool {
+    fn is_slowness_rare(&self, cx: &Context) -> bool {
+        // Where all are short of CPU, they are degraded in turn, and healthy only in a lull.
+        let is_in_lull = |&at: &Time| cx.monitor.is_crowded() && cx.now - at < LONG_HOLD_DOWN;
         let (mut all, mut hindered) = (BTreeSet::new(), BTreeSet::new());
-        for (node, member) in directory.members().iter().filter(|(_, member)| member.is_active()) {
+        for (node, member) in cx.directory.members().iter().filter(|(_, member)| member.is_active())
+        {
             all.insert(&member.profile.machine);
-            if self.healths.get(node).is_some_and(|&health| health != Health::Healthy) {
+            if self.healths.get(node).is_some_and(|&health| health != Health::Healthy)
+                || self.degraded_at.get(node).is_some_and(is_in_lull)
+            {
                 hindered.insert(&member.profile.machine);
             }
         }

@@ -106,7 +106,7 @@ impl PlacementDriver {
 
     pub fn hear_of(&mut self, cx: &Context, node: NodeId, NodeStats { loads, health }: NodeStats) {
         // A node on hold-down is planned for like one that has stopped.
-        self.hold_down.on_report(node, health, cx.directory, cx.now);
+        self.hold_down.on_report(cx, node, health);
         if self.hold_down.holds(node, cx.now) {
             return;
         }

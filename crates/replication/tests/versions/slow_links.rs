@@ -447,3 +447,18 @@ fn nodes_that_are_starved_in_turn_do_not_fail_each_other_over_in_a_ring() {
     let totals = [(); 8].map(|()| failovers_after_a_round());
     assert!(totals[0] > 0 && totals[7] == totals[0], "{totals:?}");
 }
+
+#[test]
+fn nor_does_the_placement_driver_take_their_roles_in_turn() {
+    let mut cluster = Cluster::of(&[USUAL; 5]);
+    let mut moves_after_two_minutes = || {
+        for starved in (0..5).cycle().take(12) {
+            cluster.processes[starved].node.set_cpu_steal(0.5);
+            cluster.run(Duration::from_secs(10));
+            cluster.processes[starved].node.set_cpu_steal(0.0);
+        }
+        cluster.count("switchover_to_learner")
+    };
+    let totals = [(); 3].map(|()| moves_after_two_minutes());
+    assert_eq!(totals[2], totals[0], "{totals:?}");
+}

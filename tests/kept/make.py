@@ -19,11 +19,18 @@ ROOT = HERE.parents[1]
 PORT = 11590
 CLIENTS = 24
 PAYMENTS = 600
+STANDBY_LAG_SECONDS = 5
+
+
+def releases() -> dict[str, str]:
+    return dict(line.split() for line in (HERE / "releases").read_text().splitlines())
 
 
 def build(version: int) -> Path:
-    """The binary of the release that brought in a cluster version."""
-    commit = dict(line.split() for line in (HERE / "releases").read_text().splitlines())[str(version)]
+    """The binary of the release that brought in a cluster version, or else the tests' own."""
+    commit = releases().get(str(version))
+    if not commit:
+        return ROOT / "target/debug/shardline"
     binary = ROOT / "target/releases" / f"shardline-{commit}"
     if not binary.exists():
         binary.parent.mkdir(parents=True, exist_ok=True)
@@ -37,10 +44,10 @@ def build(version: int) -> Path:
 
 
 @contextmanager
-def running(binary: Path, directory: Path, flags: str) -> Iterator[None]:
+def running(binary: Path, directory: Path, flags: str, offset: int = 0) -> Iterator[None]:
     """`cluster stop` freezes every node and then kills it, so nothing is finished first."""
     try:
-        start = ["cluster", "start", "--dir", str(directory), "--base-port", str(PORT), *flags.split()]
+        start = ["cluster", "start", "--dir", str(directory), "--base-port", str(PORT + offset), *flags.split()]
         subprocess.run([binary, *start, "--", "--checkpoint-bytes", "64KiB"], check=True)
         yield
     finally:
@@ -65,6 +72,12 @@ def store(text: str) -> None:
             raise SystemExit(f"{query} gave {answer}, not {expected}")
 
 
+def store_all(version: int) -> None:
+    for file in sorted(HERE.glob("sql/since-*.sql")):
+        if int(file.stem.removeprefix("since-")) <= version:
+            store(file.read_text())
+
+
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 120
     while not condition():
@@ -85,9 +98,7 @@ def make_release(version: int, out: Path) -> None:
     """A backup, and then three nodes that have taken checkpoints and are killed under load."""
     binary, cluster, record = build(version), out / "cluster", out / "cluster.paid"
     with running(binary, cluster, "--nodes 3 --partitions 6"):
-        for file in sorted(HERE.glob("sql/since-*.sql")):
-            if int(file.stem.removeprefix("since-")) <= version:
-                store(file.read_text())
+        store_all(version)
         for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
             payer.wait()
         subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--to", out / "backup"], check=True)
@@ -97,6 +108,28 @@ def make_release(version: int, out: Path) -> None:
         wait_until("each log is trimmed", lambda: not any(cluster.glob("*/log/segment-0000000001")))
     for payer in payers:
         payer.wait()
+
+
+def make_continuous(version: int, out: Path) -> None:
+    """An encrypted archive that ends under load, and a standby that has followed it."""
+    binary, record, key = build(version), out / "cluster/paid", out / "continuous/key"
+    key.parent.mkdir()
+    key.write_text("5eed" * 16)
+    place = [str(out / "continuous/archive"), "--key-file", str(key)]
+    with (
+        running(binary, out / "cluster", "--nodes 3 --partitions 6"),
+        running(binary, out / "standby", "--nodes 1", offset=3),
+    ):
+        store_all(version)
+        subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--continuous", "--to", *place], check=True)
+        subprocess.run([binary, "standby", f"127.0.0.1:{PORT + 3}", "--from", *place], check=True)
+        for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
+            payer.wait()
+        shutil.copy(record, out / "paid")
+        payer = start_paying(0, range(PAYMENTS, 1_000_000), record)
+        time.sleep(STANDBY_LAG_SECONDS)
+    payer.wait()
+    shutil.rmtree(out / "cluster")
 
 
 def half_finalize(cluster: Path) -> None:
@@ -127,13 +160,13 @@ def make_flaws(version: int, out: Path) -> None:
 
 
 def main() -> None:
-    makers = {"version": make_release, "flaws-of": make_flaws}
+    makers = {"version": make_release, "continuous": make_continuous, "flaws-of": make_flaws}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=makers)
-    parser.add_argument("version", type=int, help="a cluster version that the file `releases` lists")
+    parser.add_argument("version", type=int, help="a cluster version; one that `releases` lacks is target/debug's")
     args = parser.parse_args()
     archive = HERE / f"archives/{args.kind}-{args.version}.tar.xz"
-    if archive.exists():
+    if archive.exists() and str(args.version) in releases():
         raise SystemExit(f"{archive} exists, and what a release has stored does not change")
     with tempfile.TemporaryDirectory() as out:
         makers[args.kind](args.version, Path(out))

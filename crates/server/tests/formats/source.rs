@@ -13,7 +13,8 @@ use syn::{Attribute, Field, Fields, Item};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The name that a format is listed under, and the crates among which its type may move.
-const LAYERS: [(&str, &[&str]); 6] = [
+const LAYERS: [(&str, &[&str]); 7] = [
+    ("archive", &["archive"]),
     ("wal", &["wal"]),
     ("store", &["store"]),
     ("replication", &["replication"]),
@@ -70,6 +71,8 @@ pub fn of_items(layer: &str, items: &[Item]) -> Vec<Layout> {
     let mut layouts = Vec::new();
     let mut add = |line: String, attributes: &[&[Attribute]]| {
         let since = attributes.iter().find_map(|attributes| since(attributes));
+        // The whole layer came with that version.
+        let since = since.or((layer == "archive").then_some(4));
         layouts.push(Layout { line: format!("{layer} {line}"), since });
     };
     let mut words = BTreeSet::new();

@@ -1,4 +1,5 @@
 //! A backup from each release, and a cluster of three that it was running when it was killed under load.
+//! Since cluster version 4, also a continuous archive and its standby.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,7 +9,7 @@ use shardline_client::feed::{Consumer, Event};
 use shardline_replication::ClusterVersion;
 
 use super::{answer, kept, restore, tar, unpack};
-use crate::harness::{Cluster, ask, eventually, succeed};
+use crate::harness::{Cluster, ask, eventually, shardline, succeed};
 
 /// A cluster that holds what a release has stored.
 struct Kept {
@@ -24,8 +25,8 @@ fn numbers(text: &str) -> BTreeSet<i32> {
 }
 
 impl Kept {
-    fn new(cluster: Cluster, version: u16, record: &str) -> Kept {
-        let paid = succeed(tar(&format!("version-{version}")).args(["--to-stdout", record]));
+    fn new(cluster: Cluster, version: u16, kind: &str, record: &str) -> Kept {
+        let paid = succeed(tar(&format!("{kind}-{version}")).args(["--to-stdout", record]));
         assert!(!paid.is_empty());
         Kept { cluster, version, paid: numbers(&paid) }
     }
@@ -34,7 +35,7 @@ impl Kept {
         let cluster = Cluster::unstarted();
         unpack(&format!("version-{version}"), "cluster", cluster.dir());
         succeed(&mut cluster.start_command());
-        Kept::new(cluster, version, "cluster.paid")
+        Kept::new(cluster, version, "version", "cluster.paid")
     }
 
     fn restore(version: u16) -> Kept {
@@ -42,7 +43,27 @@ impl Kept {
         let backup = cluster.dir().join("backup");
         unpack(&format!("version-{version}"), "backup", &backup);
         restore(&cluster, &backup);
-        Kept::new(cluster, version, "backup.paid")
+        Kept::new(cluster, version, "version", "backup.paid")
+    }
+
+    fn restore_archive(version: u16) -> Kept {
+        let cluster = Cluster::start_with(3, &["--partitions", "5"]);
+        let files = cluster.dir().join("continuous");
+        unpack(&format!("continuous-{version}"), "continuous", &files);
+        let mut restore = shardline();
+        restore.args(["restore", &cluster.sql_address(0), "--from"]).arg(files.join("archive"));
+        succeed(restore.arg("--key-file").arg(files.join("key")));
+        Kept::new(cluster, version, "continuous", "paid")
+    }
+
+    fn promote(version: u16) -> Kept {
+        let cluster = Cluster::unstarted();
+        unpack(&format!("continuous-{version}"), "standby", cluster.dir());
+        succeed(&mut cluster.start_command());
+        for command in ["promote", "add", "add"] {
+            cluster.run(&[command]);
+        }
+        Kept::new(cluster, version, "continuous", "paid")
     }
 
     fn log_in(&self, login: &str) -> Result<postgres::Client, postgres::Error> {
@@ -178,4 +199,24 @@ fn each_releases_cluster_opens() {
         kept.check_through_an_upgrade();
         kept.check_slot();
     });
+}
+
+/// Until version 4 is released, `tests/kept/make.py continuous 4` follows a change of its formats.
+fn check_each_continuous(open: fn(u16) -> Kept) {
+    let first = ClusterVersion::RELEASE_0_4.0;
+    for version in first..ClusterVersion::LATEST.0.max(first + 1) {
+        let mut kept = open(version);
+        kept.check_through_an_upgrade();
+        kept.check_slot();
+    }
+}
+
+#[test]
+fn each_releases_continuous_archive_is_restored() {
+    check_each_continuous(Kept::restore_archive);
+}
+
+#[test]
+fn each_releases_standby_is_promoted() {
+    check_each_continuous(Kept::promote);
 }

@@ -10,6 +10,13 @@ use super::string::{check_length, substring_end};
 use crate::wire::{parse_escaped_bytes, parse_hex};
 use crate::{Context, Result, SqlError, SqlState, Value, utf8};
 
+/// `hex::encode` would take longer than the digest.
+fn md5(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 32];
+    hex::encode_to_slice(Md5::digest(bytes), &mut digits).expect("a digest has 16 bytes");
+    String::from_utf8(digits).expect("digits are ASCII")
+}
+
 pub(super) fn define(table: &mut Table) {
     functions! {
         table, _, context;
@@ -43,8 +50,8 @@ pub(super) fn define(table: &mut Table) {
         "convert_to"(s: text, encoding: name) -> bytea = check_utf8(encoding).map(|()| s.as_bytes())?;
         "convert_from"(b: bytea, encoding: name) -> text = check_utf8(encoding).and(utf8(b))?;
 
-        "md5"(s: text) -> text = hex::encode(Md5::digest(s));
-        "md5"(b: bytea) -> text = hex::encode(Md5::digest(b));
+        "md5"(s: text) -> text = md5(s.as_bytes());
+        "md5"(b: bytea) -> text = md5(b);
         "sha224"(b: bytea) -> bytea = Sha224::digest(b).to_vec();
         "sha256"(b: bytea) -> bytea = Sha256::digest(b).to_vec();
         "sha384"(b: bytea) -> bytea = Sha384::digest(b).to_vec();

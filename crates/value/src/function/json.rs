@@ -1,7 +1,7 @@
 //! Building JSON, and reading parts of it. What changes a `jsonb` is in [`super::jsonb`].
 
 use super::define::Table;
-use crate::json::{Json, JsonKind, write_list, write_object, write_string, write_value};
+use crate::json::{Json, JsonKind, Tree, write_list, write_object, write_string, write_value};
 use crate::{Context, Result, SqlError, SqlState, Value, array};
 
 pub(super) fn define(table: &mut Table) {
@@ -42,7 +42,7 @@ fn define_builders(table: &mut Table) {
         stable lenient variadic "json_build_object"(_: any) -> json =
             json(|out| build_object(values, context, out))?;
         stable lenient variadic "jsonb_build_object"(_: any) -> jsonb =
-            jsonb(|out| build_object(values, context, out))?;
+            build_binary_object(values, context)?;
 
         "json_object"(a: text_array) -> json = json(|out| write_object(&pairs(a)?, "", context, out))?;
         "jsonb_object"(a: text_array) -> jsonb = jsonb(|out| write_object(&pairs(a)?, "", context, out))?;
@@ -82,6 +82,13 @@ pub(crate) fn check_keys(values: &[Value]) -> Result<()> {
 
 fn build_object(values: &[Value], context: &Context, out: &mut String) -> Result<()> {
     check_keys(values).and_then(|()| write_object(values, "", context, out))
+}
+
+fn build_binary_object(values: &[Value], context: &Context) -> Result<Value> {
+    match Tree::plain_object(values) {
+        Some(object) => object.to_value(),
+        None => jsonb(|out| build_object(values, context, out)),
+    }
 }
 
 fn bad_shape(message: &str) -> SqlError {

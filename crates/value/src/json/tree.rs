@@ -75,6 +75,26 @@ impl Tree {
         }))
     }
 
+    /// From keys and values in turn, if all are so plain that they need not be written and parsed.
+    pub fn plain_object(values: &[Value]) -> Option<Self> {
+        let ((pairs, []), mut members) = (values.as_chunks(), BTreeMap::new()) else { return None };
+        let short = |text: &str| (text.len() <= 1024).then(|| text.to_owned());
+        for [key, value] in pairs {
+            step(64);
+            let Value::Text(key) = key else { return None };
+            let value = match value {
+                Value::Null => Self::Null,
+                &Value::Bool(truth) => Self::Boolean(truth),
+                &Value::Int(int) => Self::Number(Numeric::new(int.into(), 0)),
+                Value::Numeric(number) if number.small().is_some() => Self::Number(number.clone()),
+                Value::Text(text) => Self::String(short(text)?),
+                _ => return None,
+            };
+            members.insert(Key(short(key)?), value);
+        }
+        Some(Self::Object(members))
+    }
+
     pub fn kind(&self) -> JsonKind {
         match self {
             Self::Null => JsonKind::Null,
@@ -91,7 +111,7 @@ impl Tree {
     }
 
     pub fn to_value(&self) -> Result<Value> {
-        let mut text = String::new();
+        let mut text = String::with_capacity(64);
         self.write(&mut text, 0, false)?;
         Ok(Value::Jsonb(text.into()))
     }

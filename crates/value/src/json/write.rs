@@ -7,6 +7,9 @@ use crate::{Context, Result, SqlError, SqlState, Type, Value, time};
 
 pub(crate) fn write_string(string: &str, out: &mut String) {
     step(string.len());
+    if string.bytes().all(|byte| byte >= b' ' && byte != b'"' && byte != b'\\') {
+        return out.extend(["\"", string, "\""]);
+    }
     *out += &serde_json::to_string(string).expect("any string can be written");
 }
 

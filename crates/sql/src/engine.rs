@@ -659,6 +659,11 @@ fn hash_of_any(
     (planned, values): (&Planned, &[Value]),
     context: &Context,
 ) -> Option<u64> {
+    if let &Expr::Variable(slot) = expr
+        && let Some(value) = planned.read_argument(values, slot, context)
+    {
+        return Some(key::distribution_hash(&value));
+    }
     let arguments = planned.arguments(values.to_vec(), context).ok()?;
     let context = RefCell::new(context.clone());
     let value = Frame::new(&context, arguments).eval(expr, &[]).ok()?;

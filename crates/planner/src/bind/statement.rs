@@ -170,6 +170,12 @@ impl Planned {
         values.get(slot.0).filter(|_| self.takes_as_given(values))
     }
 
+    /// The same for one that has to be read from its text.
+    pub fn read_argument(&self, values: &[Value], slot: Slot, context: &Context) -> Option<Value> {
+        let reading = self.untyped.iter().find(|it| it.slot == slot)?;
+        Value::from_text(values.get(reading.parameter.0)?.as_str()?, reading.ty, context).ok()
+    }
+
     /// Whether [`Planned::arguments`] would leave them as they are.
     #[inline]
     pub fn takes_as_given(&self, values: &[Value]) -> bool {

@@ -132,6 +132,9 @@ impl Run {
     }
 
     pub(crate) fn queue_lost_parents(&self, parent: &Relation, changes: &[Change]) -> Result<()> {
+        if changes.iter().all(|change| change.old.is_none()) {
+            return Ok(());
+        }
         let database = self.database();
         // A partitioned child is acted on as a whole, which fires only its own statement triggers.
         let keys = database.schema.references_to(parent.table.id).map(|(_, key)| key);

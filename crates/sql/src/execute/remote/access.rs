@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space, Tree, changes};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
 
+use super::edits::{Edit, Edits};
 use crate::cache::Relation;
 use crate::catalog::{Index, Table};
 use crate::error;
@@ -25,6 +27,9 @@ use crate::plan::Credit;
 /// Writes to more partitions or rows than this are a bulk load, which gains nothing by being deferred.
 const MOST_PARTITIONS_DEFERRED: usize = 8;
 const MOST_ACCESSES_DEFERRED: usize = 4096;
+/// [`Edits`] are applied without a pause.
+const MOST_EDITS: usize = 64;
+const MOST_BYTES_OF_EDITS: usize = 8 << 10;
 /// A bigger share goes as several jobs, since a message is copied whole several times on its way.
 const MOST_ACCESSES_A_JOB: usize = 16 << 10;
 const MOST_BYTES_A_JOB: usize = 1 << 20;
@@ -341,7 +346,10 @@ impl Run {
             for &partition in &remote {
                 let (_, accesses) =
                     take_share(&mut shares, Place::Partition(partition)).unwrap_or_default();
-                self.defer(partition, None, &self.job_of(accesses));
+                match self.as_edits(&accesses, (count, bytes)) {
+                    Some(edits) => self.defer_encoded(partition, None, edits.into_job()),
+                    None => self.defer(partition, None, &self.job_of(accesses)),
+                }
             }
         }
         let answers = self.exchange_shares(count, shares).await?;
@@ -350,6 +358,25 @@ impl Run {
             credit.record(failures.is_empty());
         }
         Ok(failures)
+    }
+
+    /// A partition's share of a small insert, in the form that spares it a job.
+    fn as_edits(&self, accesses: &[Access], (count, bytes): (usize, usize)) -> Option<Edits> {
+        let is_allowed = count <= MOST_EDITS
+            && bytes <= MOST_BYTES_OF_EDITS
+            && !self.is_in_block()
+            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        let mut edits = is_allowed.then(|| Edits::new(&self.txn))?;
+        for Access { space, key, verb } in accesses {
+            let (edit, value) = match verb {
+                Verb::Insert(row) => (Edit::Insert, &row[..]),
+                Verb::Require(Mode::Exists) => (Edit::Require, &[][..]),
+                Verb::Publish(event) => (Edit::Publish, &event[..]),
+                _ => return None,
+            };
+            edits.push(edit, *space, key, value);
+        }
+        Some(edits)
     }
 
     async fn exchange_shares(&self, count: usize, mut shares: Shares) -> Flow<Vec<Answer>> {

@@ -44,10 +44,17 @@ impl Record {
         self.size
     }
 
+    #[inline]
+    pub fn has_types_of(&self, expected: &[Column]) -> bool {
+        let is_same = |(own, other): (&Column, &Column)| {
+            own.ty == other.ty || own.ty.base() == other.ty.base()
+        };
+        self.of.len() == expected.len() && self.of.iter().zip(expected).all(is_same)
+    }
+
     /// Its values, if they are of the types that a plan expects.
     pub fn fields(&self, expected: &[Column]) -> Result<Value> {
-        let types = |fields| <[Column]>::iter(fields).map(|field| field.ty.base());
-        if !types(&self.of).eq(types(expected)) {
+        if !self.has_types_of(expected) {
             let message = "a row does not have the columns that were planned for it";
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }

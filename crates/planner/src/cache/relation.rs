@@ -226,7 +226,12 @@ impl Relation {
         let (start, ty) = (bytes.len(), self.types[column].0);
         let value = &values[column];
         key::encode(value, bytes);
-        if !(ty.is_integer() && matches!(value, Value::Int(_))) {
+        let is_plainly_right = match value {
+            Value::Int(_) => ty.is_integer(),
+            Value::TimestampTz(_) | Value::Uuid(_) | Value::Date(_) => value.is_of(ty),
+            _ => false,
+        };
+        if !is_plainly_right {
             let mut encoded = &bytes[start..];
             key::skip(&mut encoded, ty);
             assert!(encoded.is_empty(), "a value of a key is not of its column's type");

@@ -14,6 +14,9 @@ impl Builder<'_> {
             Expr::Constant(value) => self.constant(value.clone()),
             Expr::Column(column) => row[*column],
             Expr::Variable(slot) if !self.assigned.contains(slot) => Register::from(*slot).into(),
+            Expr::Apply(Op::Cast(cast), value) if cast.widens_integer() => {
+                self.value(&value[0], row)
+            }
             Expr::Variable(_) | Expr::Apply(..) => {
                 let to = self.temporary();
                 self.assign(expr, row, to);
@@ -29,6 +32,9 @@ impl Builder<'_> {
     /// The register is written last, so the expression may read it, and an error leaves it as it was.
     pub fn assign(&mut self, expr: &Expr, row: &[Operand], to: Register) {
         let from = match expr {
+            _ if expr.is_field() => {
+                return self.emit(Instruction::Field { expr: Box::new(expr.clone()), to });
+            }
             Expr::Apply(op, arguments) => {
                 return self.scoped(|it| it.apply(op, arguments, row, to));
             }

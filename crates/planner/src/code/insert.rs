@@ -41,7 +41,7 @@ impl Builder<'_> {
             (row.operands(), has_steps.then_some(row))
         };
         let stays = write.stays_beside_row(&self.database.schema, table);
-        let (parents, credit) = (self.parents(&relation, &values, has_steps), Credit::default());
+        let (parents, credit) = (self.parents(&relation, &values), Credit::default());
         let row = NewRow { relation, values: values[..].into(), whole, parents, credit };
         let (row, elsewhere, done) = (Rc::new(row), self.label(), self.label());
         if let Some(parents) = &row.parents {
@@ -71,7 +71,7 @@ impl Builder<'_> {
             && !has_steps(table)
             && is_complete(&relation)
             && write.stays_beside_row(&self.database.schema, table);
-        let parents = is_simple.then(|| self.parents(&relation, &[], false)).flatten();
+        let parents = is_simple.then(|| self.parents(&relation, &[])).flatten();
         if parents.is_none() {
             return;
         }
@@ -86,15 +86,9 @@ impl Builder<'_> {
         self.place(otherwise);
     }
 
-    pub(super) fn parents(
-        &self,
-        relation: &Relation,
-        row: &[Operand],
-        has_steps: bool,
-    ) -> Option<Vec<Parent>> {
+    pub(super) fn parents(&self, relation: &Relation, row: &[Operand]) -> Option<Vec<Parent>> {
         let (schema, table) = (&self.database.schema, &relation.table);
         let is_simple = relation.outdated.is_empty()
-            && (!has_steps || relation.derived.is_empty())
             && !table.is_reference()
             && !table.indexes.iter().any(|it| it.excludes() || it.is_inverted())
             && !table.indexes.iter().any(|it| it.space.is_some() && it.is_deferrable());
@@ -115,12 +109,15 @@ impl Builder<'_> {
             let position = key.parent_columns.iter().position(|it| it == column)?;
             Some(row[key.columns[position]])
         };
-        let routing = parent.table.routing_column(index)?;
+        let route = match parent.table.routing_column(index) {
+            Some(routing) => Some((part(&routing)?, parent.table.bucket_width(routing))),
+            None => None,
+        };
         Some(Parent {
             foreign_key,
             space: index.space.unwrap_or(parent.table.space),
             parts: columns.iter().map(part).collect::<Option<_>>()?,
-            route: (part(&routing)?, parent.table.bucket_width(routing)),
+            route,
         })
     }
 
@@ -134,12 +131,17 @@ impl Builder<'_> {
             self.write_new(row, space, Some(index));
             self.place(absent);
         }
-        for &Parent { foreign_key, space, ref parts, .. } in parents {
+        for (&Parent { space, ref parts, route, .. }, parent) in parents.iter().zip(0..) {
             let absent = self.label();
             self.emit(Instruction::ClearKey);
             parts.iter().for_each(|&part| self.emit(Instruction::Key { part, absent }));
-            self.emit(Instruction::Lock { space, mode: Mode::Exists });
-            self.emit(Instruction::Require { row: row.clone(), space, foreign_key });
+            if route.is_some() {
+                self.emit(Instruction::BranchIfPatched { space, to: absent });
+                self.emit(Instruction::Lock { space, mode: Mode::Exists });
+            } else {
+                self.emit(Instruction::LockReference(space));
+            }
+            self.emit(Instruction::Require { row: row.clone(), parent });
             self.place(absent);
         }
     }

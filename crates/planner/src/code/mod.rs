@@ -214,6 +214,8 @@ pub enum Instruction {
     /// `function` is called only for a NULL or an error.
     Integer { operator: IntegerOperator, function: Function, of: [Operand; 2], to: Register },
     Now { to: Register },
+    /// See [`Expr::field_in`].
+    Field { expr: Box<Expr>, to: Register },
     Cast { cast: Box<Cast>, of: Operand, to: Register },
     /// Any other operation that needs all its arguments and never waits.
     Apply { op: Box<Op>, of: Box<[Operand]>, to: Register },
@@ -260,8 +262,12 @@ pub enum Instruction {
     /// Writes either, unless the key is taken.
     Insert { row: Rc<NewRow>, index: Option<u32> },
     ClearKey,
+    /// Jumps if the key is that of the row which was last patched, and so is locked and present.
+    BranchIfPatched { space: Space, to: Label },
+    /// As `Lock`, to read a key of a reference table.
+    LockReference(Space),
     /// The key must be present, for one of the new row's foreign keys.
-    Require { row: Rc<NewRow>, space: Space, foreign_key: u32 },
+    Require { row: Rc<NewRow>, parent: u32 },
     /// Inserts a row wherever it belongs, with its index entries and the checks of its foreign keys.
     Store(Rc<NewRow>),
     /// Goes on only if the fragment's insert into another partition may be deferred.
@@ -312,6 +318,7 @@ impl Instruction {
             Jump(to) | BranchIfNoRow(to) | BranchIfFree(to) | Found(to) => visit(to),
             Propose { otherwise, .. } | Defer { otherwise, .. } => visit(otherwise),
             Branch { to, .. } | BranchIfKnown { to, .. } | Compare { to, .. } => visit(to),
+            BranchIfPatched { to, .. } => visit(to),
             Key { absent, .. } | Decode { absent, .. } | EncodeEntry { absent, .. } => {
                 visit(absent)
             }
@@ -382,7 +389,7 @@ pub struct NewRow {
     pub values: Box<[Operand]>,
     /// The same side by side, if it has index entries or foreign keys.
     pub whole: Option<Registers>,
-    /// `None` unless each of its index entries and parents is one key of a distributed table.
+    /// `None` unless each of its index entries and parents is one key.
     pub parents: Option<Vec<Parent>>,
     pub credit: Credit,
 }
@@ -392,8 +399,8 @@ pub struct Parent {
     pub foreign_key: u32,
     pub space: Space,
     pub parts: Vec<Operand>,
-    /// The part that decides its partition.
-    pub route: (Operand, BucketWidth),
+    /// The part that decides its partition. `None` for a reference table.
+    pub route: Option<(Operand, BucketWidth)>,
 }
 
 pub struct Catches {

@@ -46,7 +46,7 @@ impl Builder<'_> {
             relation: relation.clone(),
             values: proposed.operands().into(),
             whole: Some(proposed),
-            parents: self.parents(&relation, &proposed.operands(), true),
+            parents: self.parents(&relation, &proposed.operands()),
             credit: Credit::default(),
         });
         let stays = write.stays_beside_row(&self.database.schema, &relation.table);

@@ -123,8 +123,16 @@ impl<'a> Evaluator<'a> {
             {
                 self.eval_binary(*function, [left, right], row)
             }
+            Expr::Apply(op @ (Op::Element | Op::Field { .. }), arguments) => {
+                self.field(expr).map_or_else(|| self.eval_operation(op, arguments, row), Ok)
+            }
             Expr::Apply(op, arguments) => self.eval_operation(op, arguments, row),
         }
+    }
+
+    fn field(&self, expr: &Expr) -> Option<Value> {
+        step(OPERATION_STEPS);
+        expr.field_in(&self.variables.borrow()).map(copy)
     }
 
     /// Replaces the contents of `values`.
@@ -186,8 +194,7 @@ impl<'a> Evaluator<'a> {
         let known = || values.iter().filter(|value| !value.is_null());
         Ok(match (op, values) {
             (Op::Function(function), _) => function.call(values, &self.context.borrow())?,
-            (Op::Compare(_), [Value::Null, _] | [_, Value::Null]) => Value::Null,
-            (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
+            (Op::Compare(comparison), [left, right]) => comparison.between(left, right).into(),
             (Op::Cast(cast), [value]) => cast.apply(value.clone(), &self.context.borrow())?,
             (Op::CheckOption(_), [Value::Bool(true)]) => true.into(),
             (Op::CheckOption(view), _) => bail!(

@@ -173,6 +173,12 @@ pub struct AggregateCall {
 }
 
 impl Comparison {
+    /// `None` if either is NULL.
+    #[inline]
+    pub fn between(self, left: &Value, right: &Value) -> Option<bool> {
+        (!left.is_null() && !right.is_null()).then(|| self.holds(left.cmp(right)))
+    }
+
     pub fn from_symbol(symbol: &str) -> Option<Comparison> {
         Some(match symbol {
             "=" => Comparison::Equal,

@@ -5,11 +5,14 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterVersion;
+use shardline_value::Value;
 
-use super::{Expr, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Top, ValueRange, Walk};
+use super::{
+    Expr, Footprint, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Top, ValueRange, Walk,
+};
 use crate::access::Need;
 use crate::cache::Database;
-use crate::catalog::{BucketWidth, Schema};
+use crate::catalog::{BucketWidth, Oid, Schema};
 use crate::code::Code;
 use crate::codec;
 
@@ -21,9 +24,12 @@ pub struct Gather {
     /// Those of its whole statement.
     #[serde(skip)]
     needs: Rc<[Need]>,
-    /// In today's format, and in that of release 0.3.
+    /// One for each [`Packing`].
     #[serde(skip)]
-    parcels: [OnceCell<Parcel>; 2],
+    parcels: [OnceCell<Parcel>; 3],
+    /// With the number of the schema that they were found in.
+    #[serde(skip)]
+    searched: OnceCell<(u64, Rc<[Oid]>)>,
     #[serde(skip)]
     code: OnceCell<Option<Rc<Code>>>,
     #[serde(skip)]
@@ -65,9 +71,31 @@ pub struct Piece {
 pub struct Parcel {
     pub bytes: Vec<u8>,
     pub variables: Vec<Slot>,
+    /// Their values follow those of the variables. See [`Plan::lift_fields`].
+    fields: Vec<Expr>,
     /// If the route is by a list, the variable for a partition's own share of it.
     pub share: Option<Slot>,
     pub naming: Naming,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Packing {
+    WithFields,
+    WithWholeRows,
+    ForRelease03,
+}
+
+impl Parcel {
+    /// What travels with it, given the variables that it was chosen for.
+    #[inline(always)]
+    pub fn values<'v>(&self, variables: &'v [Value]) -> impl ExactSizeIterator<Item = &'v Value> {
+        let value = |at: usize| match self.variables.get(at) {
+            Some(&Slot(slot)) => variables.get(slot),
+            None => self.fields[at - self.variables.len()].field_in(variables),
+        };
+        (0..self.variables.len() + self.fields.len())
+            .map(move |at| value(at).unwrap_or(&Value::Null))
+    }
 }
 
 impl Gather {
@@ -77,6 +105,7 @@ impl Gather {
             top: None,
             needs: Rc::default(),
             parcels: Default::default(),
+            searched: OnceCell::new(),
             code: OnceCell::new(),
             credit: Credit::default(),
             reads_clock: false,
@@ -86,7 +115,20 @@ impl Gather {
 
     /// A copy for another input.
     pub fn unpacked(&self) -> Gather {
-        Gather { parcels: Default::default(), code: OnceCell::new(), ..self.clone() }
+        let (parcels, searched, code) = Default::default();
+        Gather { parcels, searched, code, ..self.clone() }
+    }
+
+    /// The tables in which its input does more than look up keys.
+    pub fn searched(&self, database: &Database, input: &Plan) -> Rc<[Oid]> {
+        if let Some((_, tables)) = self.searched.get().filter(|it| it.0 == database.number) {
+            return tables.clone();
+        }
+        let mut footprint = Footprint::default();
+        footprint.add_plan(database, input);
+        let tables = Rc::from_iter(footprint.ledger_use.searched());
+        self.searched.get_or_init(|| (database.number, Rc::clone(&tables)));
+        tables
     }
 
     /// For when its input is to run in the coordinator's own partition, if that is a write of one row.
@@ -100,19 +142,37 @@ impl Gather {
     }
 
     #[inline]
-    pub fn parcel(&self, schema: &Schema, input: &Plan, version: ClusterVersion) -> &Parcel {
-        let is_for_0_3 = version < ClusterVersion::RELEASE_0_4;
-        let cell = &self.parcels[usize::from(is_for_0_3)];
+    pub fn parcel(
+        &self,
+        schema: &Schema,
+        input: &Plan,
+        version: ClusterVersion,
+        variables: &[Value],
+    ) -> &Parcel {
+        if version < ClusterVersion::RELEASE_0_4 {
+            return self.packed(schema, input, Packing::ForRelease03);
+        }
+        let parcel = self.packed(schema, input, Packing::WithFields);
+        // A field that cannot be read is an error only if the piece comes to use it.
+        match parcel.fields.iter().all(|it| it.field_in(variables).is_some()) {
+            true => parcel,
+            false => self.packed(schema, input, Packing::WithWholeRows),
+        }
+    }
+
+    #[inline]
+    fn packed(&self, schema: &Schema, input: &Plan, packing: Packing) -> &Parcel {
+        let cell = &self.parcels[packing as usize];
         cell.get().unwrap_or_else(|| {
             // Outside the cell, since another job may make the same while this one is set aside.
-            let parcel = self.pack(schema, input, is_for_0_3);
+            let parcel = self.pack(schema, input, packing);
             cell.get_or_init(|| parcel)
         })
     }
 
-    fn pack(&self, schema: &Schema, input: &Plan, is_for_0_3: bool) -> Parcel {
+    fn pack(&self, schema: &Schema, input: &Plan, packing: Packing) -> Parcel {
         let mut input = input.clone();
-        if is_for_0_3 {
+        if packing == Packing::ForRelease03 {
             input.visit_plans_mut(&mut |plan| {
                 if let Operator::Scan(scan) = &mut plan.operator {
                     scan.mode = scan.mode.for_release_0_3();
@@ -131,6 +191,9 @@ impl Gather {
                 None
             }
         };
+        let lifts = packing == Packing::WithFields && matches!(self.route, Route::One(_));
+        let (lifted, fields): (Vec<_>, _) =
+            lifts.then(|| input.lift_fields()).into_iter().flatten().unzip();
         let mut variables = Vec::new();
         input.visit_plans_mut(&mut |plan| match plan.as_repartition() {
             Some(&Repartition::Unpack { parcels, .. }) => {
@@ -154,14 +217,10 @@ impl Gather {
                     matches!(&plan.operator, Operator::Join(join) if join.narrowing.contains(slot))
                 })
         };
-        variables.retain(|slot| !is_set_within(slot));
-        let piece = Piece { plan: input, variables, needs: self.needs.clone() };
-        Parcel {
-            bytes: codec::encode(&piece),
-            variables: piece.variables,
-            share,
-            naming: Naming::default(),
-        }
+        variables.retain(|slot| !is_set_within(slot) && !lifted.contains(slot));
+        let all = [&variables[..], &lifted].concat();
+        let piece = Piece { plan: input, variables: all, needs: self.needs.clone() };
+        Parcel { bytes: codec::encode(&piece), variables, fields, share, naming: Naming::default() }
     }
 }
 

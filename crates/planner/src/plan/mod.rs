@@ -19,6 +19,7 @@ mod eval;
 mod explain;
 mod expr;
 mod extremes;
+mod field;
 mod footprint;
 mod gather;
 mod implication;

@@ -3,7 +3,7 @@
 
 use super::Run;
 use crate::catalog::{Oid, Sequence, Table};
-use crate::plan::{Footprint, Plan, Scan};
+use crate::plan::{Footprint, Gather, Plan, Scan};
 
 impl Run {
     /// Before a statement runs.
@@ -37,11 +37,9 @@ impl Run {
     }
 
     /// The partition that a piece is sent to knows nothing of the draws.
-    pub(super) fn note_sent_piece(&self, piece: &Plan) {
+    pub(super) fn note_sent_piece(&self, gather: &Gather, piece: &Plan) {
         if self.txn.has_drawn_in_escrow() {
-            let mut footprint = Footprint::default();
-            footprint.add_plan(&self.database(), piece);
-            self.note_sent_work(&footprint);
+            gather.searched(&self.database(), piece).iter().for_each(|&it| self.note_search(it));
         }
     }
 

@@ -67,3 +67,22 @@ fn an_explicit_lock_excludes_others_wherever_they_run() {
         }
     }
 }
+
+#[test]
+fn a_new_rows_parent_is_checked_and_stays_locked() {
+    for index in ["", "CREATE INDEX ON priced (rate)"] {
+        let node = shop();
+        let setup = "CREATE TABLE priced (id int PRIMARY KEY, rate int REFERENCES rates)";
+        ask(&node, &format!("{setup}; {index}"));
+        for id in 1..=16 {
+            ask(&node, &format!("INSERT INTO priced VALUES ({id}, 1)"));
+            ask(&node, &format!("INSERT INTO priced VALUES (-{id}, NULL)"));
+            let error = node.run(&format!("INSERT INTO priced VALUES (100 + {id}, 99)")).error;
+            assert_eq!(error.unwrap().code.as_str(), "23503");
+        }
+        ask(&node, "DELETE FROM priced");
+        let _inserter = open(&node, "INSERT INTO priced VALUES (1, 1)");
+        assert!(goes_through(&node, "UPDATE rates SET rate = 0 WHERE id = 2"));
+        assert!(!goes_through(&node, "UPDATE rates SET id = 77 WHERE id = 1"));
+    }
+}

@@ -7,7 +7,7 @@ use super::registers::copy;
 use super::{Body, End, Machine};
 use crate::bail;
 use crate::execute::{Flow, ShortRow};
-use crate::plan::{Op, Slot};
+use crate::plan::{Expr, Op, Slot};
 
 /// Why one call's loop has stopped.
 pub(super) enum Break {
@@ -65,6 +65,7 @@ impl Machine<'_> {
                     let now = self.run.context().now;
                     self.set(to, Value::TimestampTz(now))
                 }
+                Instruction::Field { ref expr, to } => self.field(expr, to)?,
                 Instruction::Cast { ref cast, of, to } => self.cast(cast, of, to, code)?,
                 Instruction::Apply { ref op, ref of, to } => self.apply(op, of, to, code)?,
                 Instruction::Logic { decisive, of, to, decided } => {
@@ -115,7 +116,10 @@ impl Machine<'_> {
                 Instruction::Key { part, absent } => jump_if!(!self.extend_key(part, code), absent),
                 Instruction::Lock { space, mode } if self.try_lock(space, mode)? => {}
                 Instruction::Read(ref lookup) if self.try_read(lookup)? => {}
-                Instruction::Lock { .. } | Instruction::Read(_) => return Ok(Break::Wait),
+                Instruction::LockReference(space) if self.try_lock_reference(space)? => {}
+                Instruction::Lock { .. } | Instruction::LockReference(_) | Instruction::Read(_) => {
+                    return Ok(Break::Wait);
+                }
                 Instruction::Decode { ref lookup, absent } => {
                     jump_if!(!self.decode(lookup), absent)
                 }
@@ -144,8 +148,11 @@ impl Machine<'_> {
                 }
                 Instruction::BranchIfFree(to) => next = to.position(),
                 Instruction::ClearKey => self.bytes.clear(),
-                Instruction::Require { ref row, space, foreign_key } => {
-                    self.require_parent(row, space, foreign_key, code)?
+                Instruction::BranchIfPatched { space, to } => {
+                    jump_if!(self.patched.is(space, &self.bytes), to)
+                }
+                Instruction::Require { ref row, parent } => {
+                    self.require_parent(row, parent, code)?
                 }
                 Instruction::EnterDeferred { fragment, otherwise } => {
                     jump_if!(!self.may_defer_insert(body.plan(fragment)), otherwise)
@@ -208,6 +215,13 @@ impl Machine<'_> {
                 | Instruction::Other(_) => return Ok(Break::Wait),
             }
         }
+    }
+
+    #[inline(never)]
+    fn field(&mut self, expr: &Expr, to: Register) -> Result<()> {
+        let value = self.frame.eval(expr, &[])?;
+        self.set(to, value);
+        Ok(())
     }
 
     #[inline(never)]

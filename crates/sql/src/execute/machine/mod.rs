@@ -31,6 +31,7 @@ use self::ahead::Ahead;
 use self::calls::Caller;
 use self::control::Control;
 use self::registers::put_copy;
+use self::rows::Patched;
 use super::validate::Basis;
 use super::{Boxed, Buffer, Flow, Frame, Run, Sink, Stop, boxed};
 use crate::access::Need;
@@ -51,6 +52,7 @@ pub(super) struct Machine<'a> {
     stored: Vec<u8>,
     is_present: bool,
     lock: Option<RowHandle>,
+    patched: Patched,
     /// The mode of a lock that was not free.
     awaited: Option<Mode>,
     /// How many rows the last statement had.
@@ -217,6 +219,7 @@ impl<'a> Machine<'a> {
             stored,
             is_present: false,
             lock: None,
+            patched: Patched::default(),
             awaited: None,
             count: 0,
             is_checked: false,
@@ -246,6 +249,7 @@ impl<'a> Machine<'a> {
                 Ok(None) => self.start(&self.call.body.clone()).await,
                 Err(stop) => Err(stop),
             };
+            self.patched.forget();
             match outcome {
                 Ok(()) => self.follow_basis(),
                 Err(Stop::Error(error)) => self.catch(error)?,
@@ -261,6 +265,9 @@ impl<'a> Machine<'a> {
         match &body.code().instructions[self.call.position] {
             &Instruction::Lock { space, .. } => {
                 self.then_next(async move |it| it.wait_for_lock(space).await)
+            }
+            &Instruction::LockReference(space) => {
+                self.then_next(async move |it| it.wait_for_reference(space).await)
             }
             Instruction::Read(lookup) => self.then_next(async |it| it.wait_to_read(lookup).await),
             &Instruction::Begin { fragment, needs, is_tallied, .. } => {

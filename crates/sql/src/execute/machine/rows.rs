@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::ops::Index;
 
-use shardline_planner::code::{Code, Lookup, NewRow, Operand, Patch, Registers};
+use shardline_planner::code::{Code, Lookup, NewRow, Operand, Parent, Patch, Registers};
 use shardline_store::Space;
 use shardline_transaction::{Abort, Mode, RowHandle};
 use shardline_value::{Result, Value, key};
@@ -12,7 +12,7 @@ use super::Machine;
 use super::registers::put;
 use crate::cache::Relation;
 use crate::catalog::{BucketWidth, Operation};
-use crate::execute::{Change, Flow, ShortRow};
+use crate::execute::{Change, Flow, ShortRow, boxed};
 use crate::plan::Escrow;
 
 /// A row whose values are wherever they were worked out.
@@ -28,6 +28,39 @@ impl Index<usize> for Scattered<'_> {
     #[inline]
     fn index(&self, column: usize) -> &Value {
         self.operands[column].read(self.registers, self.constants)
+    }
+}
+
+/// The key of the row that a machine has last updated.
+///
+/// A function often goes on to update that row again, or to insert others that refer to it. It is present
+/// and locked, so neither needs the lock table. Anything but the machine's own loop might delete it or
+/// roll it back, so it is forgotten after each wait and error.
+#[derive(Default)]
+pub(super) struct Patched {
+    space: Option<Space>,
+    key: [u8; 32],
+    key_length: usize,
+    /// Whether the machine has locked no other key since.
+    has_latest_lock: bool,
+}
+
+impl Patched {
+    #[inline(always)]
+    fn remember(&mut self, space: Space, key: &[u8]) {
+        let Some(room) = self.key.get_mut(..key.len()) else { return self.forget() };
+        room.copy_from_slice(key);
+        (self.space, self.key_length, self.has_latest_lock) = (Some(space), key.len(), true);
+    }
+
+    #[inline(always)]
+    pub(super) fn forget(&mut self) {
+        self.space = None;
+    }
+
+    #[inline(always)]
+    pub(super) fn is(&self, space: Space, key: &[u8]) -> bool {
+        self.space == Some(space) && self.key[..self.key_length] == *key
     }
 }
 
@@ -57,6 +90,11 @@ impl Machine<'_> {
     /// Locks the key and reads its row, if that needs no wait.
     pub(super) fn try_lock(&mut self, space: Space, mode: Mode) -> Result<bool, Abort> {
         let key = &self.bytes[..self.key_length];
+        if mode == Mode::Update && self.patched.is(space, key) && self.patched.has_latest_lock {
+            let lock = self.lock.take().expect("it was written under that");
+            return self.load(lock).map(|()| true);
+        }
+        self.patched.has_latest_lock = false;
         let mode = self.run.lock_mode(space, key, None, mode);
         let Some(lock) = self.run.txn.try_lock_row(space, key, mode)? else {
             self.awaited = Some(mode);
@@ -91,15 +129,32 @@ impl Machine<'_> {
 
     #[inline(never)]
     pub(super) fn try_read(&mut self, lookup: &Lookup) -> Result<bool, Abort> {
-        let (table, txn) = (&lookup.relation.table, &self.run.txn);
+        let table = &lookup.relation.table;
         if self.run.has_snapshot() {
             return Ok(false);
-        } else if table.is_reference() && txn.try_lock_reference_row(table.space, &self.bytes)? {
-            self.keep(txn.catalog().rows.get(table.space, &self.bytes));
+        } else if table.is_reference() && self.try_lock_reference(table.space)? {
             return Ok(true);
         }
         let mode = self.run.plain_row_lock(&lookup.relation, &lookup.scan);
         mode.map_or(Ok(false), |mode| self.try_lock(table.space, mode))
+    }
+
+    #[inline(never)]
+    pub(super) fn try_lock_reference(&mut self, space: Space) -> Result<bool, Abort> {
+        let txn = &self.run.txn;
+        let is_locked =
+            !self.run.has_snapshot() && txn.try_lock_reference_row(space, &self.bytes)?;
+        if is_locked {
+            self.keep(txn.catalog().rows.get(space, &self.bytes));
+        }
+        Ok(is_locked)
+    }
+
+    pub(super) async fn wait_for_reference(&mut self, space: Space) -> Flow<()> {
+        let (latest, _) =
+            self.run.lock_references(space, &[(&self.bytes, None)], Mode::Shared).await?;
+        self.keep(latest.rows.get(space, &self.bytes));
+        Ok(())
     }
 
     pub(super) async fn wait_to_read(
@@ -152,7 +207,15 @@ impl Machine<'_> {
             take(&mut self.is_checked) && !patch.not_null.iter().any(|&it| read(it).is_null());
         patch.relation.append_changed(stored, |at| patch.values[at].map(read), &mut self.bytes);
         let new = self.bytes.split_at(key_length);
-        self.run.replace_row(&self.frame, &patch.relation, (stored, self.lock()), new, is_checked)
+        self.run.replace_row(
+            &self.frame,
+            &patch.relation,
+            (stored, self.lock()),
+            new,
+            is_checked,
+        )?;
+        self.patched.remember(patch.relation.table.space, new.0);
+        Ok(())
     }
 
     #[inline(never)]
@@ -203,6 +266,9 @@ impl Machine<'_> {
     pub(super) fn encode_entry(&mut self, row: &NewRow, index: u32) -> bool {
         let values = &self.frame.registers_mut()[row.whole.unwrap_or_default().range()];
         let (relation, index) = (&row.relation, &row.relation.table.indexes[index as usize]);
+        if !relation.table.has_entry(index, values) {
+            return false;
+        }
         self.bytes.clear();
         relation.append_index_key(index, values, &mut self.bytes);
         self.key_length = self.bytes.len();
@@ -228,14 +294,12 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    pub(super) fn require_parent(
-        &mut self,
-        row: &NewRow,
-        space: Space,
-        foreign_key: u32,
-        code: &Code,
-    ) -> Result<()> {
-        self.run.txn.declare_row_lock(space, &self.bytes, Mode::Exists);
+    pub(super) fn require_parent(&mut self, row: &NewRow, parent: u32, code: &Code) -> Result<()> {
+        let parents = row.parents.as_deref().unwrap_or_default();
+        let Parent { foreign_key, space, route, .. } = parents[parent as usize];
+        if route.is_some() {
+            self.run.txn.declare_row_lock(space, &self.bytes, Mode::Exists);
+        }
         if self.is_present {
             return Ok(());
         }
@@ -250,7 +314,8 @@ impl Machine<'_> {
         }
         let values: ShortRow = self.copies(&row.values, code);
         let changes = [Change::insert(&values)];
-        self.run.make_changes(&self.frame, &row.relation, &changes, &row.credit, false).await?;
+        boxed(|| self.run.make_changes(&self.frame, &row.relation, &changes, &row.credit, false))
+            .await?;
         self.run.queue_exclusions(&row.relation, &changes);
         Ok(())
     }

@@ -139,9 +139,21 @@ impl Machine<'_> {
             let parts = parent.parts.iter().map(|it| it.read(&registers, &code.constants));
             if !parts.clone().any(|it| it.is_null()) {
                 parts.for_each(|part| key::encode(part, bytes));
-                let (route, width) = parent.route;
-                let partition = run.partition_in(width, route.read(&registers, &code.constants));
-                push(partition, Edit::Require, parent.space, &bytes[row_end..], &[]);
+                let (space, key) = (parent.space, &bytes[row_end..]);
+                match parent.route {
+                    _ if self.patched.is(space, key) => {}
+                    Some((route, width)) => {
+                        let route = route.read(&registers, &code.constants);
+                        push(run.partition_in(width, route), Edit::Require, space, key, &[]);
+                    }
+                    None if !run.has_snapshot()
+                        && run.txn.try_lock_reference_row(space, key)?
+                        && run.txn.catalog().rows.get(space, key).is_some() => {}
+                    None => {
+                        shares.0.clear();
+                        return Ok(());
+                    }
+                }
                 bytes.truncate(row_end);
             }
         }

@@ -223,8 +223,7 @@ impl Run {
             self.lock_in_key_order(frame, input).await?;
         }
         let includes_here = self.here.is_some_and(|here| shares.remove(&here).is_some());
-        self.note_sent_piece(input);
-        let parcel = gather.parcel(&self.database().schema, input, self.txn.cluster_version());
+        let parcel = self.parcel(frame, gather, input)?;
         check_scatter(parcel.bytes.len(), shares.len())?;
         let calls = shares.into_iter().map(|(partition, mut share)| {
             share.sort_unstable();
@@ -386,8 +385,7 @@ impl Run {
             }
         };
         let (mut job, registers) = (self.header(true), frame.registers());
-        let values = parcel.variables.iter().map(|it| registers.get(it.0).unwrap_or(&Value::Null));
-        job::write_piece(&mut job, name, values, must_find_one);
+        job::write_piece(&mut job, name, parcel.values(&registers), must_find_one);
         self.defer_encoded(partition, Some(hash), job);
         gather.credit.record(true);
         Ok(true)
@@ -503,8 +501,9 @@ impl Run {
     #[inline(always)]
     fn parcel<'a>(&self, frame: &Frame, gather: &'a Gather, input: &Plan) -> Result<&'a Parcel> {
         self.check_plan_current(frame, input)?;
-        self.note_sent_piece(input);
-        Ok(gather.parcel(&self.view.unscoped().schema, input, self.txn.cluster_version()))
+        self.note_sent_piece(gather, input);
+        let version = self.txn.cluster_version();
+        Ok(gather.parcel(&self.view.unscoped().schema, input, version, &frame.registers()))
     }
 
     pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {
@@ -598,7 +597,7 @@ impl Run {
 #[inline]
 fn values_of(parcel: &Parcel, frame: &Frame) -> SmallVec<[Value; 4]> {
     let mut values = SmallVec::new();
-    parcel.variables.iter().for_each(|&slot| values.push(frame.get(slot)));
+    parcel.values(&frame.registers()).for_each(|value| values.push(value.clone()));
     values
 }
 

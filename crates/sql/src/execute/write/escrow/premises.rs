@@ -43,7 +43,7 @@ impl Claimant<'_> {
             }
             Expr::Apply(Op::IsNull, tested) if tested[0].as_column().is_some() => {}
             Expr::Apply(Op::Compare(comparison), sides) => {
-                self.hold_comparison(*comparison, sides, claims)?
+                return self.hold_comparison(*comparison, sides, claims);
             }
             other => self.pin(other, claims)?,
         }
@@ -59,10 +59,11 @@ impl Claimant<'_> {
         comparison: Comparison,
         sides: &[Expr],
         claims: &mut Claims,
-    ) -> Option<()> {
+    ) -> Option<Option<bool>> {
         let (counters, [left, right]) = self.difference(sides, claims)?;
-        if counters.is_empty() || left.is_null() || right.is_null() {
-            return Some(());
+        let truth = comparison.between(&left, &right);
+        if counters.is_empty() || truth.is_none() {
+            return Some(truth);
         }
         let scale = scale_of(&left).max(scale_of(&right));
         let gap = unscaled(&left, scale)? - unscaled(&right, scale)?;
@@ -72,7 +73,7 @@ impl Claimant<'_> {
         let fall = turns().rfind(|&it| it < gap).map(|it| gap - it - 1);
         let rise = turns().find(|&it| it > gap).map(|it| it - gap - 1);
         let is_busy = |column| self.relation.escrowed.borrow().contains(&column);
-        self.confine(&counters, (Slack { fall, rise }, scale), is_busy, claims)
+        self.confine(&counters, (Slack { fall, rise }, scale), is_busy, claims).map(|()| truth)
     }
 
     /// The counters in one side less the other, and the values of the sides.
@@ -153,6 +154,9 @@ impl Claimant<'_> {
     }
 
     fn pin(&self, expr: &Expr, claims: &mut Claims) -> Option<()> {
+        if let Expr::Constant(_) | Expr::Variable(_) = expr {
+            return Some(());
+        }
         let counters = expr.columns().into_iter().filter(|&column| self.may_change(column));
         *claims = self.pinning(std::mem::take(claims), counters)?;
         Some(())

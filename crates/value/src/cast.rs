@@ -110,11 +110,6 @@ impl Cast {
         }
     }
 
-    /// Such a cast leaves every value as it is.
-    pub fn widens_integer(self) -> bool {
-        self.from.is_integer() && self.to.kind() == Kind::Int8
-    }
-
     fn apply_here(self, value: &Value, context: &Context) -> Result<Value> {
         enforce(self.convert(value.clone(), context)?, self.to, self.explicit)
     }

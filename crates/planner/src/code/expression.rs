@@ -14,9 +14,6 @@ impl Builder<'_> {
             Expr::Constant(value) => self.constant(value.clone()),
             Expr::Column(column) => row[*column],
             Expr::Variable(slot) if !self.assigned.contains(slot) => Register::from(*slot).into(),
-            Expr::Apply(Op::Cast(cast), value) if cast.widens_integer() => {
-                self.value(&value[0], row)
-            }
             Expr::Variable(_) | Expr::Apply(..) => {
                 let to = self.temporary();
                 self.assign(expr, row, to);

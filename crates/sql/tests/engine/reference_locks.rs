@@ -41,6 +41,30 @@ fn a_read_of_a_range_holds_up_only_the_writers_of_that_range() {
 }
 
 #[test]
+fn a_read_of_listed_keys_holds_up_only_the_writers_of_those() {
+    let node = shop();
+    ask(&node, "INSERT INTO rates SELECT generate_series(3, 250), 1");
+    let even = Vec::from_iter((2..=300).step_by(2).map(|id| id.to_string())).join(", ");
+    let _reader = open(&node, &format!("SELECT sum(rate) FROM rates WHERE id IN ({even})"));
+    assert!(goes_through(&node, "UPDATE rates SET rate = 0 WHERE id IN (3, 129, 201)"));
+    assert!(!goes_through(&node, "INSERT INTO rates VALUES (300, 0)"));
+}
+
+#[test]
+fn a_block_reads_listed_keys_in_order_and_with_its_own_writes() {
+    let node = shop();
+    ask(&node, "INSERT INTO rates VALUES (3, 30), (4, 40)");
+    let mut block = open(&node, "DELETE FROM rates WHERE id = 2; INSERT INTO rates VALUES (5, 50)");
+    for (order, expected) in [("", &[10, 40, 50][..]), ("DESC LIMIT 2", &[50, 40])] {
+        let read =
+            format!("SELECT rate FROM rates WHERE id IN (5, 1, 9, 2, 4) ORDER BY id {order}");
+        let reply = node.wait(node.step(&mut block, &read));
+        let rates = reply.outcomes[0].rows.iter().map(|row| row[0].as_int().unwrap());
+        assert_eq!(Vec::from_iter(rates), expected);
+    }
+}
+
+#[test]
 fn an_explicit_lock_excludes_others_wherever_they_run() {
     let joined = |id, how| {
         format!("SELECT FROM a JOIN rates r ON r.id = a.n WHERE a.id = {id} FOR {how} OF r NOWAIT")

@@ -231,6 +231,32 @@ fn a_statement_in_a_block_is_confirmed_once() {
 }
 
 #[test]
+fn a_block_locks_listed_rows_of_a_reference_table_together() {
+    let node = cluster();
+    let setup = "CREATE TABLE items (kind int, id int, price int, PRIMARY KEY (kind, id));
+        SELECT create_reference_table('items');
+        INSERT INTO items SELECT n % 10, n, n FROM generate_series(1, 100) n";
+    assert_eq!(node.run(setup).error, None);
+    assert_eq!(node.run("SELECT count(*) FROM wallets").error, None);
+    let trips = |rider: u32, condition: &str| {
+        let mut block = node.node.client().begin(None);
+        let mut step =
+            |text: String| assert_eq!(node.wait(node.step(&mut block, &text)).error, None);
+        // The rows are locked where the block has been already, which is mostly another node.
+        step(format!("SELECT * FROM wallets WHERE rider_id = {rider}"));
+        let start = node.now.get();
+        step(format!("SELECT price FROM items WHERE {condition}"));
+        (node.now.get() - start).as_micros() / ROUND_TRIP.as_micros()
+    };
+    for listed in
+        ["kind = 1 AND id IN (1, 2, 11, 21, 31, 41, 51)", "kind IN (1, 2, 3, 4, 5, 6, 77)"]
+    {
+        let trips = Vec::from_iter((1..=10).map(|rider| trips(rider, listed)));
+        assert!(trips.iter().all(|&count| count <= 3), "{listed}: {trips:?}");
+    }
+}
+
+#[test]
 fn a_piece_that_goes_by_its_digest_is_sent_whole_to_a_new_primary_that_lacks_it() {
     let mut retries = 0;
     for lost in 0..7 {

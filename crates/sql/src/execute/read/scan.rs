@@ -28,6 +28,8 @@ pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
 /// Before it fetches so many rows through an index, a job waits for their writers with none of them
 /// locked. Fewer are not worth the round trip.
 const FEWEST_AWAITED_FIRST: usize = 5;
+/// A request for more of a reference table's keys would lock the whole range between them.
+const MOST_REFERENCES_A_TRIP: usize = 64;
 /// Each costs a round trip.
 const MOST_LOCKED_IN_ORDER: usize = 64;
 /// The strongest first, so that none is upgraded.
@@ -155,6 +157,9 @@ impl Run {
             match scan.index {
                 Some(index) => {
                     Box::pin(self.read_index(reader, &table.indexes[index], ranges, sink)).await
+                }
+                None if self.here.is_none() && table.is_reference() && !scan.locks_explicitly() => {
+                    Box::pin(self.read_references(reader, ranges, sink)).await
                 }
                 None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
             }
@@ -397,6 +402,28 @@ impl Run {
             };
             if !self.read_range(&mut reader, (from, to), sink).await? {
                 return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A gateway has a reference table's rows but not their locks, so it asks for many in one round trip.
+    async fn read_references(
+        &self,
+        mut reader: Reader<'_>,
+        ranges: Vec<KeyRange>,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let space = reader.relation.table.space;
+        for group in ranges.chunks(MOST_REFERENCES_A_TRIP) {
+            let spans = Vec::from_iter(group.iter().map(|it| (&it.from[..], it.to.as_deref())));
+            let (_, catalog) = self.lock_references(space, &spans, Mode::Shared).await?;
+            for (from, to) in spans {
+                breathe!(self, 8);
+                let to = to.map_or_else(|| after_key(from), Vec::from);
+                if !self.read_tree(&mut reader, catalog.rows.tree(space), from, &to, sink).await? {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)

@@ -14,8 +14,8 @@ That is an estimate: shards poll, so their CPU time does not show it. The profil
 
 | Change | By itself |
 |---|---|
-| **Busy primaries are parted** (`shard/relief.rs`). One goes to its node's idlest shard, if that leaves it well below the source, and has for 1.5 s | On three real nodes with two busy tenants on one shard each, every node made one move, and no block failed. **Not timed** |
-| Attested reads count as load | Without this the first never fired under TPC-C, and the last timed run was without it |
+| **Busy primaries are parted** (`shard/relief.rs`). One goes to its node's idlest shard, if that leaves it well below the source, and has for 1.5 s | On three real nodes with two busy tenants on one shard each, every node made one move, and no block failed. [Timed below](#on-a-quiet-host), though not by itself |
+| Attested reads count as load | Without this the first never fired under TPC-C, and the second sitting was without it |
 | **A range is dated by its own keys** (`range_times.rs`). It had counted as written by its partition's last record, so it waited for that sync, and had earlier partitions [confirm again](confirming-blocks.md) | Not counted alone |
 | A read is dated before its own answer displaces the gateway's older sightings | Nor this |
 | A partition that long blocks use has 4,096 buckets of write times, in 64 kB | Nor this. The three together took repeated confirmations from 5.6 a transaction to 2.9, with 4 warehouses on a crowded host. With 16 there were 0.5 |
@@ -47,11 +47,59 @@ On a virtual machine with 32 cores, four nodes of five, in tx/s. "Stolen" is how
 
 **Wrong guesses.** A stock level seemed to lock its warehouse's whole stock, but looks up its 200 rows. [The model](what-a-block-costs.md) gave `opposite-order` 16,200 at 512 clients, with no limit on CPU.
 
+## On a quiet host
+
+Under 0.1 CPU was stolen in these. [The benchmarks](../docs/benchmarks.md#beside-postgresql) have the same with a profile-guided build.
+
+| `4e19f9b6`, a plain release build | Shardline | PostgreSQL |
+|---|---|---|
+| TPC-C | 6,453; 6,580; 6,894, and with 256 clients 5,636; 5,849; 5,833 | 3,775; 4,874; 5,152 |
+| `opposite-order` | 11,617; 11,369; 11,739 | 4,626; 4,836; 4,886 |
+| `wallet` | 42,707; 44,102; 45,522 | |
+| Its p99 at 23,000, in ms | 7.5; 6.4; 6.9 | |
+| `scripts/idioms/run pay` | 19,655; 21,388; 22,450 | |
+
+So the misses of `opposite-order` and of the wallet's p99 were probably the host's. Nor do [a ledger's exclusive locks](bugs/an-addition-lets-a-ledger-interleave.md) make anything here queue: `pay` did 22,381 before them,
+and on three nodes of one core 29,154 of the wallet's taps had 98 lock waits.
+
+### TPC-C is bound by CPU on every shard
+
+[A patch](patches/block-trials.patch) had each shard time its own turns and waits, and switched between designs. At 6,500 tx/s, once the busy primaries were parted:
+
+| | Part of a shard's time | ms for a transaction |
+|---|--:|--:|
+| Outside turns: clients' sockets and statements, and the links | About 50% | 1.5 |
+| In turns, with no warehouse: items, backups and answers | 15% | 0.45 |
+| Each warehouse adds | 20% | 0.5 |
+
+Most shards were busy for 80 to 85% of the time, and the one with two warehouses in one partition for 95%. Before the moves, the one with three was at 99%. **So the guess of one slow place was mostly wrong:** even shards would give about 8,000,
+or somewhat more as batches grow. Twice PostgreSQL needs a cheaper statement. In a profile on a crowded host, sends to clients and to peers had 8% each, and no function of ours 1% by itself.
+
+| Trial, for 4 s with 512 clients | tx/s | |
+|---|---|---|
+| The first after a start, while primaries move and caches are cold | 5,895; 6,415; 6,422; 6,247 | |
+| The next | 6,467; 6,518; 6,608 | Those below came later still, which may be worth 3% by itself |
+| 1,024 clients | 6,588; 6,071; 6,392 | Probes rise from 4.5 a transaction to 8 |
+| Always short naps; spinning; yielding | 6,802; 6,890; 6,870 | Too little to give up [sharing the CPUs](small-machines.md) |
+| Always sleeping; long naps | 6,514; 6,481 | |
+| Writes to a link at least 60 µs apart; 200 | 6,685; 6,569 | |
+| The first shard polls the links as the others do | 6,891 | |
+| New connections avoid the shards that were busiest in the last run | 7,029; 6,905 | Not kept: a pool connects before its load is known, and a passing report would skew it for good |
+| Six cores a node | 5,786; 5,909 | The shards then queue for a CPU 7% of the time |
+| go-tpc with `GOMAXPROCS=8` | 7,400 | Perhaps fewer of its threads need waking. PostgreSQL was not tried so |
+| That, with short naps and connections that avoid busy shards more strongly | 8,110 | |
+
+With `item` as a reference table the rate was no higher, which showed [a round trip for each listed key](bugs/a-block-locks-reference-rows-one-by-one.md).
+
+The failures that we looked at were [deadlocks between a new order and a payment](interactive-locks.md), on the `FOR UPDATE` of a district or a customer. They remain.
+
 ## Not built
 
 | Idea | |
 |---|---|
 | Take the quiet replicas off a full shard | [A patch](patches/reserved-shards.patch) has most of it. Perhaps a tenth more, once the partition with two warehouses is the limit |
 | No probes from a block's first statement while it holds no lock | `opposite-order` sent 12 probes for each commit with 512 clients, on a crowded host |
+| Move idle connections off a busy shard | About 5%, by the trial above. A session's state belongs to its thread |
+| A `FOR UPDATE` that lets plain readers stay until it writes their columns | It would end most of the failures, and is a new mode of lock |
 | One confirmation for each node | A new order's ten items take over half of its messages, by our reading |
 | Answer a bare write before it has reached its row | It would spare 13 of those 18 trips, against the promises |

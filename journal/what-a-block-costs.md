@@ -44,7 +44,7 @@ A throwaway model of the workload tried other policies. It had exclusive locks o
 | Both | 5,300 | 9,100 | 13,600 | 17,300 |
 | A victim waits for its winner | 5,300 | 9,100 | 13,100 | 15,900 |
 
-None is worth a change. The measured ratio of 1.5 was at 128 clients, and the model says that 256 or 512 would pass 2. [Timed](busy-tenants.md) on a noisy host, it was 1.9 at best.
+None is worth a change. The measured ratio of 1.5 was at 128 clients, and the model says that 256 or 512 would pass 2. [Timed](busy-tenants.md) on a noisy host, it was 1.9 at best, and on a quiet one 2.4.
 
 ## Not built
 

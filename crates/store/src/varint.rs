@@ -1,12 +1,18 @@
 //! Lengths in as few bytes as they need: seven bits a byte, lowest first (LEB128).
 
+use std::hint::cold_path;
+
 const MORE: u8 = 0x80;
 pub(crate) const LONGEST: usize = 5;
 const LONGEST_U64: usize = 10;
 
 #[inline]
 pub fn size(number: usize) -> usize {
-    if number < usize::from(MORE) { 1 } else { number.ilog2() as usize / 7 + 1 }
+    if number < usize::from(MORE) {
+        return 1;
+    }
+    cold_path();
+    number.ilog2() as usize / 7 + 1
 }
 
 fn encode(mut number: usize, mut emit: impl FnMut(u8)) {
@@ -25,6 +31,7 @@ pub fn decode(bytes: &[u8]) -> Option<(u32, &[u8])> {
     if first < MORE {
         return Some((first.into(), rest));
     }
+    cold_path();
     match rest {
         [second, rest @ ..] if *second < MORE => {
             Some((u32::from(*second) << 7 | u32::from(first & !MORE), rest))
@@ -44,16 +51,16 @@ fn decode_long(bytes: &[u8]) -> Option<(u32, usize)> {
 /// Returns the room that is left.
 #[inline(always)]
 pub(crate) fn write(room: &mut [u8], number: usize) -> &mut [u8] {
+    if number < usize::from(MORE) {
+        room[0] = number as u8;
+        return &mut room[1..];
+    }
+    cold_path();
     let mut at = 0;
-    let mut emit = |byte| {
+    encode(number, |byte| {
         room[at] = byte;
         at += 1;
-    };
-    if number < usize::from(MORE) {
-        emit(number as u8)
-    } else {
-        encode(number, emit)
-    }
+    });
     &mut room[at..]
 }
 

@@ -128,7 +128,11 @@ impl Leaf {
                 let cell = directory.cell(index);
                 let (other, value) = read_cell(&self.0[cell..]);
                 last_seen.set((cell, value));
-                other.cmp(key)
+                // Of two keys with one head, a key that ends within it is the start of any longer one.
+                match key.len() <= directory.prefix.len() + HEAD {
+                    true => other.len().cmp(&key.len()),
+                    false => other.cmp(key),
+                }
             },
         )?;
         let (cell, value) = last_seen.get();
@@ -337,7 +341,10 @@ impl Leaf {
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         let directory = self.directory();
-        (0..self.len()).map(move |index| read_cell(&self.0[directory.cell(index)..]))
+        (0..self.len()).map(
+            #[inline(always)]
+            move |index| read_cell(&self.0[directory.cell(index)..]),
+        )
     }
 
     #[inline(always)]

@@ -20,13 +20,11 @@ pub fn head(suffix: &[u8]) -> u64 {
 
 #[inline(always)]
 pub fn short_head(suffix: &[u8]) -> u32 {
-    u32::from_be_bytes(match *suffix {
-        [a, b, c, d, ..] => [a, b, c, d],
-        [a, b, c] => [a, b, c, 0],
-        [a, b] => [a, b, 0, 0],
-        [a] => [a, 0, 0, 0],
-        [] => [0; 4],
-    })
+    if let Some(bytes) = suffix.first_chunk() {
+        return u32::from_be_bytes(*bytes);
+    }
+    let byte = |at: usize| suffix.get(at).map_or(0, |&it| u32::from(it) << (24 - 8 * at));
+    byte(0) | byte(1) | byte(2)
 }
 
 #[inline]

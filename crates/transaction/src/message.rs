@@ -217,7 +217,7 @@ pub(crate) struct Part {
 }
 
 /// The answer to a piece of work, and to a prepare the vote.
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Done {
     pub step: u32,
     pub result: Result<Bytes, Halt>,
@@ -231,7 +231,7 @@ pub(crate) struct Done {
     pub definers: Definers,
 }
 
-#[derive(Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) enum Report {
     #[default]
     Nothing,
@@ -454,7 +454,7 @@ pub(crate) struct Handoff {
     pub participants: Vec<(PartitionId, u32, Ops)>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Versions {
     /// The committed catalog that the attempt goes by.
     pub base: CatalogVersion,
@@ -516,6 +516,16 @@ pub(crate) struct Work {
     /// See `last_agent::forecast`. Only the compact encoding has room for this.
     #[serde(skip)]
     pub omits_read_set: bool,
+}
+
+impl Work {
+    /// For a message to be decoded into.
+    pub fn blank() -> Work {
+        let (step, catalog, cut, policy, breadth, ops, omits_read_set) = Default::default();
+        let (attempt, age) = (AttemptId::new(Incarnation(0), 0), Age { micros: 0, tie: 0 });
+        let finish = Finish::Nothing;
+        Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set }
+    }
 }
 
 /// Most work is one job.

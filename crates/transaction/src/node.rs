@@ -22,7 +22,6 @@ use crate::message::{
 };
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primary, Then};
-use crate::participant::step::Step;
 use crate::wire::Reader;
 
 use crate::runtime::tasks::Tasks;
@@ -285,7 +284,13 @@ impl Node {
         let mut arrival = Arrival { node: self, from };
         let message = match message {
             ToPrimary::Request(request) => return arrival.request(partition, request.into_owned()),
-            ToPrimary::Work(work) => return arrival.work(partition, work),
+            ToPrimary::Work(work) => {
+                arrival.work(|place| {
+                    *place = work;
+                    Some(partition)
+                });
+                return;
+            }
             ToPrimary::Outcome { attempt, coordinator, outcome } => {
                 return arrival.outcome(partition, attempt, coordinator, outcome);
             }
@@ -699,14 +704,17 @@ impl Reader for Arrival<'_> {
     }
 
     #[inline(always)]
-    fn work(&mut self, partition: PartitionId, work: Work) {
+    fn work(&mut self, read: impl FnOnce(&mut Work) -> Option<PartitionId>) -> Option<()> {
         let Node { shared, tasks, .. } = self.node;
         let mut state = shared.state();
-        if let Some(step) = state.on_work(Step::new(work, partition, self.from)) {
+        let step = state.new_step(self.from, read)?;
+        let partition = step.partition;
+        if let Some(step) = state.on_work(step) {
             tasks.borrow_mut().spawn(step.serve(shared.clone()));
         }
         // After the work has bounced, or its sender would ask the new primary for it in vain.
         state.leads_or_redirects(self.from, partition);
+        Some(())
     }
 
     #[inline(always)]
@@ -714,10 +722,10 @@ impl Reader for Arrival<'_> {
         &mut self,
         attempt: AttemptId,
         partition: PartitionId,
-        mut done: Done,
+        done: &mut Done,
         publishes: bool,
     ) {
-        self.node.shared.state().on_done(self.from, (attempt, partition), &mut done, publishes);
+        self.node.shared.state().on_done(self.from, (attempt, partition), done, publishes);
     }
 
     #[inline]
@@ -828,7 +836,7 @@ impl State {
         if let Some(primary) = self.primaries.remove(&partition) {
             for mut step in primary.close() {
                 step.fail(Abort::Lost(partition));
-                self.answer_step(&mut step);
+                self.answer_step(step);
             }
             self.leave_last_stamp(partition);
         }
@@ -857,7 +865,7 @@ impl State {
                 Then::Ack(attempt, coordinator) => {
                     self.acks.add(replication, Ack { attempt, coordinator, participant: partition })
                 }
-                Then::Vote(mut step) => self.answer_step(&mut step),
+                Then::Vote(step) => self.answer_step(step),
                 Then::Answer(answer) => primary.answer(replication, answer),
             }
         }

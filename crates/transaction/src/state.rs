@@ -24,6 +24,7 @@ use crate::memory::Memory;
 use crate::message::{Message, ToPrimary};
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primaries, Primary, Then};
+use crate::participant::step::Step;
 use crate::pool::Pool;
 use crate::runtime::scheduler::Scheduler;
 use crate::shards::own_number;
@@ -38,6 +39,7 @@ pub(crate) struct State {
     /// The partitions that this node leads.
     pub primaries: Primaries,
     pub spare_branches: Pool<Branch>,
+    pub spare_steps: Pool<Step>,
     pub cuts: Cuts,
     pub clock: Clock,
     pub feed: Feed,
@@ -67,6 +69,7 @@ impl State {
             engine,
             primaries: Primaries::default(),
             spare_branches: Pool::default(),
+            spare_steps: Pool::default(),
             cuts: Cuts::default(),
             feed: Feed::default(),
             memory: Memory::default(),

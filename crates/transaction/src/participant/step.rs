@@ -26,7 +26,7 @@ const LONG_BLOCK_STEPS: u32 = 8;
 
 pub(crate) struct Step {
     pub(super) work: Work,
-    pub(super) partition: PartitionId,
+    pub partition: PartitionId,
     pub(super) sender: Address,
     /// See `Branch::task`.
     pub(super) task: u64,
@@ -46,26 +46,46 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    #[inline(always)]
-    pub fn new(work: Work, partition: PartitionId, sender: Address) -> Box<Step> {
-        boxed(|| Step {
-            is_for_agent: matches!(
-                (&work.ops[..], work.finish),
-                ([Op::Register], _) | ([], Finish::Nothing)
-            ),
-            work,
-            partition,
+    #[cold]
+    fn blank(sender: Address) -> Box<Step> {
+        Box::new(Step {
+            work: Work::blank(),
+            partition: PartitionId::default(),
             sender,
             task: 0,
-            began: Time::default(),
             result: Ok(Vec::new()),
             definers: Definers::new(),
             catalog: None,
+            began: Time::default(),
+            is_for_agent: false,
             may_only_confirm: false,
             wrote: false,
             was_prepared: false,
             is_bulky: false,
         })
+    }
+
+    /// Leaves only what the next message will overwrite.
+    fn reset(&mut self) {
+        let Step {
+            work: _,
+            partition: _,
+            sender: _,
+            task,
+            result,
+            definers,
+            catalog,
+            began,
+            is_for_agent,
+            may_only_confirm,
+            wrote,
+            was_prepared,
+            is_bulky,
+        } = self;
+        *result = Ok(Vec::new());
+        definers.clear();
+        (*task, *catalog, *began) = Default::default();
+        (*is_for_agent, *may_only_confirm, *wrote, *was_prepared, *is_bulky) = Default::default();
     }
 
     pub fn serve(mut self: Box<Step>, shared: Shared) -> Task<()> {
@@ -77,7 +97,7 @@ impl Step {
             let Some(is_settled) = self.begin(&mut shared.state()) else { return };
             let mut txn = Txn::new(&shared, self.work.attempt, Some(self.partition), false);
             txn.task = Some(self.task);
-            self.result = txn.run_ops(&mut self.work, self.sender, is_settled).await;
+            self.result = txn.run_ops(&mut self.work, &self.sender, is_settled).await;
             if matches!(self.work.finish, Finish::Confirm | Finish::Attest)
                 && !self.has_aborted()
                 && let Err(abort) = txn.wait_for_redefinition().await
@@ -112,6 +132,10 @@ impl Step {
         branch.plan.take_definers(&mut self.work.catalog.definers);
         let is_snapshot = matches!(branch.state, BranchState::Snapshot(_));
         self.began = state.now();
+        self.is_for_agent = matches!(
+            (&self.work.ops[..], self.work.finish),
+            ([Op::Register], _) | ([], Finish::Nothing)
+        );
         if let Finish::PrepareWrites { coordinator } = self.work.finish {
             (self.work.finish, self.may_only_confirm) =
                 (Finish::Prepare { coordinator, early: false }, true);
@@ -203,6 +227,18 @@ enum Pace {
 }
 
 impl State {
+    /// For `read`, see [`wire::Reader::work`].
+    #[inline(always)]
+    pub fn new_step(
+        &self,
+        sender: Address,
+        read: impl FnOnce(&mut Work) -> Option<PartitionId>,
+    ) -> Option<Box<Step>> {
+        let mut step = self.spare_steps.take().unwrap_or_else(|| Step::blank(sender));
+        (step.partition, step.sender) = (read(&mut step.work)?, sender);
+        Some(step)
+    }
+
     #[inline]
     fn answer_step_after(&mut self, barrier: Option<Barrier>, mut step: Box<Step>) {
         match barrier.filter(|&it| !self.replication.has_passed(step.partition, it)) {
@@ -214,7 +250,7 @@ impl State {
                     self.primaries.get_mut(&step.partition).expect("it has just given the barrier");
                 primary.after(barrier, Then::Vote(step));
             }
-            None => self.answer_step(&mut step),
+            None => self.answer_step(step),
         }
     }
 
@@ -255,9 +291,10 @@ impl State {
         Message::About(step.work.attempt, step.partition, answer)
     }
 
-    pub fn answer_step(&mut self, step: &mut Step) {
-        let (done, events) = self.conclude(step);
-        self.send_answer(step, done, events, None);
+    pub fn answer_step(&mut self, mut step: Box<Step>) {
+        let (done, events) = self.conclude(&mut step);
+        self.send_answer(&step, done, events, None);
+        self.spare_steps.give(step, Step::reset);
     }
 
     #[inline(always)]

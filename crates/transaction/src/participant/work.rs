@@ -208,7 +208,7 @@ impl Txn {
     pub(super) async fn run_ops(
         &mut self,
         work: &mut Work,
-        sender: Address,
+        sender: &Address,
         is_settled: bool,
     ) -> Result<Vec<u8>, Halt> {
         let is_job =
@@ -216,7 +216,8 @@ impl Txn {
         let mut reply = Ok(Vec::new());
         if !is_settled {
             let runs_jobs = work.ops.iter().any(is_job);
-            if let Err(abort) = Box::pin(self.adopt_catalog(&work.catalog, runs_jobs, sender)).await
+            if let Err(abort) =
+                Box::pin(self.adopt_catalog(&work.catalog, runs_jobs, *sender)).await
             {
                 reply = Err(Halt::Abort(abort));
             }

@@ -17,7 +17,7 @@ use shardline_store::varint::append;
 
 use crate::ids::AttemptId;
 use crate::message::{
-    Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Ops, Outcome, Policy, Report, Request,
+    Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request,
     ToCoordinator, ToGateway, ToPrimary, Versions, Work,
 };
 use crate::snapshot::Stamp;
@@ -190,8 +190,15 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
 pub(crate) trait Reader {
     fn request(&mut self, partition: PartitionId, request: Request);
     fn answer(&mut self, gateway: Incarnation, number: u64, answer: ToGateway);
-    fn work(&mut self, partition: PartitionId, work: Work);
-    fn done(&mut self, attempt: AttemptId, partition: PartitionId, done: Done, publishes: bool);
+    /// `read` overwrites the work that it is given, which is too large to be moved about, and returns its partition.
+    fn work(&mut self, read: impl FnOnce(&mut Work) -> Option<PartitionId>) -> Option<()>;
+    fn done(
+        &mut self,
+        attempt: AttemptId,
+        partition: PartitionId,
+        done: &mut Done,
+        publishes: bool,
+    );
     fn outcome(
         &mut self,
         partition: PartitionId,
@@ -216,7 +223,7 @@ pub(crate) fn read(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
                 (Field::take(from)?, Field::take(from)?, Ok(take_bytes(from)?));
             reader.answer(gateway, number, ToGateway::Answer { try_number: 1, recorded, result });
         }
-        WORK => read_work(from, reader)?,
+        WORK => reader.work(|work| read_work(rest, work))?,
         DONE => read_done(from, reader)?,
         COMMIT => {
             let (attempt, outcome) = (Field::take(from)?, Outcome::Commit(Field::take(from)?));
@@ -328,60 +335,38 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) {
     }
 }
 
-#[inline(always)]
-fn read_work(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
-    let [must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, omits_read_set] =
+fn read_work(mut bytes: &[u8], work: &mut Work) -> Option<PartitionId> {
+    let Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set } =
+        work;
+    let Versions { base, draft, must_be_latest, definers } = catalog;
+    let Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded } = policy;
+    let from = &mut bytes;
+    (*cut, *draft) = (None, None);
+    [*must_be_latest, *is_cheap_to_retry, *is_read_only, *is_degraded, *omits_read_set] =
         unpack_flags(from)?;
     let kinds =
         [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock, HotRows::LockForWhole];
-    let (hot_rows, finish) =
-        (*kinds.get(usize::from(*from.split_off_first()?))?, *from.split_off_first()?);
-    let (attempt, age, base) = (Field::take(from)?, Field::take(from)?, Field::take(from)?);
+    *hot_rows = *kinds.get(usize::from(*from.split_off_first()?))?;
+    let kind_of_finish = *from.split_off_first()?;
+    (*attempt, *age, *base) = (Field::take(from)?, Field::take(from)?, Field::take(from)?);
     let (partition, coordinator) = (Field::take(from)?, Field::take(from)?);
-    let (step, breadth) = (Field::take(from)?, Field::take(from)?);
-    let finish = match finish {
+    (*step, *breadth) = (Field::take(from)?, Field::take(from)?);
+    *finish = match kind_of_finish {
         0 => Finish::Nothing,
         1 => Finish::Confirm,
         2 => Finish::Release,
-        3 | 4 => Finish::Prepare { coordinator, early: finish == 4 },
+        3 | 4 => Finish::Prepare { coordinator, early: kind_of_finish == 4 },
         5 => Finish::Attest,
         6 => Finish::PrepareWrites { coordinator },
         _ => return None,
     };
-    let catalog = Versions {
-        base,
-        draft: None,
-        must_be_latest,
-        definers: take_definers(Field::take(from)?, from)?,
-    };
-    let (policy, ops) =
-        (Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded }, take_jobs(from)?);
-    reader.work(
-        partition,
-        Work {
-            attempt,
-            age,
-            step,
-            catalog,
-            cut: None,
-            policy,
-            breadth,
-            ops,
-            finish,
-            omits_read_set,
-        },
-    );
-    Some(())
-}
-
-#[inline(always)]
-fn take_jobs(from: &mut &[u8]) -> Option<Ops> {
-    let mut ops = Ops::new();
+    *definers = take_definers(Field::take(from)?, from)?;
+    ops.clear();
     while let Some([is_assumed]) = unpack_flags(from) {
         let job = take_bytes(from)?;
         ops.push(if is_assumed { Op::Assumed(job) } else { Op::Job(job) });
     }
-    Some(ops)
+    Some(partition)
 }
 
 fn put_done(
@@ -417,6 +402,6 @@ fn read_done(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
     if has_more {
         (done.report, done.offer) = postcard::from_bytes(from).ok()?;
     }
-    reader.done(attempt, partition, done, publishes);
+    reader.done(attempt, partition, &mut done, publishes);
     Some(())
 }

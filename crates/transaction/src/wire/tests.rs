@@ -186,6 +186,20 @@ fn a_compact_message_says_what_the_derived_one_does() {
 }
 
 #[test]
+fn work_keeps_nothing_of_the_work_that_it_is_decoded_into() {
+    let mut dice = Dice(Rng::with_seed(0));
+    for _ in 0..2000 {
+        let (sent, partition, mut bytes) = (dice.work(), dice.partition(), Vec::new());
+        let mut used = Work { omits_read_set: true, ..dice.work() };
+        if is_plain(&sent) {
+            put_work(partition, &sent, &mut bytes);
+            assert_eq!(read_work(&bytes[1..], &mut used), Some(partition));
+            assert_eq!(format!("{used:?}"), format!("{sent:?}"));
+        }
+    }
+}
+
+#[test]
 fn no_derived_message_starts_as_a_compact_one_does() {
     for kind in REQUEST..=ACKS {
         assert!(postcard::from_bytes::<Message>(&[&[kind], &[0; 100][..]].concat()).is_err());

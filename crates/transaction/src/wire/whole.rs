@@ -24,13 +24,21 @@ impl Reader for Message<'static> {
         *self = Message::Re(gateway, number, answer);
     }
 
-    fn work(&mut self, partition: PartitionId, work: Work) {
-        *self = Message::For(partition, ToPrimary::Work(work));
+    fn work(&mut self, read: impl FnOnce(&mut Work) -> Option<PartitionId>) -> Option<()> {
+        let mut work = Work::blank();
+        *self = Message::For(read(&mut work)?, ToPrimary::Work(work));
+        Some(())
     }
 
-    fn done(&mut self, attempt: AttemptId, partition: PartitionId, done: Done, publishes: bool) {
+    fn done(
+        &mut self,
+        attempt: AttemptId,
+        partition: PartitionId,
+        done: &mut Done,
+        publishes: bool,
+    ) {
         let answer = if publishes { ToCoordinator::Published } else { ToCoordinator::Done };
-        *self = Message::About(attempt, partition, answer(done));
+        *self = Message::About(attempt, partition, answer(done.clone()));
     }
 
     fn outcome(

@@ -41,7 +41,7 @@ pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
     let unwanted = tables.filter(|space| !is_wanted(Space(space.0 & !SHADOWS)));
     unwanted.for_each(|space| rows.set_tree(space, Tree::new()));
     // A prepared branch may add to a row as it commits.
-    for (target, ..) in StoredBranches::all(&all).flat_map(|(_, branch)| branch.locks) {
+    for (target, ..) in StoredBranches::all(&all).flat_map(|(_, branch, _)| branch.locks) {
         let space = target.start().space();
         match target {
             Target::Range(_) => rows.set_tree(space, all.tree(space).clone()),

@@ -160,10 +160,6 @@ fn take_attempt(names: &Names, from: &mut &[u8]) -> Option<AttemptId> {
     Some(AttemptId::new(incarnation, varint::take(from)?))
 }
 
-pub(super) fn attempt_in(names: &Names, value: &[u8]) -> Option<AttemptId> {
-    take_attempt(names, &mut split_staged(value).1)
-}
-
 pub(super) fn decode(names: &Names, value: &[u8]) -> Option<(AttemptId, Prepared<Writes, Target>)> {
     let (staged, rest) = split_staged(value);
     let (mut items, floor) = Date::split_off(rest)?;

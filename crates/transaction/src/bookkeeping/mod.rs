@@ -53,6 +53,10 @@ impl FreeSlots {
         version >= ClusterVersion::RELEASE_0_4 || !self.used.is_empty()
     }
 
+    fn are_all_free(&self) -> bool {
+        self.used.iter().all(|&word| word == 0)
+    }
+
     #[inline]
     fn take(&mut self) -> Slot {
         loop {

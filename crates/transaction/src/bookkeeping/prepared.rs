@@ -1,12 +1,14 @@
 //! Logged prepared branches. `branch_slot` has the layout of a slot.
+//!
+//! Each branch remembers its own slot. One that has prepared and has none is in the tree.
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId};
-use shardline_store::{Batch, Rows, split_staged};
+use shardline_store::{Batch, Rows, Slot, split_staged};
 
 use super::branch_slot::{self, Lock};
 use super::names::Names;
-use super::{Date, KEPT_BYTES, PREPARED_SLOTS, SlotIndex};
+use super::{Date, FreeSlots, KEPT_BYTES, PREPARED_SLOTS};
 
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId, PREPARED};
@@ -28,7 +30,7 @@ pub(crate) struct Prepared<W, T> {
 }
 
 pub(crate) struct StoredBranches {
-    index: SlotIndex<AttemptId>,
+    free: FreeSlots,
     names: Names,
     /// Whether any may be in the tree.
     has_old: bool,
@@ -43,24 +45,26 @@ fn decode(names: &Names, value: &[u8]) -> (AttemptId, Prepared<Writes, Target>) 
 
 impl StoredBranches {
     pub fn load(rows: &Rows) -> StoredBranches {
-        let names = Names::load(rows);
-        let attempt_in = |value: &[u8]| branch_slot::attempt_in(&names, value).expect(AS_WRITTEN);
-        let index = SlotIndex::load(PREPARED_SLOTS, rows, attempt_in);
         StoredBranches {
-            index,
-            names,
+            free: FreeSlots::load(PREPARED_SLOTS, rows),
+            names: Names::load(rows),
             has_old: !rows.tree(PREPARED).is_empty(),
             staged: Batch::new(),
             rest: Vec::new(),
         }
     }
 
-    pub fn all(rows: &Rows) -> impl Iterator<Item = (AttemptId, Prepared<Writes, Target>)> {
+    pub fn all(
+        rows: &Rows,
+    ) -> impl Iterator<Item = (AttemptId, Prepared<Writes, Target>, Option<Slot>)> {
         let old = rows.tree(PREPARED).range(&[], None).map(|(key, row)| {
-            (AttemptId::from_key(key), postcard::from_bytes(row).expect(AS_WRITTEN))
+            (AttemptId::from_key(key), postcard::from_bytes(row).expect(AS_WRITTEN), None)
         });
         let names = Names::load(rows);
-        old.chain(rows.slots(PREPARED_SLOTS).map(move |(_, value)| decode(&names, value)))
+        old.chain(rows.slots(PREPARED_SLOTS).map(move |(slot, value)| {
+            let (attempt, logged) = decode(&names, value);
+            (attempt, logged, Some(slot))
+        }))
     }
 
     /// Logs a branch, in place of anything that it has logged before.
@@ -68,12 +72,13 @@ impl StoredBranches {
         &mut self,
         batch: &mut Batch,
         (rows, version): (&Rows, ClusterVersion),
-        attempt: AttemptId,
+        (attempt, slot): (AttemptId, &mut Option<Slot>),
         (decider, age, floor): (PartitionId, Age, Date),
         writes: &Writes,
         locks: impl Iterator<Item = Lock<'a>>,
     ) {
-        let Some(slot) = self.index.assign(attempt, version) else {
+        *slot = slot.or_else(|| self.free.are_allowed(version).then(|| self.free.take()));
+        let Some(slot) = *slot else {
             self.has_old = true;
             let row = encode(&(decider, age, floor.timestamp, writes, Vec::from_iter(locks)));
             return batch.put(PREPARED, &attempt.key(), &row);
@@ -103,10 +108,10 @@ impl StoredBranches {
         &mut self,
         batch: &mut Batch,
         (rows, version): (&Rows, ClusterVersion),
-        attempt: AttemptId,
+        (attempt, slot): (AttemptId, &mut Option<Slot>),
         change: impl FnOnce(&mut Prepared<Writes, Target>),
     ) {
-        let value = self.index.get(&attempt).and_then(|slot| rows.slot(slot));
+        let value = slot.and_then(|slot| rows.slot(slot));
         let mut logged = match (value, rows.get(PREPARED, &attempt.key())) {
             (Some(value), _) => decode(&self.names, value).1,
             (None, Some(row)) => postcard::from_bytes(row).expect(AS_WRITTEN),
@@ -115,18 +120,24 @@ impl StoredBranches {
         change(&mut logged);
         let Prepared { decider, age, floor, writes, locks } = logged;
         let locks = locks.iter().map(|(target, mode, claims)| (target, *mode, &claims[..]));
-        self.put(batch, (rows, version), attempt, (decider, age, floor.into()), &writes, locks);
+        self.put(
+            batch,
+            (rows, version),
+            (attempt, slot),
+            (decider, age, floor.into()),
+            &writes,
+            locks,
+        );
     }
 
     /// Changes only the floor. Unlike `amend` it decodes no locks, of which a bulk load has many.
     pub fn raise_floor(
-        &self,
         batch: &mut Batch,
         rows: &Rows,
-        attempt: AttemptId,
+        (attempt, slot): (AttemptId, Option<Slot>),
         floor: Timestamp,
     ) {
-        if let Some(slot) = self.index.get(&attempt) {
+        if let Some(slot) = slot {
             let (kept, _) = rows.slot(slot).and_then(Date::split_off).expect("it has prepared");
             return batch.write_slot(slot, kept.len(), [&floor.0.to_le_bytes()]);
         }
@@ -138,13 +149,13 @@ impl StoredBranches {
 
     /// Drops the names of nodes that may be long gone, if nothing refers to them.
     pub fn forget_names(&mut self, batch: &mut Batch, rows: &Rows) {
-        if self.index.slots.is_empty() {
+        if self.free.are_all_free() {
             self.names.clear(batch, rows);
         }
     }
 
-    pub fn delete(&mut self, batch: &mut Batch, attempt: AttemptId) {
-        match self.index.release(&attempt) {
+    pub fn delete(&mut self, batch: &mut Batch, (attempt, slot): (AttemptId, Option<Slot>)) {
+        match slot.inspect(|&it| self.free.give_back(it)) {
             Some(slot) => batch.free_slot(slot),
             None => batch.delete(PREPARED, &attempt.key()),
         }
@@ -152,8 +163,14 @@ impl StoredBranches {
 
     /// Deletes a branch and commits its whole rows: by naming its slot, unless a last agent has
     /// replaced them.
-    pub fn commit(&mut self, batch: &mut Batch, rows: &Rows, attempt: AttemptId, writes: &Writes) {
-        match self.index.release(&attempt) {
+    pub fn commit(
+        &mut self,
+        batch: &mut Batch,
+        rows: &Rows,
+        (attempt, slot): (AttemptId, Option<Slot>),
+        writes: &Writes,
+    ) {
+        match slot.inspect(|&it| self.free.give_back(it)) {
             Some(slot) => {
                 let staged = || split_staged(rows.slot(slot).expect("it has prepared")).0;
                 if writes.stages_just(staged) {
@@ -207,7 +224,7 @@ mod tests {
                     it.put(
                         batch,
                         (rows, ClusterVersion::RELEASE_0_4),
-                        attempt,
+                        (attempt, &mut None),
                         head,
                         &Writes::default(),
                         [].into_iter(),
@@ -215,8 +232,9 @@ mod tests {
                 });
             }
             assert_eq!(Vec::from_iter(StoredBranches::all(&rows).map(|it| it.0)), attempts);
-            append(&mut rows, |it, batch, _| {
-                attempts.iter().for_each(|&attempt| it.delete(batch, attempt))
+            append(&mut rows, |it, batch, rows| {
+                StoredBranches::all(rows)
+                    .for_each(|(attempt, _, slot)| it.delete(batch, (attempt, slot)))
             });
         }
     }
@@ -231,7 +249,14 @@ mod tests {
         let held = Vec::from_iter((0..20).map(|it| (Target::Key(key(it)), mode(it), Vec::new())));
         let locks = held.iter().rev().map(|(target, mode, _)| (target, *mode, &[][..]));
         append(&mut rows, |it, batch, rows| {
-            it.put(batch, (rows, ClusterVersion::RELEASE_0_4), attempt, head, &writes, locks)
+            it.put(
+                batch,
+                (rows, ClusterVersion::RELEASE_0_4),
+                (attempt, &mut None),
+                head,
+                &writes,
+                locks,
+            )
         });
         assert_eq!(StoredBranches::all(&rows).next().unwrap().1.locks, held);
     }
@@ -243,6 +268,7 @@ mod tests {
         let mut writes = Writes::default();
         writes.set(key(1), Change::Put(Row::from_slice(&[7; 100])));
         writes.set(key(2), Change::Delete);
+        let slot_in = |rows: &Rows| StoredBranches::all(rows).next().unwrap().2;
         let by_key = [Target::Key(key(1)), Target::Key(key(2))];
         let by_range = [Target::Key(key(1)), Target::range(key(2), key(3))];
         for targets in [by_key, by_range] {
@@ -250,16 +276,18 @@ mod tests {
                 let mut rows = Rows::default();
                 let locks = targets.iter().map(|it| (it, LockMode::Exclusive, &[][..]));
                 append(&mut rows, |it, batch, rows| {
-                    it.put(batch, (rows, first), attempt, head, &writes, locks)
+                    it.put(batch, (rows, first), (attempt, &mut None), head, &writes, locks)
+                });
+                append(&mut rows, |_, batch, rows| {
+                    StoredBranches::raise_floor(batch, rows, (attempt, slot_in(rows)), Timestamp(9))
                 });
                 append(&mut rows, |it, batch, rows| {
-                    it.raise_floor(batch, rows, attempt, Timestamp(9))
-                });
-                append(&mut rows, |it, batch, rows| {
-                    it.amend(batch, (rows, second), attempt, |it| it.writes.dropped.push(Space(21)))
+                    it.amend(batch, (rows, second), (attempt, &mut slot_in(rows)), |it| {
+                        it.writes.dropped.push(Space(21))
+                    })
                 });
 
-                let [(id, found)] = &Vec::from_iter(StoredBranches::all(&rows))[..] else {
+                let [(id, found, slot)] = &Vec::from_iter(StoredBranches::all(&rows))[..] else {
                     panic!("it is logged once");
                 };
                 assert_eq!(
@@ -268,7 +296,7 @@ mod tests {
                 );
                 assert!(found.locks.iter().map(|it| &it.0).eq(&targets));
                 let size = append(&mut rows, |it, batch, rows| {
-                    it.commit(batch, rows, attempt, &found.writes)
+                    it.commit(batch, rows, (attempt, *slot), &found.writes)
                 });
                 assert_eq!(size == 2, second == ClusterVersion::RELEASE_0_4);
                 assert_eq!(rows.get(Space(20), &[1]), Some(&[7; 100][..]));

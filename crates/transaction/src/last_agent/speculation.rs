@@ -163,8 +163,8 @@ impl Primary {
             BranchState::Prepared(_) => {
                 replication.count("vote_withdrawn");
                 self.settle_pins(attempt);
-                let mut batch = Batch::new();
-                self.prepared.delete(&mut batch, attempt);
+                let (mut batch, slot) = (Batch::new(), self.branch(attempt).slot.take());
+                self.prepared.delete(&mut batch, (attempt, slot));
                 Some(self.append(replication, batch, true))
             }
             _ => None,

@@ -3,6 +3,7 @@
 use std::task::Waker;
 
 use shardline_replication::{Address, Lsn, PartitionId, Time};
+use shardline_store::Slot;
 
 use super::bulk::LockWeight;
 use super::lock_wait::{TentativeLocks, Wait};
@@ -48,6 +49,8 @@ pub(crate) struct Branch {
     /// The last record that it may have read.
     pub seen: Lsn,
     pub floor: Floor,
+    /// Where it is logged, while it is prepared.
+    pub slot: Option<Slot>,
     /// The node that sends it work. None at the attempt's coordinator, and after a failover.
     pub sender: Option<Address>,
     pub inbox: Inbox,
@@ -87,6 +90,7 @@ impl Branch {
             lock_weight: LockWeight::default(),
             seen: Lsn::default(),
             floor: Floor::default(),
+            slot: None,
             sender: None,
             inbox: Inbox::default(),
             task: None,
@@ -110,6 +114,7 @@ impl Branch {
             lock_weight,
             seen,
             floor,
+            slot,
             sender,
             inbox,
             task,
@@ -124,7 +129,7 @@ impl Branch {
         } = self;
         writes.clear();
         *state = BranchState::Active;
-        (*policy, *plan, *lock_weight, *seen, *floor) = Default::default();
+        (*policy, *plan, *lock_weight, *seen, *floor, *slot) = Default::default();
         inbox.clear();
         (*sender, *task, *wait, *waker, *row_locks, *rare) = Default::default();
     }

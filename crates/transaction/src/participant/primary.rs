@@ -127,11 +127,12 @@ impl Primary {
     ) -> Primary {
         let rows = replication.rows(partition).expect("a primary has rows");
         let (mut locks, mut branches) = (LockTable::default(), Table::default());
-        for (attempt, logged) in StoredBranches::all(rows) {
+        for (attempt, logged, slot) in StoredBranches::all(rows) {
             let Prepared { decider, age, floor, writes, locks: held } = logged;
             let mut branch = Branch::new(age, replication.now());
             (branch.state, branch.writes) = (BranchState::Prepared(decider), writes);
             branch.floor.set(floor);
+            branch.slot = slot;
             for (target, mode, claims) in held {
                 let key = target.start().clone();
                 let grant = locks.acquire(Owner { attempt, age }, target, mode);
@@ -388,13 +389,13 @@ impl Primary {
         batch: &mut Batch,
         is_records: bool,
     ) {
-        let branch @ &Branch { age, ref writes, .. } = &*self.branches[&attempt];
-        let (decider, floor) =
-            branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
         let (stored, locks) =
             ((self.rows(replication), replication.version()), self.locks.locks_of(attempt));
-        let floor = Date { timestamp: floor, is_records };
-        self.prepared.put(batch, stored, attempt, (decider, age, floor), writes, locks);
+        let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
+        let (decider, floor) =
+            branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
+        let head = (decider, branch.age, Date { timestamp: floor, is_records });
+        self.prepared.put(batch, stored, (attempt, &mut branch.slot), head, &branch.writes, locks);
     }
 
     /// It is logged, since a later term must not resolve less than this one has.
@@ -415,8 +416,8 @@ impl Primary {
             return;
         }
         self.branch(attempt).floor.set(floor);
-        let mut batch = Batch::new();
-        self.prepared.raise_floor(&mut batch, self.rows(replication), attempt, floor);
+        let (mut batch, slot) = (Batch::new(), self.branch(attempt).slot);
+        StoredBranches::raise_floor(&mut batch, self.rows(replication), (attempt, slot), floor);
         replication.count("floor_raised");
         self.append(replication, batch, false);
     }
@@ -450,11 +451,11 @@ impl Primary {
         match branch.is_prepared() {
             // A split follows the log by key, and cannot look into a slot.
             true if self.tail.strong_count() == 0 => {
-                self.prepared.commit(&mut batch, rows, attempt, &branch.writes);
+                self.prepared.commit(&mut batch, rows, (attempt, branch.slot), &branch.writes);
             }
             is_prepared => {
                 if is_prepared {
-                    self.prepared.delete(&mut batch, attempt);
+                    self.prepared.delete(&mut batch, (attempt, branch.slot));
                 }
                 branch.writes.stage_into(&mut batch);
             }
@@ -486,10 +487,12 @@ impl Primary {
             writers.extend(self.locks.writers_of(&Target::space(space)));
         }
         for writer in writers {
-            self.branch(writer).writes.dropped.extend(dropped);
             let stored = (self.rows(replication), replication.version());
-            self.prepared
-                .amend(batch, stored, writer, |logged| logged.writes.dropped.extend(dropped));
+            let branch = self.branches.get_mut(&writer).expect("a lock's holder has a branch");
+            branch.writes.dropped.extend(dropped);
+            self.prepared.amend(batch, stored, (writer, &mut branch.slot), |logged| {
+                logged.writes.dropped.extend(dropped)
+            });
         }
     }
 
@@ -501,7 +504,7 @@ impl Primary {
         let mut batch = Batch::new();
         if let Some(branch) = self.remove(replication, attempt, &mut batch) {
             if branch.is_prepared() {
-                self.prepared.delete(&mut batch, attempt);
+                self.prepared.delete(&mut batch, (attempt, branch.slot));
             }
             if branch.rare().is_some_and(|it| it.split.has_shadows) {
                 self.clear_shadows_into(replication, &mut batch);

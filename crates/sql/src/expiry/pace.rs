@@ -2,31 +2,33 @@
 //!
 //! After each transaction it rests for a multiple of the time that the transaction took, so it slows
 //! down when the node is busy. The multiple shrinks as a sweep gets older, so that a big one still
-//! ends in time. But the writers make a node busy, and would then outrun it. So an old sweep that is
-//! deleting less than they write *hurries*: it rests less still, and takes more partitions at once.
+//! ends in time. But the writers make a node busy, and would then outrun it.
+//!
+//! So a sweep has a schedule: to delete as many rows as the last one found, at an even rate, within
+//! its period. The later it is, the more it *hurries*: it rests less, takes more partitions at once,
+//! and gets more of its thread. An even rate matters, since payments span shards: the whole cluster
+//! goes at the pace of whichever shard is sweeping hardest.
+//!
 //! A backlog that no writer adds to is never hurried, and nor is a scan that finds little.
-//!
-//! Sweeps that overrun their period make the next start as if it were that much older.
-//!
-//! Before it hurries, it deletes more rows in each transaction. One whose table has a global index
-//! commits in nearly every partition whatever its size, so that costs the writers far less for each row.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
+
+/// From the start of one sweep to that of the next, unless it takes longer or the work changes.
+pub const PERIOD: Duration = Duration::from_secs(15);
+/// Shorter, since a sweep hurries only once it is late.
+const SCHEDULE: Duration = Duration::from_secs(12);
 
 /// How many partitions are swept at once.
 const USUAL_LANES: u32 = 4;
 pub const MOST_LANES: u32 = 64;
 const FIRST_REST: f64 = 16.0;
-const REST_HALF_LIFE: Duration = Duration::from_secs(3);
+/// So much age halves the rests, and so does so much lateness.
+const AGE_HALF_LIFE: Duration = Duration::from_secs(3);
+const LATENESS_HALF_LIFE: Duration = Duration::from_millis(500);
 /// For how long after a partition has last been behind the others may be started early.
 const HURRY_LASTS: Duration = Duration::from_secs(1);
 
-/// At this age a sweep has all its lanes, and hardly rests.
-const LONGEST_HEAD_START: Duration = Duration::from_secs(24);
-
-/// A sweep that rests for less than this multiple may join its batches, up to so many.
-const JOINING_REST: f64 = 4.0;
 const MOST_JOINED: usize = 8;
 /// It joins no more than take about this long to delete, since their rows are locked meanwhile.
 const LONGEST_JOINED: Duration = Duration::from_millis(800);
@@ -39,23 +41,40 @@ pub fn affordable_batches(batches: usize, took: Duration) -> usize {
 
 pub struct Pace {
     began: Instant,
-    head_start: Duration,
+    /// How many rows its schedule has.
+    expected: usize,
+    /// How many it has tried to delete.
+    done: Cell<usize>,
+    found: Cell<usize>,
     behind_at: Cell<Option<Instant>>,
 }
 
 impl Pace {
-    pub fn new(began: Instant, head_start: Duration) -> Pace {
-        Pace { began, head_start, behind_at: Cell::new(None) }
+    pub fn new(began: Instant, expected: usize) -> Pace {
+        let (done, found, behind_at) = Default::default();
+        Pace { began, expected, done, found, behind_at }
     }
 
-    /// At the end of its sweep.
-    pub fn next_head_start(&self, now: Instant, period: Duration) -> Duration {
-        let overrun = (self.head_start + (now - self.began)).saturating_sub(period);
-        self.behind_at.get().map_or(Duration::ZERO, |_| overrun.min(LONGEST_HEAD_START))
+    pub fn note_found(&self, rows: usize) {
+        self.found.update(|found| found + rows);
     }
 
-    fn multiple(&self, now: Instant) -> f64 {
-        FIRST_REST / (self.head_start + (now - self.began)).div_duration_f64(REST_HALF_LIFE).exp2()
+    pub fn note_done(&self, rows: usize) {
+        self.done.update(|done| done + rows);
+    }
+
+    /// What the next sweep expects.
+    pub fn found(&self) -> usize {
+        self.found.get()
+    }
+
+    fn multiple(&self, now: Instant, is_behind: bool) -> f64 {
+        let age = now - self.began;
+        let usual = (FIRST_REST / age.div_duration_f64(AGE_HALF_LIFE).exp2()).max(1.0);
+        let left = self.expected.saturating_sub(self.done.get());
+        let due = SCHEDULE.mul_f64(1.0 - left as f64 / self.expected.max(1) as f64);
+        let lateness = if is_behind { age.saturating_sub(due) } else { Duration::ZERO };
+        usual / lateness.div_duration_f64(LATENESS_HALF_LIFE).exp2()
     }
 
     /// After a transaction that was sent at the first instant.
@@ -63,19 +82,18 @@ impl Pace {
         if is_behind {
             self.behind_at.set(Some(now));
         }
-        (now - sent).mul_f64(self.multiple(now).max(if is_behind { 0.0 } else { 1.0 }))
-    }
-
-    pub fn may_join_batches(&self, now: Instant) -> bool {
-        self.multiple(now) < JOINING_REST
+        (now - sent).mul_f64(self.multiple(now, is_behind))
     }
 
     pub fn lanes(&self, now: Instant) -> u32 {
-        match self.behind_at.get().is_some_and(|at| now - at < HURRY_LASTS) {
-            true => ((f64::from(USUAL_LANES) / self.multiple(now)) as u32)
-                .clamp(USUAL_LANES, MOST_LANES),
-            false => USUAL_LANES,
-        }
+        let is_behind = self.behind_at.get().is_some_and(|at| now - at < HURRY_LASTS);
+        let lanes = f64::from(USUAL_LANES) / self.multiple(now, is_behind);
+        (lanes as u32).clamp(USUAL_LANES, MOST_LANES)
+    }
+
+    /// Without a time slice for each, more lanes would only divide the same share of the thread.
+    pub fn extra_slices(&self, now: Instant) -> u32 {
+        self.lanes(now) - USUAL_LANES
     }
 }
 
@@ -83,39 +101,47 @@ impl Pace {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_an_old_sweep_that_is_behind_its_writers_hurries() {
-        let (began, took) = (Instant::now(), Duration::from_millis(64));
-        let pace_at = |seconds, is_behind| {
-            let (pace, now) =
-                (Pace::new(began, Duration::ZERO), began + Duration::from_secs(seconds));
-            (pace.rest(now - took, now, is_behind).as_millis(), pace.lanes(now))
-        };
-        assert_eq!(pace_at(3, true), (512, 4));
-        assert_eq!(pace_at(24, false), (64, 4));
-        assert_eq!(pace_at(18, true), (16, 16));
-        assert_eq!(pace_at(600, true), (0, 64));
+    /// The rest in ms after a transaction of 64, the lanes, and the extra slices.
+    fn pace_at(seconds: u64, done: usize, expected: usize, is_behind: bool) -> (u128, u32, u32) {
+        let pace = Pace::new(Instant::now(), expected);
+        let now = pace.began + Duration::from_secs(seconds);
+        pace.note_done(done);
+        let rest = pace.rest(now - Duration::from_millis(64), now, is_behind);
+        (rest.as_millis(), pace.lanes(now), pace.extra_slices(now))
     }
 
     #[test]
-    fn batches_are_joined_only_in_an_old_sweep_and_while_they_are_quick() {
-        let (began, millis) = (Instant::now(), Duration::from_millis);
-        let may_join = |age| Pace::new(began, Duration::ZERO).may_join_batches(began + millis(age));
-        assert_eq!([5000, 7000].map(may_join), [false, true]);
-        let after = |(batches, took)| affordable_batches(batches, millis(took));
-        assert_eq!([(1, 0), (1, 300), (8, 1500), (1, 4000)].map(after), [8, 2, 4, 1]);
+    fn only_a_late_sweep_that_is_behind_its_writers_hurries() {
+        assert_eq!(pace_at(3, 300, 1200, true), (512, 4, 0));
+        assert_eq!(pace_at(6, 300, 1200, true), (4, 64, 60));
+        assert_eq!(pace_at(6, 300, 1200, false), (256, 4, 0));
+        assert_eq!(pace_at(6000, 300, 1200, false), (64, 4, 0));
+        assert_eq!(pace_at(6000, 300, 1200, true), (0, 64, 60));
     }
 
     #[test]
-    fn a_sweep_that_its_writers_kept_late_has_the_next_hurry_from_its_start() {
-        let (began, seconds) = (Instant::now(), Duration::from_secs);
-        let next_after = |head_start, took, is_behind| {
-            let pace = Pace::new(began, seconds(head_start));
-            pace.rest(began, began, is_behind);
-            (pace.lanes(began), pace.next_head_start(began + seconds(took), seconds(15)).as_secs())
-        };
-        assert_eq!(next_after(0, 60, true), (4, 24));
-        assert_eq!(next_after(0, 60, false), (4, 0));
-        assert_eq!(next_after(24, 9, true), (64, 18));
+    fn a_sweep_with_more_rows_than_it_expected_is_late_once_its_schedule_has_ended() {
+        for expected in [0, 100] {
+            assert_eq!(pace_at(12, 5000, expected, true), (64, 4, 0));
+            assert_eq!(pace_at(13, 5000, expected, true), (16, 16, 12));
+        }
+    }
+
+    #[test]
+    fn sweeps_of_very_different_sizes_end_within_the_period_at_an_even_rate() {
+        let took = Duration::from_millis(50);
+        for batches in [500, 2000, 8000] {
+            let pace = Pace::new(Instant::now(), batches * 256);
+            let (mut now, mut most) = (pace.began, 0);
+            while pace.done.get() < pace.expected {
+                now += took;
+                let busy = took.div_duration_f64(took + pace.rest(now - took, now, true));
+                let rows = (256.0 * busy * f64::from(pace.lanes(now))) as usize;
+                pace.note_done(rows);
+                most = most.max(rows);
+            }
+            let mean = pace.expected as f64 * took.div_duration_f64(PERIOD);
+            assert!(now - pace.began < PERIOD && (most as f64) < 1.6 * mean, "{batches}");
+        }
     }
 }

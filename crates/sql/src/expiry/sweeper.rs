@@ -12,12 +12,15 @@ use futures_util::future::{Either, join_all, select};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
+use shardline_store::Space;
 use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
-use super::pace::{MOST_LANES, Pace, affordable_batches};
-use super::{Candidate, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause};
+use super::pace::{MOST_LANES, PERIOD, Pace, affordable_batches};
+use super::{
+    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause,
+};
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
@@ -25,8 +28,6 @@ use crate::session::Slots;
 use crate::settings::RESTORING;
 use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
 
-/// From the start of one sweep to that of the next, unless it takes longer or the work changes.
-const PERIOD: Duration = Duration::from_secs(15);
 const IDLE_POLL: Duration = Duration::from_secs(1);
 /// How often, and how many times, a sweep on a full node looks whether the outboxes have been trimmed.
 const TRIM_POLL: Duration = Duration::from_millis(100);
@@ -74,8 +75,8 @@ pub(crate) struct Progress {
     pub error: Option<SqlError>,
     /// Where the last sweep gave up.
     from: ByteBuf,
-    /// How many records the partition had logged when that began.
-    records: u64,
+    /// The rows that there were when that began, and those that had been deleted by then.
+    rows_ever: Option<u64>,
     /// How many batches its next transaction could take. Zero if that is not known.
     affordable_batches: usize,
 }
@@ -92,9 +93,11 @@ struct Held {
 /// A table with an expiry, and the session that its rows are deleted in.
 struct Expiring {
     table: Oid,
+    space: Space,
     expiry: Oid,
     settings: Rc<Settings>,
     is_published: bool,
+    has_global_index: bool,
     /// The least position of the slots that may read it, if there are any.
     delivered: Option<Lsn>,
     /// Why none of its rows may be deleted, if so.
@@ -108,7 +111,7 @@ struct Sweep<'a> {
     expiring: &'a Expiring,
     partition: PartitionId,
     pace: &'a Pace,
-    /// The partition's records and the rows deleted, from which it counts whether it is behind.
+    /// The values of `rows_ever` and `deleted` from which it counts whether it is behind.
     baseline: (u64, u64),
     /// Whether most of its time goes into deleting, and not into finding.
     is_dense: bool,
@@ -136,8 +139,9 @@ impl Sweeps {
 /// Run it on a fiber.
 pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
     let sweeps = engine.sweeps();
-    let (mut swept, mut due, mut head_start) = (Default::default(), Instant::now(), Duration::ZERO);
+    let (mut swept, mut due, mut expected) = (Default::default(), Instant::now(), 0);
     loop {
+        client.set_extra_slices(0);
         client.rest(IDLE_POLL).await;
         let Ok(Ok(mut tables)) = guard(|| expiring_tables(&engine, &client)) else { continue };
         let (began, client, partitions) = (Instant::now(), &client, client.led_partitions());
@@ -163,8 +167,9 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         };
         sweeps.progress.borrow_mut().retain(|key, _| is_swept(key));
         sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
-        let all = tables.iter().flat_map(|table| partitions.iter().map(move |&it| (table, it)));
-        let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began, head_start));
+        // Rows of different tables differ in cost, so mixing them evens out the load.
+        let all = partitions.iter().flat_map(|&it| tables.iter().map(move |table| (table, it)));
+        let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began, expected));
         let lanes = (0..MOST_LANES).map(async |lane| {
             while all.borrow_mut().peek().is_some() {
                 let next = all.borrow_mut().next_if(|_| lane < pace.lanes(Instant::now()));
@@ -175,7 +180,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
             }
         });
         join_all(lanes).await;
-        head_start = pace.next_head_start(Instant::now(), PERIOD);
+        expected = pace.found();
         if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
@@ -252,12 +257,17 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                 settings.set_at_login("lock_timeout", LOCK_TIMEOUT)?;
                 tables.push(Expiring {
                     table: table.id,
+                    space: table.space,
                     expiry: expiry.id,
                     settings: settings.into(),
                     is_published: schema
                         .cascades_from(table)
                         .iter()
                         .any(|it| schema.is_published(it)),
+                    has_global_index: table.indexes.iter().any(|it| {
+                        it.space.is_some()
+                            && table.routing_column(it) != table.distribution_column()
+                    }),
                     delivered: None,
                     pause: None,
                 });
@@ -294,18 +304,19 @@ impl<'a> Sweep<'a> {
         pace: &'a Pace,
         now: i64,
     ) -> Sweep<'a> {
-        let (key, records) = ((expiring.table, partition), client.records_logged(partition));
+        let key = (expiring.table, partition);
         let last = sweeps.progress.borrow().get(&key).cloned().unwrap_or_default();
+        let rows_ever = client.size_of(partition, expiring.space).0 as u64 + last.deleted;
         Sweep {
             client,
             sweeps,
             expiring,
             partition,
             pace,
-            baseline: (if last.records == 0 { records } else { last.records }, last.deleted),
+            baseline: (last.rows_ever.unwrap_or(rows_ever), last.deleted),
             is_dense: false,
             now,
-            progress: Progress { failed: 0, error: None, records, ..last },
+            progress: Progress { failed: 0, error: None, rows_ever: Some(rows_ever), ..last },
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             undeleted: 0,
             written: Written::default(),
@@ -348,7 +359,8 @@ impl<'a> Sweep<'a> {
             }
             let found = self.submit::<Found>(Work::Find(from)).await?;
             let found = found.map_err(|error| self.fail(0, error)).ok()?;
-            self.is_dense = found.expired.len() == DELETED_ROWS;
+            self.is_dense = self.is_full(&found.expired);
+            self.pace.note_found(found.expired.len());
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
             if delivered.is_none() {
                 self.join(found.expired).await?;
@@ -362,11 +374,18 @@ impl<'a> Sweep<'a> {
         self.delete_joined().await
     }
 
+    /// A batch of wide rows has fewer, and their size is known only on average.
+    fn is_full(&self, batch: &[Candidate]) -> bool {
+        let (rows, bytes) = self.client.size_of(self.partition, self.expiring.space);
+        batch.len() == DELETED_ROWS || batch.len() * (bytes / rows.max(1)) >= DELETED_BYTES / 2
+    }
+
     async fn join(&mut self, batch: Vec<Candidate>) -> Option<()> {
-        self.is_dense = batch.len() == DELETED_ROWS;
+        self.is_dense = self.is_full(&batch);
+        self.pace.note_done(batch.len());
         self.joined.push(batch);
         let wants_more = self.is_behind()
-            && self.pace.may_join_batches(Instant::now())
+            && self.expiring.has_global_index
             && self.joined.len() < self.progress.affordable_batches.min(self.batches_in_room());
         if wants_more { Some(()) } else { self.delete_joined().await }
     }
@@ -434,10 +453,11 @@ impl<'a> Sweep<'a> {
         }))
     }
 
-    /// Whether it has yet to delete a few rows for each record since its last sweep began.
+    /// Whether it has yet to delete a few rows for each that was added since its last sweep began.
     fn is_behind(&self) -> bool {
-        let records = self.client.records_logged(self.partition).saturating_sub(self.baseline.0);
-        self.is_dense && self.progress.deleted - self.baseline.1 < 4 * records
+        let (rows, _) = self.client.size_of(self.partition, self.expiring.space);
+        let added = (rows as u64 + self.progress.deleted).saturating_sub(self.baseline.0);
+        self.is_dense && self.progress.deleted - self.baseline.1 < 4 * added
     }
 
     fn fail(&mut self, rows: u64, error: SqlError) {
@@ -465,6 +485,7 @@ impl<'a> Sweep<'a> {
         };
         self.took = sent.elapsed();
         let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
+        self.client.set_extra_slices(self.pace.extra_slices(Instant::now()));
         // A transaction that was held up by a failover says nothing about the load.
         let rest = rest.min(IDLE_POLL);
         match self.is_behind() {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_replication::{NodeId, PartitionId};
+use shardline_store::Space;
 
 use crate::ids::Age;
 use crate::message::{Body, Bytes, Finish};
@@ -61,9 +62,16 @@ impl Client {
         self.0.state().mapped_primaries().map(|primary| primary.partition).collect()
     }
 
-    /// How long the log of one of those has grown. 0 until this term has logged anything.
-    pub fn records_logged(&self, partition: PartitionId) -> u64 {
-        self.0.state().primaries.get(&partition).map_or(0, |primary| primary.tip.0)
+    /// The rows and the bytes of a space, in a partition that this shard leads.
+    pub fn size_of(&self, partition: PartitionId, space: Space) -> (usize, usize) {
+        let state = self.0.state();
+        let rows = state.replication.rows(partition);
+        rows.map_or((0, 0), |rows| (rows.tree(space).len(), rows.tree(space).bytes()))
+    }
+
+    /// Lets so many more long jobs go on in each of this shard's turns.
+    pub fn set_extra_slices(&self, slices: u32) {
+        self.0.state().scheduler.extra_slices = slices;
     }
 
     /// The node that has a partition's backup replica, which is never on its primary's machine.

@@ -25,6 +25,8 @@ pub(crate) struct Scheduler {
     /// Long jobs that have stepped aside.
     paused: VecDeque<Waker>,
     pub slices: super::slice_gate::SliceGate,
+    /// How many more of them go on in each turn, while expiry is late.
+    pub extra_slices: u32,
     /// How many have gone on, in all.
     resumed: u64,
     alarms: BTreeMap<(Time, u64), Waker>,
@@ -90,7 +92,8 @@ impl Scheduler {
     /// would shrink as the turns grew, and expiry would fall ever further behind the writers.
     pub fn resume_some(&mut self) {
         let work = self.numbers - std::mem::replace(&mut self.numbers_at_last_resume, self.numbers);
-        for _ in 0..(1 + work / NUMBERS_FOR_A_SLICE).min(MOST_SLICES_IN_A_TURN) {
+        let usual = (1 + work / NUMBERS_FOR_A_SLICE).min(MOST_SLICES_IN_A_TURN);
+        for _ in 0..usual + u64::from(self.extra_slices) {
             let Some(waker) = self.paused.pop_front() else { return };
             self.resumed += 1;
             waker.wake();

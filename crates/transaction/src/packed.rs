@@ -26,6 +26,13 @@ pub(crate) enum Packed {
 pub(crate) struct Padded([u8; SIZE]);
 
 impl Padded {
+    /// They order as the keys do: where those differ only by trailing zeroes, the length decides.
+    #[inline(always)]
+    fn halves(&self) -> (u128, u128) {
+        let half = |at: usize| u128::from_be_bytes(self.0.as_chunks().0[at]);
+        (half(0), half(1))
+    }
+
     #[inline(always)]
     fn digest(&self) -> u32 {
         // As in wyhash: the two halves of a product, folded.
@@ -93,8 +100,12 @@ impl Hash for Packed {
 }
 
 impl Ord for Packed {
+    #[inline]
     fn cmp(&self, other: &Packed) -> Ordering {
-        self[..].cmp(&other[..])
+        match (self, other) {
+            (Packed::Short(_, own), Packed::Short(_, other)) => own.halves().cmp(&other.halves()),
+            _ => self[..].cmp(&other[..]),
+        }
     }
 }
 
@@ -128,6 +139,13 @@ mod tests {
             assert_eq!(encode(key), encoded);
             assert_eq!(postcard::from_bytes(&encoded).as_ref(), Ok(key));
         }
+    }
+
+    #[test]
+    fn a_difference_anywhere_in_a_key_outweighs_its_length() {
+        let key = |at, after| Key::new(Space(7), &[vec![0; at], vec![1], vec![0; after]].concat());
+        let keys = Vec::from_iter((0..40).rev().flat_map(|at| [0, 1, 9].map(|it| key(at, it))));
+        assert!(keys.is_sorted_by(|one, next| one < next));
     }
 
     #[test]

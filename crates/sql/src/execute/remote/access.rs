@@ -284,11 +284,12 @@ type Portion = (SmallVec<[usize; 4]>, Vec<Access>);
 
 fn split(accesses: Vec<(Place, Access)>) -> Shares {
     let mut shares = Shares::new();
+    let room = if accesses.iter().all(|it| it.0 == accesses[0].0) { accesses.len() } else { 4 };
     for (position, (place, access)) in accesses.into_iter().enumerate() {
         shardline_fiber::step(ITEM_STEPS);
         let at = shares.binary_search_by_key(&place, |it| it.0).unwrap_or_else(|at| {
             shardline_fiber::step(shares.len() - at);
-            shares.insert(at, (place, (SmallVec::new(), Vec::with_capacity(4))));
+            shares.insert(at, (place, (SmallVec::with_capacity(room), Vec::with_capacity(room))));
             at
         });
         let (_, (positions, share)) = &mut shares[at];

@@ -466,30 +466,37 @@ fn a_lesser_role_gains_nothing_by_a_schema_on_the_path_of_a_sweeps_definer() {
 }
 
 #[test]
-fn a_sweep_that_is_behind_its_writers_joins_batches_and_deletes_each_row_once() {
-    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+fn a_late_sweep_hurries_for_a_bulk_writer_of_wide_rows_and_deletes_each_row_once() {
+    let cluster = Cluster::start_with(1, &["--partitions", "32", "--", "--cores", "1"]);
     let client = &mut cluster.connect(0);
+    // Each partition has two batches, so four at a time would take half a minute.
     let schema = "
-        CREATE TABLE t (id int PRIMARY KEY, at date); CREATE INDEX ON t (at);
-        CREATE TABLE batches (size int); CREATE TABLE other (n int);
-        INSERT INTO t SELECT n, CASE WHEN n % 10 > 0 THEN date '2020-01-01' END FROM generate_series(1, 8000) n;
-        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN PERFORM pg_sleep(0.1); INSERT INTO batches SELECT count(*) FROM gone; RETURN NULL; END';
+        CREATE TABLE t (id serial PRIMARY KEY, at date, body text DEFAULT repeat('x', 8000));
+        CREATE INDEX ON t (at);
+        CREATE TABLE batches (size int, began timestamptz, ended timestamptz);
+        INSERT INTO t (at) SELECT '2020-01-01' FROM generate_series(1, 1600);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE began timestamptz := clock_timestamp();
+        BEGIN
+            PERFORM pg_sleep(1);
+            INSERT INTO batches SELECT count(*), began, clock_timestamp() FROM gone;
+            RETURN NULL;
+        END $$;
         CREATE TRIGGER note AFTER DELETE ON t REFERENCING OLD TABLE AS gone EXECUTE FUNCTION note()";
     client.batch_execute(schema).unwrap();
-    let is_done = &AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        for mut writer in [(); 16].map(|()| cluster.connect(0)) {
-            scope.spawn(move || {
-                for _ in (0..5000).take_while(|_| !is_done.load(Relaxed)) {
-                    writer.batch_execute("INSERT INTO other VALUES (1)").unwrap();
-                }
-            });
-        }
-        expire(client, "t", "at");
-        comes_to(client, "SELECT count(at) || ' of ' || count(*) FROM t", "0 of 800");
-        is_done.store(true, Relaxed);
+    expire(client, "t", "at");
+    let mut added = 0;
+    eventually("the old rows have expired", || {
+        let insert = "INSERT INTO t (at) SELECT NULL FROM generate_series(1, 64)";
+        added += client.execute(insert, &[]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        ask(client, "SELECT sum(size) >= 1600 FROM batches") == "t"
     });
-    assert_eq!(ask(client, "SELECT sum(size) FROM batches"), "7200");
-    assert_eq!(ask(client, "SELECT max(size) BETWEEN 257 AND 2048 FROM batches"), "t");
+    assert_eq!(
+        ask(client, "SELECT count(at) || ' of ' || count(*) FROM t"),
+        format!("0 of {added}")
+    );
+    assert_eq!(ask(client, "SELECT sum(size) FROM batches"), "1600");
+    let at_once = "SELECT count(*) FROM batches b WHERE a.began BETWEEN b.began AND b.ended";
+    assert_eq!(ask(client, &format!("SELECT max(({at_once})) > 4 FROM batches a")), "t");
 }

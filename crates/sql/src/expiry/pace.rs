@@ -29,16 +29,6 @@ const LATENESS_HALF_LIFE: Duration = Duration::from_millis(500);
 /// For how long after a partition has last been behind the others may be started early.
 const HURRY_LASTS: Duration = Duration::from_secs(1);
 
-const MOST_JOINED: usize = 8;
-/// It joins no more than take about this long to delete, since their rows are locked meanwhile.
-const LONGEST_JOINED: Duration = Duration::from_millis(800);
-
-/// How many batches a transaction can take, given how long one with so many has taken.
-pub fn affordable_batches(batches: usize, took: Duration) -> usize {
-    let fitting = LONGEST_JOINED.div_duration_f64(took) * batches as f64;
-    (fitting as usize).clamp(1, MOST_JOINED)
-}
-
 pub struct Pace {
     began: Instant,
     /// How many rows its schedule has.

@@ -17,7 +17,7 @@ use shardline_transaction::{Client, Failure, PartitionId};
 use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
-use super::pace::{MOST_LANES, PERIOD, Pace, affordable_batches};
+use super::pace::{MOST_LANES, PERIOD, Pace};
 use super::{
     Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause,
 };
@@ -42,8 +42,6 @@ const LONGEST_TRANSACTION: Duration = Duration::from_secs(5);
 const MOST_FAILURES: u64 = 32;
 /// How many rows of one table in one partition may wait for the slots. The rest are found later.
 const MOST_HELD: usize = 1 << 20;
-/// Several times what its rows, locks and records take while it is deleted.
-const ROOM_FOR_A_BATCH: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpiryMetrics {
@@ -77,8 +75,6 @@ pub(crate) struct Progress {
     from: ByteBuf,
     /// The rows that there were when that began, and those that had been deleted by then.
     rows_ever: Option<u64>,
-    /// How many batches its next transaction could take. Zero if that is not known.
-    affordable_batches: usize,
 }
 
 /// Batches of expired rows that wait for the slots.
@@ -97,7 +93,6 @@ struct Expiring {
     expiry: Oid,
     settings: Rc<Settings>,
     is_published: bool,
-    has_global_index: bool,
     /// The least position of the slots that may read it, if there are any.
     delivered: Option<Lsn>,
     /// Why none of its rows may be deleted, if so.
@@ -123,10 +118,6 @@ struct Sweep<'a> {
     undeleted: u64,
     /// What the slots may lack. Each transaction goes on with the search from where the last ended.
     written: Written,
-    /// The batches for its next transaction.
-    joined: Vec<Vec<Candidate>>,
-    /// How long its last one took.
-    took: Duration,
 }
 
 impl Sweeps {
@@ -264,10 +255,6 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                         .cascades_from(table)
                         .iter()
                         .any(|it| schema.is_published(it)),
-                    has_global_index: table.indexes.iter().any(|it| {
-                        it.space.is_some()
-                            && table.routing_column(it) != table.distribution_column()
-                    }),
                     delivered: None,
                     pause: None,
                 });
@@ -320,8 +307,6 @@ impl<'a> Sweep<'a> {
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             undeleted: 0,
             written: Written::default(),
-            joined: Vec::new(),
-            took: Duration::ZERO,
         }
     }
 
@@ -348,9 +333,8 @@ impl<'a> Sweep<'a> {
             return None;
         }
         for batch in std::mem::take(&mut self.held).batches {
-            self.join(batch).await?;
+            self.delete(&batch).await?;
         }
-        self.delete_joined().await?;
         let (mut next, mut held) = (Some(std::mem::take(&mut self.progress.from)), 0);
         while let Some(from) = next {
             if held >= MOST_HELD {
@@ -363,7 +347,7 @@ impl<'a> Sweep<'a> {
             self.pace.note_found(found.expired.len());
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
             if delivered.is_none() {
-                self.join(found.expired).await?;
+                self.delete(&found.expired).await?;
             } else if !found.expired.is_empty() {
                 held += found.expired.len();
                 self.held.batches.push(found.expired);
@@ -371,7 +355,7 @@ impl<'a> Sweep<'a> {
             }
             next = found.next;
         }
-        self.delete_joined().await
+        Some(())
     }
 
     /// A batch of wide rows has fewer, and their size is known only on average.
@@ -380,38 +364,17 @@ impl<'a> Sweep<'a> {
         batch.len() == DELETED_ROWS || batch.len() * (bytes / rows.max(1)) >= DELETED_BYTES / 2
     }
 
-    async fn join(&mut self, batch: Vec<Candidate>) -> Option<()> {
-        self.is_dense = self.is_full(&batch);
-        self.pace.note_done(batch.len());
-        self.joined.push(batch);
-        let wants_more = self.is_behind()
-            && self.expiring.has_global_index
-            && self.joined.len() < self.progress.affordable_batches.min(self.batches_in_room());
-        if wants_more { Some(()) } else { self.delete_joined().await }
-    }
-
-    /// How many batches the node's free memory allows each lane.
-    fn batches_in_room(&self) -> usize {
-        let room = self.client.memory_room_for(self.partition);
-        room / self.pace.lanes(Instant::now()) as usize / ROOM_FOR_A_BATCH
-    }
-
     /// A batch that fails is halved until the rows at fault are alone.
-    async fn delete_joined(&mut self) -> Option<()> {
-        let all = Vec::from_iter(self.joined.drain(..).flatten());
-        let mut batches = vec![&all[..]];
+    async fn delete(&mut self, batch: &[Candidate]) -> Option<()> {
+        self.is_dense = self.is_full(batch);
+        self.pace.note_done(batch.len());
+        let mut batches = vec![batch];
         while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
             if self.undeleted == MOST_FAILURES {
                 self.progress.from = rows[0].key.clone();
                 return None;
             }
-            let answer = self.try_to_delete(rows.to_vec()).await;
-            self.progress.affordable_batches = match (&answer, rows.len() / DELETED_ROWS) {
-                (Some(Ok(_)), 0) => self.progress.affordable_batches,
-                (Some(Ok(_)), full) => affordable_batches(full, self.took),
-                _ => 0,
-            };
-            match answer? {
+            match self.try_to_delete(rows.to_vec()).await? {
                 Ok(count) => {
                     self.progress.deleted += count;
                     self.sweeps
@@ -483,7 +446,6 @@ impl<'a> Sweep<'a> {
                 return None;
             }
         };
-        self.took = sent.elapsed();
         let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
         self.client.set_extra_slices(self.pace.extra_slices(Instant::now()));
         // A transaction that was held up by a failover says nothing about the load.

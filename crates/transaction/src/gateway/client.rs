@@ -79,11 +79,6 @@ impl Client {
         self.0.state().replication.route(partition).backup.map(|peer| peer.node)
     }
 
-    /// This shard's share of the node's free memory. Zero if the partition's backup is short of it.
-    pub fn memory_room_for(&self, partition: PartitionId) -> usize {
-        self.0.state().memory_room_for(partition)
-    }
-
     /// False if this node holds many events for the memory that it, or the partition's backup, has left.
     pub fn has_room_for_events(&self, partition: PartitionId) -> bool {
         self.0.state().has_room_for_events(partition)

@@ -50,6 +50,8 @@ pub enum Outcome {
 pub struct Report {
     pub outcome: Outcome,
     pub retries: u32,
+    /// What ended its first try, if there was another.
+    pub retried_for: Option<Failure>,
     pub reconnects: u32,
     /// Whether it had no need of the node that `--apart-from` names.
     pub apart: bool,
@@ -98,7 +100,7 @@ impl Client {
         let seed = self.rng.random();
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let (mut retries, mut reconnects, mut in_doubt) = (0, 0, false);
-        let mut apart = true;
+        let (mut apart, mut retried_for) = (true, None);
         let outcome = loop {
             let mut values = vec![0; self.workload.scripts[script].slot_count];
             values[..2].copy_from_slice(&[self.id as i64, clock as i64]);
@@ -126,12 +128,13 @@ impl Client {
                 break if in_doubt { Outcome::Unknown(failure) } else { Outcome::Refused(failure) };
             }
             retries += 1;
+            retried_for.get_or_insert(failure);
             if retries > EAGER_RETRIES {
                 let pause = self.rng.random_range(0..=retries.min(LONGEST_PAUSE_MS));
                 tokio::time::sleep(Duration::from_millis(pause.into())).await;
             }
         };
-        Report { outcome, retries, reconnects, apart }
+        Report { outcome, retries, retried_for, reconnects, apart }
     }
 
     /// Returns whether there was a connection to close.

@@ -303,6 +303,9 @@ impl Driver {
         }
         outcomes.retries += u64::from(report.retries);
         tally.reconnects += u64::from(report.reconnects);
+        if let Some(failure) = report.retried_for {
+            note(&mut tally.retried_for, format!("{}: {failure}", script.name));
+        }
         match report.outcome {
             Outcome::Acknowledged { summand, wrong } => {
                 outcomes.sum += summand;

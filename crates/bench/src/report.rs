@@ -107,6 +107,7 @@ pub fn finish(
 
     let Some(path) = path else { return Ok(()) };
     result["variables"] = json!(workload.constants);
+    result["retried_for"] = json!(tally.retried_for);
     result["kinds_ms"] = kinds.into();
     result["timeline"] = timeline(workload, record);
     std::fs::write(path, format!("{result}\n"))

@@ -114,6 +114,9 @@ pub struct Tally {
     pub mix_ended: Duration,
     /// The first few reasons for a failure.
     pub errors: Vec<String>,
+    /// The first few reasons for a retry.
+    #[serde(default)]
+    pub retried_for: Vec<String>,
     /// The first few wrong answers.
     pub wrong: Vec<String>,
 }
@@ -128,6 +131,7 @@ impl Tally {
             reconnects: 0,
             mix_ended: Duration::ZERO,
             errors: Vec::new(),
+            retried_for: Vec::new(),
             wrong: Vec::new(),
         }
     }
@@ -150,6 +154,7 @@ impl Tally {
         self.unsent += other.unsent;
         self.reconnects += other.reconnects;
         other.errors.into_iter().for_each(|error| note(&mut self.errors, error));
+        other.retried_for.into_iter().for_each(|why| note(&mut self.retried_for, why));
         other.wrong.into_iter().for_each(|answer| note(&mut self.wrong, answer));
     }
 

@@ -84,3 +84,41 @@ Their peak there was only 8,644 tx/s, so they ran at 4,322 for 1,800 s.
 | A node's rows | 32 to 36 MB from the second minute on |
 | Its resident memory | 151 to 160 MB after five minutes, and 158 to 167 at the end. That rise was not traced |
 | Disk, for all | 785 to 839 MB from the third minute on |
+
+## A schedule for sweeps
+
+Sweeps now [go by a schedule](bugs/expiry-fell-behind-its-writers.md). One cluster ran `kestrel-expiring:production+tls` flat out for 255 s with `-Dkeep=10`, and changed its rule twice. Its CPUs waited 13 s for the host. Each figure is of 15 s.
+
+| In this order | Thousands of tx/s | Thousands of rows deleted a second | Lag, s |
+|---|---|---|---|
+| Before any deletes | 203, 195 | | |
+| The schedule | 145, 143, 155, 158 | 278, 264, 225, 199 | 18 or 19 |
+| And the ledger's batches joined | 167, 154, 149, 149, 156 | 200, 216, 221, 228, 210 | 17 to 31 |
+| The old pace | 174, 157, 165, 144, 147 | 100, 172, 124, 203, 264 | 30 to 45 |
+
+Joining again gained nothing, and is gone. Then the two builds took turns, in `scripts/measure --nodes 4 --warmup 31 --seconds 30 -Dkeep=1 kestrel-expiring:production+tls`.
+Those are the first two periods with deletes, which remove what was written at the higher rate before them.
+
+| | tx/s | Rows deleted a second | Lag, s | Cross-shard p99, ms | The slowest report, s | Waited for the host, s |
+|---|---|---|---|---|---|---|
+| Before | 76,447; 169,709; 161,689 | 102,829; 181,986; 186,659 | 20; 35; 35 | 85; 43; 57 | 1.5; 1.2; 2.3 | 507; 13; 0.4 |
+| Now | 131,329; 170,624; 150,788 | 228,697; 253,540; 242,710 | 20; 19; 19 | 57; 65; 45 | 0.5; 0.6; 0.4 | 113; 0.3; 0.5 |
+| `kestrel` for 3 s, just before | 129,564; 327,671; 328,789 | | | 50; 20; 17 | | |
+
+**So expiry keeps up, but 0.52 and 0.46 of plain's rate still miss 0.55.** The slot ended at most 0.21 s behind. Without TLS or expiry, four runs of 5 s had 239,000 to 251,000 beside one of plain with 324,000, which is 0.74 to 0.77.
+
+**A wrong guess:** that an even pace would raise the rate, since one shard's burst holds up all. The cost is in the rows.
+
+| An expired row, on an otherwise idle cluster with no feed | A statement's, with a local index | The ledger's, with two global ones |
+|---|--:|--:|
+| Instructions without LTO, on one node with no backup, in 8 and 64 partitions | 26,800 | 49,300 |
+| Bytes written to all logs, on four nodes with 256 partitions | 95 | 172 |
+| Bytes and packets between nodes | 43, 0.04 | 381, 0.18 |
+| Two-phase commits | 1 in 256, for the trigger's total | 1 in 256, across most partitions |
+
+Deleting a child checks no foreign key, and the archive takes no event for it. The profile is flat: `memcpy` has a tenth of the instructions, and no other function much over a twentieth.
+Comparing short keys as integers took 460 instructions a row off the write set, and sizing a lone share at once took 1,000 off `split`. Neither was timed by itself.
+TLS's own functions took 6 µs of a payment's 211 on a crowded host, and `writev` one more. Expiry took about four times that.
+
+**Retries.** Only the long run had any, 124 of 41 million. Their cause is still not known. Starving a shard of the settlement row's node made flow control queue 2,400 attempts, but refuse none.
+`scripts/measure` now prints the reasons.

@@ -6,8 +6,7 @@
 //!
 //! So a sweep has a schedule: to delete as many rows as the last one found, at an even rate, within
 //! its period. The later it is, the more it *hurries*: it rests less, takes more partitions at once,
-//! and gets more of its thread. An even rate matters, since payments span shards: the whole cluster
-//! goes at the pace of whichever shard is sweeping hardest.
+//! and gets more of its thread.
 //!
 //! A backlog that no writer adds to is never hurried, and nor is a scan that finds little.
 
@@ -131,7 +130,7 @@ mod tests {
                 most = most.max(rows);
             }
             let mean = pace.expected as f64 * took.div_duration_f64(PERIOD);
-            assert!(now - pace.began < PERIOD && (most as f64) < 1.6 * mean, "{batches}");
+            assert!(now - pace.began < PERIOD && (most as f64) < 1.7 * mean, "{batches}");
         }
     }
 }

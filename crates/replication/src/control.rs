@@ -9,6 +9,7 @@ use crate::context::{Common, Context};
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::Aggregation;
+use crate::net::coalescing;
 use crate::net::direct;
 use crate::net::packet::encode;
 use crate::net::relay::Relays;
@@ -279,6 +280,7 @@ impl Control<'_> {
             self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
             self.cx.consider_path_probe(node);
         }
+        coalescing::tick(&mut self.cx);
         let beat = HEARTBEAT.as_micros() as u64;
         let hurried = busy || self.cx.detector.is_decision_near(now);
         // Shards that ticked together would all stand still, in a queue for the node's lock.

@@ -31,6 +31,8 @@ pub enum Scenario {
     Growth,
     /// Of three zones, two are cut apart. Then one is lost, then a machine, and both return
     Zones,
+    /// A zone is lost under twice the load that the rest can take without coalescing their packets
+    Overload,
 }
 
 impl Scenario {
@@ -42,6 +44,7 @@ impl Scenario {
             Scenario::PowerLoss => FaultKind::PowerLoss,
             Scenario::Growth => return growth(seed),
             Scenario::Zones => return zones(seed),
+            Scenario::Overload => return overload(seed),
         };
         let mut experiment = Experiment {
             rate: Some(6600),
@@ -78,6 +81,7 @@ impl Scenario {
                 missed.extend(late_recovery(&report, FAULT.end));
             }
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
+            Scenario::Overload => missed.extend(low_goodput(&report)),
             Scenario::Growth => missed.extend(slow_growth(&report)),
             Scenario::PowerLoss => missed.extend(long_wait(&report, Duration::from_millis(300))),
             Scenario::Zones => missed.extend(long_wait(&report, Duration::from_secs(1))),
@@ -124,6 +128,30 @@ fn zones(seed: u64) -> Experiment {
     };
     experiment.choice.riders = Some(20_000);
     experiment
+}
+
+fn overload(seed: u64) -> Experiment {
+    let mut experiment = Experiment {
+        nodes: 33,
+        zones: NonZero::new(3),
+        rate: Some(80_000),
+        seconds: 2,
+        clients: 600,
+        timeout_ms: 1500,
+        avoid: (2..33).step_by(3).collect(),
+        faults: vec!["power-loss@0-2:zone-2".parse().expect("it is well formed")],
+        seed,
+        ..Experiment::default()
+    };
+    experiment.choice.variant = Some("production".into());
+    experiment.choice.riders = Some(33_000);
+    experiment
+}
+
+fn low_goodput(report: &Report) -> Option<String> {
+    let (served, offered) = (report.throughput(report.measured()), report.experiment.rate());
+    (served < 0.85 * f64::from(offered))
+        .then(|| format!("{served:.0} of {offered} a second were served"))
 }
 
 fn long_wait(report: &Report, limit: Duration) -> Option<String> {

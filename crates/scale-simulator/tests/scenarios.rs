@@ -29,6 +29,11 @@ fn a_silent_machine_costs_three_tenths_of_a_second_at_most() {
 }
 
 #[test]
+fn an_overloaded_cluster_that_loses_a_zone_does_not_collapse() {
+    assert_within_limits(Scenario::Overload);
+}
+
+#[test]
 fn payments_go_on_through_a_cut_between_zones_the_loss_of_one_and_then_of_a_machine() {
     assert_within_limits(Scenario::Zones);
 }

@@ -486,7 +486,9 @@ impl Node {
         if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
-            state.flow_control.borrow_mut().expire(2 * commit_time(&state.replication), now);
+            let (limit, is_large) =
+                (2 * commit_time(&state.replication), state.replication.is_large());
+            state.flow_control.borrow_mut().expire(limit, is_large, now);
             state.settle_shares();
             state.poll_requests(None);
             state.poll_attempts(None);

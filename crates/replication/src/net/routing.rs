@@ -197,9 +197,8 @@ impl Replication {
         self.node().common.detector.health(node) == Some(Health::Degraded)
     }
 
-    /// Whether a partition's primary is still heard from, with no sign that anything was lost.
-    pub fn is_audible(&self, partition: PartitionId) -> bool {
-        let node = self.primary_peer(partition).node;
+    /// Whether a node is still heard from, with no sign that anything was lost.
+    pub fn is_audible(&self, node: NodeId) -> bool {
         self.local.heard.get(&node).is_some_and(|&(.., at)| self.local.now - at < 2 * HEARTBEAT)
             && !self.routing.suspects_loss(&self.local, node)
     }

@@ -163,7 +163,12 @@ impl State {
             let queued = (now - participant.heard_at)
                 .saturating_sub(Duration::from_micros(done.micros.into()));
             let is_late = queued > queueing_threshold(&self.replication);
-            self.flow_control.borrow_mut().on_reply(partition, attempt.age, is_late, now);
+            self.flow_control.borrow_mut().on_reply(
+                partition,
+                attempt.age,
+                is_late.then_some(queued),
+                now,
+            );
         }
         if matches!(done.report, Report::Speculative(_)) {
             self.forecast.note_speculation(partition, now);

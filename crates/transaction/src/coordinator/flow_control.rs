@@ -8,7 +8,8 @@
 //! A transaction that finds the window full gives up its locks and waits here, oldest first. If too
 //! many have waited too long, newcomers are refused. A new primary starts with a window too, since
 //! all that its failover has held up comes at once. Among hundreds of nodes every partition does:
-//! they could send it seconds of work before its first reply was late.
+//! they could send it seconds of work before its first reply was late. Nor may their
+//! windows leak while its queue is long; see `journal/metastable-overload.md`.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -28,6 +29,10 @@ const LEAST_WINDOW: usize = 16;
 /// What all nodes together may have in flight to a partition at first, if that is less.
 const ALL_FIRST_WINDOWS: usize = 2048;
 const LONG_QUEUE: usize = 128;
+/// Work is taken to be queued for this many times as long as the last reply was, since queues grow.
+const DELAY_MARGIN: u32 = 3;
+/// Clients retry a refusal at once, and a large cluster has enough of them to be swamped by that.
+const REFUSAL_PAUSE: Duration = TIDY.saturating_mul(2);
 
 fn first_window(callers: usize) -> usize {
     (ALL_FIRST_WINDOWS / callers.max(1)).clamp(1, LEAST_WINDOW)
@@ -41,6 +46,8 @@ struct Flow {
     /// Since when every reply has been late, and how many those are.
     streak: Option<(Time, u32)>,
     late_at: Time,
+    /// For how long the last reply had queued, if it was late.
+    delay: Duration,
     window: Option<usize>,
     resized_at: Time,
     needed_at: Time,
@@ -49,6 +56,22 @@ struct Flow {
 }
 
 impl Flow {
+    /// For how long work that is not yet answered may well be only queued.
+    fn queueing_time(&self, now: Time) -> Duration {
+        match now - self.late_at < FAILOVER {
+            true => (DELAY_MARGIN * self.delay).min(FAILOVER),
+            false => Duration::ZERO,
+        }
+    }
+
+    fn has_room(&mut self, callers: usize, now: Time) -> bool {
+        let has_room = self.window.is_none_or(|window| {
+            self.waiting.is_empty() && self.in_flight.len() < window.max(first_window(callers))
+        });
+        self.needed_at = if has_room { self.needed_at } else { now };
+        has_room
+    }
+
     fn admit_waiters(&mut self, now: Time) {
         while self.window.is_none_or(|window| self.in_flight.len() < window)
             && let Some((age, (_, waker))) = self.waiting.pop_first()
@@ -66,20 +89,27 @@ impl Flow {
 }
 
 impl FlowControl {
-    /// Whether an attempt may send a partition its first work.
+    /// Whether an attempt may send a partition its first work. If so, it takes a place in the window.
     pub fn admits(&mut self, partition: PartitionId, callers: usize, age: Age, now: Time) -> bool {
         if callers * LEAST_WINDOW > ALL_FIRST_WINDOWS {
             self.0.entry(partition).or_default().window.get_or_insert(first_window(callers));
         }
         let Some(flow) = self.0.get_mut(&partition) else { return true };
-        let Some(window) = flow.window else { return true };
-        let window = window.max(first_window(callers));
-        let has_room = flow.waiting.is_empty() && flow.in_flight.len() < window;
-        match has_room {
-            true => flow.in_flight.push((age, now)),
-            false => flow.needed_at = now,
+        let has_room = flow.has_room(callers, now);
+        if has_room && flow.window.is_some() {
+            flow.in_flight.push((age, now));
         }
         has_room
+    }
+
+    /// The same, but it takes no place.
+    pub fn has_room(&mut self, partition: PartitionId, callers: usize, now: Time) -> bool {
+        self.0.get_mut(&partition).is_none_or(|flow| flow.has_room(callers, now))
+    }
+
+    /// Whether work that was sent then is most likely still in the partition's queue.
+    pub fn is_queued(&self, partition: PartitionId, sent_at: Time, now: Time) -> bool {
+        self.0.get(&partition).is_some_and(|flow| now - sent_at < flow.queueing_time(now))
     }
 
     pub fn start_slowly(&mut self, partition: PartitionId, callers: usize, now: Time) {
@@ -87,7 +117,15 @@ impl FlowControl {
         (flow.window, flow.needed_at) = (Some(first_window(callers)), now);
     }
 
-    pub fn on_reply(&mut self, partition: PartitionId, age: Age, is_late: bool, now: Time) {
+    /// A reply that is late has a `delay`.
+    pub fn on_reply(
+        &mut self,
+        partition: PartitionId,
+        age: Age,
+        delay: Option<Duration>,
+        now: Time,
+    ) {
+        let is_late = delay.is_some();
         let flow = match is_late {
             true => Some(self.0.entry(partition).or_default()),
             false => self.0.get_mut(&partition),
@@ -96,6 +134,7 @@ impl FlowControl {
         let (since, count) = flow.streak.unwrap_or((now, 0));
         flow.streak = is_late.then_some((since, count + 1));
         flow.late_at = if is_late { now } else { flow.late_at };
+        flow.delay = delay.unwrap_or_default();
         if is_late && count >= LATE_REPLIES && now - since >= POLL {
             flow.window =
                 Some(flow.window.map_or(LEAST_WINDOW, |it| (it * 2 / 3).max(it.min(LEAST_WINDOW))));
@@ -108,8 +147,9 @@ impl FlowControl {
     }
 
     /// Work that has gone unanswered for long is waiting for something else than its node.
-    pub fn expire(&mut self, limit: Duration, now: Time) {
+    pub fn expire(&mut self, limit: Duration, is_large: bool, now: Time) {
         self.0.retain(|_, flow| {
+            let limit = limit + if is_large { flow.queueing_time(now) } else { Duration::ZERO };
             flow.in_flight.retain(|&(_, since)| now - since < limit);
             flow.admit_waiters(now);
             !flow.waiting.is_empty()
@@ -137,11 +177,17 @@ impl Shared {
             }
             (!flow.waiting.contains_key(&age)).then_some(true)
         });
-        admitted.await.unwrap_or_else(|| {
+        let is_large = self.state().replication.is_large();
+        let is_admitted = admitted.await.unwrap_or_else(|| {
             let state = self.state();
             let flows = &mut state.flow_control.borrow_mut().0;
             flows.entry(partition).and_modify(|flow| _ = flow.waiting.remove(&age));
-            true
-        })
+            let is_swamped = |it: &Flow| state.now() - it.late_at < TIDY + it.delay;
+            !(is_large && flows.get(&partition).is_some_and(is_swamped))
+        });
+        if is_large && !is_admitted {
+            self.sleep(REFUSAL_PAUSE).await;
+        }
+        is_admitted
     }
 }

@@ -111,6 +111,18 @@ impl Participants {
         self.unanswered
     }
 
+    /// Fails if flow control would hold back the first work of any, so that the others are spared theirs.
+    pub(super) fn check_windows(&self, node: &Replication) -> Result<(), Abort> {
+        let Some(mut flow_control) = self.flow_control.as_ref().map(|it| it.borrow_mut()) else {
+            return Ok(());
+        };
+        let full = self.iter().find(|&(&partition, it)| {
+            it.steps == 0
+                && !flow_control.has_room(partition, callers_for(&it.unsent, node), node.now())
+        });
+        full.map_or(Ok(()), |(&partition, _)| Err(Abort::Overloaded(partition)))
+    }
+
     pub fn are_ending(&self) -> bool {
         self.are_ending
     }
@@ -194,6 +206,11 @@ impl Participant {
         Participant { steps, answered: steps, unsent, ..Participant::default() }
     }
 
+    /// When its latest work was sent, unless that has been asked after.
+    pub fn unasked_since(&self) -> Option<Time> {
+        (self.questions == 0).then_some(self.heard_at)
+    }
+
     pub fn is_awaited(&self) -> bool {
         self.answered < self.steps
     }
@@ -210,6 +227,11 @@ impl Participant {
             None => tell(node, partition, message),
         }
     }
+}
+
+/// How many nodes may be sending such work to the same partition. A share's holder has few callers.
+fn callers_for(ops: &Ops, node: &Replication) -> usize {
+    if matches!(ops.first(), Some(Op::InShare(_))) { 1 } else { node.node_count() }
 }
 
 impl Attempt {
@@ -288,9 +310,7 @@ impl Attempt {
             None => finish,
         };
         let omits_read_set = participant.omits_read_set && participant.is_ready;
-        // A share's holder has few callers.
-        let is_in_share = matches!(ops.first(), Some(Op::InShare(_)));
-        let callers = if is_in_share { 1 } else { node.node_count() };
+        let callers = callers_for(&ops, node);
         let work =
             Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set };
         let flow_control = flow_control.as_ref().filter(|_| step == 0);

@@ -4,11 +4,21 @@
 use std::time::Duration;
 
 use shardline_replication::timeouts::SUSPICION;
-use shardline_replication::{PartitionId, Replication, Time};
+use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
 use crate::timeouts::{FAILOVER, POLL};
 
 const LONGEST_BACKOFF: Duration = POLL.saturating_mul(5);
+
+/// Whether a late node of a large cluster seems only to be busy. If hundreds asked after it, their
+/// questions would keep it so.
+pub(crate) fn is_only_busy(replication: &Replication, node: NodeId) -> bool {
+    replication.is_large() && replication.is_audible(node)
+}
+
+pub(crate) fn is_primary_busy(replication: &Replication, partition: PartitionId) -> bool {
+    is_only_busy(replication, replication.primary_peer(partition).node)
+}
 
 #[derive(Default)]
 pub(crate) struct Poller {
@@ -24,10 +34,7 @@ impl Poller {
         let now = replication.now();
         let began_at = *self.began_at.get_or_insert(now);
         let is_suspect = replication.may_have_lost_messages(partition);
-        // If hundreds asked after a node that is only busy, their questions would keep it so.
-        let is_spared = replication.is_large()
-            && now - began_at < SUSPICION
-            && replication.is_audible(partition);
+        let is_spared = now - began_at < SUSPICION && is_primary_busy(replication, partition);
         let is_early =
             is_spared || !is_suspect && now - began_at + POLL < replication.retry_delay();
         let silence = now - self.asked_at.max(began_at);
@@ -42,6 +49,23 @@ impl Poller {
         };
         if asks {
             self.asked_at = now;
+        }
+        asks
+    }
+
+    /// The same, for a caller that needs no prompt answer to go on waiting. It backs off exponentially
+    /// from a busy node.
+    pub fn should_ask_seldom(
+        &mut self,
+        replication: &mut Replication,
+        partition: PartitionId,
+    ) -> bool {
+        let (now, asked_at) = (replication.now(), self.asked_at);
+        let backoff = ((now - self.began_at.unwrap_or(now)) / 2).min(FAILOVER);
+        let asks = self.should_ask(replication, partition);
+        if now - asked_at < backoff && is_primary_busy(replication, partition) {
+            self.asked_at = asked_at;
+            return false;
         }
         asks
     }

@@ -13,7 +13,7 @@ use shardline_replication::{ClusterVersion, PartitionId, Peer, Replication, Time
 
 use super::rpc::Rpcs;
 use super::sightings::Sightings;
-use crate::coordinator::poller::Poller;
+use crate::coordinator::poller::{Poller, is_primary_busy};
 use crate::coordinator::retry::Casualties;
 use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
@@ -117,7 +117,8 @@ impl Pending {
         if !std::mem::replace(&mut self.is_slow, true) {
             self.waker.iter().for_each(Waker::wake_by_ref);
         }
-        let asks = self.poller.should_ask(replication, partition) || self.request.canceled;
+        let asks = self.poller.should_ask_seldom(replication, partition)
+            || self.request.canceled && !is_primary_busy(replication, partition);
         if self.tries_out == 0 && self.request.canceled {
             self.finish(Err(match self.is_poison {
                 true => Failure::Poison { partition },

@@ -212,6 +212,15 @@ impl State {
                     && attempt.make_rare().probes.admit(other, now);
                 attempt.awaited().take_while(|_| is_due).collect()
             }
+            // The probes of all who wait behind queued work would swamp its node. They are repeated.
+            Phase::Running if attempt.tries.is_some() && self.replication.is_large() => {
+                let flow_control = self.flow_control.borrow();
+                let may_wait = |it: &PartitionId| {
+                    let sent_at = attempt.participants[it].unasked_since();
+                    !sent_at.is_some_and(|at| flow_control.is_queued(*it, at, now))
+                };
+                attempt.awaited().filter(may_wait).collect()
+            }
             Phase::Running => attempt.awaited().collect(),
             Phase::Delegated(agent) => vec![agent],
             Phase::Idle | Phase::Aborted(_) => return,

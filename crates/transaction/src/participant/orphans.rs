@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
+use shardline_replication::timeouts::SUSPICION;
 use shardline_replication::{Replication, Time};
 
 use super::branch::Branch;
 use super::primary::Primary;
-use crate::coordinator::poller::Poller;
+use crate::coordinator::poller::{Poller, is_only_busy};
 use crate::message::{Message, ToCoordinator, ToPrimary};
 use crate::state::tell;
 use crate::timeouts::{FAILOVER, POLL, TIDY, fan_out};
@@ -67,22 +68,23 @@ impl Primary {
             match (branch.prepared_for(), branch.sender) {
                 (Some(decider), _) if is_due => {
                     branch.watch.poll_at = now + POLL;
-                    if branch.watch.poller.should_ask(replication, decider) {
+                    if branch.watch.poller.should_ask_seldom(replication, decider) {
                         let question = ToPrimary::Ask { attempt, participant: self.partition };
                         tell(replication, decider, question);
                     }
                 }
                 (None, Some(sender)) if is_idle() => {
+                    let is_busy = is_only_busy(replication, sender.peer.node);
                     if replication.is_failed(sender.peer, branch.since)
                         || is_contended && replication.is_unreachable(sender.peer.node)
                     {
                         orphans.push(attempt);
-                    } else if is_due {
+                    } else if is_due && (!is_busy || waited >= SUSPICION) {
                         branch.watch.poll_at = now + waited.min(FAILOVER);
                         let question = ToCoordinator::IsRunning;
                         replication
                             .send(sender, &Message::About(attempt, self.partition, question));
-                    } else if is_contended {
+                    } else if is_contended && !is_busy {
                         // Word of its end may have been lost, and others are paying for that.
                         branch.watch.poll_at = branch.watch.poll_at.min(now + POLL);
                     }

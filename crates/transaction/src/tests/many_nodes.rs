@@ -1,6 +1,9 @@
 //! What is done differently in a cluster of more than [`FEW_NODES`].
 
+use shardline_replication::timeouts::SUSPICION;
+
 use super::cluster::{Cluster, Pending, Reply, millis, put};
+use super::overload::reply_late;
 use crate::PartitionId;
 use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TICK};
 
@@ -38,6 +41,18 @@ fn a_deadlock_is_found_though_all_that_its_waiters_first_sent_is_lost() {
     assert_eq!(cluster.count("abort_by_deadlock"), 0);
     cluster.until(FAILOVER / 2, |it| it.count("abort_by_deadlock") > 0);
     all.into_iter().for_each(|it| _ = cluster.wait(FAILOVER, it).unwrap());
+}
+
+#[test]
+fn probes_spare_work_that_seems_to_be_queued_until_it_is_asked_after() {
+    let (mut cluster, all) = start_deadlock();
+    let began = cluster.now;
+    cluster.until(SUSPICION + 6 * POLL, |it| {
+        (1..=3).for_each(|here| reply_late(it, PartitionId(here % 3 + 1), PartitionId(here)));
+        it.count("abort_by_deadlock") > 0
+    });
+    assert!(cluster.now - began >= SUSPICION);
+    all.into_iter().for_each(|it| _ = cluster.wait(2 * FAILOVER, it).unwrap());
 }
 
 #[test]

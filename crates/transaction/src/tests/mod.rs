@@ -15,6 +15,7 @@ mod idle_readers;
 mod key_locks;
 mod many_nodes;
 mod moves;
+mod overload;
 mod requests;
 mod splits;
 mod tickets;

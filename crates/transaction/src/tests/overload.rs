@@ -1,0 +1,105 @@
+//! In a large cluster, being late must not make more work.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::cluster::{Cluster, Job, millis, put};
+use crate::coordinator::poller::Poller;
+use crate::ids::Age;
+use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TIDY};
+use crate::{Abort, Failure, PartitionId};
+
+const NODES: usize = FEW_NODES + 4;
+const HOME: PartitionId = PartitionId(1);
+const HOT: PartitionId = PartitionId(2);
+
+fn start() -> Cluster {
+    let mut cluster = Cluster::of_size(NODES, NODES as u32);
+    cluster.run(FAILOVER);
+    cluster
+}
+
+/// Has a partition's node take a reply from another that had queued for a second.
+pub(super) fn reply_late(cluster: &Cluster, from: PartitionId, to: PartitionId) {
+    let (client, nobody) = (cluster.client(cluster.primary_of(to)), Age { micros: 0, tie: 0 });
+    let flow_control = client.0.state().flow_control.clone();
+    flow_control.borrow_mut().on_reply(from, nobody, Some(FAILOVER), cluster.now);
+}
+
+/// Fills the window from [`HOME`] to [`HOT`] with work that is never answered.
+fn fill_window(cluster: &Cluster) {
+    let flow_control = cluster.client(cluster.primary_of(HOME)).0.state().flow_control.clone();
+    let (mut flow_control, age) = (flow_control.borrow_mut(), Age { micros: 1, tie: 0 });
+    flow_control.start_slowly(HOT, NODES, cluster.now);
+    while flow_control.admits(HOT, NODES, age, cluster.now) {}
+}
+
+/// A payment to [`HOT`] and another partition, and how often that other has run its part.
+fn payment(cluster: &Cluster) -> (Job, Rc<Cell<u32>>) {
+    let (credit, runs) = (cluster.putter(b"account", b""), Rc::new(Cell::new(0)));
+    let counted = runs.clone();
+    let entry = cluster.job(async move |txn| {
+        counted.update(|it| it + 1);
+        put(txn, b"entry", b"").await.map(|()| Vec::new())
+    });
+    let job = cluster.job(async move |txn| {
+        txn.defer(HOT, credit.clone());
+        txn.defer(PartitionId(3), entry.clone());
+        Ok(Vec::new())
+    });
+    (job, runs)
+}
+
+#[test]
+fn a_payment_that_must_wait_for_one_partition_costs_the_others_nothing() {
+    let mut cluster = start();
+    let (job, runs) = payment(&cluster);
+    fill_window(&cluster);
+    cluster.transact(HOME, job);
+    assert_eq!((cluster.count("abort_by_overload"), runs.get()), (1, 1));
+}
+
+#[test]
+fn a_window_does_not_leak_while_its_partition_has_a_queue() {
+    let mut cluster = start();
+    let (job, began) = (payment(&cluster).0, cluster.now);
+    fill_window(&cluster);
+    let pending = cluster.submit(HOME, job);
+    cluster.until(2 * FAILOVER, |it| {
+        reply_late(it, HOT, HOME);
+        pending.is_done()
+    });
+    assert_eq!(cluster.wait(POLL, pending), Err(Failure::Aborted(Abort::Overloaded(HOT))));
+    assert!(cluster.now - began > FAILOVER + TIDY, "a refusal is paced");
+    cluster.transact(HOME, payment(&cluster).0);
+}
+
+#[test]
+fn a_node_that_is_heard_from_is_asked_ever_less_often() {
+    let (mut cluster, mut poller) = (start(), Poller::default());
+    let mut asks = || {
+        cluster.submit(HOT, cluster.putter(b"row", b""));
+        cluster.run(POLL);
+        poller.should_ask_seldom(&mut cluster.client(0).0.state().replication, HOT)
+    };
+    let each_second = [(); 4].map(|()| (0..25).filter(|_| asks()).count());
+    assert_eq!(each_second, [2, 1, 1, 1]);
+}
+
+#[test]
+fn a_node_sends_less_often_for_as_long_as_all_its_pongs_are_late() {
+    let (mut cluster, sender) = (start(), NODES - 1);
+    let steps_with_packets = |cluster: &mut Cluster| {
+        cluster.run(millis(300));
+        let sends = |_: &u32| {
+            cluster.spawn(cluster.client(sender).submit(HOT, cluster.putter(b"row", b"")));
+            cluster.step();
+            cluster.bytes_in_flight(sender) > 0
+        };
+        (0..100).filter(sends).count()
+    };
+    cluster.slow = (0..sender).map(|rank| (rank, sender)).collect();
+    assert!((6..34).contains(&steps_with_packets(&mut cluster)));
+    cluster.slow.clear();
+    assert_eq!(steps_with_packets(&mut cluster), 100);
+}

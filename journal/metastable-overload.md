@@ -1,0 +1,53 @@
+# Why an overloaded cluster collapsed
+
+**The problem.** On [200 machines](a-real-schema-on-separate-machines.md) the rate fell by a quarter each second after a zone's loss, and never came back. [Two simulated seeds of eight](swamped-nodes.md) collapsed too.
+
+## Smaller reproductions
+
+Each takes a few CPU-minutes. All are `run --variant production --no-drain --clients 600 --timeout-ms 1500`, with 1,000 riders a node and no client in a lost zone.
+
+| | Further options |
+|---|---|
+| *Zone* | `--nodes 48 --zones 3 --archive --seconds 4 --seed 2 --fault power-loss@0.2-4:zone-2 --rate 130000` |
+| *Small* | `--nodes 33 --zones 3 --seconds 3 --fault power-loss@0-3:zone-2 --rate 80000` |
+| *Hot row* | `--nodes 48 --seconds 4 --rate 75000`, `--without` all but fares, group fares and the side scripts |
+
+With the usual 192 clients a machine and 62,000 a second, 48 nodes did not collapse. It takes as many clients in all as 200 machines have.
+
+In *zone*, the median tunnel was at 70% while two or three were at 115%, with queues of 0.4 s. All clients ended up waiting for those. Their commonest messages were polls, the ReadIndexes that answer polls, and deadlock probes; no payment's was among the first twelve.
+
+## What each change gains
+
+Commits in each second, in thousands. Every row is one run of one seed.
+
+| Run | Changes | | | | |
+|---|---|--:|--:|--:|--:|
+| *Zone*, of 130 | None | 59 | 58 | 32 | 18 |
+| | Windows, probes, and an earlier form of the questions | 62 | 71 | 57 | 41 |
+| | **Coalescing alone** | 84 | 124 | 126 | 114 |
+| | Both, and no direct votes | 87 | 130 | 129 | 116 |
+| *Small*, of 80 | None | 40 | 35 | 40 | |
+| | All | 74 | 81 | 80 | |
+| *Hot row*, of 75 | None | 29 | 39 | 24 | 13 |
+| | Coalescing, questions, no direct votes | 34 | 59 | 49 | 49 |
+| | Also windows and probes | 46 | 56 | 56 | 54 |
+
+In the last row the hot row's thread is at 97%, so that is its capacity. All changes apply only beyond 32 nodes, and none adds a message.
+
+- **Coalescing** ([`coalescing.rs`](../crates/replication/src/net/coalescing.rs)). A node whose median pong is over 8 ms late sends only once in a third of that delay, and at least every 15 ms.
+  A transaction then takes 3.5 packets, for 7 in a healthy cluster and 16 in the collapse. So a queue now raises the node's capacity.
+- **Questions.** Gateways and prepared branches ask a node that they still hear after half of the time that they have waited, up to 1 s. An unprepared branch that held others up asked every 40 ms, as did a canceled request; both now back off.
+- **Windows.** A place in a window lapsed after about 70 ms, so a window limited nothing once the queue was longer. It now lasts for three times the last reply's delay as well.
+  One that had waited a second for a place was let through, and is now refused if replies are still late. A payment that found one window full had already prepared in its other partitions; it now looks first.
+  A refusal takes 0.2 s, since clients retry at once. Together those halved the clients' retries.
+- **Probes** do not follow a whole transaction's work while that is probably still queued, until it is first asked after. That takes the place of [the patch's](patches/shares-at-scale.patch) new message. With the windows, probes fell from 50,000 a second to 36,000.
+- **Direct votes** were a fifth of a saturated node's messages. They are meant for a light load, which a shard that commits little seems to have. They now stop at 500 operations a second, not 3,000. Their own effect was not measured.
+
+## Wrong guesses, and what was left
+
+- **We expected the cure to be less work for waiting.** That only slowed the fall, as the second row shows. A node at 105% collects every client sooner or later, however politely they wait.
+- The first form of the probes' rule went by when the partition was last heard from. Each "still working" renewed that, so a deadlock beside a standing queue was never found. Its test showed that. The table's runs had that form.
+- Repeating probes only every 320 ms was in the second and fourth rows. It was dropped, since it delays real deadlocks and the runs without it held.
+- `shardline bench` is unchanged. Its default timeout is 5 s; the 1.5 s on the real machines was our own choice. It does retry a refusal within milliseconds, as most programs do, so the server paces those. The simulator's clients are as impatient as before.
+- A read of the hot row at a cut still asks after each pending writer, up to 33,000 times a second in *hot row*.
+- The simulator's tunnels queue and never drop, and it has no admission queues or logins. **None of this has run on real machines.**

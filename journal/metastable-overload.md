@@ -43,6 +43,18 @@ In the last row the hot row's thread is at 97%, so that is its capacity. All cha
 - **Probes** do not follow a whole transaction's work while that is probably still queued, until it is first asked after. That takes the place of [the patch's](patches/shares-at-scale.patch) new message. With the windows, probes fell from 50,000 a second to 36,000.
 - **Direct votes** were a fifth of a saturated node's messages. They are meant for a light load, which a shard that commits little seems to have. They now stop at 500 operations a second, not 3,000. Their own effect was not measured.
 
+## 200 nodes
+
+[The same command](swamped-nodes.md#eight-seeds-the-target-is-missed) as before, for 4 s, on the two seeds that had collapsed. None failed a payment, and the books were right.
+
+| Seed | Changes | Commits a second | Cross-shard p99, ms | Longest, s |
+|--:|---|--:|--:|--:|
+| 5 | As in the fourth row, but with direct votes | 218,500 | 614 | 1.5 |
+| 8 | As in the fourth row | 219,900 | 555 | 1.4 |
+| 8 | None | 220,200 | 825 | 1.9 |
+
+Other commits had changed the draws, and seed 8 now held without any of this, though its hot node was failed over for being slow. So these prove less than the smaller runs.
+
 ## Wrong guesses, and what was left
 
 - **We expected the cure to be less work for waiting.** That only slowed the fall, as the second row shows. A node at 105% collects every client sooner or later, however politely they wait.

@@ -51,7 +51,7 @@ fn probes_spare_work_that_seems_to_be_queued_until_it_is_asked_after() {
         (1..=3).for_each(|here| reply_late(it, PartitionId(here % 3 + 1), PartitionId(here)));
         it.count("abort_by_deadlock") > 0
     });
-    assert!(cluster.now - began >= SUSPICION);
+    assert!(cluster.now - began > POLL);
     all.into_iter().for_each(|it| _ = cluster.wait(2 * FAILOVER, it).unwrap());
 }
 

@@ -167,6 +167,16 @@ impl Escrow {
         Some(self)
     }
 
+    /// Its own copies of parts of its write's assignments and guards.
+    pub(super) fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        fn amounts(sum: &mut Sum) -> impl Iterator<Item = &mut Expr> {
+            sum.steps.iter_mut().map(|(_, amount)| amount)
+        }
+        let Escrow { additions, limits, premises, pinned: _ } = self;
+        let limits = limits.iter_mut().flat_map(|it| amounts(&mut it.sum).chain([&mut it.bound]));
+        additions.iter_mut().flat_map(amounts).chain(limits).chain(premises)
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         self.additions.iter().map(|sum| sum.column)
     }

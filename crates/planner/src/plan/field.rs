@@ -77,6 +77,11 @@ impl Plan {
         };
         self.visit_plans_mut(&mut |plan| {
             plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut lift));
+            if let Operator::Write(write) = &mut plan.operator
+                && let Some(escrow) = &mut write.escrow
+            {
+                escrow.exprs_mut().for_each(|expr| expr.visit_mut(&mut lift));
+            }
         });
         lifted
     }

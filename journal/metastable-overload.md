@@ -55,6 +55,16 @@ In the last row the hot row's thread is at 97%, so that is its capacity. All cha
 
 Other commits had changed the draws, and seed 8 now held without any of this, though its hot node was failed over for being slow. So these prove less than the smaller runs.
 
+The target is ten seeds of 5 s. These had ended when this was written, with no payment failed and the books right. They had all the changes, with the first form of the probes' rule.
+
+| Seed | Commits a second from the loss on | Cross-shard p99, ms | Longest, s |
+|--:|--:|--:|--:|
+| 1 | 219,700 | 587 | 1.6 |
+| 2 | 219,700 | 878 | 2.2 |
+| 3 | 218,700 | 549 | 1.4 |
+| 4 | 219,600 | 656 | 2.3 |
+| 5 | 219,500 | 544 | 1.4 |
+
 ## Wrong guesses, and what was left
 
 - **We expected the cure to be less work for waiting.** That only slowed the fall, as the second row shows. A node at 105% collects every client sooner or later, however politely they wait.

@@ -51,7 +51,7 @@ Both rows here are seed 1, with 200,000 riders, a ramp of 1 s, and the hot row's
 
 ### Eight seeds: the target is missed
 
-The target was ten seeds with no payment failed. Each took 16 to 25 minutes on a crowded host, so eight were run. The load starts at once, and the zone loses power after 1 s, before the start's backlog has gone.
+[The collapse has since been traced](metastable-overload.md). The target was ten seeds with no payment failed. Each took 16 to 25 minutes on a crowded host, so eight were run. The load starts at once, and the zone loses power after 1 s, before the start's backlog has gone.
 With `Z` the seed modulo 3 (seeds 4 to 8 have `--seconds 4` and `@1-2.5`):
 
     run --nodes 200 --zones 3 --variant production --archive --riders 200000 --seconds 5 --seed $SEED \

@@ -1,5 +1,7 @@
 //! Which counters are shared out, as their owners say and as coordinators remember.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication, Time};
@@ -10,7 +12,7 @@ use crate::locks::LockMode;
 use crate::message::Op;
 use crate::participant::branch::Branch;
 use crate::participant::primary::Primary;
-use crate::timeouts::{FAILOVER, GIVE_UP};
+use crate::timeouts::{FAILOVER, GIVE_UP, TIDY};
 use crate::{Catalog, Engine, PartitionMap};
 
 const MOST_SHARES: u32 = 32;
@@ -66,32 +68,45 @@ impl Branch {
     }
 }
 
-/// By owner, each with when it lapses. None while they are declined.
 #[derive(Default)]
-pub(crate) struct Offers(FxHashMap<PartitionId, (Option<Offer>, Time)>);
+pub(crate) struct Offers {
+    /// By owner, each with when it lapses.
+    accepted: FxHashMap<PartitionId, (Offer, Time)>,
+    /// For how long each owner's were last declined, and until when.
+    declined: FxHashMap<PartitionId, (Duration, Time)>,
+}
 
 impl Offers {
     pub fn accept(&mut self, offer: Offer, now: Time) {
-        if self.0.get(&offer.owner).is_none_or(|(known, until)| known.is_some() || *until < now) {
-            self.0.insert(offer.owner, (Some(offer), now + FAILOVER));
+        if self.declined.get(&offer.owner).is_none_or(|&(_, until)| until < now) {
+            self.accepted.insert(offer.owner, (offer, now + FAILOVER));
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.accepted.is_empty()
     }
 
-    /// After a job that a share could not serve. Others like it would fail as well.
+    /// After a job that a share could not serve. Others like it may fail as well, or the owner may only
+    /// have been too busy to renew the share, and then needs shares most. So the backoff is exponential.
     pub fn decline(&mut self, owner: PartitionId, now: Time) {
-        self.0.insert(owner, (None, now + GIVE_UP));
+        self.accepted.remove(&owner);
+        self.declined.retain(|_, (_, until)| now < *until + FAILOVER);
+        let pause = match self.declined.get(&owner) {
+            None => TIDY,
+            // The job was sent before that.
+            Some(&(_, until)) if now <= until => return,
+            Some(&(pause, _)) => GIVE_UP.min(2 * pause),
+        };
+        self.declined.insert(owner, (pause, now + pause));
     }
 
     /// Hands an attempt's deferred jobs to shares, where they are all that it has for the owner.
     /// Nothing more may be sent there afterwards.
     pub fn redirect(&mut self, attempt: &mut Attempt, replication: &mut Replication) {
         let now = replication.now();
-        self.0.retain(|_, (_, until)| now <= *until);
-        for Offer { owner, key, hash, shares } in self.0.values().filter_map(|it| it.0.as_ref()) {
+        self.accepted.retain(|_, (_, until)| now <= *until);
+        for (Offer { owner, key, hash, shares }, _) in self.accepted.values() {
             let Some(participant) = attempt.participants.get(owner) else { continue };
             // A node keeps to one share, so that its messages go together.
             let rank = replication.me().node.0.wrapping_add(replication.shard().0.into())
@@ -108,7 +123,7 @@ impl Offers {
             if participant.steps == 0
                 && participant.only_hash == Some(*hash)
                 && ![Some(*owner), attempt.coordinator].contains(&Some(holder))
-                && !self.0.contains_key(&holder)
+                && !self.accepted.contains_key(&holder)
                 && !replication.is_primary_unreachable(holder)
                 && let Some(jobs) = jobs.collect()
             {
@@ -159,5 +174,38 @@ impl Primary {
         };
         let offer = Offer { owner: self.partition, key, hash, shares };
         Some(Box::new(self.shares.offered.insert(offer).clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::SHARES;
+
+    /// How many of a minute's jobs, one every 10 ms, go to a share, if those of some seconds fail there.
+    fn jobs_sent(fails_in: impl Fn(u64) -> bool) -> usize {
+        let offer = Offer { owner: PartitionId(1), key: Key::new(SHARES, b""), hash: 0, shares: 1 };
+        let mut offers = Offers::default();
+        let is_sent = |job: &u64| {
+            let now = Time(0) + Duration::from_millis(10 * job);
+            offers.accept(offer.clone(), now);
+            let is_sent = offers.accepted.contains_key(&offer.owner);
+            if is_sent && fails_in(job / 100) {
+                // So do others that were under way.
+                (0..10).for_each(|_| offers.decline(offer.owner, now));
+            }
+            is_sent
+        };
+        (0..6000).filter(is_sent).count()
+    }
+
+    #[test]
+    fn shares_are_soon_used_again_after_each_bad_second() {
+        assert!(jobs_sent(|second| second % 10 == 0) > 4800);
+    }
+
+    #[test]
+    fn shares_that_always_fail_are_seldom_tried() {
+        assert!(jobs_sent(|_| true) < 15);
     }
 }

@@ -8,7 +8,7 @@ use crate::cluster::reports::Reports;
 use crate::context::{Common, Context};
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
-use crate::net::aggregation::Aggregation;
+use crate::net::aggregation::{Aggregation, Inbound};
 use crate::net::coalescing;
 use crate::net::direct;
 use crate::net::packet::encode;
@@ -33,6 +33,7 @@ pub(crate) struct NodeState {
     /// Those that each shard has yet to take.
     pub notices: Vec<VecDeque<Notice>>,
     pub summaries: Summaries,
+    pub inbound: Inbound,
     /// Those that one shard has handed over, and another has yet to take.
     pub in_transit: Replicas,
     pub relays: Relays,
@@ -50,6 +51,7 @@ impl NodeState {
             warned_at: now,
             notices: vec![VecDeque::new(); shards],
             summaries: Summaries::new(shards, now),
+            inbound: Inbound::default(),
             in_transit: Replicas::default(),
             relays: Relays::default(),
             now,
@@ -67,6 +69,7 @@ pub(crate) struct Control<'a> {
     pub warned_at: &'a mut Time,
     pub notices: &'a mut [VecDeque<Notice>],
     pub summaries: &'a mut Summaries,
+    pub inbound: &'a mut Inbound,
     pub in_transit: &'a mut Replicas,
     pub dealer: &'a Dealer,
 
@@ -155,7 +158,9 @@ impl Control<'_> {
             }
             Message::WantReport if same_cluster => self.report_to(from.node),
             Message::Invitation { aggregator, rate } if same_cluster => {
-                self.notify(Notice::Invited { by: from.node, aggregator, rate });
+                if self.inbound.accepts_invitation(rate) {
+                    self.notify(Notice::Invited { by: from.node, aggregator });
+                }
             }
             Message::About(partition, topic) if same_cluster => {
                 self.on_topic(from, partition, topic)
@@ -263,6 +268,7 @@ impl Control<'_> {
         self.routing.expire(self.cx.detector.callers_pause(), now);
         self.cx.relays.retain(|_, relay| now < relay.until);
         self.aggregation.tick(&mut self.cx);
+        self.inbound.tick(&mut self.cx, self.aggregation);
         direct::tick(&mut self.cx, self.replicas);
         // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
         let needs_old_writes = !self.cx.unlinked.is_empty()

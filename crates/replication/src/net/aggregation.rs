@@ -50,8 +50,9 @@ pub(crate) struct Label {
     is_inward: bool,
 }
 
+/// Decides whether this node needs aggregators. It counts for all shards, since they share one network.
 #[derive(Default)]
-pub(crate) struct Aggregation {
+pub(crate) struct Inbound {
     /// The callers since `counted_at`, the packets that they would have sent without aggregation,
     /// and the previous window's rate.
     callers: FxHashSet<NodeId>,
@@ -61,6 +62,14 @@ pub(crate) struct Aggregation {
     /// This node's own aggregators, while it is hot.
     aggregators: Vec<NodeId>,
     assigned: Assignment,
+}
+
+/// A shard's part, as a caller and as an aggregator.
+#[derive(Default)]
+pub(crate) struct Aggregation {
+    /// What it has yet to add to the node's [`Inbound`].
+    callers: FxHashSet<NodeId>,
+    calls: u32,
     paths: FxHashMap<NodeId, Path>,
     /// As an aggregator: for each hot node, when its next packet may leave, and what waits for
     /// that.
@@ -202,15 +211,8 @@ impl Aggregation {
         Ok(None)
     }
 
-    /// Where all nodes are as busy as each other, passing messages on would only add to their work.
-    pub fn on_invitation(
-        &mut self,
-        cx: &Context,
-        from: NodeId,
-        aggregator: NodeId,
-        their_rate: u32,
-    ) {
-        if self.rate < their_rate / 2 && aggregator != from && aggregator != cx.me.node {
+    pub fn on_invitation(&mut self, cx: &Context, from: NodeId, aggregator: NodeId) {
+        if aggregator != from && aggregator != cx.me.node {
             self.paths.insert(
                 from,
                 Path { aggregator, is_inward: true, until: cx.now + (EXPIRY + FAILOVER) },
@@ -255,6 +257,19 @@ impl Aggregation {
         for path in self.paths.values().filter(|path| path.is_inward) {
             cx.detector.watch(path.aggregator, cx.now);
         }
+    }
+}
+
+impl Inbound {
+    /// Where all nodes are as busy as each other, passing messages on would only add to their work.
+    pub fn accepts_invitation(&self, their_rate: u32) -> bool {
+        self.rate < their_rate / 2
+    }
+
+    /// At each shard's tick.
+    pub fn tick(&mut self, cx: &mut Context, shard: &mut Aggregation) {
+        self.callers.extend(shard.callers.drain());
+        self.calls = self.calls.saturating_add(std::mem::take(&mut shard.calls));
         // Hysteresis, since each change of path reorders some messages.
         let aggregation_threshold = cx.config.aggregation_threshold;
         let limit = if self.aggregators.is_empty() {

@@ -146,6 +146,7 @@ impl Replication {
                 warned_at,
                 notices,
                 summaries,
+                inbound,
                 in_transit,
                 ..
             } = node;
@@ -156,6 +157,7 @@ impl Replication {
                 warned_at,
                 notices,
                 summaries,
+                inbound,
                 in_transit,
                 dealer: &self.shared.dealer,
                 replicas,

@@ -32,7 +32,6 @@ pub(crate) enum Notice {
     Invited {
         by: NodeId,
         aggregator: NodeId,
-        rate: u32,
     },
     NoPath {
         aggregator: NodeId,
@@ -117,8 +116,8 @@ impl Control<'_> {
                     self.routing.suspect_loss(node, self.cx.now + FAILOVER);
                     self.cx.tick_soon();
                 }
-                Notice::Invited { by, aggregator, rate } => {
-                    self.aggregation.on_invitation(&self.cx, by, aggregator, rate);
+                Notice::Invited { by, aggregator } => {
+                    self.aggregation.on_invitation(&self.cx, by, aggregator);
                     self.cx.tick_soon();
                 }
                 Notice::NoPath { aggregator, to, owed } => {

@@ -87,6 +87,30 @@ fn commits_and_reads_among_healthy_nodes_never_take_the_nodes_lock() {
 }
 
 #[test]
+fn a_node_asks_for_aggregators_by_the_packets_of_all_its_shards() {
+    let mut cluster = Cluster { shards: Some(4), ..Cluster::default() };
+    let adjust = |config| Config { aggregation_threshold: 500, aggregators: 1, ..config };
+    for rank in 0..5 {
+        cluster.start_with(rank, RELEASE, adjust);
+        cluster.greet_all(rank);
+    }
+    cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
+    cluster.settle();
+    let hot = cluster.processes[0].node.me().node;
+    // The node gets 400 packets a second and then 800, and each shard a quarter of them.
+    for (steps_apart, is_aggregated) in [(2, false), (1, true)] {
+        for round in 0..200 {
+            let to = Destination::shard_of(hot, ShardId(round % 4));
+            for caller in &mut cluster.processes[1..] {
+                caller.node.send(to, &round);
+            }
+            (0..steps_apart).for_each(|_| cluster.step());
+        }
+        assert_eq!(cluster.count("message_aggregated") > 0, is_aggregated);
+    }
+}
+
+#[test]
 fn a_shard_can_be_given_to_a_thread() {
     let mut cluster = Cluster::sharded(2, RELEASE);
     let shards = cluster.processes.remove(0).node.shards;

@@ -810,7 +810,7 @@ impl State {
                 Some(Event::Rerouted(partition)) => rerouted.push_back(partition),
                 None => {
                     let Some(partition) = rerouted.pop_front() else { return };
-                    let callers = self.replication.node_count();
+                    let callers = crate::coordinator::flow_control::callers(&self.replication);
                     self.flow_control.borrow_mut().start_slowly(partition, callers, self.now());
                     self.poll_requests(Some(partition));
                     self.poll_attempts(Some(partition));

@@ -16,7 +16,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::{PartitionId, Replication, Time};
 
 use crate::ids::Age;
 use crate::state::Shared;
@@ -33,6 +33,18 @@ const LONG_QUEUE: usize = 128;
 const DELAY_MARGIN: u32 = 3;
 /// Clients retry a refusal at once, and a large cluster has enough of them to be swamped by that.
 const REFUSAL_PAUSE: Duration = TIDY.saturating_mul(2);
+
+/// How many divide the first windows.
+pub(crate) fn callers(node: &Replication) -> usize {
+    callers_among(node.node_count(), node.shard_count().into())
+}
+
+/// Among hundreds of nodes each shard counts, since it has windows of its own.
+fn callers_among(nodes: usize, shards_each: usize) -> usize {
+    // A window of one would turn back any two transactions that overlap.
+    let most = (ALL_FIRST_WINDOWS / 2).max(nodes);
+    if first_window(nodes) < LEAST_WINDOW { most.min(nodes * shards_each) } else { nodes }
+}
 
 fn first_window(callers: usize) -> usize {
     (ALL_FIRST_WINDOWS / callers.max(1)).clamp(1, LEAST_WINDOW)
@@ -189,5 +201,21 @@ impl Shared {
             self.sleep(REFUSAL_PAUSE).await;
         }
         is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_cores_may_not_send_a_partition_more_first_work() {
+        for shards in 1..=5 {
+            let (mut flows, callers) = (FlowControl::default(), callers_among(200, shards));
+            let is_admitted =
+                |_: &u32| flows.admits(PartitionId(1), callers, Age { micros: 0, tie: 0 }, Time(0));
+            let all = 200 * shards * (0..100).filter(is_admitted).count();
+            assert!((ALL_FIRST_WINDOWS / 2..=ALL_FIRST_WINDOWS).contains(&all), "{shards}: {all}");
+        }
     }
 }

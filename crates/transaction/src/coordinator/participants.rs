@@ -9,7 +9,7 @@ use shardline_replication::{Address, ClusterVersion, PartitionId, Peer, Replicat
 use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
-use super::flow_control::FlowControl;
+use super::flow_control::{FlowControl, callers};
 use super::poller::Poller;
 use super::readers::UnloggedReaders;
 use crate::feed::ticket::Need;
@@ -229,9 +229,9 @@ impl Participant {
     }
 }
 
-/// How many nodes may be sending such work to the same partition. A share's holder has few callers.
+/// How many may be sending such work to the same partition. A share's holder has few callers.
 fn callers_for(ops: &Ops, node: &Replication) -> usize {
-    if matches!(ops.first(), Some(Op::InShare(_))) { 1 } else { node.node_count() }
+    if matches!(ops.first(), Some(Op::InShare(_))) { 1 } else { callers(node) }
 }
 
 impl Attempt {

@@ -39,7 +39,7 @@ Afterwards each wallet agreed with its statement, no money had appeared or vanis
 The median part's p99 was about 115 ms before the loss, 0.6, 1.7 and 1.8 s in the three seconds from it on, and about 120 ms without the zone. Those three seconds include the 1.5 s that a dead node's clients wait.
 The zone's return cost a p99 of 0.5 to 1.1 s for four seconds, and twice more after that. One part's last payments waited 15 s, which is not traced. The slot ended 0.3 s behind.
 
-**Four cores a node did worse than one**, in one run of each. Its p99 crept up from 140 ms, and it fell behind after 13 s, with 54 failovers. Under half as many payments ran in shares of the hot row. That is not traced either.
+**Four cores a node did worse than one**, in one run of each. Its p99 crept up from 140 ms, and it fell behind after 13 s, with 54 failovers. Under half as many payments ran in shares of the hot row. That was [traced later](bugs/more-cores-swamped-the-hot-row.md).
 
 ### What else it showed
 

@@ -65,3 +65,17 @@ In the rehearsal, `production` at 9,900 a second went through the loss and retur
 Later, on nine others, 0.3 and `c1c81200` took turns; [the benchmarks](../docs/benchmarks.md#separate-machines) have the figures. **Plain Kestrel gained nothing.** The direct votes save two hops only at light load, and here
 each machine's tunnel took over a core. `production` fell from 77 / 157 ms to 29 / 70, which is 1.3 times plain's p99 where it was 2.9.
 In single runs a node of four cores took 71% of a core and one of one core 47%, for medians of 29 and 22 ms. With `--no-direct-io` too it was 16, but the hosts were quieter just then.
+
+## Six machines: the promises held through power cuts
+
+Commit `bcc44120`, on six machines of three cores in three zones, with `--cores 2 --no-direct-io`, split counters and a checkpoint every 4 MiB. From a seventh, the checker ran 21 kinds of work for 205 s, the feed and expiry among them, and kept the machines 87% busy.
+It took 1.8 core-hours.
+
+The power was cut 13 times: twice for one machine, three times for a zone, two of which overlapped, and eight times for all. One of those came while a zone was cut off, and one 2 s after a restart of all.
+As a control, each machine wrote a file without a sync, a second before the first cut of all. All six lost its contents.
+
+**Every promise held, no node panicked, and the cluster ended whole.** The main load had 51,782 acknowledged transactions. Of 1,856 with an unknown outcome, 12 had committed and the others left no trace. The feed gave 99,774 commits.
+After each restart of all, the first commit was acknowledged within 0.9 s.
+
+675 requests went unanswered until the checker's own timeout. Each had been sent to a machine that then lost its power, and so sent no reset. Other waits were not judged.
+It is one run, with no archive, TLS or direct I/O, and these cuts tear no block. It is also from before [the last changes](promise-checks.md), which include how a prepared branch finds its logged slot.

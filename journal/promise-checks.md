@@ -704,3 +704,37 @@ Optimised builds without LTO, beside other work. Of the first four rows only sho
 
 **Then it ran on twelve cores of its own,** with the same build and seed: 15 acts and 232,762 transactions. It was whole after each, and the moves held. [The breach was traced](bugs/starved-nodes-are-held-down-in-turn.md) by starving it on purpose, and one of three causes is fixed.
 But `archive` **broke** (105): nine instants were restored and right, and [the tenth was refused](bugs/a-lone-node-keeps-no-time-for-the-archive.md), so no two disks were lost. `wait:one-machine` is unsure, by 1.004 s for the ledger.
+
+## 20e7d48e, after the last changes of 0.4
+
+An optimised build without LTO, on 16 cores of its own. The host as a whole was mostly 3 to 18% idle.
+
+**No verdict broke. No write was lost or repeated, no answer was wrong, no node crashed, and every cluster was whole again. But three waits are unsure, which is no pass (34 to 36, and 45).**
+
+| What was run | Result |
+|---|---|
+| Seed 62035, two at a time: `everything`, `moves`, `one-machine`, `upgrade` from 0.3, `outages` and `zones`; 69 acts and 901,548 acknowledged transactions | `wait:one-machine`, `wait:return` and `wait:move` are unsure in `everything`, and the last in `upgrade`. All else held, with ten restores and two losses of two disks. |
+| The same seed, one at a time: `slow-machine`, and `everything` again, since its control had passed the limit; 23 acts and 564,664 transactions | The same three are unsure in `everything`. All else held. |
+| At bcc44120, [13 real power cuts on six machines](a-real-schema-on-separate-machines.md#six-machines-the-promises-held-through-power-cuts) | Every promise of safety held. |
+| At 395518e9, seeds 61801 to 61803: wrong clocks, halves, cut zones and power cuts, with the archive restored to random instants, and refusals allowed | 90 restores were right. 15 were refused, each in a cut or an outage. Seven of those had no fast clock before them, but a slow one before or after. |
+
+| Longest judged wait | The ledger | Its control | Any other load | The longest control of those |
+|---|--:|--:|--:|--:|
+| `everything`, beside another plan | 1.75 s | 1.86 s | 1.05 s | 0.65 s |
+| `everything`, alone | 1.28 s | 0.95 s | 0.96 s | 0.32 s |
+| `upgrade`, as a drained node restarted | 1.08 s | 0.88 s | 1.05 s | 0.24 s |
+
+- None of those was traced. The ledger's queue does not explain the 0.96 s for plain payments as a zone restarted, nor the 1.05 s in `upgrade`.
+- These clusters were not starved. [Two of the three causes](bugs/starved-nodes-are-held-down-in-turn.md#what-is-left) of the breach at 242f46bd remain, so 45 and 46 still break on one that is.
+- No instant of these runs was refused, but the rig [still fails](bugs/a-lone-node-keeps-no-time-for-the-archive.md) if it draws one that is. The manual was widened to allow that refusal, and one in a split, where it had promised the larger side's instant.
+- **The checker missed a bug that lost credits.** The build of the power cuts had [that bug](bugs/an-addition-in-escrow-lost-a-rows-field.md), and passed. This check's reading of the change missed it too, and another reading found it.
+- Not run on this build: the other 13 plans, and the judge's planted lies.
+
+### The tests that were changed since 4e19f9b6
+
+| Change | Judgement |
+|---|---|
+| The simulator's wait for the archive (1e01ae43) | As strict. It leaves out the clock of a node with no role, and the last restore must still have every commit. |
+| The balancer's and the splits' helpers, the kept releases, and four mutants' edits | As strict. |
+| Expiry's test of joined batches, and those of its pace (c926761f, cdf2b693) | Replaced with the code that they tested. Each row must still be deleted once, and no other. |
+| The default number of cores (0d0d23c0) | It follows the new default. |

@@ -1,7 +1,8 @@
 # After a fast clock, a time at which one node ran alone is refused
 
 **How it showed.** In the fault rig's `everything`, with seed 61715 at 242f46bd, one of ten random instants fell in 11 s during which five of six nodes were frozen. A clock had jumped twice, a minute before.
-The restore was refused, and the two ends of the outage were named. The manual allows that only if every node was down.
+The restore was refused, and the two ends of the outage were named. The manual allowed that only if every node was down, and has been widened.
+In later runs a power cut was also refused where a clock was only slow, or was set back after it. That was not traced.
 
 **Cause,** from reading the code. A round that has no records stores no segment, and drops its readings of the time of day (`ship/rounds.rs`). The lone node could commit nothing.
 

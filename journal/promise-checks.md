@@ -716,7 +716,7 @@ An optimised build without LTO, on 16 cores of its own. The host as a whole was 
 | Seed 62035, two at a time: `everything`, `moves`, `one-machine`, `upgrade` from 0.3, `outages` and `zones`; 69 acts and 901,548 acknowledged transactions | `wait:one-machine`, `wait:return` and `wait:move` are unsure in `everything`, and the last in `upgrade`. All else held, with ten restores and two losses of two disks. |
 | The same seed, one at a time: `slow-machine`, and `everything` again, since its control had passed the limit; 23 acts and 564,664 transactions | The same three are unsure in `everything`. All else held. |
 | At bcc44120, [13 real power cuts on six machines](a-real-schema-on-separate-machines.md#six-machines-the-promises-held-through-power-cuts) | Every promise of safety held. |
-| At 395518e9, seeds 61801 to 61803: wrong clocks, halves, cut zones and power cuts, with the archive restored to random instants, and refusals allowed | 90 restores were right. 15 were refused, each in a cut or an outage. Seven of those had no fast clock before them, but a slow one before or after. |
+| At 395518e9, seeds 61801 to 61803: wrong clocks, halves, cut zones and power cuts, with the archive restored to random instants, and refusals allowed | 90 restores were right. 15 were refused, each in a cut or an outage. Six of those had no fast clock before them, but a slow one before or after. |
 
 | Longest judged wait | The ledger | Its control | Any other load | The longest control of those |
 |---|--:|--:|--:|--:|

@@ -73,3 +73,8 @@ The target is ten seeds of 5 s. These had ended when this was written, with no p
 - `shardline bench` is unchanged. Its default timeout is 5 s; the 1.5 s on the real machines was our own choice. It does retry a refusal within milliseconds, as most programs do, so the server paces those. The simulator's clients are as impatient as before.
 - A read of the hot row at a cut still asks after each pending writer, up to 33,000 times a second in *hot row*.
 - The simulator's tunnels queue and never drop, and it has no admission queues or logins. **None of this has run on real machines.**
+
+## On 48 machines
+
+**The question,** written before any was borrowed. Does a real cluster that loses a zone under more load than it can carry now keep its rate, and do these changes cost it anything before the loss?
+One machine cannot tell, since its loopback has no queue for each node. The changes begin at 33 nodes, and the reproduction above has 48.

@@ -55,7 +55,7 @@ In the last row the hot row's thread is at 97%, so that is its capacity. All cha
 
 Other commits had changed the draws, and seed 8 now held without any of this, though its hot node was failed over for being slow. So these prove less than the smaller runs.
 
-The target is ten seeds of 5 s. These had ended when this was written, with no payment failed and the books right. They had all the changes, with the first form of the probes' rule.
+**The target of ten seeds of 5 s is met,** with no payment failed and the books right. They had all the changes, but seeds 1 to 5 had the first form of the probes' rule.
 
 | Seed | Commits a second from the loss on | Cross-shard p99, ms | Longest, s |
 |--:|--:|--:|--:|
@@ -64,6 +64,11 @@ The target is ten seeds of 5 s. These had ended when this was written, with no p
 | 3 | 218,700 | 549 | 1.4 |
 | 4 | 219,600 | 656 | 2.3 |
 | 5 | 219,500 | 544 | 1.4 |
+| 6 | 219,100 | 598 | 1.3 |
+| 7 | 220,000 | 620 | 3.0 |
+| 8 | 220,100 | 519 | 1.5 |
+| 9 | 219,800 | 543 | 1.4 |
+| 10 | 219,800 | 602 | 1.2 |
 
 ## Wrong guesses, and what was left
 

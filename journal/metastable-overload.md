@@ -38,7 +38,7 @@ In the last row the hot row's thread is at 97%, so that is its capacity. All cha
   A transaction then takes 3.5 packets, for 7 in a healthy cluster and 16 in the collapse. So a queue now raises the node's capacity.
 - **Questions.** Gateways and prepared branches ask a node that they still hear after half of the time that they have waited, up to 1 s. An unprepared branch that held others up asked every 40 ms, as did a canceled request; both now back off.
 - **Windows.** A place in a window lapsed after about 70 ms, so a window limited nothing once the queue was longer. It now lasts for three times the last reply's delay as well.
-  One that had waited a second for a place was let through, and is now refused if replies are still late. A payment that found one window full had already prepared in its other partitions; it now looks first.
+  One that had waited a second for a place was let through, and is now refused if replies are still late. A payment that found one window full had already sent work to its other partitions; it now looks first.
   A refusal takes 0.2 s, since clients retry at once. Together those halved the clients' retries.
 - **Probes** do not follow a whole transaction's work while that is probably still queued, until it is first asked after. That takes the place of [the patch's](patches/shares-at-scale.patch) new message. With the windows, probes fell from 50,000 a second to 36,000.
 - **Direct votes** were a fifth of a saturated node's messages. They are meant for a light load, which a shard that commits little seems to have. They now stop at 500 operations a second, not 3,000. Their own effect was not measured.

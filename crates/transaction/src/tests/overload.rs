@@ -1,9 +1,6 @@
 //! In a large cluster, being late must not make more work.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use super::cluster::{Cluster, Job, millis, put};
+use super::cluster::{Cluster, Job, millis};
 use crate::coordinator::poller::Poller;
 use crate::ids::Age;
 use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TIDY};
@@ -12,6 +9,7 @@ use crate::{Abort, Failure, PartitionId};
 const NODES: usize = FEW_NODES + 4;
 const HOME: PartitionId = PartitionId(1);
 const HOT: PartitionId = PartitionId(2);
+const OTHER: PartitionId = PartitionId(3);
 
 fn start() -> Cluster {
     let mut cluster = Cluster::of_size(NODES, NODES as u32);
@@ -34,35 +32,33 @@ fn fill_window(cluster: &Cluster) {
     while flow_control.admits(HOT, NODES, age, cluster.now) {}
 }
 
-/// A payment to [`HOT`] and another partition, and how often that other has run its part.
-fn payment(cluster: &Cluster) -> (Job, Rc<Cell<u32>>) {
-    let (credit, runs) = (cluster.putter(b"account", b""), Rc::new(Cell::new(0)));
-    let counted = runs.clone();
-    let entry = cluster.job(async move |txn| {
-        counted.update(|it| it + 1);
-        put(txn, b"entry", b"").await.map(|()| Vec::new())
-    });
-    let job = cluster.job(async move |txn| {
-        txn.defer(HOT, credit.clone());
-        txn.defer(PartitionId(3), entry.clone());
+fn payment(cluster: &Cluster) -> Job {
+    let putter = cluster.putter(b"row", b"");
+    cluster.job(async move |txn| {
+        txn.defer(HOT, putter.clone());
+        txn.defer(OTHER, putter.clone());
         Ok(Vec::new())
-    });
-    (job, runs)
+    })
 }
 
 #[test]
 fn a_payment_that_must_wait_for_one_partition_costs_the_others_nothing() {
     let mut cluster = start();
-    let (job, runs) = payment(&cluster);
+    let [home, other] = [HOME, OTHER].map(|it| cluster.client(cluster.primary_of(it)));
+    let has_heard = || other.0.state().replication.is_audible(home.node());
     fill_window(&cluster);
-    cluster.transact(HOME, job);
-    assert_eq!((cluster.count("abort_by_overload"), runs.get()), (1, 1));
+    let pending = cluster.submit(HOME, payment(&cluster));
+    cluster.until(POLL, |it| it.count("abort_by_overload") == 1);
+    cluster.run(millis(2));
+    assert!(!has_heard());
+    cluster.wait(FAILOVER, pending).unwrap();
+    assert!(has_heard());
 }
 
 #[test]
 fn a_window_does_not_leak_while_its_partition_has_a_queue() {
     let mut cluster = start();
-    let (job, began) = (payment(&cluster).0, cluster.now);
+    let (job, began) = (payment(&cluster), cluster.now);
     fill_window(&cluster);
     let pending = cluster.submit(HOME, job);
     cluster.until(2 * FAILOVER, |it| {
@@ -71,7 +67,7 @@ fn a_window_does_not_leak_while_its_partition_has_a_queue() {
     });
     assert_eq!(cluster.wait(POLL, pending), Err(Failure::Aborted(Abort::Overloaded(HOT))));
     assert!(cluster.now - began > FAILOVER + TIDY, "a refusal is paced");
-    cluster.transact(HOME, payment(&cluster).0);
+    cluster.transact(HOME, payment(&cluster));
 }
 
 #[test]

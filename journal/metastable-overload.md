@@ -77,9 +77,25 @@ Other commits had changed the draws, and seed 8 now held without any of this, th
 - Repeating probes only every 320 ms was in the second and fourth rows. It was dropped, since it delays real deadlocks and the runs without it held.
 - `shardline bench` is unchanged. Its default timeout is 5 s; the 1.5 s on the real machines was our own choice. It does retry a refusal within milliseconds, as most programs do, so the server paces those. The simulator's clients are as impatient as before.
 - A read of the hot row at a cut still asks after each pending writer, up to 33,000 times a second in *hot row*.
-- The simulator's tunnels queue and never drop, and it has no admission queues or logins. **None of this has run on real machines.**
+- The simulator's tunnels queue and never drop, and it has no admission queues or logins.
 
 ## On 48 machines
 
 **The question,** written before any was borrowed. Does a real cluster that loses a zone under more load than it can carry now keep its rate, and do these changes cost it anything before the loss?
 One machine cannot tell, since its loopback has no queue for each node. The changes begin at 33 nodes, and the reproduction above has 48.
+
+**It keeps its rate only if its clients are patient.** `242f46bd` and `20e7d48e` took turns, one run for each cell, without LTO. The later one also has [two shards a node, not four](cores-of-a-small-machine.md), so the gain is that of both.
+Each run had `production` with its slot read but no archive, a million riders, and 19,800 clients on 33 machines. After 15 s the 16 nodes of a zone were killed, and the load went on for 20 s more.
+
+| Offered | Clients' timeout, s | Before | After |
+|--:|--:|---|---|
+| 53,000, which is Kestrel's rate for each node | 1.5 | Held; cross-shard p50 / p99 of 50 / 305 ms | Held; 48 / 315 |
+| 80,000 | 5 | 76,000; 109 / 2,540 | 79,600; 72 / 578 |
+| 80,000 | 1.5 | **Fell to 1,000 a second** in 15 s; 18 failed, and 1.1 million were never sent | **Fell to 33,000**; 21 failed, and 352,000 were never sent |
+
+None failed in the first two rows. The books were checked only in their right-hand runs, and were right. Before the loss the p99 was the same or lower, so the changes cost nothing there.
+A seventh run was void, since half of its parts had not connected in time.
+
+The last row is the collapse of the 200 machines, at a quarter of the size, and the row above shows that it takes impatient clients. Once a backlog's wait passes their timeout, they cancel work and send it again elsewhere.
+The later build made 169,000 reconnections, 649,000 waits for locks and 5.6 million deadlock probes in that run. With the longer timeout those were 6,600, 57,000 and 174,000.
+The next things to try are a budget of probes for each peer, and refusing new work at a gateway before its wait nears a second.

@@ -560,3 +560,12 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Shards reordered a link's packets](shards-reordered-a-links-packets.md)
 - [Unique jobs deadlocked on an unused index](unique-jobs-deadlock-on-an-unused-index.md)
 - [Uses that the audit log missed](uses-that-the-audit-log-missed.md)
+- [A block took a round trip for each listed row of a reference table](a-block-locks-reference-rows-one-by-one.md)
+- [After a fast clock, a time at which one node ran alone is refused](a-lone-node-keeps-no-time-for-the-archive.md)
+- [A power cut makes a fast clock repeat its readings](a-power-cut-repeats-the-clocks-readings.md)
+- [An addition in escrow took a row variable's field for NULL](an-addition-in-escrow-lost-a-rows-field.md)
+- [An overloaded cluster collapsed](an-overloaded-cluster-collapsed.md)
+- [Expiry fell behind its writers](expiry-fell-behind-its-writers.md)
+- [More cores swamped the hot row](more-cores-swamped-the-hot-row.md)
+- [Noise in the load keeps the balancer swapping primaries](noise-keeps-the-balancer-swapping.md)
+- [Starved nodes were held down in turn](starved-nodes-are-held-down-in-turn.md)

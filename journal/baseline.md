@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `4abcff2`, tagged `baseline`, is the first version that ran Kestrel end to end, with the books
+Commit `4abcff2` is the first version that ran Kestrel end to end, with the books
 right on 1, 4 and 16 nodes. It already had escrow locks and deferred work. Later speed is measured
 against it.
 

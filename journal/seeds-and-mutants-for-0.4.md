@@ -2,8 +2,8 @@
 
 ## Seeds
 
-The aim was 200,000 new seeds, 40,000 of them on the final protocols. **Only 65,660 were run.** The host was crowded, and the campaign mostly got two to five cores.
-They start 420,000,000 into each theme's range, or at 5,720,000,000 and 5,942,000,000. The mix was half plain, 30% with shards, and the rest pipelined, archived or raised.
+The aim was 200,000 new seeds, 40,000 of them on the final protocols. **Only 113,369 had been run** when this was written. The host was crowded, and the campaign mostly got two to five cores.
+They start 420, 430 or 440 million into each theme's range, or at 5,720,000,000 and 5,942,000,000. The mix was half plain, 30% with shards, and the rest pipelined, archived or raised.
 
 | Code | Seeds | Failed |
 |---|---:|---:|
@@ -11,7 +11,9 @@ They start 420,000,000 into each theme's range, or at 5,720,000,000 and 5,942,00
 | As `06bb60db` | 7,170 | 6 |
 | `deddcf48` and three of the fixes below | 8,130 | 1 |
 | As `e08ec84d` | 9,980 | 4 |
-| As `9aedaeaa`, with every fix | 16,630 | 0 |
+| As `9aedaeaa` | 16,630 | 0 |
+| `242f46bd` | 21,570 | 0 |
+| `20e7d48e` | 26,139 | 1 |
 
 Two more failures, 5500000423 and 5500004260, came up while mutants were hunted.
 
@@ -31,6 +33,7 @@ The test suite's own seeds showed [three](bugs/a-move-restarts-a-transactions-re
 ## Mutants
 
 Of 288, **all are caught but `drain`,** which is excused. About 20 fall only to stalls. The 283 older ones were run on the code of the first row above, and the five newer ones were applied singly.
+At `20e7d48e`, `archive-child-mark`, which is newer still, was run with the four whose patterns had changed. All were caught.
 
 The first try gave each up to 20,000 seeds, and spent a quarter of an hour on `tombstone`. The second gave each 300 or 600, and these needed more:
 

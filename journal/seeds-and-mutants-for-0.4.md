@@ -20,6 +20,7 @@ Two more failures, 5500000423 and 5500004260, came up while mutants were hunted.
 | Seeds | What happened | Now |
 |---|---|---|
 | 5420000046, 5500004260 | [`cluster wait` missed a commit](bugs/cluster-wait-misses-a-direct-answer.md), and two bad disks then served old rows | Fixed |
+| 400440001407 | [A bulky branch lost its writes](bugs/a-bulky-branch-was-committed-without-its-vote.md) | Fixed |
 | 5500000423 | [A failover had no witness](bugs/a-failover-in-its-grace-has-no-witness.md) | Fixed |
 | 407420000138 | [A commit had more events than numbers](bugs/finalizing-leaves-events-without-numbers.md) | Fixed |
 | Five | [Waits of up to 806 ms after a kill](bugs/a-backup-that-changed-cores-is-slow-to-take-over.md) | Fixed |

@@ -569,3 +569,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [More cores swamped the hot row](more-cores-swamped-the-hot-row.md)
 - [Noise in the load keeps the balancer swapping primaries](noise-keeps-the-balancer-swapping.md)
 - [Starved nodes were held down in turn](starved-nodes-are-held-down-in-turn.md)
+- [A bulky branch was committed without its vote, and its writes were lost](a-bulky-branch-was-committed-without-its-vote.md)

@@ -193,7 +193,7 @@ impl Txn {
     /// Once all have voted but those that were too bulky to do so early. Returns the stamp, if that
     /// is not the shard's own to give. The decision must follow without a wait.
     async fn wait_to_decide(&self) -> Result<Option<Stamp>, Abort> {
-        let is_late = |it: &Participant| it.is_bulky && it.is_ready;
+        let is_late = |it: &Participant| it.owes_vote();
         if self.with_attempt(|attempt, _| attempt.participants.values().any(is_late))? {
             let prepare = Finish::Prepare { coordinator: self.partition(), early: false };
             self.with_attempt(|attempt, replication| {

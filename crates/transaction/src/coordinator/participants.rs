@@ -211,6 +211,11 @@ impl Participant {
         (self.questions == 0).then_some(self.heard_at)
     }
 
+    /// Whether its last step was an early prepare that it may have declined.
+    pub fn owes_vote(&self) -> bool {
+        self.is_bulky && self.is_ready
+    }
+
     pub fn is_awaited(&self) -> bool {
         self.answered < self.steps
     }

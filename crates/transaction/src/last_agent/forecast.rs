@@ -53,7 +53,11 @@ impl Txn {
     pub(super) fn ask_for_read_sets(&self) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             let lacks = |it: &Participant| {
-                it.omits_read_set && it.read_set.is_none() && it.registration.is_none()
+                // It has none to give, and another step would pass for its vote.
+                !it.owes_vote()
+                    && it.omits_read_set
+                    && it.read_set.is_none()
+                    && it.registration.is_none()
             };
             if attempt.participants.values().any(lacks) {
                 replication.count("read_set_fetched");

@@ -99,6 +99,40 @@ fn a_bulky_job_that_rides_with_its_prepare_is_sliced() {
 }
 
 #[test]
+fn a_bulky_branch_commits_when_a_hot_row_appears_after_it() {
+    for hot_rank in [1, 0] {
+        let cluster = &mut Cluster::start();
+        let [here, there, hot] = [1, 2, hot_rank].map(|rank| cluster.partition_on(rank));
+        cluster.transact(hot, cluster.putter(b"hot", &[0]));
+        // Few rows, so that it has a read set.
+        let fill = cluster.job(async |txn| {
+            for row in 0..5 {
+                put(txn, &[row], &[0; 20_000]).await?;
+            }
+            Ok(Vec::new())
+        });
+        let write = cluster.putter(b"hot", &[1]);
+        let job = cluster.job(async move |txn| {
+            txn.call_last(there, fill.clone()).await?;
+            txn.sleep(millis(20)).await?;
+            match hot == here {
+                true => put(txn, b"hot", &[1]).await?,
+                false => _ = txn.call(hot, write.clone()).await?,
+            }
+            Ok(Vec::new())
+        });
+        let pending = cluster.submit(here, job);
+        cluster.until(millis(100), |it| it.count("prepare_with_last_call") == 1);
+        cluster.hot.push((hot, b"hot"));
+        cluster.wait(millis(1000), pending).unwrap();
+        let row = cluster.transact(there, cluster.getter(&[4], Mode::Shared));
+        assert_eq!(row.len(), 20_000, "with the hot row at {hot_rank}");
+        assert_eq!(cluster.transact(hot, cluster.getter(b"hot", Mode::Shared)), [1]);
+        assert!(cluster.count("speculation") > 0);
+    }
+}
+
+#[test]
 fn many_locks_and_long_keys_are_not_prepared_in_one_record() {
     let modes = [Mode::KeyShare, Mode::Shared, Mode::Escrow, Mode::Exclusive];
     for (mode, (count, length)) in

@@ -15,3 +15,13 @@ In seed 400440001407, at `20e7d48e`, an acknowledged transaction's insert in one
 A branch that owes its vote is not asked for a read set. It has none to give, so an attempt that needs one diverges, as it did before.
 
 `a_bulky_branch_commits_when_a_hot_row_appears_after_it` lost its rows without that, and catches the mutant `bulky-keeps-its-debt`.
+
+## Its siblings
+
+A second reading found two more ways to decide without a vote. Whether 0.3 has them was not checked.
+
+- An `Op::Register` that a very busy partition refuses cleared the same mark. Such a branch is now not asked to be the agent. That has no test of its own.
+- A step that timed out on a lock did not report that its branch had read a hot row without one. If the job caught the error, that read was never checked, and the branch could later decline a prepare unnoticed.
+  It now reports that: see `a_read_without_a_lock_is_checked_though_its_step_has_timed_out`, and the mutant `timeout-reports-speculation`.
+
+So that no fourth way loses a write, `decide` now runs the attempt again if a branch that wrote has not prepared, and counts `vote_missing`.

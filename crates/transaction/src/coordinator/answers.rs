@@ -58,6 +58,7 @@ impl Attempt {
         }
         (participant.answered, participant.wrote, participant.heard_at) = (step + 1, wrote, now);
         participant.is_prepared |= vote.is_some();
+        participant.has_voted = vote.is_some();
         if let Some(place) = reply {
             let result = std::mem::replace(result, Ok(Bytes::default()));
             (participant.replies[place].1, is_news) = (result.map(|reply| reply.0), true);

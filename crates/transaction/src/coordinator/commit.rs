@@ -237,6 +237,12 @@ impl Txn {
         reply: &[u8],
         stamp: Option<Stamp>,
     ) -> Result<Decided, Abort> {
+        // A branch that has not prepared would ignore the commit.
+        let lacks_vote = |it: &Participant| it.wrote && !it.has_voted;
+        if self.with_attempt(|attempt, _| attempt.participants.values().any(lacks_vote))? {
+            self.shared.state().replication.count("vote_missing");
+            return Err(Abort::Diverged);
+        }
         // One that prepared may turn out to have written nothing. Its locks last until the
         // coordinator has confirmed, and then an abort frees them as well as a commit would.
         let (has_written, has_one_schema) = self.with_context(|attempt, own, _| {

@@ -170,6 +170,8 @@ pub(crate) struct Participant {
     pub is_ready: bool,
     /// Whether it has declined that, for being bulky.
     pub is_bulky: bool,
+    /// Whether it was prepared when it last answered.
+    pub has_voted: bool,
     /// Whether it has only read, and has confirmed that in place of preparing.
     pub is_unlogged: bool,
     /// How many events it has said that it has published. It says nothing of a few.

@@ -50,12 +50,14 @@ impl Txn {
     }
 
     async fn register_with(&self, partition: PartitionId) -> Result<(), Abort> {
-        let (is_new, is_down) = self.with_attempt(|attempt, replication| {
-            let is_new =
-                partition != self.partition() && attempt.participants.get(&partition).is_none();
-            (is_new, replication.is_primary_unreachable(partition))
+        let (is_new, is_unfit) = self.with_attempt(|attempt, replication| {
+            let participant = attempt.participants.get(&partition);
+            let is_new = partition != self.partition() && participant.is_none();
+            // Its refusal would pass for its vote.
+            let owes_vote = participant.is_some_and(|it| it.owes_vote());
+            (is_new, owes_vote || replication.is_primary_unreachable(partition))
         })?;
-        if is_down {
+        if is_unfit {
             return Ok(());
         } else if let Err(Halt::Abort(abort)) = self.do_op(partition, Op::Register).await {
             return Err(abort);

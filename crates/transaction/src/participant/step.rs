@@ -320,10 +320,14 @@ impl State {
                     .read_set(&self.replication, attempt)
                     .map_or(Report::Nothing, Report::ReadSet)
             };
+            let registration =
+                || primary.registration(attempt).map_or(Report::Nothing, Report::Speculative);
             report = match (&step.result, finish) {
                 (Err(Halt::Abort(Abort::StaleCatalog)), _) => {
                     Report::Catalog(primary.catalog.version)
                 }
+                // The attempt outlives that, and so does what the step has read without a lock.
+                (Err(Halt::Abort(Abort::LockTimeout)), _) => registration(),
                 (Err(Halt::Abort(_)), _) => Report::Nothing,
                 _ if step.is_bulky => Report::Bulky,
                 (_, Finish::Confirm) if step.may_only_confirm => Report::OnlyRead,
@@ -350,9 +354,7 @@ impl State {
                     read_set()
                 }
                 _ if step.is_for_agent && step.was_prepared => read_set(),
-                _ if branch.is_speculative() => {
-                    primary.registration(attempt).map_or(Report::Nothing, Report::Speculative)
-                }
+                _ if branch.is_speculative() => registration(),
                 _ => Report::Nothing,
             };
             if let Some(catalog) = step.catalog.as_ref().filter(|_| has_voted) {

@@ -8,7 +8,7 @@ use shardline_store::Batch;
 
 use super::cluster::{Cluster, Job, NODES, SPACE, add, millis};
 use crate::bookkeeping::decisions::StoredDecisions;
-use crate::{Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
+use crate::{Abort, Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
 
 #[test]
 fn an_addition_to_a_hot_row_can_be_read_whatever_becomes_of_the_row() {
@@ -65,6 +65,28 @@ fn only_the_first_attempt_to_meet_a_hot_row_fetches_its_read_sets() {
     for partition in [cold, hot] {
         assert_eq!(cluster.transact(partition, cluster.getter(b"row", Mode::Shared)), [3]);
     }
+}
+
+#[test]
+fn a_read_without_a_lock_is_checked_though_its_step_has_timed_out() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.transact(there, cluster.putter(b"hot", &[0]));
+    let _holder = cluster.begin(there, cluster.putter(b"held", b""));
+    cluster.hot.push((there, b"hot"));
+    let read = cluster.job(async |txn| {
+        txn.get(SPACE, b"hot", Mode::Exclusive).await?;
+        txn.set_nowait(true);
+        txn.get(SPACE, b"held", Mode::Exclusive).await?;
+        Ok(Vec::new())
+    });
+    let job = cluster.job(async move |txn| match txn.call(there, read.clone()).await {
+        Err(Halt::Abort(Abort::LockTimeout)) => Ok(b"taken".to_vec()),
+        other => other,
+    });
+    assert_eq!(cluster.transact(here, job), b"taken");
+    assert!(cluster.count("speculation") > 0);
+    assert!(cluster.count("rerun") > 0);
 }
 
 /// Ends only if the partition's row is as given.

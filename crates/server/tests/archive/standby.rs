@@ -38,6 +38,14 @@ pub fn catch_up(standby: &Cluster) {
     eventually("the standby has caught up", || time_in(&standby.run(&["status"])) > time);
 }
 
+/// Of node 0's log, by its manifest. The files do not tell, since a trimmed segment may stay as a spare.
+fn first_segment(cluster: &Cluster) -> u64 {
+    let manifest = fs::read(cluster.node_dir(0).join("log/manifest")).unwrap();
+    let body = &manifest.strip_prefix(b"Shardline log\n").unwrap()[size_of::<u32>()..];
+    let (_identity, first): (u64, u64) = postcard::from_bytes(body).unwrap();
+    first
+}
+
 fn with_cards(nodes: u16) -> (Cluster, Cluster) {
     let (source, standby) = (start(1), start(nodes));
     run(&source, CARDS);
@@ -120,8 +128,7 @@ fn a_standby_follows_splits_and_trims_its_log() {
     });
     // This one has more than a stride to catch up on.
     standby.kill(2);
-    let log = standby.node_dir(0).join("log");
-    let first = super::files(&log);
+    let first = first_segment(&standby);
     for round in 10..30 {
         run(&source, &format!("UPDATE filler SET padding = repeat('{round}', 500)"));
         sleep(Duration::from_secs(1));
@@ -129,7 +136,7 @@ fn a_standby_follows_splits_and_trims_its_log() {
     standby.restart(2);
     let record = payments.finish();
     catch_up(&standby);
-    eventually("the log is trimmed", || first.iter().any(|file| !file.exists()));
+    eventually("the log is trimmed", || first_segment(&standby) > first);
     standby.run(&["stop"]);
     succeed(&mut standby.start_command());
 

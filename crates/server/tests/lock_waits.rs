@@ -66,3 +66,64 @@ fn a_role_that_is_no_superuser_finds_a_rows_holder_and_ends_it() {
     assert_eq!(ask(&mut on_call, sizes), "t|t");
     cluster.back_up_and_restore().unwrap();
 }
+
+const RIDERS: &str = "CREATE TABLE riders (name text PRIMARY KEY, email text, trips int);
+    CREATE INDEX ON riders (email);
+    INSERT INTO riders VALUES ('anna', 'anna@x', 0), ('annika', 'annika@x', 0), ('bob', 'bob@x', 0)";
+
+#[test]
+fn a_wait_for_the_range_of_a_like_is_logged_and_shown() {
+    let cluster = Cluster::start(1);
+    let [mut holder, mut waiter, mut observer] = [0; 3].map(|node| cluster.connect(node));
+    assert_eq!(ask(&mut holder, RIDERS), "");
+    ask(&mut holder, "BEGIN; DELETE FROM riders WHERE name = 'anna'");
+    ask(&mut waiter, "SET log_lock_waits = on; SET deadlock_timeout = 100");
+    let update = "UPDATE riders SET trips = 1 WHERE name LIKE 'ann%' RETURNING name";
+    let waiter = wait_in(waiter, update, "tuple", &mut observer);
+
+    let waits = "SELECT DISTINCT table_name, key FROM shardline_lock_waits";
+    assert_eq!(ask(&mut observer, waits), "riders|name >= ann");
+    eventually("it is logged", || cluster.messages(0).contains("still waiting for a lock"));
+    let url = format!("http://127.0.0.1:{}/console/view", cluster.http_port(0));
+    eventually("the console has it", || {
+        ureq::get(&url).call().unwrap().body_mut().read_to_string().unwrap().contains("name >= ann")
+    });
+    ask(&mut holder, "COMMIT");
+    assert_eq!(waiter().1, "annika");
+}
+
+#[test]
+fn the_victim_of_a_deadlock_over_the_range_of_a_like_is_told() {
+    let cluster = Cluster::start(1);
+    let [mut first, mut second, mut observer] = [0; 3].map(|node| cluster.connect(node));
+    assert_eq!(ask(&mut first, RIDERS), "");
+    ask(&mut first, "BEGIN; DELETE FROM riders WHERE name = 'anna'");
+    ask(&mut second, "BEGIN; DELETE FROM riders WHERE name = 'bob'");
+    let first = wait_in(first, "DELETE FROM riders WHERE name LIKE 'bo%'", "tuple", &mut observer);
+    let mut answers = [ask(&mut second, "DELETE FROM riders WHERE name LIKE 'ann%'"), first().1];
+    answers.sort();
+    assert_eq!(answers, ["", "40P01"]);
+}
+
+#[test]
+fn rows_that_an_index_finds_by_a_like_are_locked_in_a_block() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    assert_eq!(ask(&mut client, RIDERS), "");
+    ask(&mut client, "BEGIN; UPDATE riders SET trips = 1 WHERE name = 'bob'");
+    let query = "SELECT name FROM riders WHERE email LIKE 'ann%' ORDER BY name DESC";
+    let expected = ask(&mut cluster.connect(0), query);
+    assert!(expected.starts_with("annika"));
+    assert_eq!(ask(&mut client, &format!("{query} FOR UPDATE")), expected);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build can be asked to panic")]
+fn a_panic_in_an_operators_report_costs_only_that_request() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    ureq::get(format!("http://127.0.0.1:{}/panic", cluster.http_port(0))).call().unwrap_err();
+    eventually("it is logged", || cluster.messages(0).contains("asked to panic"));
+    assert!(cluster.metrics(0).contains("shardline_oldest_lock_wait_seconds"));
+    assert_eq!(ask(&mut client, "SELECT 1"), "1");
+}

@@ -698,7 +698,10 @@ impl Engine for SqlEngine {
 
     fn respond(&self, request: &[u8]) -> Vec<u8> {
         let request = self.sessions().zip(job::decode(request).ok());
-        request.map(|(sessions, request)| sessions.respond(request)).unwrap_or_default()
+        // Most are reports, whose failure must not end the node. The asker takes that for silence.
+        let response =
+            request.and_then(|(sessions, it)| fiber::guard(|| sessions.respond(it)).ok());
+        response.unwrap_or_default()
     }
 
     fn needs_tickets(&self, catalog: &Catalog) -> bool {

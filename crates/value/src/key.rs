@@ -10,6 +10,7 @@
 //! the hash decide where stored rows are found, so neither may ever change.
 //!
 //! Keys come only from this module, so decoding a malformed one is a bug of ours, and panics.
+//! The end of a range is no key: that of a `LIKE` is bare text. Only [`try_decode`] may read one.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,6 +47,8 @@ const NOUGHT: u8 = 3;
 const POSITIVE: u8 = 4;
 const INFINITY: u8 = 5;
 const NAN: u8 = 6;
+
+const WELL_FORMED: &str = "a stored key is well-formed";
 
 /// Appends one column of a key. Values share what bytes cannot, so it counts its steps, and may pause.
 #[inline(always)]
@@ -168,12 +171,17 @@ pub fn is_lossless(of: Type) -> bool {
 
 /// Takes one column from the front of `key`.
 pub fn decode(key: &mut &[u8], of: Type) -> Value {
-    if key[0] == NULL {
-        take(key, 1);
-        return Value::Null;
+    try_decode(key, of).expect(WELL_FORMED)
+}
+
+/// The same for the end of a range, which may be any bytes. After `None`, the rest means nothing.
+#[inline]
+pub fn try_decode(key: &mut &[u8], of: Type) -> Option<Value> {
+    if *key.first()? >= NULL {
+        return (take(key, 1)? == [NULL]).then_some(Value::Null);
     }
-    match of.kind() {
-        Kind::Int2 | Kind::Int4 | Kind::Int8 | Kind::Xid8 => Value::Int(decode_int(key)),
+    Some(match of.kind() {
+        Kind::Int2 | Kind::Int4 | Kind::Int8 | Kind::Xid8 => Value::Int(decode_int(key)?),
         Kind::Oid
         | Kind::RegClass
         | Kind::RegType
@@ -181,7 +189,7 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::RegProcedure
         | Kind::RegOperator
         | Kind::RegNamespace
-        | Kind::RegRole => Value::Int(decode_int(key)),
+        | Kind::RegRole => Value::Int(decode_int(key)?),
         Kind::Text
         | Kind::Varchar
         | Kind::Name
@@ -194,35 +202,37 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         | Kind::PgLsn
         | Kind::AnyElement
         | Kind::AnyCompatible
-        | Kind::Unknown => decode_text(key).into(),
-        Kind::Json => Value::Json(decode_text(key).into()),
-        Kind::Time => Value::Time(decode_int(key)),
+        | Kind::Unknown => decode_text(key)?.into(),
+        Kind::Json => Value::Json(decode_text(key)?.into()),
+        Kind::Time => Value::Time(decode_int(key)?),
         Kind::TimeTz => {
-            let (utc, west) = (decode_int(key), decode_int(key));
-            Value::TimeTz(utc - west * time::SECOND, -west as i32)
+            let (utc, west) = (decode_int(key)?, decode_int(key)?);
+            Value::TimeTz(utc.checked_sub(west.checked_mul(time::SECOND)?)?, -west as i32)
         }
         Kind::Inet | Kind::Cidr => {
-            Inet::from_sort_key(decode_fixed(key), of.kind() == Kind::Cidr).into()
+            Inet::from_sort_key(decode_fixed(key)?, of.kind() == Kind::Cidr).into()
         }
-        Kind::Enum => Label { rank: decode_int(key) as u32, name: decode_text(key).into() }.into(),
-        Kind::Bpchar => crate::cast::padded(decode_text(key), of.length_limit().unwrap_or(0)),
-        Kind::Bool => Value::Bool(decode_int(key) != 0),
-        Kind::Date => Value::Date(decode_int(key) as i32),
-        Kind::Timestamp => Value::Timestamp(decode_int(key)),
-        Kind::TimestampTz => Value::TimestampTz(decode_int(key)),
-        Kind::Float4 => Value::Real(decode_float(key) as f32),
-        Kind::Float8 => Value::Float(decode_float(key)),
-        Kind::Uuid => Value::Uuid(decode_fixed(key)),
+        Kind::Enum => {
+            Label { rank: decode_int(key)? as u32, name: decode_text(key)?.into() }.into()
+        }
+        Kind::Bpchar => crate::cast::padded(decode_text(key)?, of.length_limit().unwrap_or(0)),
+        Kind::Bool => Value::Bool(decode_int(key)? != 0),
+        Kind::Date => Value::Date(decode_int(key)? as i32),
+        Kind::Timestamp => Value::Timestamp(decode_int(key)?),
+        Kind::TimestampTz => Value::TimestampTz(decode_int(key)?),
+        Kind::Float4 => Value::Real(decode_float(key)? as f32),
+        Kind::Float8 => Value::Float(decode_float(key)?),
+        Kind::Uuid => Value::Uuid(decode_fixed(key)?),
         Kind::Interval => {
-            Interval::from_span(i128::from_be_bytes(decode_fixed(key)) ^ i128::MIN).into()
+            Interval::from_span(i128::from_be_bytes(decode_fixed(key)?) ^ i128::MIN).into()
         }
         Kind::Numeric => {
             let scale = of.numeric_limits().map(|(_, scale)| scale);
-            Value::Numeric(decode_numeric(key, scale).expect("a stored numeric is in range"))
+            Value::Numeric(decode_numeric(key, scale)?)
         }
-        Kind::Citext => Value::Citext(decode_text(key).into()),
+        Kind::Citext => Value::Citext(decode_text(key)?.into()),
         Kind::Bytea | Kind::Jsonb | Kind::Record | Kind::Composite | any_range!() => {
-            let mut escaped = take_until(key, END)[1..].iter().copied();
+            let mut escaped = take_until(key, END)?.get(1..)?.iter().copied();
             let mut unescape = || match escaped.next()? {
                 1 => escaped.next().map(|byte| byte - 1),
                 byte => Some(byte),
@@ -232,82 +242,85 @@ pub fn decode(key: &mut &[u8], of: Type) -> Value {
         Kind::Array => {
             let element = of.element().expect("an array has elements");
             let mut elements = Vec::new();
-            while key[0] == ELEMENT {
+            while *key.first()? == ELEMENT {
                 take(key, 1);
-                elements.push(decode(key, element));
+                elements.push(try_decode(key, element)?);
             }
-            let count = if take(key, 1)[0] == DIMENSIONS { take(key, 1)[0] } else { 0 };
-            let lengths: Vec<usize> = (0..count).map(|_| decode_int(key) as usize).collect();
+            let count = if take(key, 1)?[0] == DIMENSIONS { take(key, 1)?[0] } else { 0 };
+            let length = |_| usize::try_from(decode_int(key)?).ok().filter(|&it| it > 0);
+            let lengths: Vec<usize> = (0..count).map(length).collect::<Option<_>>()?;
             for &length in lengths.iter().skip(1).rev() {
                 elements = elements.chunks(length).map(|it| Value::Array(it.into())).collect();
             }
             elements.into()
         }
-    }
+    })
 }
 
 /// Passes over one column at the front of `key`.
 pub fn skip(key: &mut &[u8], of: Type) {
     if of.is_string() && key[0] != NULL {
-        take_until(key, END);
+        take_until(key, END).expect(WELL_FORMED);
     } else {
         decode(key, of);
     }
 }
 
 #[inline]
-fn decode_int(key: &mut &[u8]) -> i64 {
-    let (sign, length) = match take(key, 1)[0] {
+fn decode_int(key: &mut &[u8]) -> Option<i64> {
+    let (sign, length) = match take(key, 1)?[0] {
         first @ ..ZERO => (-1, ZERO - first),
-        first @ ZERO..=LAST_INLINE => return (first - ZERO).into(),
+        first @ ZERO..=LAST_INLINE => return Some((first - ZERO).into()),
         first => (0, first - LAST_INLINE),
     };
-    take(key, length.into()).iter().fold(sign, |int, &byte| int << 8 | i64::from(byte))
+    Some(take(key, length.into())?.iter().fold(sign, |int, &byte| int << 8 | i64::from(byte)))
 }
 
-fn decode_text<'a>(key: &mut &'a [u8]) -> &'a str {
-    std::str::from_utf8(take_until(key, END)).expect("stored text is UTF-8")
+fn decode_text<'a>(key: &mut &'a [u8]) -> Option<&'a str> {
+    std::str::from_utf8(take_until(key, END)?).ok()
 }
 
-fn decode_fixed<const N: usize>(key: &mut &[u8]) -> [u8; N] {
-    take(key, 1 + N)[1..].try_into().expect("N bytes were taken")
+fn decode_fixed<const N: usize>(key: &mut &[u8]) -> Option<[u8; N]> {
+    take(key, 1 + N)?[1..].try_into().ok()
 }
 
-fn decode_float(key: &mut &[u8]) -> f64 {
-    let order = u64::from_be_bytes(decode_fixed(key));
-    f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order })
+fn decode_float(key: &mut &[u8]) -> Option<f64> {
+    let order = u64::from_be_bytes(decode_fixed(key)?);
+    Some(f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order }))
 }
 
-fn decode_numeric(key: &mut &[u8], scale: Option<i32>) -> crate::Result<Numeric> {
-    let number = match take(key, 1)[0] {
+fn decode_numeric(key: &mut &[u8], scale: Option<i32>) -> Option<Numeric> {
+    let number = match take(key, 1)?[0] {
         NEGATIVE_INFINITY => Numeric::NEGATIVE_INFINITY,
         NOUGHT => Numeric::ZERO,
         INFINITY => Numeric::INFINITY,
         NAN => Numeric::NAN,
         sign => {
-            let (negative, exponent) = (sign == NEGATIVE, decode_int(key) as i32);
-            let (mask, exponent) = if negative { (0xFF, -exponent) } else { (0, exponent) };
-            let pairs = take_until(key, END ^ mask).iter().map(|byte| (byte ^ mask) - 1);
+            let (negative, exponent) = (sign == NEGATIVE, decode_int(key)? as i32);
+            let (mask, exponent) =
+                if negative { (0xFF, exponent.checked_neg()?) } else { (0, exponent) };
+            let pairs = take_until(key, END ^ mask)?.iter().map(|byte| (byte ^ mask) - 1);
             let digits: String = pairs
                 .flat_map(|pair| [pair / 10, pair % 10])
                 .map(|d| char::from(b'0' + d))
                 .collect();
             let digits = digits.trim_end_matches('0');
-            Numeric::from_digits(negative, digits, digits.len() as i32 - exponent)?
+            Numeric::from_digits(negative, digits, (digits.len() as i32).checked_sub(exponent)?)
+                .ok()?
         }
     };
-    number.round(scale.unwrap_or(number.scale()), Rounding::TowardZero)
+    number.round(scale.unwrap_or(number.scale()), Rounding::TowardZero).ok()
 }
 
 #[inline]
-fn take<'a>(key: &mut &'a [u8], length: usize) -> &'a [u8] {
-    key.split_off(..length).expect("a stored key is whole")
+fn take<'a>(key: &mut &'a [u8], length: usize) -> Option<&'a [u8]> {
+    key.split_off(..length)
 }
 
 /// Takes the bytes up to `end`, and drops that.
-fn take_until<'a>(key: &mut &'a [u8], end: u8) -> &'a [u8] {
-    let length = memchr::memchr(end, key).expect("a stored key is whole");
-    &take(key, length + 1)[..length]
+fn take_until<'a>(key: &mut &'a [u8], end: u8) -> Option<&'a [u8]> {
+    let length = memchr::memchr(end, key)?;
+    Some(&take(key, length + 1)?[..length])
 }
 
 /// The hash of a distribution column's value. Equal values hash equally, even across integer widths

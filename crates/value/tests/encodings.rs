@@ -86,6 +86,15 @@ proptest! {
     }
 
     #[test]
+    fn the_start_of_a_key_is_no_value((of, a, _) in pairs()) {
+        let whole = encoded(&a);
+        for length in 0..whole.len() {
+            prop_assert!(key::try_decode(&mut &whole[..length], of).is_none());
+        }
+        prop_assert!(key::try_decode(&mut &[0xFF][..], of).is_none());
+    }
+
+    #[test]
     fn keys_decode((of, a, b) in pairs()) {
         let both = [encoded(&a), encoded(&b)].concat();
         let mut rest = &both[..];

@@ -277,7 +277,7 @@ impl Schema {
         self.tables.values().find(has_it)
     }
 
-    /// The table or index that a stored key belongs to, and the key in words: `id = 7`.
+    /// The table or index that a key or the start of a range belongs to, and that in words: `id = 7`.
     pub fn describe_key(&self, space: Space, mut key: &[u8]) -> Option<(String, String)> {
         let own = self
             .tables
@@ -291,10 +291,13 @@ impl Schema {
         let (table, name, columns, _) = own.chain(indexed).find(|(.., its)| *its == Some(space))?;
         let parts = columns.iter().map_while(|&column| {
             let Attribute { name, ty, .. } = &table.columns[column];
-            // The start of a range may have fewer columns, and then a byte that begins no value.
-            key.first().filter(|&&first| first <= key::NULL)?;
-            let value = key::decode(&mut key, *ty);
-            Some(format!("{name} = {}", value.to_text(&Context::default())))
+            let rest = key;
+            if let Some(value) = key::try_decode(&mut key, *ty) {
+                return Some(format!("{name} = {}", value.to_text(&Context::default())));
+            }
+            key = &[];
+            let start = str::from_utf8(rest).ok().filter(|it| ty.is_string() && !it.is_empty())?;
+            Some(format!("{name} >= {start}"))
         });
         Some((name.clone(), parts.collect::<Vec<_>>().join(", ")))
     }

@@ -140,7 +140,11 @@ pub fn for_all<T: Sync, R: Send>(items: &[T], call: impl Fn(&T) -> R + Sync) -> 
     std::thread::scope(|scope| {
         let callers: Vec<_> = items
             .chunks(share)
-            .map(|items| scope.spawn(|| items.iter().map(&call).collect::<Vec<R>>()))
+            .map(|items| {
+                let thread = std::thread::Builder::new().name(super::THREAD.into());
+                let calls = || items.iter().map(&call).collect::<Vec<R>>();
+                thread.spawn_scoped(scope, calls).expect("a thread can be started")
+            })
             .collect();
         callers.into_iter().flat_map(|caller| caller.join().expect("a call panicked")).collect()
     })

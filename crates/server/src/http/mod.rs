@@ -26,6 +26,9 @@ use tokio::sync::oneshot;
 use crate::certs::Credentials;
 use crate::node::Handle;
 
+/// The name of this thread, and of those that work for it.
+pub const THREAD: &str = "http";
+
 /// Time for a reply to leave.
 const REPLY_TIME: Duration = Duration::from_millis(100);
 
@@ -51,11 +54,19 @@ pub fn start(
         .merge(admin::routes())
         .merge(archive::routes())
         .merge(console::routes(&node, credentials.clone()));
+    #[cfg(debug_assertions)]
+    let guarded = guarded.route("/panic", get(panic_on_purpose));
     let open = Router::new()
         .route("/healthz", get(health::is_alive))
         .route("/readyz", get(health::is_ready));
     let routes = Routes { guarded: guarded.with_state(node.clone()), open: open.with_state(node) };
     Port::open(listener, routes, credentials).map(drop)
+}
+
+/// For tests, like `shardline_panic_if`.
+#[cfg(debug_assertions)]
+async fn panic_on_purpose(node: axum::extract::State<Handle>) {
+    node.ask::<()>(|_| panic!("asked to panic")).await;
 }
 
 pub struct Routes {
@@ -84,7 +95,10 @@ impl Port {
         ));
         let app = open.merge(guarded).layer(DefaultBodyLimit::max(access::REQUEST_BYTES));
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name(THREAD)
+            .build()?;
         let listener = {
             let _inside = runtime.enter();
             TcpListener::from_std(listener)?
@@ -98,7 +112,7 @@ impl Port {
         };
         Ok(Port(
             close,
-            thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve))?,
+            thread::Builder::new().name(THREAD.into()).spawn(move || runtime.block_on(serve))?,
         ))
     }
 

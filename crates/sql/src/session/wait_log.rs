@@ -1,7 +1,10 @@
 //! `log_lock_waits`.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
+
+use shardline_fiber::guard_future;
 
 use super::backend::now;
 use super::{Backend, Sessions, State};
@@ -51,30 +54,33 @@ impl Sessions {
                 return self.logs_lock_waits.set(false);
             }
             sessions.retain(|it| it.may_have_waited_long());
-            if sessions.is_empty() {
-                continue;
+            if !sessions.is_empty() {
+                // A failure costs only these lines of the log.
+                _ = guard_future(pin!(self.log_waits_of(sessions))).await;
             }
-            let waits = self.survey_waits(MOST_SURVEYED).await;
-            for session in sessions {
-                let Some(blocked) = waits.of_session(session.pid).next() else { continue };
-                let (wait, log) = (&blocked.wait, session.wait_log.get());
-                if log.after.is_some_and(|it| Duration::from_micros(wait.waited_micros) >= it) {
-                    session.wait_log.set(WaitLog { not_before: i64::MAX, ..log });
-                    let holder =
-                        blocked.blockers.first().map(|it| it.attempt.as_str()).unwrap_or_default();
-                    // The key is left out, since it is one of the statement's parameters.
-                    let row =
-                        self.engine.describe_key(&self.client.catalog(), wait.space, &wait.key);
-                    tracing::warn!(
-                        pid = session.pid,
-                        waited_ms = wait.waited_micros / 1000,
-                        table = row.map(|(table, _)| table),
-                        statement = waits.statement_of(&wait.attempt),
-                        holder_pid = waits.pid_of(holder),
-                        holder_statement = waits.statement_of(holder),
-                        "a statement is still waiting for a lock"
-                    );
-                }
+        }
+    }
+
+    async fn log_waits_of(&self, sessions: Vec<Rc<Backend>>) {
+        let waits = self.survey_waits(MOST_SURVEYED).await;
+        for session in sessions {
+            let Some(blocked) = waits.of_session(session.pid).next() else { continue };
+            let (wait, log) = (&blocked.wait, session.wait_log.get());
+            if log.after.is_some_and(|it| Duration::from_micros(wait.waited_micros) >= it) {
+                session.wait_log.set(WaitLog { not_before: i64::MAX, ..log });
+                let holder =
+                    blocked.blockers.first().map(|it| it.attempt.as_str()).unwrap_or_default();
+                // The key is left out, since it is one of the statement's parameters.
+                let row = self.engine.describe_key(&self.client.catalog(), wait.space, &wait.key);
+                tracing::warn!(
+                    pid = session.pid,
+                    waited_ms = wait.waited_micros / 1000,
+                    table = row.map(|(table, _)| table),
+                    statement = waits.statement_of(&wait.attempt),
+                    holder_pid = waits.pid_of(holder),
+                    holder_statement = waits.statement_of(holder),
+                    "a statement is still waiting for a lock"
+                );
             }
         }
     }

@@ -13,7 +13,7 @@ mod tests;
 mod view;
 mod waits;
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::Bytes;
@@ -22,6 +22,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use parking_lot::Mutex;
 use shardline_replication::{Member, Status};
 
 use crate::certs::{Credentials, NodeCredentials};
@@ -71,10 +72,7 @@ pub fn routes(node: &Handle, credentials: Option<Credentials>) -> Router<Handle>
                 Json(node.gather(NodeStats::take, NodeStats::merge).await)
             }),
         )
-        .route(
-            PAST,
-            get(move || std::future::ready(Json(past.lock().expect("a panic aborts").clone()))),
-        )
+        .route(PAST, get(move || std::future::ready(Json(past.lock().clone()))))
         .route("/console/view", get(move |State(node)| view(node, console.clone())));
     for (path, kind, text) in FILES {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
@@ -86,8 +84,8 @@ pub fn routes(node: &Handle, credentials: Option<Credentials>) -> Router<Handle>
 async fn view(node: Handle, console: Arc<Mutex<Console>>) -> impl IntoResponse {
     let status = node.status().await;
     // Off this thread, which must stay free to give this node's own stats.
-    let look = move || console.lock().expect("a panic aborts").look(&node, status);
-    let json = tokio::task::spawn_blocking(look).await.expect("a panic aborts");
+    let look = move || console.lock().look(&node, status);
+    let json = tokio::task::spawn_blocking(look).await.expect("the view could not be made");
     ([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], json)
 }
 

@@ -1,8 +1,10 @@
 //! A node's counts over the last minutes, so that a console which is opened after trouble shows it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use super::stats::NodeStats;
 use super::unix_millis;
@@ -20,7 +22,7 @@ pub async fn keep(node: Handle, past: Arc<Mutex<Past>>) {
         let next = (now + 1).next_multiple_of(STEP_MS);
         tokio::time::sleep(Duration::from_millis(next - now)).await;
         let counts = node.gather(NodeStats::counts, NodeStats::merge).await;
-        let mut past = past.lock().expect("a panic aborts");
+        let mut past = past.lock();
         past.retain(|&at, _| at < next && next - at < KEPT_MS);
         past.insert(next, counts);
     }

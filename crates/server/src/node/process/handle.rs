@@ -1,8 +1,10 @@
-//! Questions from other threads.
+//! Questions from other threads. If one panics, so does the task that has asked it, and the node goes on.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use shardline_fiber::{guard, guard_future};
 use shardline_replication::Status;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -11,6 +13,8 @@ use super::Server;
 use crate::node::shard::{Remote, Shard};
 
 type Query = Box<dyn FnOnce(&Server) + Send>;
+
+const NO_ANSWER: &str = "the node could not answer";
 
 /// How other threads reach the node's.
 #[derive(Clone)]
@@ -38,9 +42,9 @@ impl Handle {
         question: impl FnOnce(&Server) -> T + Send + 'static,
     ) -> T {
         let (reply, answer) = oneshot::channel();
-        let query = Box::new(move |server: &Server| drop(reply.send(question(server))));
+        let query = Box::new(move |server: &Server| drop(reply.send(guard(|| question(server)))));
         self.queries.send(query).await.expect("the node's thread ends only with the process");
-        answer.await.expect("every query is run")
+        answer.await.expect("every query is run").expect(NO_ANSWER)
     }
 
     /// Asks every shard, and joins their answers in order.
@@ -50,8 +54,9 @@ impl Handle {
         join: fn(T, T) -> T,
     ) -> T {
         let mut answers = Vec::new();
-        for answer in Vec::from_iter(self.shards.iter().map(|shard| shard.ask(question))) {
-            answers.push(answer.await);
+        let guarded = move |shard: &Shard| guard(|| question(shard));
+        for answer in Vec::from_iter(self.shards.iter().map(|shard| shard.ask(guarded))) {
+            answers.push(answer.await.expect(NO_ANSWER));
         }
         answers.into_iter().reduce(join).expect("a node has a shard")
     }
@@ -64,9 +69,9 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         self.shards[0].tell(|shard| {
             let shard = shard.clone();
-            spawn_local(async move { _ = reply.send(question(shard).await) });
+            spawn_local(async move { _ = reply.send(guard_future(pin!(question(shard))).await) });
         });
-        answer.await.expect("every query is run")
+        answer.await.expect("every query is run").expect(NO_ANSWER)
     }
 
     pub async fn status(&self) -> Status {

@@ -141,9 +141,10 @@ impl Run {
         for range in ranges {
             let (mut values, mut from) = (unknown(), &range.from[..]);
             for &column in index.columns.iter().take(scan.prefix.len() + 1) {
-                if !from.is_empty() {
-                    values[column] = key::decode(&mut from, table.columns[column].ty);
-                }
+                let Some(value) = key::try_decode(&mut from, table.columns[column].ty) else {
+                    break;
+                };
+                values[column] = value;
             }
             let space = index.space.unwrap_or(table.space);
             let verb = match range.to.clone() {

@@ -377,6 +377,21 @@ impl Control<'_> {
         }
     }
 
+    /// Repeats the digest that followed a hello, since it or its answer may have been lost or withheld.
+    /// A node on an old disk reports only to the members that it lists, and may learn of the rest in
+    /// no other way.
+    fn ask_unlisted_peers(&mut self) {
+        let (directory, is_in_doubt) = (&self.cx.directory, self.cx.quarantine.is_some());
+        let is_unlisted =
+            |node| directory.members().get(node).is_none_or(|it| is_in_doubt && !it.is_present());
+        let greeted = self.cx.membership.hellos.iter();
+        let unlisted =
+            greeted.filter(|&(node, hello)| hello.cluster.is_some() && is_unlisted(node));
+        for node in Vec::from_iter(unlisted.map(|(&node, _)| node)) {
+            self.cx.send(node, &Message::Digest(self.cx.directory.digest()));
+        }
+    }
+
     pub fn gossip(&mut self) {
         self.cx.membership.items_sent = 0;
         if self.cx.directory.cluster().is_none() {
@@ -384,6 +399,7 @@ impl Control<'_> {
         }
         self.push_deltas();
         if self.report_if_due() {
+            self.ask_unlisted_peers();
             self.declare_zone();
             self.adopt_orphans();
             self.expire_loss_orders();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterId, Config, Incarnation, PartitionId, Status};
+use shardline_replication::{ClusterId, Config, Incarnation, MemberState, PartitionId, Status};
 
 use super::{Cluster, USUAL};
 
@@ -195,5 +195,34 @@ fn a_cluster_is_not_whole_until_a_log_that_was_put_back_is_recorded_as_its_nodes
     let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
     assert_eq!(Status::problems(&statuses), ["1 has not caught up with the directory"]);
     cluster.defers_places = false;
+    cluster.settle();
+}
+
+#[test]
+fn a_copy_from_before_the_cluster_grew_hears_of_the_members_though_its_first_question_is_lost() {
+    let mut cluster = Cluster::of(&[USUAL]);
+    let (old_disk, first) = (cluster.processes[0].log.clone(), cluster.processes[0].node.me().node);
+    (1..3).for_each(|rank| cluster.start(rank, USUAL).unwrap());
+    cluster.settle();
+    // So that the others report to each other, and not to it.
+    cluster.processes[0].node.set_member_state(first, MemberState::Draining).unwrap();
+    cluster.settle();
+    cluster.start(0, USUAL).unwrap();
+    cluster.settle();
+    assert_ne!(cluster.processes[1].node.route(PartitionId(0)).primary.node, first);
+
+    cluster.processes[0].log = old_disk;
+    cluster.start_with(0, USUAL, |config| Config {
+        is_copy: true,
+        seeds: vec!["another".into()],
+        ..config
+    });
+    (1..3).for_each(|rank| cluster.start_alone(rank, USUAL));
+    cluster.greet();
+    cluster.run_without(0, 20);
+    cluster.run(Duration::from_secs(5));
+    assert_eq!(cluster.processes[0].node.status().members.len(), 3);
+    let seed = cluster.processes[1].node.hello().profile;
+    cluster.processes[0].node.identify_seed("another", &seed);
     cluster.settle();
 }

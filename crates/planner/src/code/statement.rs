@@ -9,7 +9,7 @@ use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers, upsert}
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
-    Action, Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Wait, Write,
+    Action, Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Slots, Wait, Write,
 };
 
 /// What is wanted of a plan.
@@ -120,13 +120,8 @@ impl Code {
     /// For the input of a `Gather`.
     pub fn of_piece(database: &Database, plan: &Plan, needs: &[Need]) -> Option<Code> {
         Point::recognize(database, plan)?;
-        let mut free_slot = 0;
-        plan.visit_exprs(&mut |expr| {
-            if let Expr::Variable(slot) | Expr::Apply(Op::Assign(slot), _) = expr {
-                free_slot = free_slot.max(slot.0 + 1);
-            }
-        });
-        Code::of_statement(database, plan, needs, Slot(free_slot), true)
+        let free_slot = Slots::after(&mut plan.clone()).take();
+        Code::of_statement(database, plan, needs, free_slot, true)
     }
 }
 

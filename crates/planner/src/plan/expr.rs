@@ -328,12 +328,25 @@ impl Expr {
         visitor(self);
     }
 
+    /// The visitor sees what it has made of the arguments. To put in expressions over another row or
+    /// frame, use [`Expr::substitute`].
     pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Expr)) {
         step(VISIT_STEPS);
         if let Expr::Apply(_, arguments) = self {
             arguments.iter_mut().for_each(|argument| argument.visit_mut(visitor));
         }
         visitor(self);
+    }
+
+    /// Replaces the outermost parts that have a replacement. That is asked only of what was there
+    /// before, so the variables and columns that are put in are never taken for the old ones.
+    pub fn substitute(&mut self, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) {
+        step(VISIT_STEPS);
+        if let Some(new) = replacement(self) {
+            *self = new;
+        } else if let Expr::Apply(_, arguments) = self {
+            arguments.iter_mut().for_each(|argument| argument.substitute(replacement));
+        }
     }
 
     /// Puts a column wherever `part` occurs.
@@ -465,11 +478,7 @@ impl Expr {
     }
 
     pub fn with_columns(mut self, replacement: impl Fn(usize) -> Expr) -> Expr {
-        self.visit_mut(&mut |expr| {
-            if let Expr::Column(column) = expr {
-                *expr = replacement(*column);
-            }
-        });
+        self.substitute(&mut |expr| expr.as_column().map(&replacement));
         self
     }
 

@@ -2,7 +2,7 @@
 
 use shardline_value::Value;
 
-use super::{Expr, Op, Operator, Plan, Slot};
+use super::{Expr, Op, Operator, Plan, Slot, Slots};
 
 /// How a variable holds a field.
 enum Holder<'a> {
@@ -52,7 +52,7 @@ impl Expr {
 impl Plan {
     /// Has a piece take each field from a new variable, so that it is not sent the whole row, with the
     /// names and types of its columns. Returns those variables, each with its field.
-    pub(super) fn lift_fields(&mut self) -> Vec<(Slot, Expr)> {
+    pub(super) fn lift_fields(&mut self, slots: &mut Slots) -> Vec<(Slot, Expr)> {
         let mut sets_variables = self.contains(&|plan| match &plan.operator {
             Operator::Write(write) => !write.triggers.is_empty() || write.leaves.is_some(),
             Operator::Values(_)
@@ -61,26 +61,25 @@ impl Plan {
             | Operator::Project(_) => false,
             _ => true,
         });
-        let (mut first_free, mut lifted) = (0, Vec::<(Slot, Expr)>::new());
-        self.visit_exprs(&mut |expr| match expr {
-            Expr::Variable(slot) => first_free = first_free.max(slot.0 + 1),
-            Expr::Apply(op, _) => sets_variables |= op.waits() || matches!(op, Op::Assign(_)),
-            Expr::Constant(_) | Expr::Column(_) => {}
+        self.visit_exprs(&mut |expr| {
+            sets_variables |=
+                matches!(expr, Expr::Apply(op, _) if op.waits() || matches!(op, Op::Assign(_)));
         });
-        let mut lift = |expr: &mut Expr| {
-            if !sets_variables && expr.is_field() {
+        let mut lifted = Vec::<(Slot, Expr)>::new();
+        let mut lift = |expr: &Expr| {
+            (!sets_variables && expr.is_field()).then(|| {
                 let at = lifted.iter().position(|it| it.1 == *expr).unwrap_or(lifted.len());
                 shardline_fiber::step(shardline_fiber::ITEM_STEPS * at);
-                let field = std::mem::replace(expr, Expr::Variable(Slot(first_free + at)));
-                lifted.extend((at == lifted.len()).then_some((Slot(first_free + at), field)));
-            }
+                lifted.extend((at == lifted.len()).then(|| (slots.take(), expr.clone())));
+                Expr::Variable(lifted[at].0)
+            })
         };
         self.visit_plans_mut(&mut |plan| {
-            plan.operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut lift));
+            plan.operator.exprs_mut().into_iter().for_each(|expr| expr.substitute(&mut lift));
             if let Operator::Write(write) = &mut plan.operator
                 && let Some(escrow) = &mut write.escrow
             {
-                escrow.exprs_mut().for_each(|expr| expr.visit_mut(&mut lift));
+                escrow.exprs_mut().for_each(|expr| expr.substitute(&mut lift));
             }
         });
         lifted

@@ -327,10 +327,9 @@ impl Footprint {
                 return None;
             }
             let mut expr = expr.clone();
-            expr.visit_mut(&mut |part| {
-                if let Expr::Variable(slot) = part {
-                    *part = arguments[slot.0].clone();
-                }
+            expr.substitute(&mut |part| match part {
+                Expr::Variable(slot) => Some(arguments[slot.0].clone()),
+                _ => None,
             });
             Some(expr).filter(Expr::is_steady)
         });

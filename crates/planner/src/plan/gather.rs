@@ -8,7 +8,8 @@ use shardline_replication::ClusterVersion;
 use shardline_value::Value;
 
 use super::{
-    Expr, Footprint, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Top, ValueRange, Walk,
+    Expr, Footprint, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Slots, Top, ValueRange,
+    Walk,
 };
 use crate::access::Need;
 use crate::cache::Database;
@@ -185,15 +186,20 @@ impl Gather {
                 }
             });
         }
+        let mut slots = Slots::after(&mut input);
         let share = match &self.route {
-            Route::Several(list, width) => Some(share_list(schema, &mut input, (list, *width))),
+            Route::Several(list, width) => {
+                let share = slots.take();
+                share_list(schema, &mut input, (list, *width), share);
+                Some(share)
+            }
             Route::One(_) | Route::Range(_) | Route::Walk(_) | Route::Numbered(_) | Route::All => {
                 None
             }
         };
         let lifts = packing == Packing::WithFields && matches!(self.route, Route::One(_));
         let (lifted, fields): (Vec<_>, _) =
-            lifts.then(|| input.lift_fields()).into_iter().flatten().unzip();
+            lifts.then(|| input.lift_fields(&mut slots)).into_iter().flatten().unzip();
         let mut variables = Vec::new();
         input.visit_plans_mut(&mut |plan| match plan.as_repartition() {
             Some(&Repartition::Unpack { parcels, .. }) => {
@@ -244,21 +250,11 @@ impl Plan {
 
 /// Makes the scans that look up a list of distribution values take it from a new variable. Each
 /// partition is then sent only its own values, and a long list is not multiplied by their number.
-fn share_list(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth)) -> Slot {
-    fn replace(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth), share: Slot) {
-        if let Operator::Scan(scan) = &mut plan.operator {
-            scan.replace_list(&schema.tables[&scan.table], list, &Expr::Variable(share));
-        }
-        plan.inputs.iter_mut().for_each(|input| replace(schema, input, list, share));
+fn share_list(schema: &Schema, plan: &mut Plan, list: (&Expr, BucketWidth), share: Slot) {
+    if let Operator::Scan(scan) = &mut plan.operator {
+        scan.replace_list(&schema.tables[&scan.table], list, &Expr::Variable(share));
     }
-    let mut share = Slot(0);
-    plan.visit_exprs(&mut |expr| {
-        if let Expr::Variable(slot) = expr {
-            share = share.max(Slot(slot.0 + 1));
-        }
-    });
-    replace(schema, plan, list, share);
-    share
+    plan.inputs.iter_mut().for_each(|input| share_list(schema, input, list, share));
 }
 
 impl PartialEq for Gather {

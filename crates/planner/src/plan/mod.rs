@@ -38,6 +38,7 @@ mod repeats;
 mod scan;
 mod search;
 mod simplify;
+mod slots;
 mod tag;
 mod trigger;
 mod window;
@@ -68,6 +69,7 @@ pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Function, Result, Value};
 pub use simplify::may_fail;
+pub use slots::Slots;
 pub use tag::Tag;
 pub use trigger::{RowTriggers, StatementTriggers};
 pub use window::{Edge, Window, WindowFunction};
@@ -256,16 +258,6 @@ impl Order {
 impl Join {
     pub fn new(kind: JoinKind, conditions: Vec<Expr>) -> Join {
         Join { kind, keys: vec![], conditions, lateral: vec![], narrowing: vec![] }
-    }
-}
-
-/// Hands out the slots that a statement's parameters and variables have left free.
-pub struct Slots(pub usize);
-
-impl Slots {
-    pub fn take(&mut self) -> Slot {
-        self.0 += 1;
-        Slot(self.0 - 1)
     }
 }
 

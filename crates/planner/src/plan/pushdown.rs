@@ -219,10 +219,9 @@ fn as_semi_join(condition: &Expr, outer_width: usize) -> Option<(Join, Plan)> {
     }
     let conditions = conditions.iter().map(|condition| {
         let mut condition = condition.clone().shifted(outer_width);
-        condition.visit_mut(&mut |expr| {
-            if let Some(taken) = slots.iter().position(|&slot| *expr == Expr::Variable(slot)) {
-                *expr = arguments[taken].clone();
-            }
+        condition.substitute(&mut |expr| {
+            let taken = slots.iter().position(|&slot| *expr == Expr::Variable(slot))?;
+            Some(arguments[taken].clone())
         });
         condition
     });

@@ -1,5 +1,6 @@
 //! Subqueries that are run again, or written again.
 
+use super::slots::visit_slots;
 use super::{Expr, Op, Operator, Plan, Slot, Slots, only_reads};
 use crate::cache::Database;
 
@@ -161,30 +162,4 @@ fn slots_set_in(plan: &mut Plan) -> Vec<Slot> {
     let mut slots = Vec::new();
     visit_slots(plan, &mut |slot, is_set| slots.extend(is_set.then_some(*slot)));
     slots
-}
-
-/// Visits each mention of a variable in a plan from the binder, and says whether that sets it.
-fn visit_slots(plan: &mut Plan, visitor: &mut dyn FnMut(&mut Slot, bool)) {
-    plan.visit_plans_mut(&mut |plan| {
-        match &mut plan.operator {
-            Operator::Let(set) => set.iter_mut().for_each(|it| visitor(&mut it.0, true)),
-            Operator::Join(join) => join.lateral.iter_mut().for_each(|it| visitor(&mut it.0, true)),
-            Operator::Recurse { slot, .. } | Operator::With(slot) => visitor(slot, true),
-            Operator::CommonTable(slot) => visitor(slot, false),
-            _ => {}
-        }
-        for expr in plan.operator.exprs_mut() {
-            expr.visit_mut(&mut |expr| match expr {
-                Expr::Variable(slot) | Expr::Apply(Op::Once(slot), _) => visitor(slot, false),
-                Expr::Apply(Op::Assign(slot), _) => visitor(slot, true),
-                Expr::Apply(Op::Fold { state, row, .. }, _) => {
-                    [state, row].into_iter().for_each(|it| visitor(it, true))
-                }
-                Expr::Apply(Op::Subquery(it), _) => {
-                    it.slots.iter_mut().for_each(|it| visitor(it, true))
-                }
-                _ => {}
-            });
-        }
-    });
 }

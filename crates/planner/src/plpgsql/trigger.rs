@@ -392,10 +392,9 @@ impl Function {
             let mut rows = 0;
             value.visit(&mut |part| rows += usize::from(matches!(part, Expr::Variable(_))));
             value.visit(&mut |part| rows -= usize::from(firing.field(part).is_some()));
-            value.visit_mut(&mut |part| match firing.field(part) {
-                Some((NEW, column)) => *part = new[column].clone(),
-                Some((_, column)) => *part = Expr::Column(column),
-                None => {}
+            value.substitute(&mut |part| match firing.field(part)? {
+                (NEW, column) => Some(new[column].clone()),
+                (_, column) => Some(Expr::Column(column)),
             });
             let column = firing.columns[position];
             // What the statement assigns is worked out, and may fail, even if it is then replaced.

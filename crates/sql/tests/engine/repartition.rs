@@ -52,3 +52,35 @@ fn repartitioning_changes_no_answer() {
         assert_eq!(render(&in_block(&node, &text(""))).trim_end(), usual, "{query}");
     }
 }
+
+#[test]
+fn a_side_with_listed_keys_keeps_its_rows() {
+    let node = TestNode::start(4);
+    ask(&node, TABLES);
+    let join = "SELECT count(few.id) FROM (SELECT * FROM trips WHERE id IN (1, 2, 3, 4, 5)) few
+        FULL JOIN trips USING (note)";
+    assert_eq!(ask(&node, join), ask(&node, "SELECT 5::bigint AS count"));
+}
+
+#[test]
+fn a_join_ignores_what_earlier_statements_left_in_its_variables() {
+    let node = TestNode::start(4);
+    let lists =
+        [0, 1, 2, 3].map(|n| format!("id = ANY (ARRAY(SELECT id FROM few WHERE id > {n}))"));
+    for statement in [
+        "CREATE TABLE few (id int PRIMARY KEY); INSERT INTO few VALUES (5), (9)",
+        "CREATE TABLE orders (tenant int, id int, ref int, PRIMARY KEY (tenant, id))",
+        "CREATE TABLE payments (tenant int, id int, ref int UNIQUE, PRIMARY KEY (tenant, id))",
+        "INSERT INTO orders SELECT i % 20000, i, i FROM generate_series(1, 70000) i",
+        "INSERT INTO payments SELECT * FROM orders",
+        &format!(
+            "CREATE FUNCTION paid() RETURNS bigint LANGUAGE plpgsql AS 'DECLARE n bigint; BEGIN
+                SELECT count(*) INTO n FROM few WHERE {};
+                SELECT count(*) INTO n FROM orders JOIN payments USING (tenant, ref); RETURN n; END'",
+            lists.join(" AND ")
+        ),
+    ] {
+        ask(&node, statement);
+    }
+    assert_eq!(ask(&node, "SELECT paid()"), ask(&node, "SELECT 70000::bigint AS paid"));
+}

@@ -44,6 +44,19 @@ impl Pass {
         }
     }
 
+    /// Starts each part of a plan with one pass for all hashes, which a piece that is sent no parcels
+    /// keeps. An earlier statement may have left anything in those variables.
+    fn reset_all(frame: &Frame, plan: &Plan) {
+        let whole = Pass { number: 0, count: 1, on_behalf_of: None }.to_value();
+        plan.visit_plans(&mut |part| {
+            if let Some(Repartition::Pack(hashing) | Repartition::Keep { hashing, .. }) =
+                part.as_repartition()
+            {
+                frame.set(hashing.pass, whole.clone());
+            }
+        });
+    }
+
     fn to_value(&self) -> Value {
         let partition = self.on_behalf_of.map(|it| i64::from(it.0));
         vec![Value::Int(self.number as i64), Value::Int(self.count as i64), partition.into()].into()
@@ -92,6 +105,7 @@ impl Run {
         Box::pin(async move {
             match role {
                 Repartition::IfLarge(large) if self.is_large(frame, large).await? => {
+                    Pass::reset_all(frame, large);
                     self.stream(frame, large, sink).await
                 }
                 Repartition::IfLarge(_) => self.stream(frame, &plan.inputs[0], sink).await,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Context, DateOrder, Encoding, Result, SqlState, TimeZone};
 
-use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, unrecognized};
+use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE, unrecognized};
 pub use self::parameters::{on_or_off, parameters};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
 use crate::catalog::Definer;
@@ -211,6 +211,8 @@ impl Settings {
             }
             _ => Assignment::new(name, Some(value))?,
         };
+        // As in PostgreSQL, what is set at login replaces a weaker source's value, and does not build on it.
+        let assignment = Settings::default().completed(&assignment);
         let Assignment::Value(name, Some(value)) = assignment else { return Ok(()) };
         self.state_fact(&name, &value);
         self.check_size()
@@ -267,7 +269,7 @@ impl Settings {
                 parameters::check(name, value)?,
             ));
         } else if !Assignment::depends_on_roles(name) {
-            return Assignment::new(name, value);
+            return Assignment::new(name, value).map(|it| self.completed(&it));
         }
         let is_role = name.eq_ignore_ascii_case("role");
         let assignment = if is_role { Assignment::Role } else { Assignment::User };
@@ -290,8 +292,18 @@ impl Settings {
         Ok(assignment(Some(Identity::new(wanted, role))))
     }
 
+    /// Fills in what an assignment leaves as it is.
+    fn completed(&self, assignment: &Assignment) -> Assignment {
+        match assignment {
+            Assignment::Value(name, Some(value)) if name == "datestyle" && value == STYLE_ALONE => {
+                Assignment::Value(name.clone(), Some(self.get("datestyle").into()))
+            }
+            _ => assignment.clone(),
+        }
+    }
+
     pub fn apply(&mut self, assignment: &Assignment) {
-        match assignment.clone() {
+        match self.completed(assignment) {
             Assignment::Value(name, Some(value)) => _ = self.values.insert(name, value),
             Assignment::Value(name, None) => self.reset(|it| it == name),
             Assignment::ResetAll => self.reset(|_| true),
@@ -502,7 +514,7 @@ impl Scopes {
     }
 
     pub fn assign(&mut self, assignment: &Assignment, is_local: bool) -> Result<()> {
-        let mut changed = self.clone();
+        let (mut changed, assignment) = (self.clone(), &self.current.completed(assignment));
         Rc::make_mut(&mut changed.current).apply(assignment);
         if !is_local {
             Rc::make_mut(&mut changed.session).apply(assignment);

@@ -267,12 +267,17 @@ fn encoding(value: &str) -> Option<&str> {
     Encoding::named(value).map(|it| if is_unchecked { "SQL_ASCII" } else { it.name() })
 }
 
+/// A `DateStyle` that leaves the order of day and month as it is.
+pub const STYLE_ALONE: &str = "ISO";
+
 fn date_style(value: &str) -> Option<&str> {
     let has_only = |words| value.split(',').all(|word| one_of(word.trim(), words).is_some());
-    let day_first = || has_only(&["ISO", "DMY", "Euro", "European"]).then_some("ISO, DMY");
-    has_only(&["ISO", "MDY", "US", "NonEuro", "NonEuropean"])
-        .then_some("ISO, MDY")
-        .or_else(day_first)
+    let spellings: [(&[&str], _); 3] = [
+        (&["ISO"], STYLE_ALONE),
+        (&["ISO", "MDY", "US", "NonEuro", "NonEuropean"], "ISO, MDY"),
+        (&["ISO", "DMY", "Euro", "European"], "ISO, DMY"),
+    ];
+    spellings.into_iter().find(|it| has_only(it.0)).map(|it| it.1)
 }
 
 /// Any level may be asked for, and the strongest is given.
@@ -341,7 +346,8 @@ mod tests {
         assert_eq!(set("statement_timeout", "1500"), "1500ms");
         assert_eq!(set("Statement_Timeout", "120 s"), "2min");
         assert_eq!(set("client_encoding", "'utf-8'"), "UTF8");
-        assert_eq!(set("datestyle", "iso"), "ISO, MDY");
+        assert_eq!(set("datestyle", "iso"), "ISO");
+        assert_eq!(set("datestyle", "iso, us"), "ISO, MDY");
         assert_eq!(set("default_transaction_isolation", "read committed"), "serializable");
     }
 

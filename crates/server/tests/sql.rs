@@ -28,6 +28,27 @@ fn random_statements_get_postgresqls_answers() {
     assert!(report.with_rows > report.statements / 3, "too little was compared: {report}");
 }
 
+/// A parameter that gets a narrower type from another of its uses loses part of its value.
+#[test]
+fn a_repeated_parameter_gets_postgresqls_type() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start(1);
+    let mut servers = [cluster.connect(0), postgres.connect().unwrap()];
+    for server in &mut servers {
+        let table =
+            "CREATE TABLE t (id int PRIMARY KEY, day date, at timestamptz, n numeric, a numeric[])";
+        server.batch_execute(table).unwrap();
+    }
+    let differences = include_str!("repeated_parameters.sql").lines().filter_map(|statement| {
+        let [ours, theirs] = servers.each_mut().map(|server| {
+            let prepared = server.prepare(statement);
+            prepared.map(|it| it.params().to_vec()).map_err(|it| it.code().cloned())
+        });
+        (ours != theirs).then(|| format!("{statement}\n  {ours:?}, and not {theirs:?}"))
+    });
+    assert_none(differences.collect());
+}
+
 #[test]
 fn random_schemas_can_be_backed_up_and_restored() {
     let mut failures = Vec::new();

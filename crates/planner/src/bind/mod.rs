@@ -19,6 +19,7 @@ mod locking;
 mod lossless;
 mod merge;
 mod operator;
+mod parameters;
 mod partition;
 mod publication;
 mod recheck;
@@ -319,6 +320,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn assigned(&mut self, value: Typed, column: &Attribute) -> Result<Expr> {
+        self.check_deduced(&value, column.ty)?;
         // A value that has the domain already may be an outer join's NULL.
         if column.ty.domain().is_some() && value.declared() == column.ty {
             let value = self.cast(value, column.ty.without_domain(), Coercion::Assignment)?;

@@ -3,7 +3,7 @@
 use pg_raw_parse::nodes::{ResTarget, SelectStmt, SortBy};
 use pg_raw_parse::raw::{LimitOption, SetOperation, SortByDir, SortByNulls};
 use pg_raw_parse::{ConstValue, Node};
-use shardline_value::{Coercion, Result, Type};
+use shardline_value::{Result, Type};
 
 use super::expression::column_name;
 use super::grouping::{group, has_aggregate};
@@ -65,7 +65,8 @@ impl Binder<'_> {
             let names = targets.iter().map(|(name, value)| Name::new(None, name, value.clone()));
             binder.level().names = names.collect();
             binder.level().clause = Some("ORDER BY");
-            let arrangement = binder.arrangement(select, &targets)?;
+            let mut arrangement = binder.arrangement(select, &targets)?;
+            binder.limit(select, &targets, &mut arrangement)?;
             let rechecked =
                 is_fetched.then(|| binder.mark_for_recheck(select, &mut rows.plan, &[])).flatten();
             Ok(match rechecked {
@@ -96,7 +97,7 @@ impl Binder<'_> {
         let (source, marks) = self.locked_sources(select)?;
         let mut plan = source.plan;
         self.level().names = source.names;
-        plan = plan.filter(self.conditions("WHERE", select.where_clause())?);
+        let hoisted = self.level().hoisted.len();
 
         let keys = select.group_clause().len()
             + select.sort_clause().len()
@@ -104,7 +105,18 @@ impl Binder<'_> {
         self.level().has_keys = keys > 0;
         self.name_windows(select)?;
         self.level().allows_sets = true;
-        let mut targets = self.targets(select.target_list(), expected)?;
+        // This order of clauses decides the types of parameters.
+        let mut targets = self.unsettled_targets(select.target_list())?;
+        self.level().allows_sets = false;
+        let filter = |binder: &mut Self| binder.conditions("WHERE", select.where_clause());
+        plan = plan.filter(self.running_earlier(hoisted, filter)?);
+        let having = tree::present(select.having_clause()).map(|node| {
+            let condition = self.expression(node)?;
+            self.require(condition, Type::BOOL, "HAVING")
+        });
+        let mut having = having.transpose()?;
+        self.settle_targets(&mut targets, expected)?;
+        self.level().allows_sets = true;
         let has_twin_sets = self.tell_twins_apart(select, &mut targets);
         let mut arrangement = self.arrangement(select, &targets)?;
         self.level().allows_sets = false;
@@ -122,11 +134,7 @@ impl Binder<'_> {
         if has_twin_sets {
             share_keyed_sets(&mut targets, &mut arrangement.exprs, &keys)?;
         }
-        let having = tree::present(select.having_clause()).map(|node| {
-            let condition = self.expression(node)?;
-            self.require(condition, Type::BOOL, "HAVING")
-        });
-        let mut having = having.transpose()?;
+        self.limit(select, &targets, &mut arrangement)?;
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
         // A key that repeats a target is that target, and must not become a second volatile call.
         let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
@@ -333,7 +341,16 @@ impl Binder<'_> {
     pub(super) fn targets<'n>(
         &mut self,
         list: impl IntoIterator<Item = &'n ResTarget>,
-        expected: &[Type],
+    ) -> Result<Targets> {
+        let mut targets = self.unsettled_targets(list)?;
+        self.settle_targets(&mut targets, &[])?;
+        Ok(targets)
+    }
+
+    /// The same, with no type yet for a parameter or a string that stands alone.
+    pub(super) fn unsettled_targets<'n>(
+        &mut self,
+        list: impl IntoIterator<Item = &'n ResTarget>,
     ) -> Result<Targets> {
         let mut targets = Vec::new();
         for target in list {
@@ -346,14 +363,7 @@ impl Binder<'_> {
                 targets.extend(columns);
                 continue;
             }
-            let mut value = self.expression(target.val())?;
-            let is_parameter = matches!(value.expr, Expr::Variable(_));
-            let wanted = expected.get(targets.len()).copied().filter(|&ty| ty != Type::UNKNOWN);
-            if let Some(ty) = wanted.or(is_parameter.then_some(Type::TEXT))
-                && value.ty == Type::UNKNOWN
-            {
-                value = Typed::new(self.cast(value, ty.base(), Coercion::Implicit)?, ty.base());
-            }
+            let value = self.expression(target.val())?;
             let name = target.name().or_else(|| column_name(target.val())).unwrap_or("?column?");
             targets.push((name.to_string(), value));
         }
@@ -508,8 +518,6 @@ impl Binder<'_> {
     }
 
     fn arrangement(&mut self, select: &SelectStmt, targets: &Targets) -> Result<Arrangement> {
-        let mut count = self.bound("LIMIT", select.limit_count())?;
-        let offset = self.bound("OFFSET", select.limit_offset())?;
         let mut exprs: Vec<Expr> = Vec::new();
         let mut position_of = |binder: &mut Self, node, clause| -> Result<usize> {
             let expr = match target_meant(node, targets, clause)? {
@@ -533,20 +541,28 @@ impl Binder<'_> {
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
             );
         }
-        let mut tie = Vec::new();
+        let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
+        Ok(Arrangement { tie: Vec::new(), order, distinct_on, exprs })
+    }
+
+    /// Adds `OFFSET` and `LIMIT`.
+    fn limit(
+        &mut self,
+        select: &SelectStmt,
+        targets: &Targets,
+        Arrangement { order, distinct_on, tie, .. }: &mut Arrangement,
+    ) -> Result<()> {
+        let offset = self.bound("OFFSET", select.limit_offset())?;
+        let mut count = self.bound("LIMIT", select.limit_count())?;
         if select.limit_option == LimitOption::LIMIT_OPTION_WITH_TIES {
             let has_sets = targets.iter().any(|(_, value)| has_set(&value.expr));
             if !distinct_on.is_empty() || has_sets || count.is_volatile() || offset.is_volatile() {
                 refuse!("WITH TIES beside DISTINCT ON, sets or a volatile limit");
             }
-            tie = self.within_limit(std::mem::replace(&mut count, Expr::NULL), &offset)?;
+            *tie = self.within_limit(std::mem::replace(&mut count, Expr::NULL), &offset)?;
         }
-        Ok(Arrangement {
-            tie,
-            order: Order { keys, count, offset, is_partial: false },
-            distinct_on,
-            exprs,
-        })
+        (order.count, order.offset) = (count, offset);
+        Ok(())
     }
 
     /// The conditions on a row's rank under which `WITH TIES` keeps it.

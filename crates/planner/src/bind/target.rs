@@ -230,7 +230,7 @@ impl<'a> Binder<'a> {
         let Some(&base) = self.reads.last() else { return Ok(None) };
         self.needs.retain(|&need| need != (base, Privilege::Select));
         let conditions = self.conditions("WHERE", select.where_clause())?;
-        let columns = self.targets(select.target_list(), &[])?.into_iter();
+        let columns = self.targets(select.target_list())?.into_iter();
         let columns = Vec::from_iter(columns.map(|(_, value)| value.expr));
         let is_by_row =
             !columns.iter().any(|it| has_aggregate(it) || has_window(it) || has_set(it));

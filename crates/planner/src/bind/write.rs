@@ -4,10 +4,11 @@ use pg_raw_parse::Node;
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{InsertStmt, RangeVar, ResTarget, ReturningClause};
 use pg_raw_parse::raw::OverridingKind;
-use shardline_value::{Result, SqlError};
+use shardline_value::{Result, SqlError, Type};
 
 use super::from::Source;
 use super::scope::Name;
+use super::select::Targets;
 use super::target::Target;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
@@ -35,6 +36,7 @@ impl Binder<'_> {
         let names = table.names(relation.and_then(RangeVar::alias).and_then(|it| it.aliasname()));
         self.with(with, |binder| {
             binder.level().has_rows = true;
+            let mut returned = None;
             let (input, write) = match node {
                 Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
                 Node::UpdateStmt(update) => {
@@ -44,7 +46,12 @@ impl Binder<'_> {
                         update.from_clause(),
                         update.where_clause(),
                     )?;
-                    let assignments = binder.assignments(table, update.target_list())?;
+                    // `RETURNING` gives parameters their types before `SET` does.
+                    let hoisted = binder.level().hoisted.len();
+                    returned = Some(binder.returned_targets(returning)?);
+                    let assignments = binder.running_earlier(hoisted, |it| {
+                        it.assignments(table, update.target_list())
+                    })?;
                     let write = Write::new(table.id, Action::Update, assignments);
                     binder.fit_write_locks(&mut input, [&write].into_iter());
                     (input, write)
@@ -61,7 +68,13 @@ impl Binder<'_> {
                 _ => refuse!("this kind of statement in a query"),
             };
             binder.need(table, privileges(node, &write))?;
-            let rows = binder.returning(table, input, write, returning)?;
+            binder.level().xmax = match write.action {
+                _ if table.partitioning.is_some() || table.is_view || !write.inserts() => None,
+                Action::Upsert(_) => Some(Expr::Column(input.width)),
+                _ => Some(Expr::constant(0)),
+            };
+            let targets = returned.map_or_else(|| binder.returned_targets(returning), Ok)?;
+            let rows = binder.returning(table, input, write, targets)?;
             if binder.level().first_named.is_some_and(|column| column < table.columns.len()) {
                 binder.need(table, &[Privilege::Select])?;
             }
@@ -92,24 +105,22 @@ impl Binder<'_> {
         Ok(triggers.around(target.checked(written)))
     }
 
+    fn returned_targets(&mut self, clause: Option<&ReturningClause>) -> Result<Targets> {
+        if clause.is_some_and(|clause| !clause.options().is_empty()) {
+            refuse!("RETURNING WITH");
+        }
+        self.level().clause = Some("RETURNING");
+        self.unsettled_targets(clause.into_iter().flat_map(|it| it.exprs()).filter_map(as_target))
+    }
+
     fn returning(
         &mut self,
         table: &Target,
         input: Plan,
         mut write: Write,
-        clause: Option<&ReturningClause>,
+        mut targets: Targets,
     ) -> Result<Rows> {
-        if clause.is_some_and(|clause| !clause.options().is_empty()) {
-            refuse!("RETURNING WITH");
-        }
-        self.level().clause = Some("RETURNING");
-        self.level().xmax = match write.action {
-            _ if table.partitioning.is_some() || table.is_view || !write.inserts() => None,
-            Action::Upsert(_) => Some(Expr::Column(input.width)),
-            _ => Some(Expr::constant(0)),
-        };
-        let list = clause.into_iter().flat_map(|clause| clause.exprs()).filter_map(as_target);
-        let targets = self.targets(list, &[])?;
+        self.settle_targets(&mut targets, &[])?;
         let columns =
             targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
         let columns = columns.collect();
@@ -146,6 +157,7 @@ impl Binder<'_> {
         list: impl IntoIterator<Item = &'n ResTarget>,
     ) -> Result<Vec<(usize, Expr)>> {
         let (mut assignments, mut row) = (Vec::<(usize, Expr)>::new(), Vec::new());
+        let mut untyped = Vec::new();
         for target in list {
             if !target.indirection().is_empty() {
                 self.assign_part(table, target, &mut assignments)?;
@@ -192,9 +204,22 @@ impl Binder<'_> {
                 _ if column.identity == Some(Identity::Always) || column.is_generated() => {
                     return Err(only_default(column));
                 }
+                // A parameter takes its column's type only after all the other values are bound.
+                Some(value @ Typed { expr: Expr::Variable(_), ty: Type::UNKNOWN, .. }) => {
+                    untyped.push((position, value));
+                    Expr::NULL
+                }
                 Some(value) => self.assigned(value, column)?,
             };
             assignments.push((position, value));
+        }
+        for (position, value) in untyped {
+            let column = &table.columns[position];
+            let Some(place) = assignments.iter_mut().find(|it| **it == (position, Expr::NULL))
+            else {
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name);
+            };
+            place.1 = self.assigned(value, column)?;
         }
         // PostgreSQL works them out in the table's order, which a volatile function can tell.
         assignments.sort_by_key(|(position, _)| *position);

@@ -164,10 +164,11 @@ impl Machine<'_> {
         if !(call.is_direct && is_current && run.is_in_demand()) || self.call.basis.is_sweep() {
             return Ok(Break::Wait);
         }
-        let database = run.database();
+        // What the call says of its callee holds only for that compilation. Another may have other
+        // certain needs, which nobody has checked, or call this code directly in turn.
         let function = match call.callee.upgrade() {
-            Some(callee) if database.number == code.database => callee,
-            _ => database.function(call.function)?,
+            Some(callee) if run.database().number == code.database => callee,
+            _ => return Ok(Break::Wait),
         };
         let mut arguments = call.arguments.iter();
         if !function.is_plain

@@ -113,8 +113,10 @@ pub(crate) struct Activity {
 
 impl Activity {
     /// One that mentions a password loses its constants, or a monitor could learn a superuser's.
+    /// So does one that has been cut, since the word may have been in the rest.
     pub fn shown_query(&self) -> String {
-        match self.query.to_ascii_lowercase().contains("password") {
+        let may_be_cut = self.query.len() + char::MAX.len_utf8() > Backend::LONGEST_QUERY;
+        match may_be_cut || self.query.to_ascii_lowercase().contains("password") {
             true => crate::parse::redacted(&self.query),
             false => self.query.clone(),
         }

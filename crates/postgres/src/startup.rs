@@ -213,7 +213,6 @@ impl Startup<'_> {
         let needs_no_proof = is_trusted && !is_in_earnest;
         // So the superuser gets in while the cluster is down.
         let catalog = match needs_no_proof {
-            true if let Some(settled) = client.settled_catalog() => settled,
             true => match tokio::time::timeout(FRESH_CATALOG_WAIT, client.fresh_catalog()).await {
                 Ok(Ok(fresh)) => fresh,
                 Ok(Err(_)) | Err(_) => client.catalog(),

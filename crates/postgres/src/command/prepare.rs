@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use shardline_sql::{Backend, Control, CursorCommand, Prepared, Query, Statement};
-use shardline_transaction::Catalog;
 use shardline_value::{Result, SqlError, SqlState, Type};
 
 use crate::dispatch::Then;
@@ -23,7 +22,7 @@ pub fn parse<'p>(
     if name.is_empty() {
         pipeline.session.statements.remove(name);
     }
-    match find_parsed(pipeline, text, &type_oids)? {
+    match find_parsed(pipeline, name, text, &type_oids)? {
         Some(parsed) => complete(pipeline, name, parsed).map(|()| None),
         None => later(parse_anew(pipeline, name, text, type_oids)),
     }
@@ -32,6 +31,7 @@ pub fn parse<'p>(
 /// What [`parse_anew`] would give without waiting, if some connection has had that already.
 fn find_parsed(
     pipeline: &mut Pipeline,
+    name: &str,
     text: &str,
     type_oids: &[u32],
 ) -> Result<Option<Rc<Parsed>>> {
@@ -42,7 +42,8 @@ fn find_parsed(
     }
     pipeline.session.transaction.allow(known.statement())?;
     let Some(prepared) = &known.prepared else { return Ok(Some(known)) };
-    let Some(catalog) = catalog_at_hand(pipeline) else { return Ok(None) };
+    let at_hand = is_run_at_once(pipeline, name).then(|| pipeline.session.settled_catalog());
+    let Some(catalog) = at_hand.flatten() else { return Ok(None) };
     let session = &pipeline.session;
     match session
         .timed(|| frontend.engine.is_current(&catalog, &session.settings.current, prepared))
@@ -52,11 +53,10 @@ fn find_parsed(
     }
 }
 
-/// A statement has its types checked where it runs. So only an error, or types that the client
-/// waits to be told, need a round trip to be sure of. Some clients block a thread meanwhile.
-fn catalog_at_hand(pipeline: &Pipeline) -> Option<Rc<Catalog>> {
-    matches!(pipeline.link.socket.next_tag(), Some(b'B' | b'S')).then_some(())?;
-    pipeline.session.settled_catalog()
+/// In the transaction that prepared it, a statement has its types checked where it runs, so an
+/// unconfirmed catalog will do. Types that are kept need a round trip: this node may have been deposed.
+fn is_run_at_once(pipeline: &Pipeline, name: &str) -> bool {
+    name.is_empty() && pipeline.link.socket.next_tag() == Some(b'B')
 }
 
 fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled {
@@ -85,8 +85,9 @@ async fn parse_anew(
     }
     let length = text.len();
     let text = text[..text.floor_char_boundary(Backend::LONGEST_QUERY)].into();
-    let parsed =
-        Parsed { text, length, type_oids, ..analyze(pipeline, statement, declared).await? };
+    let is_checked_later = is_run_at_once(pipeline, name) && !is_kept;
+    let analyzed = analyze_with(pipeline, statement, declared, is_checked_later).await?;
+    let parsed = Parsed { text, length, type_oids, ..analyzed };
     complete(pipeline, name, pipeline.session.frontend.statements.share(parsed))
 }
 
@@ -95,6 +96,15 @@ pub async fn analyze(
     pipeline: &mut Pipeline<'_>,
     statement: Option<Statement>,
     declared: Vec<Type>,
+) -> Handled<Parsed> {
+    analyze_with(pipeline, statement, declared, false).await
+}
+
+async fn analyze_with(
+    pipeline: &mut Pipeline<'_>,
+    statement: Option<Statement>,
+    declared: Vec<Type>,
+    is_checked_later: bool,
 ) -> Handled<Parsed> {
     let mut parsed = Parsed {
         statement,
@@ -110,12 +120,14 @@ pub async fn analyze(
     pipeline.session.transaction.allow(statement)?;
     match statement {
         Statement::Query(query) => {
-            let mut prepared = prepare(pipeline, query, &parsed.parameters).await?;
+            let mut prepared =
+                prepare_with(pipeline, query, &parsed.parameters, is_checked_later).await?;
             if prepared.time_settings().is_some()
                 && pipeline.batch.settings_use(&pipeline.session).may_change
             {
                 pipeline.run_batch(Then::Continue).await?;
-                prepared = prepare(pipeline, query, &parsed.parameters).await?;
+                prepared =
+                    prepare_with(pipeline, query, &parsed.parameters, is_checked_later).await?;
             }
             parsed.parameters = prepared.parameters().to_vec();
             parsed.columns = prepared.columns().cloned();
@@ -146,11 +158,20 @@ pub async fn prepare(
     query: &Query,
     declared: &[Type],
 ) -> Handled<Prepared> {
+    prepare_with(pipeline, query, declared, false).await
+}
+
+async fn prepare_with(
+    pipeline: &mut Pipeline<'_>,
+    query: &Query,
+    declared: &[Type],
+    is_checked_later: bool,
+) -> Handled<Prepared> {
     if pipeline.batch.changes_schema || pipeline.batch.settings_use(&pipeline.session).changes {
         pipeline.run_batch(Then::Continue).await?;
     }
     let engine = &pipeline.session.frontend.engine;
-    if let Some(catalog) = catalog_at_hand(pipeline) {
+    if is_checked_later && let Some(catalog) = pipeline.session.settled_catalog() {
         match pipeline
             .session
             .timed(|| engine.prepare(&catalog, &pipeline.session.settings.current, query, declared))

@@ -78,7 +78,7 @@ pub async fn stream_changes(
         let chunk = chunk?;
         // The role may have lost its right before these changes were made.
         if !chunk.messages.bytes().is_empty() {
-            let catalog = client.recent_catalog().await.map_err(refusal::failed)?;
+            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
             engine.require_replication(&catalog, settings)?;
         }
         Ok(chunk)

@@ -155,7 +155,7 @@ impl Sessions {
     }
 
     pub(crate) async fn current_catalog(&self) -> Result<Rc<Catalog>> {
-        let catalog = self.client.recent_catalog().await;
+        let catalog = self.client.fresh_catalog().await;
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not check the role's rights"))
     }
 

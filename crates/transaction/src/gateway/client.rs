@@ -106,14 +106,6 @@ impl Client {
         Ok(transaction.catalog().expect("a step has run"))
     }
 
-    /// The settled catalog if there is one, and else a fresh one.
-    pub async fn recent_catalog(&self) -> Result<Rc<Catalog>, Failure> {
-        match self.settled_catalog() {
-            Some(settled) => Ok(settled),
-            None => Box::pin(self.fresh_catalog()).await,
-        }
-    }
-
     /// Runs a job as one transaction at `coordinator`, exactly once, retrying conflicts and failovers.
     /// Any coordinator gives the right answer; one that the job touches gives it sooner.
     #[inline]

@@ -1,0 +1,13 @@
+# A woken node goes by its old catalog
+
+**Found by** a tester of connections, connections-1 and connections-8.
+
+**How it showed.** After a pause, a node prepared a statement with a column's old type, and stored 18:30 as midnight from then on. It also let a read-only block read a table whose right had been revoked.
+
+**Cause.** Both took the catalog of a partition that the node believed it led.
+
+**Fix.** `recent_catalog` is gone. A snapshot's rights, the feed's sender, a trusted login and every statement but an unnamed one that is bound at once get a confirmed catalog. That one is checked where it runs. Still open, by reading: if it is bound again in a later transaction with no new Parse, it keeps the types of the unconfirmed catalog.
+
+**Test.** Both tests of `server/tests/access/woken.rs`.
+
+**Cost.** A confirmation for each of those: each named Parse, `PREPARE`, `DECLARE` and `COPY`, each step of a snapshot that is not the built-in superuser's, and each chunk of the feed.

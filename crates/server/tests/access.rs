@@ -1,6 +1,8 @@
 //! Nobody gets in who should not, and those who do can touch only what they were granted.
 
 mod escalation;
+mod leaks;
+mod woken;
 
 use std::process::Command;
 

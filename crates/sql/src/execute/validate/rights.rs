@@ -257,8 +257,17 @@ impl Run {
     }
 
     pub fn may(&self, object: Oid, privilege: Privilege) -> bool {
-        let role = self.current_role();
-        role == SUPERUSER_ID || self.view.database.borrow().rights(role).has((object, privilege))
+        self.role_has(self.current_role(), (object, privilege))
+    }
+
+    /// Whether an error may quote a table's values. It goes to the client, whoever's rights caused it.
+    pub fn may_show_rows_of(&self, table: Oid) -> bool {
+        let roles = [self.current_role(), self.session_role()];
+        roles.into_iter().all(|role| self.role_has(role, (table, Privilege::Select)))
+    }
+
+    fn role_has(&self, role: Oid, need: Need) -> bool {
+        role == SUPERUSER_ID || self.view.database.borrow().rights(role).has(need)
     }
 
     /// `action` completes "permission denied to".

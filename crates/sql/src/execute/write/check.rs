@@ -2,7 +2,6 @@
 
 use shardline_value::{Result, SqlError, Value};
 
-use crate::access::Privilege;
 use crate::cache::Relation;
 use crate::catalog::{Check, Table};
 use crate::error;
@@ -73,7 +72,7 @@ impl Run {
     }
 
     fn about_row(&self, table: &Table, row: &[Value], error: SqlError) -> SqlError {
-        if !self.may(table.id, Privilege::Select) {
+        if !self.may_show_rows_of(table.id) {
             return self.about_table(table, error);
         }
         let columns: Vec<usize> = table.visible_columns().map(|(position, _)| position).collect();

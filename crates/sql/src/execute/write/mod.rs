@@ -22,7 +22,6 @@ use super::event::Cause;
 use super::operators::Seen;
 use super::remote::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
-use crate::access::Privilege;
 use crate::cache::Relation;
 use crate::catalog::{ForeignKey, Index, KeyEnd, Oid};
 use crate::error;
@@ -527,7 +526,7 @@ impl Run {
         row: &[Value],
         columns: &[usize],
     ) -> String {
-        if !self.may(relation.table.id, Privilege::Select) {
+        if !self.may_show_rows_of(relation.table.id) {
             return "Key".into();
         }
         format!(

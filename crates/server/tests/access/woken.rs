@@ -1,0 +1,68 @@
+//! A node that wakes from a pause does not go by the catalog that it had.
+
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use postgres::Client;
+use rustix::process::Signal;
+
+use super::{PASSWORD, log_in};
+use crate::harness::{Cluster, ask, eventually};
+use crate::wire::{Wire, encode};
+
+/// Leaves node 1 paused, after a change that it has missed.
+fn change_behind_its_back(cluster: &Cluster, admin: &mut Client, sql: &str) {
+    cluster.signal(1, Signal::STOP);
+    // By then it has been failed over, and is sent nothing of the change.
+    sleep(Duration::from_secs(1));
+    eventually("the change commits", || admin.batch_execute(sql).is_ok());
+}
+
+#[test]
+fn an_open_snapshot_loses_a_right_that_was_revoked_meanwhile() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "2"]);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE TABLE keys (id int PRIMARY KEY, key text);  SELECT create_reference_table('keys');
+         INSERT INTO keys VALUES (1, 'secret');  CREATE TABLE stops (id int PRIMARY KEY);
+         CREATE USER clerk PASSWORD '{PASSWORD}';  GRANT SELECT ON keys, stops TO clerk"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let mut clerks = Vec::from_iter((0..8).map(|_| log_in(&cluster, "clerk", PASSWORD).unwrap()));
+    for clerk in &mut clerks {
+        clerk.batch_execute("BEGIN READ ONLY;  SELECT count(*) FROM stops").unwrap();
+    }
+    change_behind_its_back(&cluster, &mut admin, "REVOKE SELECT ON keys FROM clerk");
+    scope(|scope| {
+        for clerk in &mut clerks {
+            scope.spawn(|| {
+                let answer = ask(clerk, "SELECT key FROM keys WHERE id = 1");
+                assert!(["42501", "40001"].contains(&&*answer), "{answer}");
+            });
+        }
+        sleep(Duration::from_millis(100));
+        cluster.signal(1, Signal::CONT);
+    });
+}
+
+#[test]
+fn a_statement_is_prepared_with_the_types_of_a_migration_that_ran_meanwhile() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "2"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE TABLE passes (id int PRIMARY KEY, ends date)").unwrap();
+    assert_eq!(ask(&mut cluster.connect(1), "SELECT count(*) FROM passes"), "0");
+    let mut pool = Vec::from_iter((0..8).map(|_| Wire::log_in(cluster.sql_port(1))));
+    change_behind_its_back(&cluster, &mut admin, "ALTER TABLE passes ALTER ends TYPE timestamp");
+    for wire in &mut pool {
+        wire.send(&["Parse add : INSERT INTO passes VALUES ($1, $2)", "Sync"].map(encode).concat());
+    }
+    cluster.signal(1, Signal::CONT);
+    cluster.wait();
+    for (id, wire) in pool.iter_mut().enumerate() {
+        while wire.receive().unwrap() != "Ready I" {}
+        let bind = format!("Bind _ add {id} 2025-03-05T18:30");
+        wire.send(&[&bind, "Execute _", "Sync"].map(encode).concat());
+        while wire.receive().unwrap() != "Ready I" {}
+    }
+    assert_eq!(ask(&mut admin, "SELECT min(ends) FROM passes"), "2025-03-05 18:30:00");
+}

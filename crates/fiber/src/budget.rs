@@ -7,6 +7,7 @@
 
 use std::cell::Cell;
 
+use crate::crowd::Member;
 use crate::{Failure, Interrupt, guard, meter};
 
 /// Always allowed, and so never looked into.
@@ -149,6 +150,28 @@ impl Drop for Parked {
     }
 }
 
+/// The budget of a future, which may be one of a crowd until it is dropped.
+pub struct JobBudget(Budget);
+
+impl JobBudget {
+    #[inline]
+    pub fn new(member: Member) -> JobBudget {
+        JobBudget(Budget { member, ..Budget::default() })
+    }
+
+    #[inline]
+    pub fn get(&mut self) -> &mut Budget {
+        &mut self.0
+    }
+}
+
+impl Drop for JobBudget {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.member.leave();
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     held: isize,
@@ -160,9 +183,16 @@ pub struct Budget {
     best_headroom: Option<isize>,
     held_at_last_look: isize,
     checkpoints_since_look: u32,
+    member: Member,
 }
 
 impl Budget {
+    /// One that stands for no job.
+    #[inline]
+    pub fn copy(&self) -> Budget {
+        Budget { member: Member::Apart, ..*self }
+    }
+
     /// Freeing what others allocated earns no credit.
     #[inline]
     pub fn charge(&mut self, bytes: isize) {
@@ -171,7 +201,7 @@ impl Budget {
 
     /// If it holds too much, says how much.
     pub fn overdraft(&mut self) -> Option<usize> {
-        if self.cap.is_some_and(|cap| self.held > cap) {
+        if self.cap.is_some_and(|cap| self.held > cap) || self.member.is_crowded_out() {
             return Some(self.held.unsigned_abs());
         } else if self.held <= ALLOWANCE + self.extra {
             self.best_headroom = None;

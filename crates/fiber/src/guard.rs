@@ -9,7 +9,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
 
-use crate::budget::{Budget, Parked};
+use crate::budget::{Budget, JobBudget, Parked};
+use crate::crowd::Member;
 use crate::{current, meter, stack};
 
 /// Why a checkpoint unwound a guard.
@@ -81,7 +82,7 @@ pub fn update<T>(act: impl FnOnce(&mut Budget) -> T) -> Option<T> {
 
 /// A copy of the open budget.
 pub fn share() -> Budget {
-    update(|budget| *budget).unwrap_or_default()
+    update(|budget| budget.copy()).unwrap_or_default()
 }
 
 /// Makes a call under a budget, and catches its panics.
@@ -93,12 +94,30 @@ pub fn guard<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
 /// The same for a future, which must not be polled again after a failure.
 #[inline(always)]
 pub fn guard_future<F: Future + Unpin>(
+    future: F,
+) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
+    guard_member(Member::Apart, future)
+}
+
+/// The same for one of a transaction's jobs.
+#[inline(always)]
+pub fn guard_future_in_group<F: Future + Unpin>(
+    group: u128,
+    future: F,
+) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
+    guard_member(Member::of(group), future)
+}
+
+#[inline(always)]
+fn guard_member<F: Future + Unpin>(
+    member: Member,
     mut future: F,
 ) -> impl Future<Output = Result<F::Output, Failure>> + Unpin {
-    let (mut budget, mut parked) = (Budget::default(), Parked::default());
+    let (mut budget, mut parked) = (JobBudget::new(member), Parked::default());
     poll_fn(move |cx| {
-        let polled = guard_with(&mut budget, || Pin::new(&mut future).poll(cx));
-        parked.note(&budget);
+        let budget = budget.get();
+        let polled = guard_with(budget, || Pin::new(&mut future).poll(cx));
+        parked.note(budget);
         polled.map_or_else(|failure| Poll::Ready(Err(failure)), |poll| poll.map(Ok))
     })
 }

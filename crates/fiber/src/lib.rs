@@ -18,6 +18,7 @@
 //! `step` does nothing and `aside` is a plain call.
 
 mod budget;
+mod crowd;
 mod group;
 mod guard;
 mod meter;
@@ -33,7 +34,9 @@ pub use budget::{
     Headroom, adopt, afford, allow, disown, end_reservations, headroom, measure, memory_limit,
     parked_bytes, release, set_headroom, set_memory_limit, weigh,
 };
-pub use guard::{Failure, Interrupt, contain_panic, guard, guard_future, raise};
+pub use guard::{
+    Failure, Interrupt, contain_panic, guard, guard_future, guard_future_in_group, raise,
+};
 pub use meter::Metered;
 pub use shares::{Tally, set_shard_count, shard_share};
 pub use stack::unbroken;

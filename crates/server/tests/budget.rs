@@ -1,5 +1,7 @@
 //! No statement harms a node: not by a bug, nor by the memory, stack or time that it wants.
 
+mod together;
+
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};

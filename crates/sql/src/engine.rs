@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 
 use pg_raw_parse::Node;
 use rustc_hash::FxBuildHasher;
-use shardline_fiber::{self as fiber, Interrupt, guard, guard_future};
+use shardline_fiber::{self as fiber, Interrupt, guard, guard_future_in_group};
 use shardline_store::{Space, Tree};
 use shardline_transaction::{
     Catalog, CatalogVersion, Distribution, Engine, Halt, PartitionId, PartitionMap, Task, Txn,
@@ -670,6 +670,11 @@ fn hash_of_any(
     Some(key::distribution_hash(&value))
 }
 
+#[cold]
+fn halt_with(error: SqlError) -> Halt {
+    Halt::Error(job::encode(&Reply::from(error)))
+}
+
 impl Engine for SqlEngine {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let job = match execute::Edits::from_job(job) {
@@ -686,14 +691,20 @@ impl Engine for SqlEngine {
                 aborted = aborted.or(txn.rest(rest).await.err());
                 aborted.map(|_| Interrupt::Canceled)
             };
-            let result = fiber::run_in_group(group, guard_future(job), pause)
+            let result = fiber::run_in_group(group, guard_future_in_group(group, job), pause)
                 .await
                 .flatten()
-                .unwrap_or_else(|failure| {
-                    Err(Halt::Error(job::encode(&Reply::from(SqlError::from(failure)))))
+                .unwrap_or_else(|failure| Err(halt_with(failure.into())))
+                .and_then(|reply| {
+                    crate::commit_room::check(&txn).map(|()| reply).map_err(halt_with)
                 });
             aborted.map_or(result, |abort| Err(abort.into()))
         })
+    }
+
+    fn refuse_memory(&self, held_bytes: usize) -> Option<Halt> {
+        let failure = fiber::Failure::Interrupted(Interrupt::OutOfMemory { held_bytes });
+        (held_bytes as isize > fiber::headroom()).then(|| halt_with(failure.into()))
     }
 
     fn respond(&self, request: &[u8]) -> Vec<u8> {

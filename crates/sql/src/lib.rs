@@ -12,6 +12,7 @@
 //! has made for the current schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
 mod audit;
+mod commit_room;
 mod ddl;
 mod engine;
 mod execute;
@@ -28,6 +29,7 @@ mod system;
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use audit::{AUDIT_TARGET, turn_on_audit};
 pub use bind::Origin;
+pub use commit_room::set_room_for_commits;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
     review_old_tables,

@@ -28,6 +28,11 @@ pub trait Engine {
         Vec::new()
     }
 
+    /// The error for jobs whose replies hold so many bytes together, if the node has no room for that.
+    fn refuse_memory(&self, _bytes: usize) -> Option<Halt> {
+        None
+    }
+
     /// Whether commits that publish must be fed in real-time order, whatever the clocks say.
     fn needs_tickets(&self, _catalog: &Catalog) -> bool {
         true

@@ -8,7 +8,7 @@ use shardline_replication::{ClusterVersion, Destination, NodeId, PartitionId, Sh
 use crate::Txn;
 use crate::message::Message;
 use crate::state::State;
-use crate::timeouts::FAILOVER;
+use crate::timeouts::{FAILOVER, TICK};
 
 /// What a node's disk has room for, in bytes.
 #[derive(Clone, Copy)]
@@ -40,6 +40,10 @@ pub(crate) struct Memory {
     growth_while_short: usize,
     /// When each node last said that it is at its own.
     short_backups: FxHashMap<NodeId, (Time, Shortage)>,
+    /// The rows that open transactions have written on this shard, and until when that count is used.
+    written: (usize, Time),
+    /// What has come since the unread replies were last weighed.
+    pub unweighed_replies: usize,
 }
 
 impl Default for Memory {
@@ -51,6 +55,8 @@ impl Default for Memory {
             disk: DiskRoom::UNLIMITED,
             growth_while_short,
             short_backups,
+            written: Default::default(),
+            unweighed_replies: 0,
         }
     }
 }
@@ -84,6 +90,17 @@ impl State {
             primary.branches.keys().map(|&attempt| primary.bytes_held_by(attempt))
         });
         branches.filter(is_big).sum()
+    }
+
+    /// Of the rows that open transactions have written on this shard. It may be a tick old.
+    #[inline]
+    pub fn written_bytes(&mut self) -> usize {
+        if self.now() >= self.memory.written.1 {
+            let branches = self.primaries.values().flat_map(|primary| primary.branches.values());
+            let bytes = branches.map(|it| it.writes.bytes_with_slices(self.replication.config()));
+            self.memory.written = (bytes.sum(), self.now() + TICK);
+        }
+        self.memory.written.0
     }
 
     /// Zero if this node or the partition's backup is short of memory.
@@ -187,6 +204,25 @@ impl Txn {
             return 0;
         }
         state.bytes_held_by_big_transactions()
+    }
+
+    /// Of the rows that all open transactions have written on this shard.
+    #[inline]
+    pub fn written_bytes(&self) -> usize {
+        self.shared.state().written_bytes()
+    }
+
+    /// Whether it has written much in this partition, or has spread much over others.
+    pub fn is_big_writer(&self) -> bool {
+        /// What it has written here may be only one share of many.
+        const SHARES: usize = 8;
+        let state = self.shared.state();
+        let branch =
+            self.here().and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
+        let others = state.attempts.get(&self.attempt).map(|it| &it.participants);
+        branch.is_some_and(|it| is_big(&(SHARES * it.writes.bytes())))
+            || others
+                .is_some_and(|all| is_big(&all.called_bytes) && all.values().any(|it| it.wrote))
     }
 
     /// How far the node is below its memory limit.

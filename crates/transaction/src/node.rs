@@ -596,6 +596,11 @@ impl Node {
     }
 
     /// How far the node is below its memory limit.
+    /// Of the rows that open transactions have written in this shard's partitions.
+    pub fn written_bytes(&self) -> usize {
+        self.shared.state().written_bytes()
+    }
+
     pub fn set_memory_room(&self, bytes: usize) {
         self.shared.state().memory.set_room(bytes);
     }

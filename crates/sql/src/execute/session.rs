@@ -148,6 +148,7 @@ impl Run {
             backend.release_unused();
             backend.report_wait(State::Sleeping)
         });
+        self.remote.leave_report_slot();
         self.txn.sleep(span).await?;
         self.follow_rights().await
     }

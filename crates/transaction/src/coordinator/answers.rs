@@ -61,7 +61,9 @@ impl Attempt {
         participant.has_voted = vote.is_some();
         if let Some(place) = reply {
             let result = std::mem::replace(result, Ok(Bytes::default()));
-            (participant.replies[place].1, is_news) = (result.map(|reply| reply.0), true);
+            let keep =
+                |reply: Bytes| participant.refusal_of(step, reply.0.len()).map_or(Ok(reply.0), Err);
+            (participant.replies[place].1, is_news) = (result.and_then(keep), true);
         }
         self.participants.unanswered -= 1;
         self.participants.answered_at = now;
@@ -142,6 +144,7 @@ impl State {
         done: &mut Done,
         publishes: bool,
     ) {
+        self.make_room_for_reply(done.result.as_ref().map_or(0, |reply| reply.0.len()));
         let now = self.now();
         let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.check_alive().is_ok()) else {
             return;

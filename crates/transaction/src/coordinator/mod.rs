@@ -14,3 +14,4 @@ pub mod readers;
 pub mod replies;
 pub mod request;
 pub mod retry;
+pub mod unread;

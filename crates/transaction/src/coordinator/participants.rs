@@ -31,6 +31,8 @@ pub(crate) struct Participants {
     pub(super) unanswered: usize,
     pub(super) answered_at: Time,
     pub(super) have_published: bool,
+    /// The length of the jobs that they have been called with.
+    pub called_bytes: usize,
     /// Whether any was sent work before cluster version 4, and so may not say how much it published.
     pub(super) may_omit_counts: bool,
     pub need: Need,

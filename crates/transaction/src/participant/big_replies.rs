@@ -54,9 +54,14 @@ impl State {
     pub fn on_part(&mut self, from: Address, id: AttemptId, partition: PartitionId, part: Part) {
         let (Part { step, length, offset, bytes, ack }, now) = (part, self.now());
         self.send(from, &Message::RpcResponse(from.peer.incarnation, ack, Bytes::default()));
+        self.make_room_for_reply(bytes.0.len());
         let attempt = self.attempts.get_mut(&id);
         let participant = attempt.and_then(|it| it.participants.get_mut(&partition));
         let Some(participant) = participant.filter(|it| it.answered == step) else { return };
+        if participant.refusal_of(step, length as usize).is_some() {
+            participant.heard_at = now;
+            return;
+        }
         let reply = &mut participant.reply_parts;
         // Growing a big buffer is one long copy.
         if offset == reply.len() as u64
@@ -79,9 +84,10 @@ impl State {
         let participant = attempt.and_then(|it| it.participants.get_mut(&partition));
         let Some(participant) = participant.filter(|it| it.answered <= done.step) else { return };
         let reply = std::mem::take(&mut participant.reply_parts);
+        let refusal = participant.refusal_of(done.step, length as usize);
         done.result = match reply.len() as u64 == length {
             true => Ok(Bytes(reply)),
-            false => Err(Abort::Lost(partition).into()),
+            false => Err(refusal.unwrap_or(Abort::Lost(partition).into())),
         };
         let answer =
             if publishes { ToCoordinator::Published(done) } else { ToCoordinator::Done(done) };

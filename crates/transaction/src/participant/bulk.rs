@@ -62,6 +62,11 @@ impl Writes {
         self.mark() > config.chunk_bytes / 16 || self.bytes() > 4 * slice_bytes(config)
     }
 
+    /// Of all that it has yet to apply, saved or not.
+    pub fn bytes_with_slices(&self, config: &Config) -> usize {
+        self.bytes() + self.slices as usize * slice_bytes(config)
+    }
+
     /// Up to a megabyte, with the rows that they add to.
     pub fn have_room_for_claims(&self, config: &Config) -> bool {
         self.claimed_bytes <= 4 * slice_bytes(config)

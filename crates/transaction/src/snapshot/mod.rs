@@ -21,6 +21,7 @@
 //! Nor is a node that leads nothing a member, though its last commits may still be on their way. So it
 //! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
+pub mod admission;
 pub mod idle_readers;
 pub mod leader;
 pub mod members;
@@ -52,6 +53,7 @@ pub(crate) struct Cuts {
     pub member: pause::Member,
     pub reader: reader::Reader,
     pub watch: CutWatch,
+    pub reports: admission::ReportQueue,
     /// The branches that read snapshots, while they have work. They need no primary.
     pub branches: FxHashMap<(PartitionId, AttemptId), Branch>,
 }

@@ -87,6 +87,8 @@ pub(crate) struct SnapshotUse {
     is_allowed: bool,
     /// Whether the cut was made during the request at hand.
     pub(super) is_fresh: bool,
+    /// Whether it has been turned away from the queue of reports, and so is not to be tried again.
+    pub is_refused: bool,
     /// What that is to cover, if not the partitions that it has visited.
     scope: Option<Box<Scope>>,
 }
@@ -313,7 +315,7 @@ impl Txn {
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");
             let (cut, scope) = (Some(cut), Some(Box::new(scope.clone())));
-            attempt.snapshot = SnapshotUse { cut, is_allowed: false, is_fresh: false, scope };
+            attempt.snapshot = SnapshotUse { cut, scope, ..SnapshotUse::default() };
             attempt.deferred.allow(false);
         })?;
         if self.here().is_some() {

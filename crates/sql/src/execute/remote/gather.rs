@@ -101,6 +101,13 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let partitions = self.all_partitions()?;
+        if self.txn.reads_snapshot() {
+            let slot = match self.remote.report_slot.take() {
+                Some(slot) => slot,
+                None => Box::new(self.txn.admit_report().await?),
+            };
+            self.remote.report_slot.set(Some(slot));
+        }
         if gather.top.is_none() {
             self.lock_before_scans(frame, input).await?;
         }

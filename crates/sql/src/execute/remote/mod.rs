@@ -8,6 +8,8 @@ mod repartition;
 use std::cell::Cell;
 use std::rc::Rc;
 
+use shardline_transaction::ReportSlot;
+
 use crate::plan::Credit;
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
@@ -22,12 +24,19 @@ pub struct RemoteState {
     latest_write: Cell<Option<Rc<Credit>>>,
     /// How many jobs it has sent that were not deferred.
     calls: Cell<u64>,
+    /// Held from its first read of every partition's snapshot, until it ends or sleeps.
+    report_slot: Cell<Option<Box<ReportSlot>>>,
 }
 
 impl RemoteState {
     pub(super) fn new(is_coordinator: bool) -> RemoteState {
         let deferrals_left = Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 });
-        RemoteState { deferrals_left, latest_write: Cell::default(), calls: Cell::default() }
+        let (latest_write, calls, report_slot) = Default::default();
+        RemoteState { deferrals_left, latest_write, calls, report_slot }
+    }
+
+    pub(super) fn leave_report_slot(&self) {
+        self.report_slot.take();
     }
 
     /// Returns what to give [`RemoteState::resume_deferring`].

@@ -1,0 +1,104 @@
+//! Work that fits alone does not take a node past its memory limit together.
+
+use super::{MEMORY_LIMIT_MIB, code_of, memory, number, small_cluster};
+use crate::harness::{Cluster, eventually};
+
+const REPORT: &str =
+    "SELECT max(place) FROM (SELECT rank() OVER (ORDER BY note, id) AS place FROM trips) r";
+
+fn with_trips(megabytes: u32) -> Cluster {
+    let cluster = small_cluster(3, MEMORY_LIMIT_MIB);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE trips (id bigint PRIMARY KEY, note text)").unwrap();
+    (0..megabytes).for_each(|batch| client.batch_execute(&insert(batch, 1000)).unwrap());
+    cluster
+}
+
+fn insert(batch: u32, rows: u32) -> String {
+    format!(
+        "INSERT INTO trips SELECT {batch} * {rows} + n, repeat('x', 1000) FROM generate_series(1, {rows}) n"
+    )
+}
+
+fn at_once(clients: Vec<postgres::Client>, sql: &str) -> Vec<String> {
+    std::thread::scope(|scope| {
+        let threads = clients.into_iter().map(|mut it| scope.spawn(move || code_of(&mut it, sql)));
+        Vec::from_iter(threads).into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
+fn clients(cluster: &Cluster, count: u16) -> Vec<postgres::Client> {
+    (0..count).map(|number| cluster.connect(number % 3)).collect()
+}
+
+fn check_peaks(cluster: &Cluster) {
+    let peaks = [0, 1, 2].map(|node| memory(cluster, node, "VmHWM"));
+    assert!(peaks.iter().all(|&it| it <= MEMORY_LIMIT_MIB), "{peaks:?} MiB");
+}
+
+#[test]
+fn reports_on_snapshots() {
+    let cluster = with_trips(16);
+    let codes = at_once(clients(&cluster, 90), REPORT);
+    assert!(codes.iter().all(|it| it == "ok" || it == "53200"), "{codes:?}");
+    check_peaks(&cluster);
+    eventually("one report fits", || code_of(&mut cluster.connect(0), REPORT) == "ok");
+}
+
+#[test]
+fn reports_under_locks() {
+    let cluster = with_trips(16);
+    let sql = format!("BEGIN; INSERT INTO payments DEFAULT VALUES; {REPORT}; ROLLBACK");
+    let codes = at_once(clients(&cluster, 60), &sql);
+    assert!(codes.iter().all(|it| ["ok", "53200", "40001"].contains(&&**it)), "{codes:?}");
+    check_peaks(&cluster);
+}
+
+#[test]
+fn replies_that_come_while_a_report_waits_for_a_lock() {
+    let cluster = with_trips(16);
+    let mut holder = cluster.connect(1);
+    holder
+        .batch_execute(
+            "BEGIN; DELETE FROM trips WHERE id = ANY (ARRAY(SELECT generate_series(1, 30)))",
+        )
+        .unwrap();
+    let sql = format!("BEGIN; INSERT INTO payments DEFAULT VALUES; {REPORT}; ROLLBACK");
+    std::thread::scope(|scope| {
+        for mut client in (0..20).map(|_| cluster.connect(0)) {
+            let sql = &sql;
+            scope.spawn(move || code_of(&mut client, sql));
+            // One after another, so that no partition is short of room to answer.
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+        holder.batch_execute("ROLLBACK").unwrap();
+    });
+    check_peaks(&cluster);
+}
+
+/// Each loader fills a block, and then all commit at once.
+fn commit_together(loaders: u16, batches: u32, rows: u32) {
+    let cluster = with_trips(0);
+    let (mut loaders, mut batch) = (clients(&cluster, loaders), 0..);
+    loaders.retain_mut(|loader| {
+        loader.batch_execute("BEGIN").unwrap();
+        let mut codes =
+            batch.by_ref().take(batches as usize).map(|it| code_of(loader, &insert(it, rows)));
+        codes.find(|it| it != "ok").inspect(|it| assert_eq!(it, "53200")).is_none()
+    });
+    let codes = at_once(loaders, "COMMIT");
+    assert!(!codes.is_empty() && codes.iter().all(|it| it == "ok"), "{codes:?}");
+    let stored = number(&mut cluster.connect(0), "SELECT count(*) FROM trips");
+    assert_eq!(stored, codes.len() as i64 * i64::from(batches * rows));
+    check_peaks(&cluster);
+}
+
+#[test]
+fn commits_of_a_few_big_loads() {
+    commit_together(8, 5, 4000);
+}
+
+#[test]
+fn commits_of_many_small_loads() {
+    commit_together(250, 1, 500);
+}

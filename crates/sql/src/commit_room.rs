@@ -1,0 +1,52 @@
+//! Keeps back the memory that open transactions will need to commit, since a vote cannot be refused.
+
+use std::cell::Cell;
+
+use shardline_fiber::{Tally, memory_limit};
+use shardline_transaction::Txn;
+use shardline_value::Result;
+
+use crate::error;
+
+/// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
+/// when it is applied, sent, and stored, and the node is the backup of as many rows again.
+const COMMIT_FACTOR: usize = 8;
+/// This part of the limit may always be written, so that the rows of a full node can be changed.
+const ALWAYS_ALLOWED: usize = 32;
+
+shardline_fiber::tally! {
+    /// The rows that open transactions have written.
+    static WRITTEN_BYTES;
+}
+
+thread_local! {
+    static ROOM: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+/// Says how far the node is below its limit, and what this shard's transactions have written.
+pub fn set_room_for_commits(room: usize, written_bytes: usize) {
+    ROOM.set((room / COMMIT_FACTOR).max(memory_limit() / ALWAYS_ALLOWED));
+    note_written(written_bytes);
+}
+
+/// Returns the node's total.
+#[inline]
+fn note_written(bytes: usize) -> usize {
+    WRITTEN_BYTES.with(|it| it.change(it.own(), bytes));
+    WRITTEN_BYTES.with(Tally::total)
+}
+
+/// Follows each job. Small transactions are never refused.
+#[inline]
+pub(crate) fn check(txn: &Txn) -> Result<()> {
+    let bytes = note_written(txn.written_bytes());
+    if bytes <= ROOM.get() || !txn.is_big_writer() {
+        return Ok(());
+    }
+    Err(error!(OUT_OF_MEMORY, "out of memory")
+        .with_detail(format!(
+            "Open transactions have written {} MiB on one node, which has no room to commit that.",
+            bytes >> 20
+        ))
+        .with_hint("Work in smaller transactions, or in fewer at once."))
+}

@@ -88,6 +88,16 @@ impl Query {
         self.source.is_lock
     }
 
+    /// Whether it builds an index or validates a constraint, which may take several transactions.
+    pub fn may_backfill(&self) -> bool {
+        let mut words = Lexer::new(self.text());
+        match words.next() {
+            Some(verb) if verb.is("create") => words.take(2).any(|it| it.is("index")),
+            Some(verb) if verb.is("alter") => words.any(|it| it.is("validate")),
+            _ => false,
+        }
+    }
+
     pub fn is_discard_temp(&self) -> bool {
         let mut words = lexer::Lexer::new(self.text());
         words.next().is_some_and(|it| it.is("discard"))

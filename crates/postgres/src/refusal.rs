@@ -123,6 +123,14 @@ pub fn of_later_part(error: SqlError, is_unknown: bool) -> SqlError {
     )
 }
 
+/// For doubt about a transaction that only prepares its statement. Nobody will run the rest, so the
+/// statement has failed either way, and the outcome of that one transaction would mislead.
+pub fn left_unfinished() -> SqlError {
+    retry("could not finish the statement because a partition did not answer").with_hint(
+        "Run it again. CREATE INDEX CONCURRENTLY may have left an invalid index: drop that first.",
+    )
+}
+
 pub fn interrupted(interruption: Interruption) -> SqlError {
     let cause = match interruption {
         Interruption::Canceled => "user request",

@@ -49,3 +49,22 @@ fn the_outcome_that_is_told_after_08007_is_what_the_table_shows() {
     }
     assert_eq!(insist(format!("SELECT shardline_outcome('{}')", &ids[0].1[2..])), "22023");
 }
+
+/// Only the first of the statement's transactions is in doubt, and that builds nothing.
+#[test]
+fn an_index_whose_build_never_began_has_failed_for_certain() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE users (id int PRIMARY KEY, email text, notes text);
+        INSERT INTO users SELECT i, i, repeat('x', 1000) FROM generate_series(1, 2000) i";
+    client.batch_execute(setup).unwrap();
+    let signal_others = |signal| (1..3).for_each(|node| cluster.signal(node, signal));
+    let create = "CREATE UNIQUE INDEX one_email ON users (email)";
+    signal_others(Signal::STOP);
+    let answer = ask(&mut client, create);
+    signal_others(Signal::CONT);
+    assert_eq!(answer, "40001");
+    eventually("it can be run again", || client.batch_execute(create).is_ok());
+    cluster.wait();
+    assert_eq!(ask(&mut client, "INSERT INTO users VALUES (0, '1')"), "23505");
+}

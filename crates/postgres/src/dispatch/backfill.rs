@@ -87,6 +87,9 @@ async fn go_through(
                 let Some(next) = done.next else { return Ok(done.partitions) };
                 (from, tries) = (next, 0);
             }
+            Err(Failure::Unknown { .. }) if tries == TRIES_MAX => {
+                return Err(refusal::left_unfinished());
+            }
             Err(failure) if matches!(failure, Failure::Error(_)) || tries == TRIES_MAX => {
                 return Err(refusal::failed(failure));
             }

@@ -16,8 +16,9 @@ use std::mem::{swap, take};
 use shardline_sql::{LocalRequest, Query, Reply, Script};
 
 use self::procedure::finish_procedure;
+use crate::refusal;
 use crate::session::Session;
-use crate::session::transaction::Transaction;
+use crate::session::transaction::{CommitState, Transaction};
 use crate::wire::Status;
 
 impl Dispatch<'_, '_> {
@@ -60,8 +61,13 @@ impl Dispatch<'_, '_> {
         if self.session.backend.procedure.is_suspended() {
             finish_procedure(self, script, reply).await;
         }
-        if let Some(backfill) = reply.backfill.filter(|_| reply.error.is_none()) {
+        let Some(backfill) = reply.backfill else { return };
+        if reply.error.is_none() {
             reply.error = backfill::backfill(self, backfill).await.err();
+        } else if self.session.transaction.is_outcome_unknown() {
+            // If the index has been declared, it is dropped as abandoned.
+            self.session.transaction.commit = CommitState::Requested;
+            reply.error = Some(refusal::left_unfinished());
         }
     }
 

@@ -244,6 +244,8 @@ fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordin
     if !backend.request.borrow().rows_asked.is_empty()
         || backend.holds_locks()
         || backend.procedure.is_suspended()
+        // Should its commit be in doubt, this node must know whether that was all of the statement.
+        || script.len() == 1 && script.queries(0).any(|it| it.is_ddl() && it.may_backfill())
     {
         return Coordinator::Gateway;
     }

@@ -738,3 +738,9 @@ An optimised build without LTO, on 16 cores of its own. The host as a whole was 
 | The balancer's and the splits' helpers, the kept releases, and four mutants' edits | As strict. |
 | Expiry's test of joined batches, and those of its pace (c926761f, cdf2b693) | Replaced with the code that they tested. Each row must still be deleted once, and no other. |
 | The default number of cores (0d0d23c0) | It follows the new default. |
+
+## Two short records of 0.4
+
+A tester ran c15f16f2 twice for 55 s, on four nodes and on three, with 0.4 ms of delay: 68,000 requests and 24 faults. Its own checker noticed 4 of 4 planted lies in each record.
+It found no breach in procedures that `COMMIT`, a role that cannot write, queues by `SKIP LOCKED`, sequences or index builds. Neither record has an `08007` or a refused index build.
+Directed pauses showed [two](bugs/a-block-in-doubt-loses-its-settings.md) [bugs](bugs/a-half-run-procedure-is-called-committed.md) in what follows an `08007`.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each page tells how a bug of release 0.2 (f939824) or 0.3 (bcdd59e6) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+Each page tells how a bug of release 0.2 (f939824), 0.3 (bcdd59e6) or 0.4 (c15f16f2) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## What the fixes cost together
@@ -570,3 +570,27 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Noise in the load keeps the balancer swapping primaries](noise-keeps-the-balancer-swapping.md)
 - [Starved nodes were held down in turn](starved-nodes-are-held-down-in-turn.md)
 - [A bulky branch was committed without its vote, and its writes were lost](a-bulky-branch-was-committed-without-its-vote.md)
+
+## Found in release 0.4
+
+Some others have [unfinished fixes](../unfinished-fixes.md).
+
+- [A block in doubt loses its `SET` and `LISTEN`](a-block-in-doubt-loses-its-settings.md)
+- [A function that is compiled again skips its rights](a-function-compiled-again-skips-its-rights.md)
+- [A half-run procedure is called committed](a-half-run-procedure-is-called-committed.md)
+- [A `LIKE` that waits for a lock kills nodes](a-like-that-waits-kills-nodes.md)
+- [A monitor reads a password in a long statement](a-monitor-reads-a-password-in-a-long-statement.md)
+- [A woken node goes by its old catalog](a-woken-node-goes-by-its-old-catalog.md)
+- [An error shows a row by borrowed rights](an-error-shows-a-row-by-borrowed-rights.md)
+- [An index that was never built is called committed](an-index-that-was-never-built-is-called-committed.md)
+- [An old copy that started first stopped the whole cluster](an-old-copy-never-hears-of-the-members.md)
+- [`LIKE 'x%' ORDER BY … FOR UPDATE` gets XX000](an-ordered-lock-by-a-like-fails.md)
+- [After one burst, clients that resend get no more answers](clients-that-resend-stop-all-answers.md)
+- [Commits that come together take every node past its memory limit](commits-together-pass-the-memory-limit.md)
+- [Reports at once take every node past its memory limit](reports-at-once-pass-the-memory-limit.md)
+- [A big join lost listed keys](sql-a-big-join-loses-listed-keys.md)
+- [A big join in a function lost rows](sql-a-join-reads-a-stale-pass.md)
+- [A nested field reached another partition as NULL](sql-a-nested-field-is-sent-as-null.md)
+- [A repeated parameter got another type than in PostgreSQL](sql-a-repeated-parameter-gets-another-type.md)
+- [An inlined trigger read other columns](sql-an-inlined-trigger-reads-another-column.md)
+- [Setting only the style of dates swapped day and month](sql-datestyle-iso-swaps-day-and-month.md)

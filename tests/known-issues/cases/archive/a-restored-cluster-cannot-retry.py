@@ -3,7 +3,7 @@ import collections
 import itertools
 import threading
 
-from _archive import *
+from _doubt import *
 from harness import *
 
 SMALL, ids = {"start": ["--partitions", 12], "flags": ["--cores", 2]}, itertools.count()

@@ -1,7 +1,9 @@
 """A transaction with LISTEN and SET gets 08007 and commits. Its session must listen and have the setting, or be closed."""
 import os
 
-from _outage import Cluster, choose, in_outage, must, outcome_of, time, verdict
+from _doubt import outcome_of
+from _outage import choose, in_outage, must, time
+from harness import Cluster, verdict
 
 with Cluster(6, flags=["--cores", "1"]) as cluster:
     key, primary, others = choose(cluster)

@@ -1,7 +1,9 @@
 """08007 in a procedure's first part. If its id is `committed`, the CALL must be whole, or the error must say that it speaks of a part."""
 import os
 
-from _outage import Cluster, choose, in_outage, must, outcome_of, time, verdict
+from _doubt import outcome_of
+from _outage import choose, in_outage, must, time
+from harness import Cluster, verdict
 
 commit = "" if os.environ.get("CONTROL") else "COMMIT;"
 with Cluster(6, flags=["--cores", "1"]) as cluster:

@@ -1,7 +1,7 @@
 """Every node runs this release, but the upgrade is not finalized. The archive's subscription is dropped and made again.
 What is written in between must not expire, unless the drop is refused. CONTROL=1 finalizes first."""
 import harness
-from _expiry import *
+from _doubt import *
 from harness import *
 
 harness.BINARY = os.environ["SHARDLINE_PREVIOUS"]

@@ -1,7 +1,7 @@
 """`--stop` and `--continuous`, which the manual gives for taking new bases, cut an archive of 90 days to 7.
 The clocks are only set back so that the archive has an age."""
+from _archive import *
 from _clock import SHIM
-from _doubt import *
 from harness import *
 
 DAY = 86400

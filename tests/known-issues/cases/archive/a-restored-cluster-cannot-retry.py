@@ -3,7 +3,7 @@ import collections
 import itertools
 import threading
 
-from _doubt import *
+from _archive import *
 from harness import *
 
 SMALL, ids = {"start": ["--partitions", 12], "flags": ["--cores", 2]}, itertools.count()

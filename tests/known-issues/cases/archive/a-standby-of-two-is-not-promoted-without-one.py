@@ -1,5 +1,5 @@
 """A standby of two machines has lost one. `promote --without` is accepted, but no partition ever serves."""
-from _doubt import *
+from _archive import *
 from harness import *
 
 SMALL = {"start": ["--partitions", 12], "flags": ["--cores", 1]}

@@ -1,7 +1,7 @@
 """A standby's node is down for 25 s while 2 MB of rows are rewritten at 16 MB/s. It then passes its --memory-limit."""
 import re
 
-from _doubt import *
+from _archive import *
 from harness import *
 
 SMALL, LIMIT = {"start": ["--partitions", 12], "flags": ["--cores", 1]}, 384

@@ -1,8 +1,8 @@
 """One clock of the original was once an hour fast. The promoted standby then gives out LSNs that a consumer has passed."""
 import struct
 
+from _archive import *
 from _clock import restart_with_clock
-from _doubt import *
 from harness import *
 
 

@@ -1,5 +1,5 @@
 """With no fault, one UPDATE of a table that takes a tenth of the memory leaves a gap, and the standby stops for good."""
-from _doubt import *
+from _archive import *
 from harness import *
 
 SMALL = {"start": ["--partitions", 48], "flags": ["--cores", 2]}

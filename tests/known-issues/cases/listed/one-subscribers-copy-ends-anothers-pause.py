@@ -1,6 +1,6 @@
 """Two databases subscribe to one publication. The archive has no free worker yet, and the other copies the table a second time.
 No row may expire before the archive has it. CONTROL=1 leaves out the second copy."""
-from _doubt import *
+from _expiry import *
 from harness import *
 
 with Cluster(1, **SMALL) as cluster, Postgres() as first, Postgres(PORT + 18) as second:

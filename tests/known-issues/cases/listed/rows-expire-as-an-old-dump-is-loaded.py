@@ -1,7 +1,7 @@
 """A pg_dump of 0.3 is loaded. Its rows were waiting for a slot, and must not expire before the archive has subscribed again.
 A sleep stands for the time that other tables and indexes take. CONTROL=1 takes the dump from this release."""
 import harness
-from _doubt import *
+from _expiry import *
 from harness import *
 
 with Postgres() as postgres:

@@ -1,6 +1,6 @@
 """PostgreSQL subscribes to an empty table, and has no free worker for a while. No row may expire before it has been copied.
 CONTROL=1 gives the table a row first."""
-from _doubt import *
+from _expiry import *
 from harness import *
 
 with Cluster(1, **SMALL) as cluster, Postgres() as postgres:

@@ -1,8 +1,21 @@
 """Every node runs this release, but the upgrade is not finalized. The archive's subscription is dropped and made again.
 What is written in between must not expire, unless the drop is refused. CONTROL=1 finalizes first."""
+import os
+
 import harness
-from _doubt import *
+from _expiry import (
+    CONTROL,
+    EXPIRE,
+    FILL,
+    PUBLISH,
+    TABLE,
+    await_copy,
+    let_it_expire,
+    lost,
+    subscribe,
+)
 from harness import *
+from harness import must
 
 harness.BINARY = os.environ["SHARDLINE_PREVIOUS"]
 with Cluster(1, start=["--partitions", 2]) as cluster, Postgres() as postgres:

@@ -1,6 +1,6 @@
 """Before `cluster finalize`, `ALTER DATABASE … SET DateStyle = 'ISO, DMY'` must be refused, as 0.3 refused it, or else
 leave the database usable. CONTROL=1 finalizes first."""
-from _doubt import *
+from _releases import *
 from harness import *
 
 with OldCluster(1, start=["--partitions", 2]) as cluster:

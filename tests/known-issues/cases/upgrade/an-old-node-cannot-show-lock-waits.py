@@ -1,6 +1,6 @@
 """0.3's manual has operators read `shardline_lock_waits`. That must go on working through a node of 0.3 while
 another runs 0.4. CONTROL=1 restarts that other node with 0.3."""
-from _doubt import *
+from _releases import *
 from harness import *
 
 with OldCluster(3, start=["--partitions", 6]) as cluster:

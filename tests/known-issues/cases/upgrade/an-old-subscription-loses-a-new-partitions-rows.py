@@ -1,6 +1,6 @@
 """PostgreSQL subscribed before the upgrade, and streams through `cluster finalize`. Then a partition is added.
 Its rows must not expire until the subscriber's REFRESH has copied them. CONTROL=1 subscribes after finalizing."""
-from _doubt import *
+from _releases import *
 from harness import *
 
 TABLE = "CREATE TABLE ledger (id int PRIMARY KEY, until timestamptz NOT NULL DEFAULT now()) PARTITION BY RANGE (id)"

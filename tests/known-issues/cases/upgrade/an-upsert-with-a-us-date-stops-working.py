@@ -1,6 +1,6 @@
 """An upsert names a partial unique index whose condition has a month-first date. It works on 0.3 and on PostgreSQL,
 and must go on working after the upgrade. CONTROL=1 writes the date as ISO does."""
-from _doubt import *
+from _releases import *
 from harness import *
 
 OPEN = "valid_to = '9999-12-31'" if CONTROL else "valid_to = '12/31/9999'"

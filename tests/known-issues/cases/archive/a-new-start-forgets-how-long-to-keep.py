@@ -1,8 +1,13 @@
 """`--stop` and `--continuous`, which the manual gives for taking new bases, cut an archive of 90 days to 7.
 The clocks are only set back so that the archive has an age."""
-from _archive import *
+import contextlib
+import os
+import subprocess
+import time
+
+from _archive import archive, command, do, sql, stamp
 from _clock import SHIM
-from harness import *
+from harness import Cluster, must, verdict
 
 DAY = 86400
 

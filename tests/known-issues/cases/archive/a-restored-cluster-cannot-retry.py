@@ -1,10 +1,13 @@
 """If the original's nodes have restarted some 20 times in all, each failover in a restored cluster gives its clients 08007."""
 import collections
 import itertools
+import os
+import signal
 import threading
+import time
 
-from _archive import *
-from harness import *
+from _archive import archive, do, sql
+from harness import PORT, Cluster, must, verdict
 
 SMALL, ids = {"start": ["--partitions", 12], "flags": ["--cores", 2]}, itertools.count()
 

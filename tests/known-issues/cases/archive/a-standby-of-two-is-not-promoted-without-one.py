@@ -1,6 +1,8 @@
 """A standby of two machines has lost one. `promote --without` is accepted, but no partition ever serves."""
-from _archive import *
-from harness import *
+import os
+
+from _archive import archive, command, do, http, sql
+from harness import PORT, Cluster, must, verdict
 
 SMALL = {"start": ["--partitions", 12], "flags": ["--cores", 1]}
 with Cluster(3, **SMALL) as c, Cluster(3 if os.environ.get("CONTROL") else 2, port=PORT + 5, **SMALL) as far:

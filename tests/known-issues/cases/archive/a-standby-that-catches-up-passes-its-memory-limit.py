@@ -1,8 +1,11 @@
 """A standby's node is down for 25 s while 2 MB of rows are rewritten at 16 MB/s. It then passes its --memory-limit."""
+import os
 import re
+import time
+from pathlib import Path
 
-from _archive import *
-from harness import *
+from _archive import archive, do, sql
+from harness import PORT, Cluster, must, verdict
 
 SMALL, LIMIT = {"start": ["--partitions", 12], "flags": ["--cores", 1]}, 384
 with Cluster(3, **SMALL) as c, Cluster(3, port=PORT + 5, memory=f"{LIMIT}MiB", **SMALL) as far:

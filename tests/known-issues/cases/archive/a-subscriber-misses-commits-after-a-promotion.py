@@ -1,9 +1,12 @@
 """One clock of the original was once an hour fast. The promoted standby then gives out LSNs that a consumer has passed."""
+import contextlib
+import os
 import struct
+import time
 
-from _archive import *
+from _archive import archive, do, http, sql
 from _clock import restart_with_clock
-from harness import *
+from harness import PORT, Cluster, must, verdict
 
 
 def read(cluster, lsn, last):

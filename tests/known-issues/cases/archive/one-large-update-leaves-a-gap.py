@@ -1,6 +1,9 @@
 """With no fault, one UPDATE of a table that takes a tenth of the memory leaves a gap, and the standby stops for good."""
-from _archive import *
-from harness import *
+import os
+import time
+
+from _archive import archive, do, http, sql, status
+from harness import PORT, Cluster, must, verdict
 
 SMALL = {"start": ["--partitions", 48], "flags": ["--cores", 2]}
 with Cluster(3, **SMALL) as c, Cluster(3, port=PORT + 5, **SMALL) as far:

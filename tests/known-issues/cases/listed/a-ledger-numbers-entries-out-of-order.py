@@ -1,8 +1,10 @@
 """Two payments add to one account, draw an id and take their place from a second row. In PostgreSQL the places follow the ids.
 Here the steps are in a loop, or one is in a deferred trigger. CONTROL=1 locks the account FOR UPDATE first."""
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import *
+from harness import Cluster, must, verdict
 
 ADD = "UPDATE accounts SET balance = balance + 1 WHERE id = 1;"
 if os.environ.get("CONTROL"):

@@ -1,7 +1,10 @@
 """A pg_dump of this release is loaded after some of its rows have expired. The foreign key must come back, and leave no orphans.
 A sleep stands for the time that other tables and indexes take. CONTROL=1 has the rows expire next year."""
+import glob
+import subprocess
+
 from _expiry import CONTROL, SMALL
-from harness import *
+from harness import PORT, Cluster, must, verdict
 
 programs = max(glob.glob("/usr/lib/postgresql/*/bin"))
 client = lambda name, *words, **options: subprocess.run(

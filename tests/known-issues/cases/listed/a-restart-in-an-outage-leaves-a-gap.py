@@ -1,8 +1,11 @@
 """While the archive is away, a partition takes 8 MB of changes, an eighth of what a node may keep. Then the nodes are drained and restarted in turn.
 The manual says that restarts leave no gap. CONTROL=1 leaves out the restarts."""
+import shutil
+import time
 from datetime import UTC, datetime
 
-from _instants import *
+from _instants import CONTROL, tool
+from harness import PORT, Cluster, must, verdict
 
 with Cluster(3, start=["--partitions", 1], flags=["--cores", 1, "--no-splits"]) as cluster:
     place, away, connection = cluster.scratch / "archive", cluster.scratch / "away", cluster.connect()

@@ -1,7 +1,20 @@
 """Two databases subscribe to one publication. The archive has no free worker yet, and the other copies the table a second time.
 No row may expire before the archive has it. CONTROL=1 leaves out the second copy."""
-from _expiry import *
-from harness import *
+from _expiry import (
+    CONTROL,
+    EXPIRE,
+    FILL,
+    PUBLISH,
+    SMALL,
+    TABLE,
+    await_copy,
+    let_it_expire,
+    lost,
+    set_workers,
+    subscribe,
+    wait_until,
+)
+from harness import PORT, Cluster, Postgres, must, verdict
 
 with Cluster(1, **SMALL) as cluster, Postgres() as first, Postgres(PORT + 18) as second:
     ours, mirror, archive = cluster.connect(), first.connect(), second.connect()

@@ -1,8 +1,11 @@
 """A pg_dump of 0.3 is loaded. Its rows were waiting for a slot, and must not expire before the archive has subscribed again.
 A sleep stands for the time that other tables and indexes take. CONTROL=1 takes the dump from this release."""
+import os
+import subprocess
+
 import harness
-from _expiry import *
-from harness import *
+from _expiry import CONTROL, EXPIRE, FILL, PUBLISH, SMALL, TABLE, ids, lost, subscribe
+from harness import BINARY, PORT, Cluster, Postgres, must, verdict
 
 with Postgres() as postgres:
     client = lambda name, *words, **options: subprocess.run(

@@ -14,8 +14,7 @@ from _expiry import (
     lost,
     subscribe,
 )
-from harness import *
-from harness import must
+from harness import BINARY, Cluster, Postgres, must, verdict
 
 harness.BINARY = os.environ["SHARDLINE_PREVIOUS"]
 with Cluster(1, start=["--partitions", 2]) as cluster, Postgres() as postgres:

@@ -1,7 +1,13 @@
 """One machine of three is down. Well after the failover, both others' whole disks are snapshotted, and later put back.
 Those disks show that no witness was there, so the rows must be current or be refused. CONTROL=1 keeps the third machine up."""
+import contextlib
+import os
+import shutil
+import signal
+import time
+
 from _disks import put_back
-from harness import *
+from harness import Cluster, must, verdict
 
 with Cluster(3, start=["--partitions", 1], flags=["--cores", 1]) as cluster:
     must(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'first')")

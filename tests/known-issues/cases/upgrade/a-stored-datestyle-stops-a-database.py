@@ -1,7 +1,7 @@
 """Before `cluster finalize`, `ALTER DATABASE … SET DateStyle = 'ISO, DMY'` must be refused, as 0.3 refused it, or else
 leave the database usable. CONTROL=1 finalizes first."""
-from _releases import *
-from harness import *
+from _releases import CONTROL, NEW, OldCluster
+from harness import must, verdict
 
 with OldCluster(1, start=["--partitions", 2]) as cluster:
     must(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY)")

@@ -1,7 +1,9 @@
 """PostgreSQL subscribed before the upgrade, and streams through `cluster finalize`. Then a partition is added.
 Its rows must not expire until the subscriber's REFRESH has copied them. CONTROL=1 subscribes after finalizing."""
-from _releases import *
-from harness import *
+import time
+
+from _releases import CONTROL, NEW, OldCluster
+from harness import Postgres, must, verdict
 
 TABLE = "CREATE TABLE ledger (id int PRIMARY KEY, until timestamptz NOT NULL DEFAULT now()) PARTITION BY RANGE (id)"
 PART = "CREATE TABLE ledger_{0} PARTITION OF ledger FOR VALUES FROM ({0}000) TO ({0}999)"

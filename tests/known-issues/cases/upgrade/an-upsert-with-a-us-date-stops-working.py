@@ -1,7 +1,7 @@
 """An upsert names a partial unique index whose condition has a month-first date. It works on 0.3 and on PostgreSQL,
 and must go on working after the upgrade. CONTROL=1 writes the date as ISO does."""
-from _releases import *
-from harness import *
+from _releases import CONTROL, NEW, OldCluster
+from harness import must, verdict
 
 OPEN = "valid_to = '9999-12-31'" if CONTROL else "valid_to = '12/31/9999'"
 UPSERT = f"INSERT INTO prices (sku, cents) VALUES (1, 100) ON CONFLICT (sku) WHERE {OPEN} DO UPDATE SET cents = prices.cents + 1 RETURNING cents"

@@ -290,7 +290,7 @@ fn a_prepared_statement_tells_which_columns_it_repeats() {
 }
 
 #[test]
-fn a_dump_pauses_the_expiry_that_could_delete_an_archives_rows() {
+fn a_dump_starts_no_expiry() {
     let clusters = [(); 2].map(|()| Cluster::start_with(1, &["--partitions", "2"]));
     let [source, target] = clusters.each_ref().map(Database::of_cluster);
     source.ask(
@@ -304,7 +304,12 @@ fn a_dump_pauses_the_expiry_that_could_delete_an_archives_rows() {
     );
     source.copy_to(&target, "custom");
     let count = |rows: &str| target.ask(&format!("SELECT count(*) FROM {rows}")).trim().to_owned();
-    eventually("the others expire", || count("plain") == "0");
+    eventually("an unpublished table waits too", || {
+        count("shardline_expiry WHERE error LIKE '%plain%restore%'") != "0"
+    });
+    assert_eq!(count("plain"), "1");
+    target.ask("SELECT shardline_resume_expiry('plain')");
+    eventually("it expires once resumed", || count("plain") == "0");
     eventually("the view says why", || {
         count("shardline_expiry WHERE error LIKE '%parent%restore%'") != "0"
     });

@@ -1379,8 +1379,24 @@ fn an_archives_table_is_paused_until_it_has_a_slot() {
 
 /// Does what a subscription's worker of PostgreSQL 14 does, which shows nothing at its login.
 fn start_as_worker(cluster: &Cluster) {
-    let mut worker = Reader::connect(cluster, 0);
-    eventually("the slot is free", || worker.0.block_on(worker.1.start("p", "\"p\"", 0)).is_ok());
+    follow_as_worker(cluster, "p");
+}
+
+fn follow_as_worker(cluster: &Cluster, publication: &str) {
+    let (mut worker, quoted) = (Reader::connect(cluster, 0), format!("\"{publication}\""));
+    eventually("the slot is free", || worker.0.block_on(worker.1.start("p", &quoted, 0)).is_ok());
+}
+
+#[test]
+fn a_table_that_a_subscription_gives_up_and_takes_again_waits_for_its_copy() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    start_as_worker(&cluster);
+    client.batch_execute("CREATE PUBLICATION other; SELECT shardline_resume_expiry('t')").unwrap();
+    follow_as_worker(&cluster, "other");
+    start_as_worker(&cluster);
+    insert_and_acknowledge(&mut client);
+    assert_paused(&mut client, "has not copied it");
 }
 
 #[test]

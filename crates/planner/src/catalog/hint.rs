@@ -39,16 +39,14 @@ pub fn hinted_placement(gap: &str) -> Option<Placement> {
 
 const EXPIRY: &str = "n_distinct_inherited=0 /* shardline: ttl_expiration_expression ";
 const EXPIRY_END: &str = " */";
-/// Follows that comment if expiry can delete published rows.
-pub const ARCHIVED: &str = " /* shardline: archived */";
+/// Follows that comment. Without it, 0.4 starts expiry while the dump is still being loaded.
+const ARCHIVED: &str = " /* shardline: archived */";
 
 pub fn expiry_hint(schema: &Schema, table: &Table) -> Option<String> {
     let expression = table.expiry.as_ref()?.expression.expression(schema);
     // Without slashes, the expression can neither end the comment nor begin another.
     let expression = expression.replace('%', "%25").replace('/', "%2F");
-    let mut reached = schema.cascades_from(table).into_iter();
-    let archived = if reached.any(|it| schema.is_published(it)) { ARCHIVED } else { "" };
-    Some(format!("{EXPIRY}{expression}{EXPIRY_END}{archived}"))
+    Some(format!("{EXPIRY}{expression}{EXPIRY_END}{ARCHIVED}"))
 }
 
 pub fn hinted_expression(statement: &str) -> Option<String> {

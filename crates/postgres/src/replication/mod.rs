@@ -141,9 +141,6 @@ impl Replication {
         let position = wait(&mut watch, take_snapshot(&mut block)).await;
         let position = position.inspect_err(|_| slot.abandon(is_temporary))?;
         match snapshot {
-            SlotSnapshot::Nothing if self.subscriber.is_worker => {
-                slot.begin_subscription(position).await?
-            }
             SlotSnapshot::Nothing => slot.advance(position).await?,
             SlotSnapshot::Export | SlotSnapshot::Use => slot.begin_copy(position).await?,
         }

@@ -207,8 +207,6 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         WITH (publish_expiry = false); ALTER USER reader SUPERUSER"#;
     ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
     let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
-    let old = r#"INSERT INTO whole VALUES (2, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
-    ours.batch_execute(old).unwrap();
     let no_workers = "ALTER SYSTEM SET max_sync_workers_per_subscription = 0";
     for step in [TABLES, no_workers, "SELECT pg_reload_conf()", &subscribe] {
         theirs.batch_execute(step).unwrap();
@@ -223,18 +221,18 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         await_acknowledgement(ours);
     }
     let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
-    assert_eq!([ask(ours, count), ask(theirs, count)], ["4", "0"]);
+    assert_eq!([ask(ours, count), ask(theirs, count)], ["2", "0"]);
     for step in ["ALTER SYSTEM RESET max_sync_workers_per_subscription", "SELECT pg_reload_conf()"]
     {
         theirs.batch_execute(step).unwrap();
     }
     eventually("expiry goes on by itself", || ask(ours, count) == "0");
-    assert_eq!(ask(theirs, count), "4");
+    assert_eq!(ask(theirs, count), "2");
 }
 
 #[test]
 #[ignore = "run by make test-applications"]
-fn a_table_that_was_empty_is_paused_only_once_its_subscription_copies() {
+fn a_table_waits_for_a_resume_unless_its_own_subscription_is_seen_to_copy_it() {
     const TABLES: &str = r#"CREATE TABLE "New" (at date PRIMARY KEY);
         CREATE TABLE used (at date PRIMARY KEY); CREATE TABLE later (at date PRIMARY KEY)"#;
     let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
@@ -260,15 +258,32 @@ fn a_table_that_was_empty_is_paused_only_once_its_subscription_copies() {
         ask(ours, query)
     };
     let count = r#"SELECT count(*)::text FROM "New""#;
+    await_acknowledgement(ours);
+    let paused = "SELECT count(DISTINCT table_name)::text FROM shardline_expiry
+        WHERE error LIKE '%slot \"s\" has not copied it%'";
+    eventually("both are paused", || after_sweep(ours, paused) == "2");
+    ours.batch_execute(r#"SELECT shardline_resume_expiry('"New"')"#).unwrap();
     eventually("the new row expires", || after_sweep(ours, count) == "0");
     assert_eq!(ask(theirs, count), "1");
     assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
 
-    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
-    theirs.batch_execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION").unwrap();
-    let paused = "SELECT count(DISTINCT table_name)::text FROM shardline_expiry
-        WHERE error LIKE '%has not copied it%'";
-    eventually("both are paused", || after_sweep(ours, paused) == "2");
+    let second = Reference::start().unwrap().unwrap();
+    let mirror = &mut second.connect().unwrap();
+    ours.batch_execute("CREATE PUBLICATION nothing").unwrap();
+    for step in [
+        TABLES,
+        &recipe_step(3).replace('…', &publisher(&cluster, &[0])),
+        "ALTER SUBSCRIPTION archive SET PUBLICATION nothing",
+        "TRUNCATE used",
+        "ALTER SUBSCRIPTION archive SET PUBLICATION archive",
+    ] {
+        mirror.batch_execute(step).unwrap();
+        eventually("all is copied", || mirror.query(recipe_step(4), &[]).unwrap().is_empty());
+    }
+    for _ in 0..3 {
+        assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
+        await_acknowledgement(ours);
+    }
 }
 
 #[test]

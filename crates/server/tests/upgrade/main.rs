@@ -3,6 +3,7 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+mod unfinalized;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};

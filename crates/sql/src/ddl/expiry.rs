@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::maintenance::{storage_kind, storage_option};
 use super::{Editor, provenance};
 use crate::cache::Database;
-use crate::catalog::hint::{ARCHIVED, hinted_expression};
+use crate::catalog::hint::hinted_expression;
 use crate::catalog::{Expiry, Oid};
 use crate::execute::Flow;
 use crate::expiry::set_paused;
@@ -44,11 +44,8 @@ impl Editor<'_> {
     pub(super) async fn follow_expiry_hint(&mut self, id: Oid) -> Flow<()> {
         let Some(text) = hinted_expression(self.text) else { return Ok(()) };
         self.set_expiry(id, &text)?;
-        // A dump has no slots, and does not say which rows the archive lacks.
-        if self.text.contains(ARCHIVED) {
-            Box::pin(set_paused(self.run, id, true)).await?;
-        }
-        Ok(())
+        // A dump's rows, foreign keys and publications come later, and nothing marks its end.
+        Box::pin(set_paused(self.run, id, true)).await
     }
 
     fn set_expiry(&mut self, id: Oid, text: &str) -> Result<()> {

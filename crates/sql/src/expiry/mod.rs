@@ -19,8 +19,8 @@ use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{
-    Pause, PauseCause, PauseEdit, cause_of_pause, held_tables, pause_republished, pause_restored,
-    pause_unpublished, set_paused,
+    Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_republished,
+    pause_restored, pause_unpublished, set_paused, why_paused,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

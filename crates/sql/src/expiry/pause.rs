@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::ClusterVersion;
-use shardline_value::SqlError;
+use shardline_value::{Result, SqlError};
 
 use crate::catalog::{Oid, Published, Schema, Table};
 use crate::execute::{Flow, Run};
@@ -42,8 +42,7 @@ pub enum PauseCause {
     Requested,
     /// The tables left this publication, or it was dropped, while it had a slot.
     Unpublished(String),
-    /// The tables were empty when a subscription made this main slot. They are not paused yet, since it
-    /// may never copy: they become `Uncopied` once it is seen to.
+    /// As `Uncopied`, for tables that were empty when this main slot was made. Only 0.4 writes it.
     Deferred(String),
     /// This slot had been read, and was dropped when it had caught up.
     Dropped(String),
@@ -51,7 +50,7 @@ pub enum PauseCause {
     /// comes into its publications waits for the subscriber's `REFRESH`.
     Subscribed(String),
     /// A subscription was made or refreshed since this slot was last started, and so may have been given
-    /// it. This pauses nothing.
+    /// it. This pauses nothing. See also [`Pause::plain_reader`].
     Offered(String),
     /// An archive's publication has no slot. It lists the tables that it does *not* pause.
     Slotless,
@@ -78,6 +77,12 @@ impl Pause {
         Pause { database, cause, tables: [database].into() }
     }
 
+    /// Says that a slot's consumer is no subscription, and so skips no table's changes. No slot can have
+    /// the name that it is stored under, so 0.4 keeps it and takes no notice of it.
+    pub fn plain_reader(slot: &Slot) -> Pause {
+        Pause::marker(slot.database, PauseCause::Offered(format!("{} (plain)", slot.name)))
+    }
+
     pub fn find<'a>(all: &'a [Pause], database: Oid, cause: &PauseCause) -> Option<&'a Pause> {
         all.iter().find(|it| it.database == database && it.cause == *cause)
     }
@@ -87,21 +92,49 @@ impl Pause {
     }
 
     fn applies_in(&self, schema: &Schema) -> bool {
-        use PauseCause::{Deferred, Offered, Slotless, Subscribed};
+        use PauseCause::{Offered, Slotless, Subscribed};
         self.database == schema.database
-            && !matches!(self.cause, Deferred(_) | Offered(_) | Slotless | Subscribed(_))
+            && !matches!(self.cause, Offered(_) | Slotless | Subscribed(_))
     }
 }
 
-/// Why a table is paused, if it is. Since cluster version 4.
-pub fn cause_of_pause(
+/// Why a table is paused, if it is. `pauses` is `None` before cluster version 4, when nothing records
+/// what a consumer lacks.
+pub fn why_paused(
     schema: &Schema,
     table: &Table,
     slots: &[Slot],
-    pauses: &[Pause],
-) -> Option<PauseCause> {
+    pauses: Option<&[Pause]>,
+) -> Option<SqlError> {
+    let Some(pauses) = pauses else {
+        let why = "it is or was published, and the upgrade is not finalized";
+        return schema.has_been_published(table).then(|| paused(table, why));
+    };
     let stored = pauses.iter().find(|it| it.covers(schema, table)).map(|it| it.cause.clone());
-    stored.or_else(|| implied_causes(schema, table, slots, pauses).pop())
+    Some(stored.or_else(|| implied_causes(schema, table, slots, pauses).pop())?.explain(table))
+}
+
+/// For an act that would make these edits before cluster version 4, which cannot store them. Nothing
+/// would be left of a pause once the upgrade is finalized, so the act is refused if one is needed.
+pub fn check_no_pause_needed(schema: &Schema, edits: &[PauseEdit], act: &str) -> Result<()> {
+    let pauses = Vec::from_iter(edits.iter().filter_map(|edit| match edit {
+        PauseEdit::Add(pause) => Some(pause),
+        PauseEdit::Remove(_) => None,
+    }));
+    let is_paused = |table: &&Table| pauses.iter().any(|it| it.covers(schema, table));
+    let mut expiring = schema.tables.values().filter(|it| it.expiry.is_some());
+    let Some(Table { name, .. }) =
+        expiring.find(|it| schema.cascades_from(it).iter().any(is_paused))
+    else {
+        return Ok(());
+    };
+    Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot {act} before the upgrade is finalized")
+        .with_detail(format!("Expiry of table \"{name}\" could delete rows that a consumer lacks."))
+        .with_hint("Finalize the upgrade first, or reset the table's ttl_expiration_expression."))
+}
+
+fn paused(table: &Table, why: &str) -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "expiry of table \"{}\" is paused: {why}", table.name)
 }
 
 /// Those that follow from the table's publications, unless their rows exempt it.
@@ -121,8 +154,9 @@ fn implied_causes(
         if publication.is_archive() && readers().next().is_none() {
             causes.extend(Some(PauseCause::Slotless).filter(|it| is_exempt(it) != Some(true)));
         }
-        let subscriptions = readers().map(|it| PauseCause::Subscribed(it.name.clone()));
-        causes.extend(subscriptions.filter(|it| is_exempt(it) == Some(false)));
+        let subscriptions = readers().filter(|it| it.may_be_subscribed(pauses));
+        let subscriptions = subscriptions.map(|it| PauseCause::Subscribed(it.name.clone()));
+        causes.extend(subscriptions.filter(|it| is_exempt(it) != Some(true)));
     }
     causes
 }
@@ -167,10 +201,7 @@ impl PauseCause {
                 format!("an operator or a restore called shardline_pause_expiry; {RESUME}")
             }
         };
-        error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "expiry of table \"{}\" is paused: {why}", table.name
-        )
+        paused(table, &why)
     }
 }
 
@@ -246,7 +277,7 @@ pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
 /// For a change of schema. The slots of a publication go on when it is dropped or loses a table, and
 /// acknowledge what they are not sent.
 pub async fn pause_unpublished(run: &Run, schema: &Schema, left: &[(Oid, String)]) -> Flow<()> {
-    let Some(sessions) = sessions_with_pauses(run).filter(|_| !left.is_empty()) else {
+    let Some(sessions) = run.engine.sessions().filter(|_| !left.is_empty()) else {
         return Ok(());
     };
     let (database, slots) = (run.database(), Slots::new(&sessions, None).list().await?);
@@ -264,14 +295,15 @@ pub async fn pause_unpublished(run: &Run, schema: &Schema, left: &[(Oid, String)
         }
     }
     let add = |(cause, tables)| PauseEdit::Add(Pause { database: schema.database, cause, tables });
-    Slots::new(&sessions, Some(&run.txn)).edit_pauses(by_name.into_iter().map(add).collect()).await
+    let edits = by_name.into_iter().map(add).collect();
+    store_or_refuse(run, schema, edits, "take a table out of a slot's publication").await
 }
 
 /// For an expiry that a restore sets. A backup from before version 4 does not say which tables had slots.
 pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
-    let Some(sessions) = sessions_with_pauses(run).filter(|_| run.is_restoring()) else {
+    if !run.is_restoring() {
         return Ok(());
-    };
+    }
     let before = run.database();
     let had_expiry = |id| before.schema.tables.get(id).is_some_and(|it| it.expiry.is_some());
     let expiring = schema.tables.values().filter(|it| it.expiry.is_some() && !had_expiry(&it.id));
@@ -279,7 +311,14 @@ pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
     let tables = BTreeSet::from_iter(reached.filter(|it| schema.is_published(it)).map(|it| it.id));
     let pause = Pause { database: schema.database, cause: PauseCause::Requested, tables };
     let edit = (!pause.tables.is_empty()).then_some(PauseEdit::Add(pause));
-    Slots::new(&sessions, Some(&run.txn)).edit_pauses(Vec::from_iter(edit)).await
+    store_or_refuse(run, schema, Vec::from_iter(edit), "restore a published table's expiry").await
+}
+
+async fn store_or_refuse(run: &Run, schema: &Schema, edits: Vec<PauseEdit>, act: &str) -> Flow<()> {
+    match sessions_with_pauses(run) {
+        Some(sessions) => Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await,
+        None => Ok(check_no_pause_needed(schema, &edits, act)?),
+    }
 }
 
 fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
@@ -292,7 +331,7 @@ pub async fn held_tables(run: &Run) -> Flow<Vec<Oid>> {
     let database = run.database();
     let schema = &database.schema;
     let is_needed = schema.tables.values().any(|it| it.expiry.is_some());
-    let Some(sessions) = sessions_with_pauses(run).filter(|_| is_needed) else {
+    let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else {
         return Ok(Vec::new());
     };
     let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;

@@ -19,7 +19,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, PERIOD, Pace};
 use super::{
-    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, cause_of_pause,
+    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, why_paused,
 };
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
@@ -217,8 +217,8 @@ async fn find_delivered(
         let reached = schema.cascades_from(table);
         expiring.pause = reached.iter().find_map(|table| {
             let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
-            let stored = || cause_of_pause(schema, table, &slots, &pauses).filter(|_| has_pauses);
-            Some(lost.map(|it| PauseCause::Lost(it.name.clone())).or_else(stored)?.explain(table))
+            let lost = lost.map(|it| PauseCause::Lost(it.name.clone()).explain(table));
+            lost.or_else(|| why_paused(schema, table, &slots, has_pauses.then_some(&pauses)))
         });
         let readers =
             slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));

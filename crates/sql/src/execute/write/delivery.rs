@@ -12,7 +12,7 @@ use crate::cache::Relation;
 use crate::error;
 use crate::execute::remote::access::{Place, Spot};
 use crate::execute::{Change, Flow, Run};
-use crate::expiry::cause_of_pause;
+use crate::expiry::why_paused;
 use crate::feed::{self, Delivery, Operation};
 use crate::session::Slots;
 
@@ -35,10 +35,9 @@ impl Run {
         let is_needed = !deleted.is_empty() && !self.settings().is_verified_by_sweep(table.id);
         let Some(sessions) = self.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
         let (mut slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
-        if let Some(cause) = cause_of_pause(&self.database().schema, table, &slots, &pauses)
-            && Slots::new(&sessions, None).has_pauses()
-        {
-            return Err(cause.explain(table).into());
+        let pauses = Slots::new(&sessions, None).has_pauses().then_some(&pauses[..]);
+        if let Some(error) = why_paused(&self.database().schema, table, &slots, pauses) {
+            return Err(error.into());
         }
         slots.retain(|slot| slot.may_deliver(&self.database().schema, table));
         let Some(position) = slots.iter().map(|it| it.position.unwrap_or_default()).min() else {

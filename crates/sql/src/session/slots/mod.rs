@@ -4,7 +4,6 @@
 //! name, so it has one consumer at a time in the cluster, and is free again when that one's session
 //! or node is gone. The row names its latest holder, which fences off any earlier one.
 
-mod empty;
 mod pauses;
 mod subscriber;
 
@@ -338,12 +337,6 @@ impl HeldSlot<'_> {
     /// The same, for a new one whose consumer is given a snapshot to copy the tables from.
     pub async fn begin_copy(&self, position: Lsn) -> Flow<()> {
         let pause = async |slot: &Slot| pauses::on_copy(self.slots, slot).await;
-        self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
-    }
-
-    /// The same, for a new one that is a subscription's main slot.
-    pub async fn begin_subscription(&self, position: Lsn) -> Flow<()> {
-        let pause = async |slot: &Slot| pauses::on_subscribe(self.slots, slot).await;
         self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
     }
 

@@ -9,11 +9,10 @@ use std::collections::BTreeSet;
 use shardline_fiber::guard;
 use shardline_value::SqlError;
 
-use super::empty::empty_tables;
 use super::{Slot, Slots, Subscriber};
-use crate::catalog::{Oid, Schema, Table};
+use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
-use crate::expiry::{Pause, PauseCause, PauseEdit};
+use crate::expiry::{Pause, PauseCause, PauseEdit, check_no_pause_needed};
 use crate::{error, feed};
 
 impl Slot {
@@ -30,6 +29,15 @@ impl Slot {
         }
     }
 
+    /// Whether it may be a subscription's main slot. One that has been read counts until it is known not
+    /// to be, since nothing was recorded of readers before cluster version 4.
+    pub fn may_be_subscribed(&self, pauses: &[Pause]) -> bool {
+        let is_plain =
+            Pause::find(pauses, self.database, &Pause::plain_reader(self).cause).is_some();
+        own_pause(pauses, self, PauseCause::Subscribed).is_some()
+            || self.last_read().is_some() && !(is_plain || self.is_temporary || self.is_tablesync())
+    }
+
     /// Whoever makes a temporary slot expects nothing to be kept for it.
     fn may_pause(&self) -> bool {
         !self.is_temporary || self.is_tablesync()
@@ -41,18 +49,6 @@ pub async fn on_copy(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
         return Ok(Vec::new());
     }
     Ok(vec![PauseEdit::Add(pause_for(slots, slot, PauseCause::Copying).await?)])
-}
-
-/// Its publications are not known until it is read, and by then rows may have been written.
-pub async fn on_subscribe(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
-    if slot.is_temporary {
-        return Ok(Vec::new());
-    }
-    let schema = schema_of(slots, slot).await?;
-    let tables =
-        empty_tables(&slots.sessions.client, &schema, awaited_tables(&schema, |_| true)).await;
-    let cause = PauseCause::Deferred(slot.name.clone());
-    Ok(vec![PauseEdit::Add(Pause { database: slot.database, cause, tables })])
 }
 
 /// A consumer reads changes only once it has its copy. A subscription's main slot is the exception:
@@ -67,41 +63,59 @@ pub async fn on_read(
     pauses.retain(|it| it.database == slot.database);
     let own = pauses.iter().find(|it| it.cause == PauseCause::Copying(slot.name.clone()));
     let mut edits = Vec::from_iter(own.cloned().map(PauseEdit::Remove));
-    let Some(subscriber) = subscriber.filter(|it| it.is_worker) else { return Ok(edits) };
+    let Some(subscriber) = subscriber else { return Ok(edits) };
+    if !subscriber.is_worker {
+        if !has_had_worker(&pauses, slot) {
+            edits.extend(own_pause(&pauses, slot, PauseCause::Subscribed).map(PauseEdit::Remove));
+            edits.extend(slot.may_pause().then(|| PauseEdit::Add(Pause::plain_reader(slot))));
+        }
+        return Ok(edits);
+    }
     let schema = schema_of(slots, slot).await?;
     if !slot.is_tablesync() {
         let tables = awaited_tables(&schema, |name| publications.contains(name));
         edits.extend(on_main_read(slot, subscriber, tables, &pauses));
+        edits.push(PauseEdit::Add(given_up(&schema, slot, publications)));
     } else if let Some(table) = subscriber.copied(&schema).filter(|_| slot.last_read().is_none()) {
-        // A worker does not name its main slot. If several await the table, each copy ends one pause.
+        // A worker does not name its main slot. If it may be one of several, its copy ends no pause.
         let mut mains = slots.list().await?;
-        mains.retain(|it| it.last_read() == Some(publications));
-        for main in &mains {
-            let Some(empty) = own_pause(&pauses, main, PauseCause::Deferred) else { continue };
-            let begun = Pause { cause: PauseCause::Uncopied(main.name.clone()), ..empty.clone() };
-            edits.extend([PauseEdit::Remove(empty), PauseEdit::Add(begun.clone())]);
-            pauses.push(begun);
-        }
-        let causes = Vec::from_iter(mains.iter().map(|it| PauseCause::Uncopied(it.name.clone())));
+        mains.retain(|it| it.database == slot.database);
+        mains.retain(|it| it.last_read() == Some(publications) && it.may_be_subscribed(&pauses));
+        let [main] = &mains[..] else { return Ok(edits) };
         let tables = BTreeSet::from_iter(schema.family(table.id));
-        let awaits = |it: &&Pause| causes.contains(&it.cause) && !it.tables.is_disjoint(&tables);
-        let mut known =
-            mains.iter().filter_map(|it| own_pause(&pauses, it, PauseCause::Subscribed));
-        edits.extend(match pauses.iter().find(awaits) {
-            Some(pause) => Some(PauseEdit::Remove(Pause { tables, ..pause.clone() })),
-            None => known
-                .find(|it| !it.tables.contains(&table.id))
-                .map(|it| PauseEdit::Add(Pause { tables, ..it })),
-        });
+        let copied = |cause: fn(String) -> PauseCause| Pause {
+            database: main.database,
+            cause: cause(main.name.clone()),
+            tables: tables.clone(),
+        };
+        edits.extend(
+            [PauseCause::Uncopied, PauseCause::Deferred].map(copied).map(PauseEdit::Remove),
+        );
+        edits.push(PauseEdit::Add(copied(PauseCause::Subscribed)));
     }
     Ok(edits)
+}
+
+/// The tables that a subscription loses by naming other publications. It gets none of their rows until
+/// it names them again and copies them.
+fn given_up(schema: &Schema, slot: &Slot, publications: &[String]) -> Pause {
+    let was_read = |name: &String| slot.last_read().is_some_and(|it| it.contains(name));
+    let kept = awaited_tables(schema, |name| publications.contains(name));
+    let tables = &awaited_tables(schema, was_read) - &kept;
+    Pause { database: slot.database, cause: PauseCause::Uncopied(slot.name.clone()), tables }
+}
+
+/// A resume lists tables for a slot too, but only a worker leaves a [`Pause::marker`].
+fn has_had_worker(pauses: &[Pause], slot: &Slot) -> bool {
+    own_pause(pauses, slot, PauseCause::Subscribed)
+        .is_some_and(|it| it.tables.contains(&slot.database))
 }
 
 /// Takes the tables that the subscription's publications have now.
 fn on_main_read(
     slot: &Slot,
     subscriber: &Subscriber,
-    mut tables: BTreeSet<Oid>,
+    tables: BTreeSet<Oid>,
     pauses: &[Pause],
 ) -> Vec<PauseEdit> {
     let own = |cause| own_pause(pauses, slot, cause);
@@ -110,24 +124,20 @@ fn on_main_read(
         cause: cause(slot.name.clone()),
         tables,
     };
-    let (is_known, offer) = (own(PauseCause::Subscribed).is_some(), own(PauseCause::Offered));
+    let (is_known, offer) = (has_had_worker(pauses, slot), own(PauseCause::Offered));
     let is_new =
         slot.last_read().is_none() || !subscriber.is_resuming && (!is_known || offer.is_some());
     let mut edits = Vec::from_iter(offer.map(PauseEdit::Remove));
     if is_new || !is_known {
         let mut known = Pause::marker(slot.database, PauseCause::Subscribed(slot.name.clone()));
-        known.tables.extend(&tables);
+        // An older subscription may not have been refreshed since a table joined.
+        known.tables.extend(tables.iter().filter(|_| is_new));
         edits.push(PauseEdit::Add(known));
     }
     if is_new {
         // It takes the place of the dropped slot of its name.
         edits.push(PauseEdit::Remove(pause(PauseCause::Dropped, tables.clone())));
-        if let Some(empty) = own(PauseCause::Deferred) {
-            let is_own = slot.last_read().is_none();
-            let kept = if is_own { &empty.tables & &tables } else { BTreeSet::new() };
-            tables = &tables - &kept;
-            edits.push(PauseEdit::Remove(Pause { tables: &empty.tables - &kept, ..empty }));
-        }
+        edits.extend(own(PauseCause::Deferred).map(PauseEdit::Remove));
         edits.push(PauseEdit::Add(pause(PauseCause::Uncopied, tables)));
     }
     edits
@@ -153,24 +163,14 @@ fn awaited_tables(schema: &Schema, is_read: impl Fn(&String) -> bool) -> BTreeSe
         .collect()
 }
 
-/// Before cluster version 4, a lost slot is all that can keep what it has missed from expiring.
+/// For a cluster version before 4. A subscription's main slot holds what its tablesync slots leave.
 pub async fn check_drop_without_pause(slots: Slots<'_>, slot: &Slot) -> Flow<()> {
-    if !slot.is_lost || slot.is_transient() || slot.is_tablesync() {
+    if slot.is_tablesync() {
         return Ok(());
     }
-    let schema = schema_of(slots, slot).await?;
-    let is_held = |table: &&Table| {
-        table.expiry.is_some()
-            && schema.cascades_from(table).iter().any(|it| slot.may_deliver(&schema, it))
-    };
-    let Some(Table { name, .. }) = schema.tables.values().find(is_held) else { return Ok(()) };
-    Err(error!(
-        OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "cannot drop lost replication slot \"{}\" yet", slot.name
-    )
-    .with_detail(format!("Expiry of table \"{name}\" would delete rows that it has missed."))
-    .with_hint("Finalize the upgrade first, or reset the table's ttl_expiration_expression.")
-    .into())
+    let (schema, edits) = (schema_of(slots, slot).await?, left_by(slots, slot).await?);
+    let act = format!("drop replication slot \"{}\"", slot.name);
+    Ok(check_no_pause_needed(&schema, &edits, &act)?)
 }
 
 pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
@@ -179,6 +179,7 @@ pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     for cause in [PauseCause::Deferred, PauseCause::Subscribed, PauseCause::Offered] {
         edits.extend(own_pause(&pauses, slot, cause).map(PauseEdit::Remove));
     }
+    edits.push(PauseEdit::Remove(Pause::plain_reader(slot)));
     Ok(edits)
 }
 

@@ -9,18 +9,22 @@
 //! them. The one with the oldest is checkpointed, and the log is trimmed up to the next. So the log
 //! stays near its limit, instead of swinging between that and twice as much.
 
+use std::time::Duration;
+
 use crate::context::Context;
 use crate::log::history::History;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
-use crate::replica::transfer::slice_bytes;
+use crate::replica::transfer::{RebuildPressure, slice_bytes};
 use crate::shard::Local;
 use crate::timeouts::TICK;
-use crate::{PartitionId, Replication, Time};
+use crate::{PartitionId, Replication, Time, WriteNumber};
 
-/// The most that one turn adds, after a turn that wrote as much itself.
+/// The most that one turn adds. The turns that follow pay the rest of the debt.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
+const CATCH_UP_GAP: Duration = Duration::from_micros(500);
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 const LEAST_BYTES_BETWEEN: u64 = 4 << 20;
 /// About what each takes in the log.
 const ANCESTOR_BYTES: u64 = 16;
@@ -45,6 +49,10 @@ pub(crate) struct Checkpointer {
     rows: Option<(PartitionId, RedoPoint, SnapshotReader)>,
     wrote_at: Time,
     wrote_at_bytes: u64,
+    /// What earlier turns owed, and have yet to write.
+    debt: u64,
+    /// Its bytes in each write that may not be fsynced yet.
+    unsynced: Vec<(WriteNumber, u64)>,
 }
 
 impl Checkpointer {
@@ -74,16 +82,22 @@ impl Checkpointer {
         let between = (cx.config.checkpoint_bytes + rows).min(self.room_beside(rows));
         self.pace = (own + 1) as f64 / (rows.min(between) + 1) as f64;
         let (limit, mut end) = (rows + between, next.bytes);
-        let mut count = 0;
+        let (mut count, mut overdue) = (0, 0);
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
             end += bytes;
             if end - redo_point.bytes > limit {
                 count = rank + 1;
             }
+            // A burst has taken the log past its limit, so these do not wait for more writes.
+            if next.bytes - redo_point.bytes > limit + LEAST_BYTES_BETWEEN {
+                overdue += bytes;
+            }
         }
         if self.is_idle() {
-            self.wrote_at_bytes = cx.log.foreground_bytes();
+            (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
         }
+        self.debt = self.debt.max(overdue);
+        cx.rebuild_pressure = RebuildPressure::of(replicas, own, overdue > 0);
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
@@ -119,18 +133,31 @@ impl Checkpointer {
         // Paced one for one with other log bytes, so it keeps up with any load and at most doubles
         // the writes; faster only on a disk that is nearly full. An idle node goes by time.
         let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
-        let owed = (written as f64 * self.pace) as u64;
-        if cx.now < self.wrote_at + 2 * TICK && owed < piece {
+        let debt = self.debt + (written as f64 * self.pace) as u64;
+        if cx.now < self.wrote_at + 2 * TICK && debt < piece {
             return self.wrote_at + 2 * TICK;
         }
-        let owed = owed.clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
-        // It gives way to a slow fsync.
-        if cx.log.stall(cx.now) < 4 * TICK || cx.now - self.wrote_at > 4 * TICK {
+        // What is queued for the disk is in memory too.
+        self.unsynced.retain(|&(write, _)| write > cx.log.synced());
+        if self.unsynced.iter().map(|&(_, bytes)| bytes).sum::<u64>() > MAX_UNSYNCED_BYTES {
+            return cx.now + TICK;
+        }
+        let owed = debt.clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
+        // It gives way to a slow fsync, unless it is behind. Writers then wait for the disk with it.
+        if debt > LEAST_BYTES_BETWEEN
+            || cx.log.stall(cx.now) < 4 * TICK
+            || cx.now - self.wrote_at > 4 * TICK
+        {
             while cx.log.own_bytes() - start < owed && self.step(cx, replicas, log_directory) {}
             let bytes = cx.log.own_bytes() - start;
             cx.count_by("checkpoint_bytes", bytes);
             cx.log.count_as_checkpoint(bytes);
+            self.unsynced.push((cx.log.horizon(), bytes));
             (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
+            self.debt = debt.saturating_sub(bytes);
+            if self.debt >= piece && !self.is_idle() {
+                return cx.now + CATCH_UP_GAP;
+            }
         }
         cx.now + 2 * TICK
     }

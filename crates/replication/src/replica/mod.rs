@@ -285,10 +285,14 @@ impl Replica {
     /// A half-received snapshot cannot be logged again. And the tail that a primary retains for a
     /// new backup can be too large for one turn, but will soon be released.
     pub fn can_checkpoint(&self) -> bool {
+        !self.receiver.is_under_way() && !self.retains_long_tail()
+    }
+
+    /// Whether it is a primary that keeps many records for a backup that awaits its rows.
+    fn retains_long_tail(&self) -> bool {
         let is_filling =
             self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_fully_replicated());
-        let is_too_much = is_filling && self.history.as_ref().is_some_and(History::has_long_tail);
-        !self.receiver.is_under_way() && !is_too_much
+        is_filling && self.history.as_ref().is_some_and(History::has_long_tail)
     }
 
     /// Logs all but the rows again, for a checkpoint, and returns the rows to be logged after it.

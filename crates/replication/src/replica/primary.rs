@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Replica;
 use super::follower::checksum_of;
 use super::switchover::Switchover;
-use super::transfer::LEAST_CHUNK_BYTES;
+use super::transfer::{LEAST_CHUNK_BYTES, RebuildPressure};
 use super::witness::Witness;
 use crate::cluster::directory::Delta;
 use crate::context::{Context, LocalRef};
@@ -326,6 +326,7 @@ impl Replica {
     /// Sequences, logs and sends the pending records, and starts a ReadIndex round for waiting
     /// reads.
     pub fn flush(&mut self, cx: &mut Outlet) {
+        let is_held = cx.rebuild_pressure == RebuildPressure::Full && self.retains_long_tail();
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };
@@ -334,7 +335,7 @@ impl Replica {
             return;
         }
         let after = history.tip();
-        if !leader.switchover.as_ref().is_some_and(Switchover::is_draining) {
+        if !is_held && !leader.switchover.as_ref().is_some_and(Switchover::is_draining) {
             history.sequence_pending(epoch.number);
         }
         let record_id = history.tip();

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::net::failure_detector::Failure;
 use crate::net::health::Health;
+use crate::replica::transfer::RebuildPressure;
 use crate::timeouts::{GRACE, RESTART};
 use crate::{NodeId, Peer, Time};
 
@@ -57,6 +58,7 @@ impl Replica {
             && leader.epoch.has_copy_on(from)
             && history.bytes() > 0
             && !cx.memory_is_short
+            && cx.rebuild_pressure != RebuildPressure::Full
             && (history.tail_bytes() < history.bytes() / 2 || history.tail_bytes() < log_share(cx))
             // A degraded node is not readmitted, and is failed over only from a complete backup.
             && cx.monitor.health() != Health::Degraded

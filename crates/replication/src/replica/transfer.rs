@@ -19,6 +19,7 @@ use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
 use crate::net::throttle::{Direction, TRICKLE};
+use crate::replica::Replicas;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
 use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
@@ -36,6 +37,34 @@ const MAX_CONCURRENT: usize = 2;
 /// fsync.
 const WINDOW_CHUNKS: usize = 8;
 
+/// What a shard's primaries may retain for new backups, besides an eighth of its rows.
+const RETAINED_BYTES: u64 = 8 << 20;
+
+/// Until a new backup has its rows, both ends keep every record, in memory and in the log.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum RebuildPressure {
+    Low,
+    /// Snapshots go as fast as the network allows, whatever rate is configured.
+    High,
+    /// And writes to the partitions that retain much wait until their backups are complete.
+    Full,
+}
+
+impl RebuildPressure {
+    pub fn of(replicas: &Replicas, row_bytes: u64, is_log_too_long: bool) -> RebuildPressure {
+        let filling = replicas.values().filter(|replica| replica.retains_long_tail());
+        let retained: u64 = filling.flat_map(|it| &it.history).map(History::tail_bytes).sum();
+        let allowed = RETAINED_BYTES + row_bytes / 8;
+        if retained > 2 * allowed {
+            RebuildPressure::Full
+        } else if retained > allowed || retained > 0 && is_log_too_long {
+            RebuildPressure::High
+        } else {
+            RebuildPressure::Low
+        }
+    }
+}
+
 /// An amount of background work per turn that barely affects transaction latency.
 pub(crate) fn slice_bytes(cx: &Local) -> usize {
     cx.config.chunk_bytes / 4
@@ -44,7 +73,7 @@ pub(crate) fn slice_bytes(cx: &Local) -> usize {
 /// Tells a chunk's sender its share of this node's rate.
 pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId, chunk: &Chunk) {
     let snapshot = chunk.snapshot;
-    let bytes_per_second = meter(cx, Direction::In, from, snapshot, chunk.rows.len() as u64);
+    let bytes_per_second = meter(cx, Direction::In, from, snapshot, chunk.rows.len() as u64, false);
     if chunk.last {
         cx.monitor.throttle.on_end(snapshot);
     } else if cx.version() >= ClusterVersion::RELEASE_0_4 {
@@ -53,14 +82,22 @@ pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId
 }
 
 /// Watches a snapshot's other end, counts its latest bytes, and returns the rate that this node allows it.
-fn meter(cx: &mut Context, way: Direction, peer: NodeId, snapshot: u64, bytes: u64) -> u64 {
+fn meter(
+    cx: &mut Context,
+    way: Direction,
+    peer: NodeId,
+    snapshot: u64,
+    bytes: u64,
+    is_urgent: bool,
+) -> u64 {
     cx.detector.watch(peer, cx.now);
     if cx.monitor.throttle.on_chunk(way, snapshot, bytes, cx.now)
         && let Some(member) = cx.directory.members().get(&peer)
     {
         cx.monitor.on_snapshot_load(&member.profile.machine, cx.now);
     }
-    cx.monitor.throttle.share(way, cx.config.rebuild_rate, cx.now)
+    let configured = if is_urgent { u64::MAX } else { cx.config.rebuild_rate };
+    cx.monitor.throttle.share(way, configured, cx.now)
 }
 
 #[derive(Default)]
@@ -80,6 +117,9 @@ struct Transfer {
     want: Want,
     snapshot: u64,
     source: Source,
+    /// The size of the rows, and what the node had logged, when it began.
+    row_bytes: u64,
+    began_at_bytes: u64,
     pacer: Pacer,
     unsynced: VecDeque<Sent>,
     /// How much may be on its way, by how fast the link has been.
@@ -217,7 +257,16 @@ impl Transfers {
         {
             let to = transfer.want.to;
             let bytes = std::mem::take(&mut transfer.pacer.unmetered_bytes);
-            transfer.pacer.rates[0] = meter(cx, Direction::Out(to), to, transfer.snapshot, bytes);
+            // A receiver trims no log meanwhile, even as a learner, and logs about as much as this node.
+            let logged = cx.log.foreground_bytes().saturating_sub(transfer.began_at_bytes);
+            let is_urgent = cx.rebuild_pressure != RebuildPressure::Low
+                || logged > RETAINED_BYTES + transfer.row_bytes;
+            transfer.pacer.rates[0] =
+                meter(cx, Direction::Out(to), to, transfer.snapshot, bytes, is_urgent);
+            // A receiver that has paused for congestion is still obeyed.
+            if is_urgent && transfer.pacer.rates[1] > 0 {
+                transfer.pacer.rates[1] = u64::MAX;
+            }
             let is_overtaken = |last: &Sent| cx.detector.answered_since(to, last.last_at).is_some();
             transfer.has_drained = transfer.unsynced.back().is_some_and(is_overtaken);
         }
@@ -240,6 +289,8 @@ impl Transfers {
             self.active.extend(history.and_then(History::pin_applied).map(|pinned| Transfer {
                 want,
                 snapshot: cx.rng.u64(..),
+                row_bytes: pinned.1.bytes() as u64,
+                began_at_bytes: cx.log.foreground_bytes(),
                 source: Source::Rewinding(pinned),
                 pacer: Pacer::new(),
                 unsynced: VecDeque::new(),

@@ -35,6 +35,7 @@ use crate::net::coalescing::Coalescing;
 use crate::net::direct::Direct;
 use crate::net::packet::Outbox;
 use crate::net::relay::Relays;
+use crate::replica::transfer::RebuildPressure;
 use crate::shard::cache::NodeCache;
 use crate::shard::watermarks::Watermarks;
 use crate::timeouts::TICK;
@@ -75,6 +76,7 @@ pub(crate) struct Local {
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub memory_is_short: bool,
+    pub rebuild_pressure: RebuildPressure,
     pub clock: Clock,
     pub logical_time: LogicalTime,
     /// For each node, the logical time of its last message for the layer above, and when that
@@ -117,6 +119,7 @@ impl Local {
             direct: Direct::default(),
             load: 0,
             memory_is_short: false,
+            rebuild_pressure: RebuildPressure::Low,
             clock: Clock::default(),
             logical_time: LogicalTime(shard.0.into()),
             heard: FxHashMap::default(),

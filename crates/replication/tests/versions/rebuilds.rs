@@ -207,3 +207,48 @@ fn any_one_member_that_is_left_witnesses_a_failover() {
         assert!(cluster.processes.iter().all(|it| it.node.term(PartitionId(0)).is_none()));
     }
 }
+
+impl Cluster {
+    /// As a client does, before its next write.
+    fn await_durability(&mut self) {
+        for rank in 0..self.processes.len() {
+            let node = &mut self.processes[rank].node;
+            let led = Vec::from_iter((0..4).map(PartitionId).filter(|&it| node.term(it).is_some()));
+            let ends =
+                Vec::from_iter(led.into_iter().map(|it| (it, node.append(it, Batch::new()))));
+            let passes = (0..1000).any(|_| {
+                self.step();
+                let node = &self.processes[rank].node;
+                ends.iter().all(|&(it, end)| node.term(it).is_none() || node.has_passed(it, end))
+            });
+            assert!(passes, "a write has waited for five seconds");
+        }
+    }
+
+    /// Rewrites so many rows of each partition at once, again and again. Returns the longest that a log got.
+    fn longest_log_under_updates(&mut self, rows: u8, rounds: u32, steps: u32) -> usize {
+        let round = |_| {
+            (0..rows).for_each(|key| self.put_everywhere(key, 40_000));
+            self.run(steps * STEP);
+            self.await_durability();
+            self.processes.iter().map(|it| it.log.iter().map(Vec::len).sum()).max().unwrap()
+        };
+        (0..rounds).map(round).max().unwrap()
+    }
+}
+
+#[test]
+fn checkpoints_keep_up_with_bulk_updates() {
+    let longest = Cluster::with_rows(1).longest_log_under_updates(100, 40, 20);
+    assert!(longest < 130 << 20, "a log grew to {longest} bytes");
+}
+
+#[test]
+fn updates_during_a_slow_rebuild_do_not_pile_up() {
+    let mut cluster = Cluster::with_rows(3);
+    cluster.processes[1].log.clear();
+    cluster.start_with(1, 4, |config| Config { rebuild_rate: RATE / 20, ..config });
+    let longest = cluster.longest_log_under_updates(4, 800, 1);
+    assert!(longest < 130 << 20, "a log grew to {longest} bytes");
+    cluster.settle();
+}

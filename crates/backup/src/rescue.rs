@@ -3,6 +3,8 @@
 //! Only recovery can say which transactions had committed by then. So all partitions are restored into
 //! a node in this process, with their bookkeeping but without the other tables' rows.
 
+mod columns;
+
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
@@ -102,12 +104,19 @@ impl Past {
         Ok(self.rows(sql)?.first().and_then(|row| row[0].as_str()).unwrap_or_default().into())
     }
 
-    fn columns(&self, detail: &str) -> Result<String> {
-        self.text(&format!(
-            "SELECT string_agg(quote_ident(attname) || {detail}, ', ' ORDER BY attnum)
-            FROM pg_attribute WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped",
+    /// Their quoted names and their types.
+    fn columns(&self) -> Result<Vec<(String, String)>> {
+        let rows = self.rows(&format!(
+            "SELECT quote_ident(attname), format_type(atttypid, atttypmod) FROM pg_attribute
+            WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
             self.id
-        ))
+        ))?;
+        let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+        Ok(rows.iter().map(|row| (text(&row[0]), text(&row[1]))).collect())
+    }
+
+    fn name_of(&self, table: u32) -> Result<String> {
+        self.text(&format!("SELECT {table}::oid::regclass::text"))
     }
 
     /// The table is filled out of sight, so it appears whole or not at all.
@@ -127,7 +136,7 @@ impl Past {
         let taken = format!("SELECT to_regclass({})", quote_literal(&name));
         ensure!(server.query(&taken).await?.concat().concat().is_empty(), "{name} exists already");
 
-        let definitions = self.columns("' ' || format_type(atttypid, atttypmod)")?;
+        let definitions = self.definitions(server).await?;
         let create = format!("CREATE TABLE {draft}.{draft} ({definitions})");
         server.commit_once(&steps.next_marker(), &create, None).await?;
         let (queries, mut count) = (self.queries()?, 0);
@@ -137,7 +146,8 @@ impl Past {
             bar.inc(1);
         }
         let publish = format!(
-            "ALTER TABLE {draft}.{draft} SET SCHEMA {home}; ALTER TABLE {home}.{draft} RENAME TO {into}"
+            "CREATE SCHEMA IF NOT EXISTS {home}; ALTER TABLE {draft}.{draft} SET SCHEMA {home};
+            ALTER TABLE {home}.{draft} RENAME TO {into}"
         );
         server.commit_once(&steps.next_marker(), &publish, None).await?;
         Ok((name, count))
@@ -145,9 +155,10 @@ impl Past {
 
     /// Together they give every row as text.
     fn queries(&self) -> Result<Vec<String>> {
-        let (columns, mut queries) = (self.columns("'::text'")?, Vec::new());
+        let columns = Vec::from_iter(self.columns()?.iter().map(|it| columns::output(&it.0)));
+        let (columns, mut queries) = (columns.join(", "), Vec::new());
         for leaf in &self.leaves {
-            let name = self.text(&format!("SELECT {}::oid::regclass::text", leaf.id.0))?;
+            let name = self.name_of(leaf.id.0)?;
             let whole = format!("SELECT {columns} FROM {name}");
             let partitions = 0..self.stage.client().partition_count();
             match leaf.is_reference() {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use shardline_client::{Cluster, Failure, RetryingConnection};
+use shardline_planner::catalog::scratch_namespace;
 
 use crate::archive::{Archive, Table};
 use crate::{FIRST_DATABASE, flaw};
@@ -29,8 +30,7 @@ pub struct Steps {
 
 impl Steps {
     pub async fn create(server: &mut RetryingConnection) -> Result<Steps> {
-        let namespace =
-            format!("shardline_restore_{}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
+        let namespace = scratch_namespace(std::time::UNIX_EPOCH.elapsed()?.as_nanos());
         let create = format!(
             "CREATE SCHEMA IF NOT EXISTS {namespace};
              CREATE TABLE IF NOT EXISTS {namespace}.steps (number bigint PRIMARY KEY)"

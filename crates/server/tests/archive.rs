@@ -2,6 +2,7 @@
 
 mod clones;
 mod faults;
+mod rescues;
 mod s3;
 mod standby;
 

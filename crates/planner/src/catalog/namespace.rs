@@ -1,6 +1,7 @@
 //! SQL's schemas, called namespaces here as in `pg_namespace`, and finding things by name.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, SqlState, quote_identifier};
@@ -17,6 +18,19 @@ pub const SYSTEM_NAMESPACES: [(Oid, &str); 2] =
 
 /// The `public` that a cluster starts with.
 pub const FIRST_PUBLIC: Oid = Oid(2200);
+
+const SCRATCH_PREFIX: &str = "shardline_restore_";
+const SCRATCH_DIGITS: usize = 19;
+
+/// Where a restore keeps its own tables. No publication or default privilege reaches into it.
+pub fn scratch_namespace(number: u128) -> String {
+    format!("{SCRATCH_PREFIX}{number:0SCRATCH_DIGITS$}")
+}
+
+pub fn is_scratch_namespace(name: &str) -> bool {
+    name.strip_prefix(SCRATCH_PREFIX)
+        .is_some_and(|it| it.len() >= SCRATCH_DIGITS && it.bytes().all(|it| it.is_ascii_digit()))
+}
 
 /// The namespaces that users may create in, by name.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -101,6 +115,12 @@ impl Schema {
 
     pub fn namespace_name(&self, id: Oid) -> &str {
         self.all_namespaces().find(|&(own, _)| own == id).map_or("", |(_, name)| name)
+    }
+
+    pub fn is_scratch(&self, namespace: Oid) -> bool {
+        let from = self.namespaces.0.range::<str, _>((Included(SCRATCH_PREFIX), Unbounded));
+        from.take_while(|(name, _)| name.starts_with(SCRATCH_PREFIX))
+            .any(|(name, &id)| id == namespace && is_scratch_namespace(name))
     }
 
     /// Gives a domain's violation the field that names its schema. Such an error is part of a plan,

@@ -130,6 +130,7 @@ impl Schema {
         table.materialized.is_none()
             && !table.name.is_empty()
             && !self.temporaries.contains_key(&table.namespace)
+            && !self.is_scratch(table.namespace)
     }
 
     pub fn published_by<'a>(

@@ -6,7 +6,7 @@ use shardline_value::Result;
 
 use super::Editor;
 use crate::access::Privilege;
-use crate::catalog::{Oid, SYSTEM_NAMESPACES};
+use crate::catalog::{Oid, SYSTEM_NAMESPACES, is_scratch_namespace};
 use crate::parse::QualifiedName;
 use crate::{bail, error, refuse};
 
@@ -21,6 +21,9 @@ impl Editor<'_> {
         let owner = owner.as_ref().map_or(self.caller, |name| self.schema.access.roles[name].id);
         self.require_privilege(self.schema.database, Privilege::Create)?;
         self.require_membership(owner)?;
+        if !self.schema.access.is_superuser(self.caller) {
+            check_not_scratch(name)?;
+        }
         if self.is_free_namespace(name, create.if_not_exists)? {
             let id = self.schema.new_oid();
             self.schema.namespaces.0.insert(name.into(), id);
@@ -32,6 +35,7 @@ impl Editor<'_> {
     pub(super) fn rename_namespace(&mut self, id: Oid, name: &str) -> Result<()> {
         check_not_system(self.schema.namespace_name(id))?;
         self.require_privilege(self.schema.database, Privilege::Create)?;
+        [self.schema.namespace_name(id), name].into_iter().try_for_each(check_not_scratch)?;
         self.is_free_namespace(name, false)?;
         self.schema.namespaces.0.retain(|_, own| *own != id);
         self.schema.namespaces.0.insert(name.into(), id);
@@ -74,6 +78,13 @@ impl Editor<'_> {
         }
         Ok(id)
     }
+}
+
+fn check_not_scratch(name: &str) -> Result<()> {
+    if is_scratch_namespace(name) {
+        bail!(RESERVED_NAME, "the schema name \"{name}\" is reserved for restores");
+    }
+    Ok(())
 }
 
 fn check_not_system(name: &str) -> Result<()> {

@@ -91,7 +91,10 @@ impl Editor<'_> {
     /// Gives an object that has just been put in the schema its owner and its first privileges.
     pub(super) fn adopt(&mut self, id: Oid, owner: Oid) {
         let (kind, namespace) = (self.schema.grant_kind(id), self.schema.namespace_of(id));
-        let places: Vec<Oid> = [self.schema.database].into_iter().chain(namespace).collect();
+        let places: Vec<Oid> = match self.schema.is_scratch(namespace.unwrap_or(id)) {
+            true => Vec::new(),
+            false => [self.schema.database].into_iter().chain(namespace).collect(),
+        };
         self.schema.access.add_object(id, kind, &places, owner);
     }
 

@@ -1,9 +1,11 @@
 //! What is done before `cluster finalize` does no harm, then or afterwards.
 
+use std::path::Path;
+
 use shardline_client::feed::Consumer;
 
-use crate::harness::{Cluster, ask, eventually};
-use crate::previous_release;
+use crate::harness::{Cluster, PROGRAM, ask, eventually};
+use crate::{previous_release, restart};
 
 /// One node, which runs this release.
 fn unfinalized() -> Cluster {
@@ -71,4 +73,52 @@ fn what_would_pause_expiry_is_refused() {
     acts.into_iter().for_each(|act| client.batch_execute(act).unwrap());
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     assert_paused(&mut client, "t", "call shardline_resume_expiry");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn nothing_is_stored_that_the_previous_release_could_not_use() {
+    const NEW: [&str; 11] = [
+        "ALTER DATABASE postgres SET DateStyle = 'ISO, DMY'",
+        "ALTER ROLE gate SET DateStyle = 'NonEuro'",
+        "ALTER ROLE gate SET log_lock_waits = on",
+        "ALTER ROLE gate SET log_min_duration_statement = 100",
+        "ALTER ROLE gate SET client_encoding = 'LATIN1'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql SET DateStyle = 'DMY' AS 'SELECT 1'",
+        "GRANT USAGE ON SCHEMA public TO pg_signal_backend",
+        "CREATE VIEW slow AS SELECT query FROM pg_stat_statements",
+        "CREATE TABLE waits (pids int[] DEFAULT pg_blocking_pids(1))",
+        "CREATE FUNCTION beat() RETURNS void LANGUAGE plpgsql
+            AS $$BEGIN PERFORM pg_logical_emit_message(true, 'a', 'b'); END$$",
+        "DO $$BEGIN PERFORM set_config('DateStyle', 'DMY', true); END$$",
+    ];
+    let cluster = unfinalized();
+    let client = &mut cluster.connect(0);
+    let old = "CREATE ROLE gate; ALTER ROLE gate SET DateStyle = 'ISO, US';
+        ALTER ROLE gate SET client_encoding = 'utf-8'; CREATE EXTENSION pg_stat_statements";
+    client.batch_execute(old).unwrap();
+    assert_eq!(NEW.map(|sql| ask(client, sql)), ["0A000"; NEW.len()]);
+    cluster.run(&["finalize"]);
+    NEW.into_iter().for_each(|sql| client.batch_execute(sql).unwrap());
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
+    let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
+    restart(&cluster, 1, Path::new(PROGRAM));
+    restart(&cluster, 2, Path::new(PROGRAM));
+    cluster.wait();
+    let [holder, old] = &mut [1, 0].map(|node| cluster.connect(node));
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    holder.batch_execute("BEGIN; INSERT INTO t SELECT generate_series(1, 24)").unwrap();
+    let waiters = Vec::from_iter((1..=24).map(|id| {
+        let mut waiter = cluster.connect(0);
+        std::thread::spawn(move || ask(&mut waiter, &format!("INSERT INTO t VALUES ({id})")))
+    }));
+    let waits = "SELECT count(DISTINCT key) FROM (TABLE shardline_lock_waits OFFSET 0) w
+        JOIN pg_class ON relname = table_name WHERE relname = 't'";
+    eventually("all are shown", || old.query_one(waits, &[]).unwrap().get::<_, i64>(0) == 24);
+    holder.batch_execute("ROLLBACK").unwrap();
+    waiters.into_iter().for_each(|it| drop(it.join().unwrap()));
 }

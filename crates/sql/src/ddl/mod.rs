@@ -47,6 +47,7 @@ mod table;
 mod temporary;
 mod trigger;
 mod types;
+mod unfinalized;
 mod view;
 
 use std::cell::{Cell, RefCell};
@@ -96,6 +97,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
         }
         tree::check_options_differ(tree.root())?;
+        unfinalized::check_definition(run, tree.root(), text)?;
         let caller = run.current_role();
         let is_open = is_open_to_caller(run, tree.root());
         let priority = match tree.root() {

@@ -234,6 +234,7 @@ impl Editor<'_> {
             Node::AccessPriv(role) => role.priv_name().unwrap_or_default(),
             _ => "",
         };
+        super::unfinalized::check_role(self.run, name)?;
         match self.schema.access.roles.contains_key(name) {
             true => Ok(name.into()),
             false => Err(no_such_role(name)),

@@ -30,6 +30,7 @@ pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
             run.rely_on([Definer::Anything]);
             run.database().system_rows(table.id, |schema| table.filled(source(schema)))
         }
+        Source::Live(Live::LockWaits) if !run.is_coordinator => waits::for_release_0_3(table, run),
         Source::Live(live) => table.filled(records(live, run).await?),
         Source::Query(_) => unreachable!("a view is bound as its query"),
     })
@@ -42,10 +43,6 @@ async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {
         Live::Dump => dump::rows(run, &Box::pin(crate::expiry::held_tables(run)).await?),
         Live::Nodes => cluster::nodes(run),
         Live::Partitions => cluster::partitions(run),
-        // Before cluster version 4 it was read in each partition, and had fewer columns.
-        Live::LockWaits if !run.is_coordinator => {
-            crate::refuse!("reading this view through an older node")
-        }
         Live::LockWaits => Box::pin(waits::lock_waits(run)).await?,
         Live::PartitionSizes => Box::pin(cluster::partition_sizes(run)).await?,
         Live::Statements => Box::pin(statements::statements(run)).await?,

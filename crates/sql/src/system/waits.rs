@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join;
-use shardline_transaction::{Blocked, LockWait, Mode};
+use shardline_transaction::{Blocked, LockWait, Mode, PartitionId};
 use shardline_value::Value;
 
 use super::cluster::interval;
-use super::table::{Record, record};
-use crate::execute::{Flow, Run};
+use super::table::{Record, SystemTable, record};
+use crate::execute::{Flow, Row, Run};
 use crate::session::{Activity, Waits};
 
 /// The longest so many are shown.
@@ -69,24 +69,42 @@ pub async fn blocking_pids(run: &Run, pid: u32) -> Flow<Value> {
     Ok(Value::Array(pids.into_iter().map(|pid| Value::Int(pid.into())).collect()))
 }
 
+/// Before cluster version 4, `shardline_lock_waits` was read in each partition, and had only the
+/// columns of [`wait_record`].
+pub fn for_release_0_3(table: &SystemTable, run: &Run) -> Rc<[Row]> {
+    const COLUMNS: usize = 6;
+    let activity = run.txn.activity();
+    let records = activity.lock_waits.iter().map(|wait| wait_record(run, activity.partition, wait));
+    table.filled(records.collect()).iter().map(|row| row[..COLUMNS].into()).collect()
+}
+
+fn wait_record(run: &Run, partition: PartitionId, wait: &LockWait) -> Record {
+    let (table, key) = run.engine.describe_key(&run.txn.catalog(), wait.space, &wait.key).unzip();
+    record! {
+        partition: partition.0, attempt: wait.attempt, table_name: table, key: key,
+        mode: mode_name(wait.mode), waited: interval(wait.waited_micros),
+    }
+}
+
+fn mode_name(mode: Mode) -> String {
+    format!("{:?}", mode.for_release_0_3()).to_lowercase()
+}
+
 pub async fn lock_waits(run: &Run) -> Flow<Vec<Record>> {
-    let (waits, catalog) = (&complete_survey(run).await?.rows, run.txn.catalog());
+    let waits = &complete_survey(run).await?.rows;
     let records = waits.all.iter().map(|Blocked { partition, wait, blockers }| {
-        let (table, key) = run.engine.describe_key(&catalog, wait.space, &wait.key).unzip();
         let blocker = blockers.first();
         let (waiter, holder) =
             (waits.session_of(&wait.attempt), blocker.and_then(|it| waits.session_of(&it.attempt)));
-        let name = |mode: Mode| format!("{:?}", mode.for_release_0_3()).to_lowercase();
-        record! {
-            partition: partition.0, attempt: wait.attempt, table_name: table, key: key,
-            mode: name(wait.mode), waited: interval(wait.waited_micros),
+        let parties = record! {
             pid: waits.pid_of(&wait.attempt), query: waiter.map(|it| it.shown_query()),
             holder_attempt: blocker.map(|it| &it.attempt),
-            holder_mode: blocker.and_then(|it| it.holds).map(name),
+            holder_mode: blocker.and_then(|it| it.holds).map(mode_name),
             holder_pid: holder.map(|it| it.pid), holder_state: holder.map(|it| it.state.name()),
             holder_xact_start: holder.and_then(|it| it.transaction_start).map(Value::TimestampTz),
             holder_query: holder.map(|it| it.shown_query()),
-        }
+        };
+        wait_record(run, *partition, wait).into_iter().chain(parties).collect()
     });
     Ok(records.collect())
 }

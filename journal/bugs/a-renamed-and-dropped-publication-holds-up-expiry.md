@@ -1,14 +1,25 @@
-# Open: a slot whose publication was renamed and then dropped holds up other tables
+# A slot whose publication was renamed and then dropped held up other tables
 
-## How it shows
-A slot was last read with `p`, which is renamed to `old`, which is dropped. The slot then counts for every publication of its database: their tables' expiry waits for it, and their big transactions may be refused.
-No row is lost. It ends when the slot is dropped, or has caught up with another publication.
+Found by a reader of the known bugs, listed-40.
+
+## How it showed
+A slot was last read with `p`, which was renamed to `old`, which was dropped. The slot then counted for every publication of its database:
+their tables' expiry waited for it until memory filled, and `shardline_expiry` gave no reason.
 
 ## Cause
-A slot has only names. One that names a missing publication [counts for all](a-renamed-publication-is-skipped.md), unless that name is [listed as dropped](expiry-forgets-a-table-that-left-its-publication.md). The drop lists only the last name.
+A slot has only names. One that names a missing publication [counts for all](a-renamed-publication-is-skipped.md), unless that name is [listed as dropped](expiry-forgets-a-table-that-left-its-publication.md). The drop listed only the last name.
 
-## What a fix needs
-The catalog would have to keep each publication's earlier names. Listing `p` as dropped at the rename would not do: the slot's stream follows `old`, and its rows would expire undelivered. That has not been tried.
+## Fix
+A rename records the old name with the publication's OID (`catalog/former_names.rs`). A name counts as dropped once every publication that had it is gone.
+Listing `p` as dropped at the rename would not do: the slot's stream follows `old`, and its rows would expire undelivered.
+The OID in the slot would be a new format. A departure under the publication's own OID would be pruned by 0.4.
 
-## Test
-`tests/known-issues/cases/a-renamed-and-dropped-publication-holds-up-expiry.py`.
+A stream leaves `old` as soon as another publication is named `p`. Its tables then lost their consumer with no pause. They now get one, as if they had left `p`.
+
+A table whose rows wait for a slot for longer than a sweep now names that slot in `shardline_expiry`.
+
+## Tests
+`a_slot_whose_publication_was_renamed_holds_up_other_tables_only_until_that_is_dropped`, and `a_renamed_publications_table_is_paused_when_another_takes_the_name`.
+
+## Cost
+A row of the catalog for each rename. An earlier release's renames were not recorded, so such a slot must still be dropped.

@@ -1400,6 +1400,76 @@ fn a_table_that_a_subscription_gives_up_and_takes_again_waits_for_its_copy() {
 }
 
 #[test]
+fn a_table_that_is_sent_under_another_name_waits_for_its_copy() {
+    const ATTACH: &str = "ALTER TABLE whole ATTACH PARTITION t DEFAULT";
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
+        DROP PUBLICATION p; CREATE PUBLICATION q FOR TABLE whole WITH (publish_via_partition_root)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    follow_as_worker(&cluster, "q");
+    client.batch_execute("SELECT shardline_resume_expiry('whole')").unwrap();
+    client.batch_execute(&format!("INSERT INTO t VALUES (now()); {ATTACH}")).unwrap();
+    assert_paused(client, "has not copied it");
+    for change in [
+        "ALTER TABLE whole RENAME TO entire",
+        "ALTER PUBLICATION q SET (publish_via_partition_root = false)",
+        "ALTER PUBLICATION q SET (publish_via_partition_root); ALTER TABLE entire RENAME TO whole",
+    ] {
+        client.batch_execute(change).unwrap();
+        insert_and_acknowledge(client);
+        assert_paused(client, "has not copied it");
+    }
+    // An empty one has nothing to copy.
+    let replace =
+        "DROP TABLE t; CREATE TABLE t (LIKE whole) WITH (ttl_expiration_expression = 'at')";
+    for step in [replace, ATTACH, "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(client);
+}
+
+#[test]
+fn a_slot_whose_publication_was_renamed_holds_up_other_tables_only_until_that_is_dropped() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    client.batch_execute("CREATE PUBLICATION q").unwrap();
+    create_slot(client, "q");
+    drop(Reader::of(&cluster, 0, "q", 0));
+    for step in [
+        "ALTER PUBLICATION q RENAME TO old",
+        "ALTER PUBLICATION old RENAME TO older",
+        "CREATE PUBLICATION q; ALTER PUBLICATION q RENAME TO twin; DROP PUBLICATION twin",
+        "INSERT INTO t VALUES (now())",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    eventually("the view names the slot", || {
+        sweep_twice(client);
+        why_paused(client, "t").contains("waiting for replication slot \"q\"")
+    });
+    client.batch_execute("DROP PUBLICATION older").unwrap();
+    eventually("the row has expired", || {
+        sweep_twice(client);
+        ask(client, "SELECT count(*) FROM t") == "0"
+    });
+}
+
+#[test]
+fn a_renamed_publications_table_is_paused_when_another_takes_the_name() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    for step in ["ALTER PUBLICATION p RENAME TO old", "CREATE PUBLICATION p"] {
+        client.batch_execute(step).unwrap();
+    }
+    insert_and_acknowledge(&mut client);
+    sweep_twice(&mut client);
+    eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
+}
+
+#[test]
 fn an_old_subscriber_pauses_expiry_even_with_a_slot_that_another_has_read() {
     const LIST: &str = "SELECT DISTINCT t.schemaname, t.tablename
         FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN ('p')";

@@ -9,6 +9,7 @@ mod definition;
 mod deparse;
 mod dependency;
 mod extension;
+mod former_names;
 pub mod hint;
 mod ids;
 mod key_hash;

@@ -321,7 +321,7 @@ async fn store_or_refuse(run: &Run, schema: &Schema, edits: Vec<PauseEdit>, act:
     }
 }
 
-fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
+pub(super) fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
     run.engine.sessions().filter(|_| run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4)
 }
 

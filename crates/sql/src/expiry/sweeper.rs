@@ -95,6 +95,8 @@ struct Expiring {
     is_published: bool,
     /// The least position of the slots that may read it, if there are any.
     delivered: Option<Lsn>,
+    /// The name of the slot with that position.
+    slowest: String,
     /// Why none of its rows may be deleted, if so.
     pause: Option<SqlError>,
 }
@@ -222,7 +224,10 @@ async fn find_delivered(
         });
         let readers =
             slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
-        expiring.delivered = readers.map(|it| it.position.unwrap_or_default()).min();
+        if let Some(slot) = readers.min_by_key(|it| it.position) {
+            expiring.delivered = Some(slot.position.unwrap_or_default());
+            expiring.slowest = slot.name.clone();
+        }
         let is_reached = |id| reached.iter().any(|it| it.id == id);
         let may_come_back = schema.triggers.values().any(|it| is_reached(it.relation))
             || reached.iter().any(|it| schema.cascade_targets(it).any(|id| id == table.id));
@@ -256,6 +261,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                         .iter()
                         .any(|it| schema.is_published(it)),
                     delivered: None,
+                    slowest: String::new(),
                     pause: None,
                 });
             }
@@ -329,6 +335,9 @@ impl<'a> Sweep<'a> {
         }
         let delivered = self.expiring.delivered;
         if delivered.is_some_and(|it| it < self.held.until) {
+            let slot = &self.expiring.slowest;
+            self.progress.error =
+                Some(error!(OBJECT_IN_USE, "expiry is waiting for replication slot \"{slot}\""));
             self.held.is_late = true;
             return None;
         }

@@ -101,7 +101,7 @@ fn may_mean<'a>(
     let is_known = |name: &String| {
         name.is_empty()
             || schema.publication_named(name).is_ok()
-            || schema.departures_of(schema.database).any(|it| it.0 == name)
+            || schema.has_dropped_publication(name)
     };
     let known = names.filter(|all| all.iter().all(is_known));
     move |name| known.is_none_or(|all| all.contains(name))

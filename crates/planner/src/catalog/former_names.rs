@@ -1,0 +1,61 @@
+//! The names that publications have had. A slot knows its publications only by name, and its stream
+//! follows one that is renamed, until another takes the name.
+//!
+//! Each is among its database's departures, followed by a NUL and the publication's OID. No slot can
+//! name that, so earlier releases keep it and take no notice of it.
+
+use shardline_value::Lsn;
+
+use super::{Oid, Schema};
+
+fn entry(name: &str, publication: Oid) -> String {
+    format!("{name}\0{}", publication.0)
+}
+
+impl Schema {
+    /// The publications that were renamed from this, whether or not they still exist.
+    fn formerly_named(&self, name: &str) -> impl Iterator<Item = Oid> {
+        let [start, end] = ['\0', '\x01'].map(|next| (self.database, format!("{name}{next}")));
+        let entries = self.feed.departures.range(start..end);
+        entries.filter_map(|((_, entry), _)| entry.rsplit_once('\0')?.1.parse().ok().map(Oid))
+    }
+
+    /// For a name that no publication has: whether some have had it, and all of those are dropped.
+    pub fn has_dropped_publication(&self, name: &str) -> bool {
+        let was_used = self.feed.departures.contains_key(&(self.database, name.into()))
+            || self.formerly_named(name).next().is_some();
+        was_used && self.formerly_named(name).all(|id| !self.feed.publications.contains_key(&id))
+    }
+
+    /// Records the renames since `old`. Returns the tables that streams lose because another
+    /// publication has taken the name by which they followed a renamed one.
+    pub fn note_former_names(&mut self, old: &Schema) -> Vec<(Oid, String)> {
+        let (mut left, mut renamed, mut superseded) = (Vec::new(), Vec::new(), Vec::new());
+        for (&id, publication) in &self.feed.publications {
+            let name = &publication.name;
+            match old.feed.publications.get(&id) {
+                Some(before) if before.name == *name => continue,
+                before => renamed.extend(before.map(|it| entry(&it.name, id))),
+            }
+            for former in self.formerly_named(name) {
+                let Some(former) = self.feed.publications.get(&former).filter(|it| it.id != id)
+                else {
+                    superseded.push(entry(name, former));
+                    continue;
+                };
+                let lost = self.tables.values().filter(|table| {
+                    self.published_by(former, table).is_some()
+                        && self.published_by(publication, table).is_none()
+                });
+                left.extend(lost.map(|table| (table.id, name.clone())));
+            }
+        }
+        for entry in superseded {
+            self.feed.departures.remove(&(self.database, entry));
+        }
+        for entry in renamed {
+            self.feed.departures.insert((self.database, entry), Lsn::default());
+        }
+        left
+    }
+}

@@ -16,7 +16,7 @@ When the simulator first archived, 52 of 150 ordinary seeds had a gap, and 46 of
 A move could instead wait until the mark has passed its snapshot, but that adds 2 s to each step, and does nothing for a failover.
 A restarted node could ship what it has replayed, but that may be a rehearsal's disk.
 
-A backlog of over 4 MB is still neither sent nor logged. So faults during a long outage of the archive can leave a gap.
+A backlog of over 4 MB was [at first](one-large-update-leaves-a-gap.md) neither sent nor logged.
 
 ## Tests and cost
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterId;
 
@@ -37,6 +37,18 @@ impl Source {
     }
 }
 
+/// The error for what is missing or damaged. Unlike a failed request, it says something of the archive.
+#[derive(Debug)]
+pub struct Lost(pub(crate) String);
+
+impl std::fmt::Display for Lost {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Lost {}
+
 pub struct Archive {
     pub(crate) place: Place,
     store: Arc<dyn ObjectStore>,
@@ -50,9 +62,16 @@ impl Archive {
         let (place, label) = (&source.place, Label::new(cluster, founded_with, source.key()?));
         place.create()?;
         let (store, bytes) = (place.open()?, label.encode());
-        match store.put_opts(&Path::from(LABEL), bytes.into(), PutMode::Create.into()).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
-            Err(error) => bail!("could not write to {place}: {error}"),
+        // Some stores ignore the condition, and a second label would spoil every object.
+        match read(&*store, place, LABEL).await {
+            Err(error) if error.is::<Lost>() => {
+                match store.put_opts(&Path::from(LABEL), bytes.into(), PutMode::Create.into()).await
+                {
+                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                    Err(error) => bail!("could not write to {place}: {error}"),
+                }
+            }
+            found => _ = found?,
         }
         let archive = Archive::open(source).await?;
         ensure!(archive.label.cluster == cluster, "{place} has the archive of another cluster");
@@ -91,7 +110,7 @@ impl Archive {
     }
 
     pub(crate) fn damaged(&self, name: &str) -> Error {
-        anyhow!("{}/{name} is damaged", self.place)
+        Lost(format!("{}/{name} is damaged", self.place)).into()
     }
 
     /// The object appears whole or not at all, and is then durable.
@@ -104,12 +123,24 @@ impl Archive {
         read(&*self.store, &self.place, name).await
     }
 
-    /// Up to so many bytes from its start.
-    pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<Bytes> {
-        let got = self.store.get_range(&Path::from(name), 0..bytes).await;
-        got.map_err(|error| unreadable(&self.place, name, error))
+    /// Up to so many bytes from its start, and its size.
+    pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<(Bytes, u64)> {
+        let (path, options) = (Path::from(name), GetOptions::new().with_range(Some(0..bytes)));
+        let get = async {
+            let got = self.store.get_opts(&path, options).await?;
+            let size = got.meta.size;
+            Ok((got.bytes().await?, size))
+        };
+        match get.await {
+            // An empty object has no range.
+            Err(_) if self.store.head(&path).await.is_ok_and(|it| it.size == 0) => {
+                Err(self.damaged(name))
+            }
+            got => got.map_err(|error| unreadable(&self.place, name, error)),
+        }
     }
 
+    /// They must lie within the object.
     pub(crate) async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let got = self.store.get_ranges(&Path::from(name), ranges).await;
         got.map_err(|error| unreadable(&self.place, name, error))
@@ -168,7 +199,7 @@ async fn read_label(store: &dyn ObjectStore, place: &Place) -> Result<Label> {
 
 fn unreadable(place: &Place, name: &str, error: object_store::Error) -> Error {
     match error {
-        object_store::Error::NotFound { .. } => anyhow!("{place}/{name} is missing"),
+        object_store::Error::NotFound { .. } => Lost(format!("{place}/{name} is missing")).into(),
         error => anyhow!("could not read {place}/{name}: {error}"),
     }
 }

@@ -14,7 +14,7 @@ use crate::format::segment::{self, SEGMENTS};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
 use crate::timeline::{PRECISION, Timeline};
-use crate::{Archive, Moment};
+use crate::{Archive, Lost, Moment};
 
 const READS_AT_ONCE: usize = 32;
 const WINDOWS_SHOWN: usize = 10;
@@ -35,6 +35,8 @@ pub struct Point {
 pub struct Index {
     pub(crate) manifests: Vec<Manifest>,
     pub(crate) logs: BTreeMap<PartitionId, Log>,
+    /// The same with the volumes that do not count yet.
+    stored: BTreeMap<PartitionId, Log>,
     extents: Vec<Extent>,
     floor: u64,
     /// The clock beyond which the archive has two histories.
@@ -83,6 +85,15 @@ impl Log {
     }
 }
 
+fn add_to_logs(logs: &mut BTreeMap<PartitionId, Log>, manifest: &Manifest) {
+    for span in &manifest.spans {
+        logs.entry(span.partition).or_default().spans.push((manifest.volume, span.clone()));
+    }
+    for base in &manifest.bases {
+        logs.entry(base.partition).or_default().bases.push(*base);
+    }
+}
+
 /// The manifests of the last reading, each with its entity tag. Only a node's latest ever changes.
 #[derive(Default)]
 pub struct Cache(BTreeMap<u64, (String, Manifest)>);
@@ -116,6 +127,7 @@ impl Index {
                     cache.0.extend(tag.map(|tag| (volume, (tag, manifest.clone()))));
                     found.push(manifest);
                 }
+                Err(error) if !error.is::<Lost>() => return Err(error),
                 Err(_)
                     if archive.list(&segment::folder(volume), |_| Some(())).await?.is_empty() => {}
                 Err(flaw) => index.flaws.push(format!("{flaw:#}")),
@@ -134,6 +146,7 @@ impl Index {
     }
 
     pub(crate) fn add_all(&mut self, found: Vec<Manifest>) {
+        found.iter().for_each(|manifest| add_to_logs(&mut self.stored, manifest));
         without_strays(found).into_iter().for_each(|manifest| self.add(manifest));
         self.fork = Lineage::of(&self.manifests).fork();
         let mut limits = BTreeMap::new();
@@ -151,18 +164,17 @@ impl Index {
     }
 
     fn add(&mut self, manifest: Manifest) {
-        for span in &manifest.spans {
-            self.logs
-                .entry(span.partition)
-                .or_default()
-                .spans
-                .push((manifest.volume, span.clone()));
-        }
-        for base in &manifest.bases {
-            self.logs.entry(base.partition).or_default().bases.push(*base);
-        }
+        add_to_logs(&mut self.logs, &manifest);
         self.extents.extend(&manifest.extents);
         self.manifests.push(manifest);
+    }
+
+    /// Whether it has a base of the partition, and every record from there through this one.
+    pub(crate) fn reaches(&self, partition: PartitionId, record: RecordId) -> bool {
+        self.stored.get(&partition).is_some_and(|log| {
+            let end = |base: Base| log.chain(base.at).last().map_or(base.at, |it| it.1.through);
+            log.starts(partition).any(|base| end(base) >= record)
+        })
     }
 
     /// The clocks at which a partition can be restored or did not exist, in order.

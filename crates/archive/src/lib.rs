@@ -22,7 +22,11 @@ mod reading;
 mod ship;
 mod timeline;
 
-pub use archive::{Archive, Source};
+use std::panic::AssertUnwindSafe;
+
+use futures_util::FutureExt;
+
+pub use archive::{Archive, Lost, Source};
 pub use follow::{Advance, Bookmark, Outlook, Position, Records, Step};
 pub use index::{Cache, Index, Point};
 pub use moment::Moment;
@@ -30,10 +34,19 @@ pub use place::Place;
 pub use reading::{Keep, Progress, Reading};
 pub use ship::{Contents, Cursors, Monitor, Report, Setting, Shards, ship_for_ever};
 
+/// The name of the threads that use a store. They own none of a node's data, and catch their panics.
+pub const THREAD: &str = "archive";
+
 /// Runs work on an archive on the calling thread. An [`Archive`] must not outlive the call that opened it.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.enable_all().thread_name("archive").build()?.block_on(work)
+    runtime.enable_all().thread_name(THREAD).build()?.block_on(contain(work))
+}
+
+/// Makes an error of a panic, which a store's strange answer can cause in its client.
+async fn contain<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let outcome = AssertUnwindSafe(work).catch_unwind().await;
+    outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("work on the archive failed on a bug")))
 }
 
 fn random<const N: usize>() -> [u8; N] {

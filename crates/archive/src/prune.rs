@@ -12,8 +12,8 @@ use crate::format::{FLOORS, floor_name, number_in, segment};
 use crate::timeline::Timeline;
 use crate::{Archive, Index, Moment};
 
-/// It counts back from the latest instant that can be restored, so neither an outage nor this node's
-/// own wrong time can make it delete too much.
+/// It counts back from the latest instant that can be restored, so an outage cannot make it delete too
+/// much. Nor can clocks that have jumped, since the shippers must also have run for that long.
 pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment) -> Result<()> {
     let timeline = Timeline::of(archive, index);
     let Some(latest) = index.windows().pop().map(|it| *it.end()) else { return Ok(()) };
@@ -21,6 +21,8 @@ pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment
     let Some(floor) = timeline.clock_at(horizon).await?.map(|it| it.clock.min(latest)) else {
         return Ok(());
     };
+    let Some(by_running) = timeline.clock_before(latest, keep).await? else { return Ok(()) };
+    let floor = floor.min(by_running);
     let oldest_needed = BTreeMap::from_iter(index.logs.iter().filter_map(|(&partition, log)| {
         let early = log.bases.iter().filter(|base| base.clock <= floor);
         Some((partition, early.max_by_key(|base| (base.clock, base.id))?))

@@ -97,9 +97,12 @@ impl Reading<'_> {
         };
         std::thread::scope(|scope| {
             for share in routes.chunks(routes.len().div_ceil(threads.max(1)).max(1)) {
-                scope.spawn(|| work(share));
+                std::thread::Builder::new()
+                    .name(crate::THREAD.into())
+                    .spawn_scoped(scope, || work(share))?;
             }
-        });
+            anyhow::Ok(())
+        })?;
         failure.into_inner().map_or(Ok(bookmarks.into_inner()), Err)
     }
 

@@ -1,7 +1,9 @@
 //! What the archive's shipper needs of a shard: its durable records, and now and then its rows.
 //!
-//! No commit waits for any of it. If the shipper falls too far behind, records are dropped, and it
-//! finds that out from their ids.
+//! No commit waits for any of it. If the archive is away for too long, records are dropped, and the
+//! shipper finds that out from their ids.
+
+use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 
@@ -14,7 +16,22 @@ use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
 use crate::timeouts::GRACE;
-use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replication};
+use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replication, Time};
+
+/// An archive that has taken nothing of a backlog for so long is away, as seen from that partition's primary.
+const STALL: Duration = Duration::from_mins(1);
+/// Backlogs that are being shipped may keep memory short for so long.
+const SHORTAGE: Duration = Duration::from_secs(20);
+/// And may be so many times their limit, which leaves room for the largest transaction.
+const BURST: u64 = 8;
+
+/// What decides whether a shard drops records.
+#[derive(Default)]
+pub(crate) struct Pressure {
+    is_outage: bool,
+    /// When the backlogs last took no memory that the node was short of.
+    eased_at: Time,
+}
 
 /// What a replica has that the archive may lack.
 pub struct Unarchived {
@@ -42,6 +59,10 @@ impl Replication {
     /// The latest that it knows of each member.
     pub fn incarnations(&self) -> Vec<Incarnation> {
         self.node().common.directory.members().values().map(|it| it.incarnation).collect()
+    }
+
+    pub fn set_archive_outage(&mut self, is_away: bool) {
+        self.local.backlogs.is_outage = is_away;
     }
 
     pub fn is_archived(&self, partition: PartitionId) -> bool {
@@ -115,7 +136,7 @@ fn is_unfilled(rows: &Rows) -> bool {
 }
 
 impl History {
-    /// What a log that begins at `base` must be given besides, unless that is too much for one turn.
+    /// What a log that begins at `base` must be given besides.
     /// Those that have it may all be gone before their next round, as when a node is drained and stopped.
     pub(crate) fn unarchived_through(
         &self,
@@ -130,9 +151,7 @@ impl History {
             None => (self.backlog.bytes() > 0).then(RecordId::default),
         };
         let is_own = self.contains(base) || base < self.base();
-        let archived = archived.filter(|_| {
-            is_own && !self.has_long_backlog() && version >= ClusterVersion::RELEASE_0_4
-        });
+        let archived = archived.filter(|_| is_own && version >= ClusterVersion::RELEASE_0_4);
         let runs = archived.into_iter().flat_map(move |it| kept_runs(self, it, base));
         runs.map_while(move |run| run.up_to(base))
     }
@@ -176,28 +195,43 @@ impl Replica {
     }
 }
 
-/// At each tick: frees what has been archived, and then the largest backlog if they are too large.
-pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas) {
-    let (mut bytes, mut largest) = (0, None::<&mut Backlog>);
+/// At each tick: frees what has been archived, and then a backlog if the node's are too large. One that
+/// the archive is taking is kept if at all possible, since one transaction can be far over the limit.
+/// `by_shard` has each shard's bytes.
+pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: &mut [u64]) {
+    let (now, mut own) = (cx.now, 0);
     let histories =
         replicas.values_mut().filter_map(|it| Some((it.history.as_mut()?, it.entered_at)));
     for (history, entered_at) in histories.filter(|(it, _)| it.backlog.bytes() > 0) {
         history.trim_backlog();
-        if cx.now - entered_at > GRACE
+        if now - entered_at > GRACE
             && history.rows().is_some_and(|it| !is_marked(it) && !is_unfilled(it))
         {
             history.backlog = Backlog::default();
         }
-        bytes += history.backlog.bytes();
-        if largest.as_ref().is_none_or(|it| it.bytes() < history.backlog.bytes()) {
-            largest = Some(&mut history.backlog);
-        }
+        history.backlog.waits_since.get_or_insert(now);
+        own += history.backlog.bytes();
     }
-    let limit = cx.config.backlog_bytes / u64::from(cx.shard_count);
-    // A gap in the archive is better than refused payments. One that keeps up needs far less than this.
-    let limit = if cx.memory_is_short { limit / 8 } else { limit };
-    if let Some(largest) = largest.filter(|_| bytes > limit) {
+    by_shard[cx.shard.index()] = own;
+    let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
+    // A gap in the archive is better than payments that are refused for long.
+    let limit = if cx.memory_is_short { usual / 8 } else { usual };
+    if !cx.memory_is_short || bytes <= usual {
+        cx.backlogs.eased_at = now;
+    }
+    if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
+        return;
+    }
+    let must_drop =
+        cx.backlogs.is_outage || now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
+    let has_stalled = |it: &Backlog| it.waits_since.is_some_and(|since| now - since > STALL);
+    let backlogs = replicas
+        .values_mut()
+        .filter_map(|it| Some((!it.owes_archive, &mut it.history.as_mut()?.backlog)));
+    let droppable = backlogs.filter(|(_, it)| it.bytes() > 0 && (must_drop || has_stalled(it)));
+    // A backup's goes first, since that leaves a gap only if it comes to lead.
+    if let Some((_, backlog)) = droppable.max_by_key(|(is_spare, it)| (*is_spare, it.bytes())) {
         cx.count("archive_backlog_dropped");
-        *largest = Backlog::default();
+        *backlog = Backlog::default();
     }
 }

@@ -252,7 +252,7 @@ impl Control<'_> {
             stays
         });
         self.release_vacated();
-        limit_backlogs(&mut self.cx, self.replicas);
+        limit_backlogs(&mut self.cx, self.replicas, &mut self.summaries.backlog_bytes);
         busy |= self.even_out();
         busy |= self.spread_route_news();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {

@@ -1,8 +1,10 @@
 //! `shardline backup --continuous` and `shardline restore --as-of`, between real clusters.
 
+mod backlogs;
 mod clones;
 mod faults;
 mod rescues;
+mod retention;
 mod s3;
 mod standby;
 

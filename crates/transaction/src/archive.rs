@@ -116,6 +116,10 @@ impl Client {
         Shipment { partitions, partition_count: state.partitions_logged() }
     }
 
+    pub fn set_archive_outage(&self, is_away: bool) {
+        self.0.state().replication.set_archive_outage(is_away);
+    }
+
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         self.0.state().replication.pin_durable(partition)
     }

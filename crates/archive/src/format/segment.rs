@@ -109,11 +109,12 @@ pub struct Segment {
 
 impl Segment {
     pub async fn read(archive: &Archive, name: &str, wanted: &[PartitionId]) -> Result<Segment> {
-        let (seal, mut head) = (archive.seal(name), archive.get_head(name, HEAD_BYTES).await?);
+        let (seal, (mut head, size)) =
+            (archive.seal(name), archive.get_head(name, HEAD_BYTES).await?);
         let length = head.first_chunk().ok_or_else(|| archive.damaged(name))?;
         let mut end = 4 + u64::from(u32::from_le_bytes(*length));
         if end > HEAD_BYTES {
-            head = archive.get_head(name, end).await?;
+            head = archive.get_head(name, end).await?.0;
         }
         let header = head.get(4..end as usize).and_then(|block| seal.decode(block));
         let Header { samples, parts } = header.ok_or_else(|| archive.damaged(name))?;
@@ -128,6 +129,7 @@ impl Segment {
                 true if end <= head.len() as u64 => {
                     blocks.push(((partition, index), head.slice(start as usize..end as usize)));
                 }
+                true if end > size => return Err(archive.damaged(name)),
                 true => {
                     beyond.push((partition, index));
                     ranges.push(start..end);
@@ -144,5 +146,37 @@ impl Segment {
     pub fn part(&self, partition: PartitionId) -> Option<Vec<u8>> {
         let found = self.blocks.iter().find(|((it, _), _)| *it == partition);
         found.map_or(Some(Vec::new()), |((_, index), block)| self.seal.open(*index, block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_replication::ClusterId;
+
+    use super::*;
+    use crate::{Lost, Place, Source, block_on};
+
+    #[test]
+    fn a_segment_that_has_lost_its_end_is_damaged_and_is_not_read_beyond_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let source = Source { place: Place::Directory(directory.path().into()), key_file: None };
+        let mut part = Part::new(PartitionId(0), RecordId::default());
+        part.push(RecordId::default(), &crate::random::<100_000>());
+        let test = async {
+            let archive = Archive::create(&source, ClusterId(1), 1).await?;
+            let whole = assemble(&archive.seal("it"), &[Sample::default()], &[part]);
+            for length in [whole.len() - 1, 50_000, 1000, 2, 0] {
+                archive.put("it", whole[..length].to_vec()).await?;
+                let read = Segment::read(&archive, "it", &[PartitionId(0)]).await;
+                assert!(read.is_err_and(|it| it.is::<Lost>()), "{length}");
+            }
+            Ok(())
+        };
+        block_on(test).unwrap();
+    }
+
+    #[test]
+    fn a_panic_in_a_reader_is_its_error() {
+        assert!(block_on::<()>(async { panic!("a strange answer") }).is_err());
     }
 }

@@ -23,6 +23,8 @@ pub struct Bases {
     /// Those that are being written, or that no manifest lists yet.
     under_way: BTreeSet<PartitionId>,
     finished: Vec<Base>,
+    /// Those of which the archive has lost something since their last.
+    broken: BTreeSet<PartitionId>,
     /// When the pieces so far have been paid for.
     paced_until: Option<Instant>,
 }
@@ -41,7 +43,14 @@ impl Bases {
     }
 
     pub fn note_listed(&mut self, bases: &[Base]) {
-        bases.iter().for_each(|base| _ = self.under_way.remove(&base.partition));
+        for base in bases {
+            self.under_way.remove(&base.partition);
+            self.broken.remove(&base.partition);
+        }
+    }
+
+    pub fn note_broken(&mut self, partitions: BTreeSet<PartitionId>) {
+        self.broken = partitions;
     }
 }
 
@@ -92,7 +101,9 @@ impl<S: Shards> Shipper<'_, S> {
     fn claim_base(&self) -> Option<PartitionId> {
         let (cursors, bases) = (self.cursors.borrow(), &mut *self.bases.borrow_mut());
         let due = cursors.0.iter().filter(|(partition, cursor)| {
-            cursor.wants_base(self.setting.base_period()) && !bases.under_way.contains(partition)
+            (cursor.wants_base(self.setting.base_period())
+                || cursor.leads && bases.broken.contains(partition))
+                && !bases.under_way.contains(partition)
         });
         let (&partition, _) = due.min_by_key(|(_, cursor)| cursor.based_at())?;
         bases.under_way.insert(partition);

@@ -56,7 +56,7 @@ impl Cursors {
 
 #[derive(Clone, Copy)]
 pub struct Cursor {
-    through: RecordId,
+    pub through: RecordId,
     notes: Notes,
     pub leads: bool,
     row_bytes: u64,

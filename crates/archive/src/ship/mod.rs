@@ -28,7 +28,7 @@ use tokio::time::sleep;
 pub use cursor::Cursors;
 pub use monitor::{Contents, Monitor, Report};
 
-use crate::format::manifest::Writer;
+use crate::format::manifest::{MANIFESTS, Writer};
 use crate::{Archive, Source};
 use bases::Bases;
 
@@ -50,6 +50,17 @@ pub struct Setting {
 }
 
 impl Setting {
+    const DEFAULT_KEEP: Duration = Duration::from_hours(7 * 24);
+    pub const FOR_EVER: Duration = Duration::from_hours(100 * 8766);
+
+    /// For an operator who gives no time to keep. An archive does not say how long it has kept, and
+    /// a guess could delete what it has.
+    pub async fn default_keep(archive: &Archive) -> Result<Duration> {
+        let is_new = archive.list(MANIFESTS, |_| Some(())).await?.is_empty();
+        archive.check_presence().await?;
+        Ok(if is_new { Setting::DEFAULT_KEEP } else { Setting::FOR_EVER })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         crate::format::encode(self)
     }
@@ -79,6 +90,8 @@ pub trait Shards {
     fn read_clocks(&self, seen: u64) -> impl Future<Output = Vec<ClockReading>>;
     /// The node's own, and the latest that it knows of each member.
     fn incarnations(&self) -> impl Future<Output = (Incarnation, Vec<Incarnation>)>;
+    /// Only in an outage do they drop records as soon as those pass their limit.
+    fn set_outage(&self, is_away: bool) -> impl Future<Output = ()>;
     fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
 }
 
@@ -132,12 +145,30 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path
             continue;
         };
         let (samples, spool) = (&Samples::default(), &Spool::new(spool, setting.archive));
-        tokio::select! {
-            () = change => {}
-            never = samples.read_for_ever(shards) => match never {},
-            never = spool.keep_for_ever(shards, samples) => match never {},
-            never = ship(shards, monitor, setting, samples, spool) => match never {},
+        let work = async {
+            tokio::select! {
+                () = change => Ok(()),
+                never = samples.read_for_ever(shards) => match never {},
+                never = spool.keep_for_ever(shards, samples) => match never {},
+                never = report_outages(shards, monitor) => match never {},
+                never = ship(shards, monitor, setting, samples, spool) => match never {},
+            }
+        };
+        if let failure @ Err(_) = crate::contain(work).await {
+            monitor.note(Task::Records, failure);
+            sleep(PERIOD).await;
         }
+    }
+}
+
+/// One failed request is no outage.
+async fn report_outages(shards: &impl Shards, monitor: &Monitor) -> Infallible {
+    let is_away = |it: Report| {
+        it.errors.contains_key(&Task::Records) && it.lag_seconds > (3 * PERIOD).as_secs_f64()
+    };
+    loop {
+        shards.set_outage(monitor.report().is_some_and(is_away)).await;
+        sleep(PERIOD / 4).await;
     }
 }
 

@@ -1,5 +1,5 @@
-//! The node that leads the system partition also reads the archive back, to say what can be restored
-//! from it, and prunes it.
+//! Each node reads the archive back now and then, and takes new bases of what that has lost. The one that
+//! leads the system partition does so often, to say what can be restored, and prunes it.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -15,25 +15,46 @@ use crate::{Cache, Index, Moment};
 
 /// It rests for so many times as long as it took to read the manifests.
 const REST: u32 = 20;
+/// The others read it once in so long for each node, so that together they make few requests.
+const AUDIT_PERIOD: Duration = Duration::from_secs(2);
+const LONGEST_AUDIT_PERIOD: Duration = Duration::from_mins(5);
 const LONGEST_REST: Duration = Duration::from_mins(1);
 
 impl<S> Shipper<'_, S> {
     pub(super) async fn keep_up(&self) -> Infallible {
         let (mut pruned_at, mut cache) = Default::default();
+        let mut audited_at = Instant::now();
         loop {
             let began = Instant::now();
             let leads =
                 self.cursors.borrow().0.get(&PartitionId::SYSTEM).is_some_and(|it| it.leads);
-            let outcome = match leads {
+            let mut outcome = match leads {
                 true => self.review(&mut pruned_at, &mut cache).await,
                 false => {
                     self.monitor.note_contents(None);
                     Ok(())
                 }
             };
+            let nodes = self.writer.borrow().peers.len().max(3) as u32;
+            if audited_at.elapsed() > (nodes * AUDIT_PERIOD).min(LONGEST_AUDIT_PERIOD) {
+                outcome = outcome.and(self.audit(&mut cache).await);
+                audited_at = Instant::now();
+            }
             self.monitor.note(Task::Upkeep, outcome);
             sleep((REST * began.elapsed()).clamp(PERIOD / 2, LONGEST_REST)).await;
         }
+    }
+
+    /// A manifest may have been deleted, or replaced by an older one whose request was late.
+    async fn audit(&self, cache: &mut Cache) -> Result<()> {
+        let listed = self.cursors.borrow().clone().0;
+        let index = Index::refresh(self.archive, cache).await?;
+        self.archive.check_presence().await?;
+        let broken = listed.into_iter().filter(|(partition, cursor)| {
+            cursor.based_at().is_some() && !index.reaches(*partition, cursor.through)
+        });
+        self.bases.borrow_mut().note_broken(broken.map(|it| it.0).collect());
+        Ok(())
     }
 
     async fn review(&self, pruned_at: &mut Option<Instant>, cache: &mut Cache) -> Result<()> {

@@ -122,6 +122,26 @@ impl<'a> Timeline<'a> {
         Ok(None)
     }
 
+    /// A reading at least so long before another, by the shippers' monotonic times. While none ran, no
+    /// time is counted. None if the archive is not so old.
+    pub async fn clock_before(&self, mut clock: u64, span: Duration) -> Result<Option<u64>> {
+        let mut left = i64::try_from(span.as_micros()).unwrap_or(i64::MAX);
+        loop {
+            let earlier = self.volumes.iter().filter(|it| it.samples[0].clock < clock);
+            let nearest = earlier
+                .min_by_key(|it| (clock.saturating_sub(it.samples[1].clock), it.samples[0].clock));
+            let Some(volume) = nearest else { return Ok(None) };
+            let Interval([reached, _]) = self.bisect(volume, |it| it.clock <= clock).await?;
+            let (first, goal) =
+                (volume.samples[0], reached.monotonic_micros().saturating_sub(left));
+            if first.monotonic_micros() <= goal {
+                let found = self.bisect(volume, |it| it.monotonic_micros() <= goal).await?;
+                return Ok(Some(found.0[0].clock));
+            }
+            (clock, left) = (first.clock, first.monotonic_micros().saturating_sub(goal));
+        }
+    }
+
     pub async fn time_at(&self, clock: u64) -> Moment {
         self.vote(clock, Interval::time_at).await
     }

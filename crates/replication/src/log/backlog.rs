@@ -10,7 +10,7 @@ use std::sync::Arc;
 use shardline_store::{Rows, Space, varint};
 
 use super::run::RecordRun;
-use crate::{Lsn, RecordId};
+use crate::{Lsn, RecordId, Time};
 
 /// Has the mark, under the empty key: the last archived record's id, and then the shipper's own notes.
 /// Since cluster version 4.
@@ -72,6 +72,8 @@ impl SharedRun {
 pub(crate) struct Backlog {
     runs: VecDeque<SharedRun>,
     bytes: usize,
+    /// The first tick since the archive last took any of it.
+    pub waits_since: Option<Time>,
 }
 
 impl Backlog {
@@ -100,6 +102,20 @@ impl Backlog {
         }
     }
 
+    /// Adds a run that may overlap others, or come after later ones. Returns whether it was new.
+    pub fn insert(&mut self, run: RecordRun, through: RecordId) -> bool {
+        let next = self.runs.partition_point(|it| it.through < through);
+        if self.runs.get(next).is_some_and(|it| it.after <= run.after) {
+            return false;
+        }
+        let end = self.runs.partition_point(|it| it.through <= through);
+        let start = self.runs.partition_point(|it| it.after < run.after).min(end);
+        self.bytes -= self.runs.drain(start..end).map(|it| it.bytes()).sum::<usize>();
+        self.bytes += run.records.len();
+        self.runs.insert(start, SharedRun::copy(run, through));
+        true
+    }
+
     /// Frees what the mark in these rows says is archived, or everything if they will have none.
     pub fn trim(&mut self, rows: &Rows) {
         let archived = mark_in(rows).map(|(archived, _)| archived);
@@ -110,6 +126,7 @@ impl Backlog {
         let is_needless = |run: &mut SharedRun| archived.is_none_or(|it| run.through <= it);
         while let Some(run) = self.runs.pop_front_if(is_needless) {
             self.bytes -= run.bytes();
+            self.waits_since = None;
         }
     }
 }

@@ -12,7 +12,6 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::log::history::History;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
@@ -64,7 +63,7 @@ impl Checkpointer {
     /// `row_bytes` has an entry for each shard.
     pub fn consider(&mut self, cx: &mut Context, replicas: &Replicas, row_bytes: &mut [u64]) {
         let subjects = replicas.iter().map(|(&partition, replica)| {
-            let bytes = replica.history.as_ref().map_or(0, History::bytes);
+            let bytes = replica.history.as_ref().map_or(0, |it| it.bytes() + it.backlog.bytes());
             (replica.redo_point, Subject::Replica(partition), bytes)
         });
         let ancestors = cx.directory.ancestors.len() as u64 * ANCESTOR_BYTES;
@@ -173,6 +172,10 @@ impl Checkpointer {
             return false;
         }
         if let Some((partition, redo_point, reader)) = &mut self.rows {
+            if let Some(run) = reader.backlog.pop_front() {
+                cx.log.append(&Entry::Backlog(*partition, run.borrowed(), run.through));
+                return true;
+            }
             let chunk = reader.next(slice_bytes(cx)).expect("the last chunk ends the snapshot");
             let last = chunk.last;
             cx.log.append(&Entry::Chunk(*partition, chunk));

@@ -67,20 +67,9 @@ impl History {
         self.tail_bytes() > LONG_TAIL_BYTES.max(self.bytes() / 16)
     }
 
-    /// Whether the backlog is too much for a checkpoint to log in one turn.
-    pub(crate) fn has_long_backlog(&self) -> bool {
-        self.backlog.bytes() > LONG_TAIL_BYTES
-    }
-
     /// For a replica that awaits its rows. Returns whether the records were new to it.
     pub(crate) fn inherit_backlog(&mut self, run: RecordRun, through: RecordId) -> bool {
-        let is_new = !self.is_complete()
-            && through <= self.base
-            && self.backlog.runs_after(run.after).next().is_none();
-        if is_new {
-            self.backlog.push(run, through, None);
-        }
-        is_new
+        !self.is_complete() && through <= self.base && self.backlog.insert(run, through)
     }
 
     pub(crate) fn trim_backlog(&mut self) {

@@ -7,6 +7,9 @@
 //! Replicas are independent, so several threads can each replay a share of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::cluster::directory::Directory;
 use crate::epoch::recovery::spans_a_lost_node;
@@ -15,6 +18,9 @@ use crate::log::run::RecordRun;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
 use crate::{ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, PartitionId};
+
+/// The backlogs are added up once in so much of the log.
+const TALLY_BYTES: u64 = 1 << 20;
 
 pub struct Replay {
     /// Partitions are dealt out among so many shares, in the order in which the log names them.
@@ -36,6 +42,9 @@ pub struct Replay {
     pub(crate) notes: BTreeMap<u64, (RedoPoint, Vec<u8>)>,
     /// Where the next write starts.
     pub(crate) end: RedoPoint,
+    /// How much more all the shares may keep for the archive, and what this one has taken of that.
+    backlog_room: Arc<AtomicI64>,
+    backlog_bytes: i64,
 }
 
 #[derive(Default)]
@@ -74,6 +83,29 @@ impl Replay {
             partitions,
             notes: BTreeMap::new(),
             end,
+            backlog_room: Arc::new(i64::MAX.into()),
+            backlog_bytes: 0,
+        }
+    }
+
+    /// The shares that are given this keep no more bytes for the archive, together.
+    pub fn with_backlog_room(self, backlog_room: Arc<AtomicI64>) -> Replay {
+        Replay { backlog_room, ..self }
+    }
+
+    /// If the archive has long been away, the log has more for it than the memory has room for.
+    fn limit_backlogs(&mut self) {
+        let is_draft = self.is_draft();
+        let histories = self.partitions.values_mut().flatten().filter_map(|it| it.history.as_mut());
+        let mut backlogs = Vec::from_iter(histories.map(|it| &mut it.backlog));
+        backlogs.sort_by_key(|it| it.bytes());
+        loop {
+            let growth =
+                backlogs.iter().map(|it| it.bytes() as i64).sum::<i64>() - self.backlog_bytes;
+            self.backlog_bytes += growth;
+            let fits = self.backlog_room.fetch_sub(growth, Relaxed) >= growth && !is_draft;
+            let Some(largest) = backlogs.pop().filter(|it| !fits && it.bytes() > 0) else { return };
+            *largest = Default::default();
         }
     }
 
@@ -95,7 +127,11 @@ impl Replay {
             }
             self.apply(entry)?;
         }
+        let before = self.end;
         self.end = self.end.after(write);
+        if before.bytes / TALLY_BYTES != self.end.bytes / TALLY_BYTES {
+            self.limit_backlogs();
+        }
         Ok(())
     }
 
@@ -205,10 +241,6 @@ impl Recovered {
 
     fn follow(&mut self, run: RecordRun) -> Option<()> {
         let Some(history) = &mut self.history else { return Some(()) };
-        // If the archive has long been away, the log has more of these than the memory has room for.
-        if history.has_long_backlog() && history.backlog.bytes() > history.bytes() / 8 {
-            history.backlog = Default::default();
-        }
         history.follow(run).map(drop)
     }
 

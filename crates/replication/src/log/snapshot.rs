@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use shardline_store::{Image, Rows, clock_header, clock_of, is_valid};
 
 use crate::RecordId;
+use crate::log::backlog::SharedRun;
 use crate::log::history::History;
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -52,18 +53,36 @@ pub(crate) struct SnapshotReader {
     rest: Option<Image>,
     /// What is left of a row that is going in pieces.
     row: VecDeque<u8>,
+    /// Earlier records that the archive lacks. They must arrive before the last chunk.
+    pub backlog: VecDeque<SharedRun>,
 }
 
 impl SnapshotReader {
     pub fn new(snapshot: u64, (record_id, rows): (RecordId, Rows)) -> SnapshotReader {
         let (rest, row) = (Some(Image::new(rows)), VecDeque::new());
-        SnapshotReader { snapshot, record_id, index: 0, rest, row }
+        SnapshotReader { snapshot, record_id, index: 0, rest, row, backlog: VecDeque::new() }
     }
 
     /// At least one whole row, however large.
     pub fn next(&mut self, bytes: usize) -> Option<Chunk<'static>> {
         let rows = self.rest.as_mut()?.next_chunk(bytes);
         self.chunk_of(rows)
+    }
+
+    /// Until the backlog has gone, chunks are empty, and each is to follow some of that.
+    pub fn next_with_backlog(&mut self, bytes: usize) -> Option<(Vec<SharedRun>, Chunk<'static>)> {
+        let (mut runs, mut taken) = (Vec::new(), 0);
+        while taken < bytes
+            && let Some(run) = self.backlog.pop_front()
+        {
+            taken += run.bytes();
+            runs.push(run);
+        }
+        let chunk = match self.backlog.is_empty() {
+            true => self.next_at_most(bytes),
+            false => self.chunk_of(Vec::new()),
+        };
+        Some((runs, chunk?))
     }
 
     pub fn next_at_most(&mut self, bytes: usize) -> Option<Chunk<'static>> {

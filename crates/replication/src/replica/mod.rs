@@ -302,10 +302,9 @@ impl Replica {
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
         cx.log.append_tail(self.partition, history, commit_point);
-        for run in history.unarchived_through(commit_point, cx.log.version()) {
-            cx.log.append(&Entry::Backlog(self.partition, run.borrowed(), run.through));
-        }
-        Some(SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?))
+        let mut reader = SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?);
+        reader.backlog = history.unarchived_through(commit_point, cx.log.version()).collect();
+        Some(reader)
     }
 
     /// The last record that it knows to be in the log of every later primary.

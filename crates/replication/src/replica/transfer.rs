@@ -15,6 +15,7 @@ use std::time::Duration;
 use shardline_store::Rows;
 
 use crate::context::Context;
+use crate::log::backlog::SharedRun;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
@@ -166,22 +167,26 @@ impl Pacer {
         from: &mut SnapshotReader,
         bytes: usize,
         now: Time,
-    ) -> Option<Chunk<'static>> {
+    ) -> Option<(Vec<SharedRun>, Chunk<'static>, usize)> {
         if self.earned_at(bytes) > now {
             self.due_at = self.earned_at(bytes);
             return None;
         }
-        let chunk = from.next_at_most(bytes)?;
+        let (backlog, chunk) = from.next_with_backlog(bytes)?;
+        let size = chunk.rows.len() + backlog.iter().map(SharedRun::bytes).sum::<usize>();
         // A late timer is made up for, but an idle spell earns no burst.
         let idle = (now - self.earned_at(bytes)).saturating_sub(TICK);
-        self.paid_until = self.earned_at(chunk.rows.len()) + idle;
-        self.unmetered_bytes += chunk.rows.len() as u64;
-        Some(chunk)
+        self.paid_until = self.earned_at(size) + idle;
+        self.unmetered_bytes += size as u64;
+        Some((backlog, chunk, size))
     }
 }
 
 struct Sent {
+    backlog: Vec<SharedRun>,
     chunk: Chunk<'static>,
+    /// Of both.
+    bytes: usize,
     /// When it was first sent. An answer may be to that, so a resend would make the link seem fast.
     at: Time,
     last_at: Time,
@@ -319,8 +324,10 @@ impl Transfer {
             Source::Reading(reader) => reader,
             Source::Rewinding(pinned) => {
                 if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
-                    self.source =
-                        Source::Reading(SnapshotReader::new(self.snapshot, std::mem::take(pinned)));
+                    let mut reader = SnapshotReader::new(self.snapshot, std::mem::take(pinned));
+                    let backlog = history?.unarchived_through(self.want.base, cx.log.version());
+                    reader.backlog = backlog.collect();
+                    self.source = Source::Reading(reader);
                 }
                 (self.progress_at, self.resend_at) = (cx.now, cx.now + 2 * HEARTBEAT);
                 return Some(true);
@@ -338,32 +345,29 @@ impl Transfer {
         if cx.now >= self.resend_at && self.has_drained {
             (first, self.resend_at) = (0, cx.now + 2 * HEARTBEAT);
         }
-        let queued: usize = self.unsynced.iter().map(|sent| sent.chunk.rows.len()).sum();
+        let queued: usize = self.unsynced.iter().map(|sent| sent.bytes).sum();
         let has_room = queued == 0 || queued + bytes <= window;
         self.pacer.due_at = Time::NEVER;
         let chunk = if has_room { self.pacer.read(reader, bytes, cx.now) } else { None };
-        self.sent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.len() as u64);
-        if chunk.as_ref().is_some_and(Chunk::has_rows) {
+        self.sent_bytes += chunk.as_ref().map_or(0, |it| it.1.rows.len() as u64);
+        if chunk.as_ref().is_some_and(|it| it.1.has_rows()) {
             let is_backup = cx.route(self.want.partition).has_copy_on(self.want.to);
             cx.count(if is_backup { "rows_copied_to_backup" } else { "rows_copied_to_learner" });
         }
         let got_on = chunk.is_some();
-        self.unsynced.extend(chunk.map(|chunk| Sent {
-            queued_bytes: queued + chunk.rows.len(),
+        self.unsynced.extend(chunk.map(|(backlog, chunk, bytes)| Sent {
+            queued_bytes: queued + bytes,
+            backlog,
+            bytes,
             at: cx.now,
             last_at: cx.now,
             chunk,
         }));
-        for Sent { chunk, last_at, .. } in self.unsynced.range_mut(first..) {
+        for Sent { backlog, chunk, last_at, .. } in self.unsynced.range_mut(first..) {
             *last_at = cx.now;
-            if let Some(history) = history.filter(|_| chunk.index == 0) {
-                for run in history.unarchived_through(self.want.base, cx.log.version()) {
-                    cx.tell(
-                        self.want.to,
-                        self.want.partition,
-                        Topic::Backlog(run.borrowed(), run.through),
-                    );
-                }
+            for run in backlog {
+                let topic = Topic::Backlog(run.borrowed(), run.through);
+                cx.tell(self.want.to, self.want.partition, topic);
             }
             cx.tell(self.want.to, self.want.partition, Topic::Chunk(chunk.borrowed()));
         }

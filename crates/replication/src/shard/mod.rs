@@ -77,6 +77,7 @@ pub(crate) struct Local {
     pub load: u32,
     pub memory_is_short: bool,
     pub rebuild_pressure: RebuildPressure,
+    pub backlogs: crate::archive::Pressure,
     pub clock: Clock,
     pub logical_time: LogicalTime,
     /// For each node, the logical time of its last message for the layer above, and when that
@@ -120,6 +121,7 @@ impl Local {
             load: 0,
             memory_is_short: false,
             rebuild_pressure: RebuildPressure::Low,
+            backlogs: Default::default(),
             clock: Clock::default(),
             logical_time: LogicalTime(shard.0.into()),
             heard: FxHashMap::default(),

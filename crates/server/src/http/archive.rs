@@ -31,6 +31,8 @@ pub enum ArchiveOrder {
     /// Begins an archive unless this cluster has one there. It is answered with the archive's id.
     Prepare(Source),
     Set(Option<Setting>),
+    /// Is answered with the time to keep for an operator who gives none.
+    DefaultKeep(Source),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -73,6 +75,12 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
             let create =
                 async move || Ok(Archive::create(&source, cluster, partitions).await?.id());
             Ok(spawn_blocking(move || shardline_archive::block_on(create())).await??.to_string())
+        }
+        ArchiveOrder::DefaultKeep(source) => {
+            let read = async move || Setting::default_keep(&Archive::open(&source).await?).await;
+            Ok(serde_json::to_string(
+                &blocking(move || shardline_archive::block_on(read())).await?,
+            )?)
         }
         ArchiveOrder::Set(setting) => {
             info!(?setting, "an operator has set the archive");

@@ -16,7 +16,7 @@ use super::shard::Driver;
 const FAIL_STOP_CRATES: [&str; 4] = ["wal", "store", "replication", "transaction"];
 
 /// These threads own none of the node's data. A panic there ends only its task.
-const AUXILIARY_THREADS: [&str; 1] = [crate::http::THREAD];
+const AUXILIARY_THREADS: [&str; 2] = [crate::http::THREAD, shardline_archive::THREAD];
 
 thread_local! {
     static DRIVER: OnceCell<Rc<Driver>> = const { OnceCell::new() };

@@ -231,7 +231,7 @@ fn a_power_cut_that_a_clock_has_jumped_over_is_refused_with_its_nearest_instants
     }
 }
 
-fn put_back(away: &std::path::Path, source: &Cluster) {
+pub fn put_back(away: &std::path::Path, source: &Cluster) {
     // A write that was under way may have made the directory again.
     _ = std::fs::remove_dir_all(place(source));
     std::fs::rename(away, place(source)).unwrap();

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use shardline_archive::{Contents, Report, Setting, Source};
 use shardline_replication::MemberState;
 
@@ -16,7 +17,6 @@ use crate::http::client::{Api, for_all};
 use crate::text::count;
 
 pub const HEADING: &str = "Continuous archive";
-const DEFAULT_KEEP: Duration = Duration::from_hours(7 * 24);
 const STUCK_AFTER: Duration = Duration::from_mins(2);
 const LEAST_KEEP: Duration = Duration::from_secs(10);
 
@@ -27,7 +27,8 @@ pub struct Backup {
     /// Has the cluster archive every change from now on, and returns once it can be restored
     #[arg(long, help_heading = HEADING)]
     continuous: bool,
-    /// How far back it can be restored, such as 36h [default: as it was, or else 7days]
+    /// How far back it can be restored, such as 36h [default: as it is; 7days for a new archive;
+    /// everything after --stop]
     #[arg(long, value_name = "TIME", requires = "continuous", help_heading = HEADING)]
     #[arg(value_parser = time_to_keep)]
     keep: Option<Duration>,
@@ -83,15 +84,33 @@ pub fn backup(Backup { dump, continuous, keep, key_file, stop, common }: Backup)
     }
 
     let archive = prepare(&target, &survey, &source)?;
-    let (kept, run) = current
-        .filter(|it| it.archive == archive)
-        .map_or((DEFAULT_KEEP, getrandom::u64()?), |it| (it.keep, it.run));
-    let setting = Setting { source, keep: keep.unwrap_or(kept), archive, run };
+    let current = current.filter(|it| it.archive == archive);
+    let keep = match keep.or(current.as_ref().map(|it| it.keep)) {
+        Some(keep) => keep,
+        None => ask_any(&target, &survey, &ArchiveOrder::DefaultKeep(source.clone()))
+            .context("could not learn whether the archive is new; give --keep")?,
+    };
+    let run = current.map_or(getrandom::u64()?, |it| it.run);
+    let setting = Setting { source, keep, archive, run };
     set(Some(setting.clone()))?;
     target
         .wait("archiving", |survey| Reports::ask(&target.api, survey).until_restorable(&setting))?;
     Reports::ask(&target.api, &survey).describe().iter().for_each(|line| println!("{line}"));
     Ok(())
+}
+
+/// The answer of the first node that gives one.
+fn ask_any<T: DeserializeOwned>(
+    target: &Target,
+    survey: &Survey,
+    order: &ArchiveOrder,
+) -> Result<T> {
+    let mut answer = Err(anyhow!("no node answers"));
+    for address in survey.addresses() {
+        answer =
+            answer.or_else(|_| target.api.post(&address, ARCHIVE, order, target.deadline.left()));
+    }
+    Ok(serde_json::from_str(&answer?)?)
 }
 
 /// Makes sure that every node can use the archive, and returns its id.
@@ -123,9 +142,10 @@ impl Reports {
         Reports(reports.into_iter().flatten().collect())
     }
 
-    /// The node that leads the system partition has the latest.
+    /// The node that leads the system partition has the latest. Failing that, the longest to keep is the safe one.
     fn setting(&self) -> Option<&Setting> {
-        self.0.values().max_by_key(|it| it.contents.is_some()).map(|it| &it.setting)
+        let latest = self.0.values().max_by_key(|it| (it.contents.is_some(), it.setting.keep));
+        latest.map(|it| &it.setting)
     }
 
     fn contents(&self) -> Option<&Contents> {
@@ -156,7 +176,11 @@ impl Reports {
     pub fn describe(&self) -> Vec<String> {
         let Some(Setting { source, keep, .. }) = self.setting() else { return Vec::new() };
         let lag = self.0.values().map(|report| report.lag_seconds).fold(0.0, f64::max);
-        let (place, keep) = (&source.place, humantime::format_duration(*keep));
+        let place = &source.place;
+        let keep = match *keep == Setting::FOR_EVER {
+            true => "everything until it is given --keep".into(),
+            false => humantime::format_duration(*keep).to_string(),
+        };
         let mut lines =
             vec![format!("It archives to {place}, {lag:.1} s behind, and keeps {keep}.")];
         let periods = self.contents().map_or(&[][..], |it| &it.periods);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use shardline_archive::{Monitor, Shards, ship_for_ever};
+use shardline_archive::{Monitor, Shards, THREAD, ship_for_ever};
 use shardline_replication::{Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
 use shardline_transaction::{ArchiveMarks, Client, ClockReading, Shipment};
@@ -14,11 +14,11 @@ use crate::node::shard::Remote;
 
 pub fn start(shards: Vec<Remote>, spool: PathBuf) -> Result<Arc<Monitor>> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().thread_name("archive").build()?;
+    let runtime = runtime.enable_all().thread_name(THREAD).build()?;
     let monitor = Arc::<Monitor>::default();
     let shared = monitor.clone();
     let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &shared, &spool));
-    std::thread::Builder::new().name("archive".into()).spawn(ship)?;
+    std::thread::Builder::new().name(THREAD.into()).spawn(ship)?;
     Ok(monitor)
 }
 
@@ -65,6 +65,10 @@ impl Shards for Remotes {
 
     async fn incarnations(&self) -> (Incarnation, Vec<Incarnation>) {
         self.0[0].ask(|shard| shard.node().client().incarnations()).await
+    }
+
+    async fn set_outage(&self, is_away: bool) {
+        self.on_each(async move |client: Client| client.set_archive_outage(is_away)).await;
     }
 
     async fn pin(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {

@@ -49,7 +49,8 @@ pub fn recover(
     finish: impl FnOnce((Replay, Log)) -> Result<(Replay, Log)>,
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
-    let Opened { log, replayed, version } = replay::open(directory, route, sharers);
+    let Opened { log, replayed, version } =
+        replay::open(directory, route, sharers, 4 * config.backlog_bytes);
     let damage = match log {
         Ok(log) => {
             // An older log is raised.

@@ -34,13 +34,15 @@ pub struct Opened {
 }
 
 /// `sharers` is the number of nodes on the machine, which are likely to be starting too.
-pub fn open(directory: &Path, route: Route, sharers: u32) -> Opened {
+pub fn open(directory: &Path, route: Route, sharers: u32, backlog_bytes: u64) -> Opened {
+    let backlog_room = Arc::new(std::sync::atomic::AtomicI64::new(backlog_bytes as i64));
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     thread::scope(|scope| {
         let start = |share| {
             let (queue, bundles) = sync_channel(BUNDLES_QUEUED);
-            (queue, scope.spawn(move || replay(Replay::share(share, shares), &bundles)))
+            let share = Replay::share(share, shares).with_backlog_room(backlog_room.clone());
+            (queue, scope.spawn(move || replay(share, &bundles)))
         };
         let (queues, threads): (Vec<_>, Vec<_>) = (0..shares).map(start).unzip();
         let send = move |bundle: Bundle| {

@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::process::CommandExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{
-    Archive, Index, Keep, Point, Position, Progress, Reading, Source, block_on,
+    Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD, block_on,
 };
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
 use shardline_wal::{Log, Route};
@@ -105,9 +106,10 @@ impl Restorer {
         self.end(job)?;
         let (cluster, state) = (plan.cluster, Arc::<(Progress, OnceLock<String>)>::default());
         let (site, shared) = (self.site.clone(), state.clone());
-        let thread = thread::Builder::new().name("restore".into()).spawn(move || {
+        let thread = thread::Builder::new().name(THREAD.into()).spawn(move || {
             let (progress, failure) = &*shared;
-            if let Err(error) = site.write_log(plan, progress) {
+            let written = catch_unwind(AssertUnwindSafe(|| site.write_log(plan, progress)));
+            if let Err(error) = written.unwrap_or_else(|_| Err(anyhow!("it failed on a bug"))) {
                 _ = fs::remove_dir_all(site.directory.join(DRAFT));
                 _ = failure.set(format!("{error:#}"));
             }
@@ -123,7 +125,7 @@ impl Restorer {
     fn end(&self, job: &mut Option<Job>) -> Result<()> {
         if let Some(Job { state, thread, .. }) = job.take() {
             state.0.cancel();
-            thread.join().expect("a panic aborts");
+            thread.join().expect("it catches its panics");
         }
         while let Some(cluster) = self.site.ready_for()? {
             fs::remove_dir_all(self.site.ready_log(cluster))?;

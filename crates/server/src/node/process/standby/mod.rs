@@ -14,6 +14,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -177,7 +178,9 @@ impl Standby {
     fn change(&self, change: impl FnOnce(&mut Store) -> Result<()>) -> Result<()> {
         let slot = &mut *self.store.lock();
         let store = slot.as_mut().context(PROMOTED)?;
-        if let Err(error) = change(store) {
+        let changed = catch_unwind(AssertUnwindSafe(|| change(store)));
+        if let Err(error) = changed.unwrap_or_else(|_| Err(anyhow!("the standby failed on a bug")))
+        {
             let copy = anyhow!("{error:#}");
             *slot = None;
             _ = self.outcome.send(Err(error));

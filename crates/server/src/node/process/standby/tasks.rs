@@ -43,7 +43,7 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
             block_on(fetcher.fetch()).inspect_err(|_| *fetcher.outlook.lock() = None)
         })
     };
-    thread::Builder::new().name("standby-fetch".into()).spawn(fetch)?;
+    thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(fetch)?;
     thread::Builder::new().name("standby-apply".into()).spawn(move || {
         let (fetched, heard_at) = (applier.report().applied, Instant::now());
         let profiles = applier.plan.members.iter().map(|it| &it.profile);

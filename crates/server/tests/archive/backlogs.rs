@@ -1,0 +1,51 @@
+//! Records that wait for the archive are not dropped within its limits.
+
+use super::{archive, await_success, check, gauge, lull, place, run};
+use crate::harness::{Cluster, eventually, succeed};
+
+fn archived(nodes: u16, partitions: &str) -> Cluster {
+    let flags = ["--memory-limit", "600MB", "--checkpoint-bytes", "64KiB", "--no-splits"];
+    let source =
+        Cluster::start_with(nodes, &[&["--partitions", partitions, "--"], &flags[..]].concat());
+    run(&source, "CREATE TABLE t (n int PRIMARY KEY, padding text)");
+    run(&source, "INSERT INTO t SELECT generate_series(1, 1000)");
+    succeed(&mut archive(&source));
+    source
+}
+
+fn assert_no_gap(source: &Cluster) {
+    await_success(&mut check(source, lull()));
+    // The refusal lists what the archive has.
+    let has = crate::harness::fail(&mut check(source, std::time::UNIX_EPOCH));
+    assert!(has.contains("it has the instants from") && !has.contains(", and from"), "{has}");
+}
+
+#[test]
+fn one_large_update_leaves_no_gap() {
+    let source = archived(1, "4");
+    for width in [20_000, 45_000] {
+        run(&source, &format!("UPDATE t SET padding = repeat('x', {width})"));
+    }
+    assert_no_gap(&source);
+}
+
+#[test]
+fn a_long_backlog_outlives_moves_and_a_power_cut() {
+    let source = archived(3, "1");
+    let away = source.dir().join("away");
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("it fails", || (0..3).any(|node| gauge(&source, node, "failing") == Some(1)));
+    for round in 0..8 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1000)"));
+    }
+    for node in ["0", "1", "2"] {
+        for verb in ["drain", "stop", "restart"] {
+            source.run(&[verb, "--node", node]);
+        }
+        source.wait();
+    }
+    source.run(&["stop"]);
+    super::faults::put_back(&away, &source);
+    succeed(&mut source.start_command());
+    assert_no_gap(&source);
+}

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
@@ -111,6 +112,19 @@ fn a_cluster_with_credentials_is_bootstrapped_changed_and_stopped_by_address() {
     let messages = fs::read_to_string(site.path("0.log")).unwrap();
     assert!(!messages.contains(token.trim()));
     assert!(messages.lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()));
+}
+
+#[test]
+fn stopping_fails_while_a_member_may_still_be_running() {
+    let mut site = Site::new();
+    let first = site.address(2000);
+    (0..3).for_each(|index| site.start(index, &["--join", &first, "--name", &format!("n{index}")]));
+    succeed(&mut site.cluster(&["init", "--nodes", "3", "--partitions", "4"]));
+    kill_process(Pid::from_child(&site.nodes[2]), Signal::STOP).unwrap();
+    for words in [&["stop", "--node", "n2"][..], &["stop"]] {
+        assert!(fail(&mut site.cluster(words)).contains("may still be running: n2"));
+    }
+    assert!((0..2).all(|index| site.get(index, "/healthz", "").is_err()));
 }
 
 #[test]

@@ -317,3 +317,20 @@ fn a_dump_starts_no_expiry() {
     target.ask("SELECT shardline_resume_expiry('parent'); ALTER TABLE plain RESET (ttl)");
     eventually("expiry goes on", || count("child") == "0");
 }
+
+#[test]
+fn a_dumped_view_with_named_columns_takes_writes_and_a_check_follows_its_table() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start(1);
+    let ours = Database::of_cluster(&cluster);
+    ours.ask(
+        "CREATE TABLE old (a int, b int, CHECK (old IS NOT NULL)); ALTER TABLE old RENAME TO t;
+        CREATE VIEW positive (x, y) AS SELECT * FROM t WHERE a > 0 WITH CHECK OPTION;
+        CREATE VIEW swapped (b, a) AS SELECT a AS first, b, a + b sum FROM t ORDER BY b, a",
+    );
+    for copy in [ours.create("copy"), Database::of_postgres(&postgres)] {
+        ours.copy_to(&copy, "plain");
+        copy.ask("INSERT INTO positive (x, y) VALUES (1, 9); INSERT INTO swapped VALUES (2, 3)");
+        assert_eq!(copy.ask("SELECT b, a, sum FROM swapped"), "2|3|5\n1|9|10\n");
+    }
+}

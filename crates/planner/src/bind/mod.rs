@@ -10,6 +10,7 @@ mod definition;
 mod expiry;
 mod expression;
 mod factor;
+mod field_probe;
 mod from;
 mod grouping;
 mod grouping_sets;

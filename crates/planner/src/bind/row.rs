@@ -127,8 +127,7 @@ impl Binder<'_> {
         let field = self.fields_of(row)?.into_iter().find(|(field, _)| field == name);
         let Some((_, value)) = field else {
             self.refuse_call_as_field(name)?;
-            let missing = error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}");
-            return Err(schema.name_types_in(missing));
+            return Err(super::field_probe::missing_field(schema, name, ty));
         };
         Ok(value)
     }

@@ -18,17 +18,25 @@ use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::Tree;
 use crate::system;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Query,
+    QueryWithoutStars,
+    Expression,
+}
+
 impl Definition {
     pub fn sql(&self, schema: &Schema) -> String {
-        self.print(schema, false)
+        self.print(schema, Form::Query)
     }
 
-    fn print(&self, schema: &Schema, is_expression: bool) -> String {
+    fn print(&self, schema: &Schema, form: Form) -> String {
         let (tokens, edits) = (Lexer::new(&self.source).collect(), Vec::new());
         let mut printer =
-            Printer { definition: self, schema, tokens, edits, is_expression, is_frozen: false };
+            Printer { definition: self, schema, tokens, edits, form, is_frozen: false };
         printer.is_frozen = printer.needs_old_shapes();
         self.bindings.range(..Self::WHOLE).for_each(|(&at, binding)| printer.print(at, binding));
+        printer.follow_renames();
         // These repeat text that the others may have edited, so the innermost come first.
         for (&offset, binding) in self.bindings.iter().rev() {
             if let Binding::Fields(names) = binding {
@@ -40,7 +48,7 @@ impl Definition {
 
     /// For one that is an expression.
     pub fn expression(&self, schema: &Schema) -> String {
-        in_usual_case(&self.print(schema, true)[EXPRESSION_PREFIX.len()..])
+        in_usual_case(&self.print(schema, Form::Expression)[EXPRESSION_PREFIX.len()..])
     }
 }
 
@@ -87,7 +95,11 @@ impl View {
         if names().eq(&self.query_names) && !self.query.bindings.iter().any(is_renamed) {
             return query;
         }
-        format!("SELECT * FROM ({query}) {}({})", quote_identifier(&self.name), list(names()))
+        let listed = self.query.print(schema, Form::QueryWithoutStars);
+        let own = Vec::from_iter(names().map(String::as_str));
+        super::view_names::with_names(&listed, &self.query_names, &own).unwrap_or_else(|| {
+            format!("SELECT * FROM ({query}) {}({})", quote_identifier(&self.name), list(names()))
+        })
     }
 }
 
@@ -137,7 +149,7 @@ struct Printer<'a> {
     schema: &'a Schema,
     tokens: Vec<Token<'a>>,
     edits: Vec<(Range<usize>, String)>,
-    is_expression: bool,
+    form: Form,
     /// Whether a relation that has gained or lost columns is read through a subquery with its old ones.
     is_frozen: bool,
 }
@@ -184,9 +196,7 @@ impl Printer<'_> {
                     None => name.into_owned(),
                 }
             }
-            Binding::Star(columns) if self.sees_new_columns() && !self.is_frozen => {
-                columns.join(", ")
-            }
+            Binding::Star(columns) if self.spells_stars() && !self.is_frozen => columns.join(", "),
             Binding::Qualified | Binding::Star(_) if last > first + 2 => {
                 format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
             }
@@ -209,15 +219,81 @@ impl Printer<'_> {
         sql + &source[copied..part.end]
     }
 
-    /// Turns `(row).*` into `(row).a, (row).b`, if the row's relation has been given more columns.
+    /// Turns `(row).*` into `(row).a, (row).b`, if the row's relation has more columns or other names.
     fn spell_out(&mut self, offset: usize, names: &[String]) {
         let first = self.tokens.partition_point(|token| token.start < offset);
         let dot = self.closing(first) + 1;
-        if self.sees_new_columns() && self.is(dot, ".") && self.is(dot + 1, "*") {
-            let (row, star) = (self.edited(offset..self.tokens[dot].end()), self.tokens[dot + 1]);
-            let names = Vec::from_iter(names.iter().map(|name| quote_identifier(name)));
-            self.edits.push((star.start..star.end(), names.join(&format!(", {row}"))));
+        if !self.is(dot, ".") || !self.is(dot + 1, "*") {
+            return;
         }
+        let star = self.tokens[dot + 1];
+        let relation = names.iter().any(|name| self.was_renamed(name));
+        let relation =
+            relation.then(|| self.definition.relation_of_field(self.schema, star)).flatten();
+        if self.spells_stars() || relation.is_some() {
+            let fields =
+                names.iter().map(|old| match relation.and_then(|it| self.renamed(it, old)) {
+                    Some(new) => format!("{} AS {}", quote_identifier(new), quote_identifier(old)),
+                    None => quote_identifier(old).into_owned(),
+                });
+            let (fields, row) =
+                (Vec::from_iter(fields), self.edited(offset..self.tokens[dot].end()));
+            self.edits.push((star.start..star.end(), fields.join(&format!(", {row}"))));
+        }
+    }
+
+    /// What the relation's column is called now, if that is something else.
+    fn renamed(&self, relation: Oid, old: &str) -> Option<&str> {
+        let (position, _) =
+            self.definition.layouts[&relation].columns.iter().find(|it| it.1 == old)?;
+        let (_, new) = self.columns_now(relation).into_iter().find(|it| it.0 == *position)?;
+        (new != old).then_some(new)
+    }
+
+    fn was_renamed(&self, column: &str) -> bool {
+        self.definition.layouts.keys().any(|&relation| self.renamed(relation, column).is_some())
+    }
+
+    /// The names that no binding marks: a row's field, and the whole row of an expression's table.
+    fn follow_renames(&mut self) {
+        for at in 1..self.tokens.len() {
+            let token = self.tokens[at];
+            let is_field = self.is(at - 1, ".") || self.is(at + 1, "(");
+            let Some(old) = token.name().filter(|_| is_field || self.form == Form::Expression)
+            else {
+                continue;
+            };
+            shardline_fiber::step(ITEM_STEPS);
+            let new = if is_field { self.field_now(token, &old) } else { self.row_now(at, &old) };
+            let Some(new) = new.map(|it| quote_identifier(it).into_owned()) else { continue };
+            self.edits.push((token.start..token.end(), new));
+            if self.is(at + 1, "(") {
+                self.name_item(at, self.closing(at + 1), &old);
+            } else if let Some(first) =
+                (1..at).find(|&it| self.starts_item(it) && self.ends_in(it, at))
+            {
+                self.name_item(first, at, &old);
+            }
+        }
+    }
+
+    /// Whether the value that starts at `first` has nothing but casts after `last`.
+    fn ends_in(&self, first: usize, last: usize) -> bool {
+        let end = self.operand_at(first).end;
+        let depth: i32 = self.tokens[first..last].iter().map(Token::nesting).sum();
+        depth == 0 && (end == last + 1 || end > last && self.is(last + 1, "::"))
+    }
+
+    fn field_now(&self, token: Token, old: &str) -> Option<&str> {
+        let relation = || self.definition.relation_of_field(self.schema, token);
+        self.renamed(self.was_renamed(old).then(relation)??, old)
+    }
+
+    fn row_now(&self, at: usize, old: &str) -> Option<&str> {
+        let (&id, _) = self.definition.layouts.iter().find(|(_, layout)| layout.name == old)?;
+        let is_row = !self.edits.iter().any(|(span, _)| span.contains(&self.tokens[at].start))
+            && !self.tokens[at - 1].is_any(&["::", "as"]);
+        self.schema.relation_name(id).filter(|new| is_row && *new != old)
     }
 
     fn is(&self, position: usize, text: &str) -> bool {
@@ -235,6 +311,10 @@ impl Printer<'_> {
             (_, Some(view)) => view.columns.iter().map(|it| &*it.name).enumerate().collect(),
             (None, None) => Vec::new(),
         }
+    }
+
+    fn spells_stars(&self) -> bool {
+        self.form == Form::QueryWithoutStars || self.sees_new_columns()
     }
 
     fn sees_new_columns(&self) -> bool {
@@ -345,7 +425,19 @@ impl Printer<'_> {
         let Some(old) = self.tokens[last].name().filter(|old| *old != routine.name) else { return };
         let is_used = (0..self.tokens.len())
             .any(|at| self.tokens[at].name().as_ref() == Some(&old) && !self.is(at + 1, "("));
-        let mut end = self.closing(last + 1);
+        if is_used {
+            self.name_item(first, self.closing(last + 1), &old);
+        }
+    }
+
+    fn starts_item(&self, first: usize) -> bool {
+        const BEFORE: &[&str] =
+            &["select", "distinct", "returning", "from", "join", "lateral", ","];
+        self.tokens[first - 1].is_any(BEFORE)
+    }
+
+    /// Gives these tokens an alias, if they are all of an item of a list and it has none.
+    fn name_item(&mut self, first: usize, mut end: usize, name: &str) {
         loop {
             end = match self.tokens.get(end + 1) {
                 Some(next) if next.is("with") && self.is(end + 2, "ordinality") => end + 2,
@@ -354,15 +446,6 @@ impl Printer<'_> {
                 _ => break,
             }
         }
-        let starts_item = self.tokens[first - 1].is_any(&[
-            "select",
-            "distinct",
-            "returning",
-            "from",
-            "join",
-            "lateral",
-            ",",
-        ]);
         let is_in_list = (self.clause_before(first))
             .is_some_and(|it| it.is_any(&["select", "returning", "from", "join"]));
         let ends_item = self.tokens.get(end + 1).is_none_or(|next| {
@@ -370,14 +453,9 @@ impl Printer<'_> {
         });
         let at = self.tokens[end.min(self.tokens.len() - 1)].end();
         let has_own_alias = matches!(self.definition.bindings.get(&at), Some(Binding::Alias(_)));
-        if is_used
-            && starts_item
-            && is_in_list
-            && ends_item
-            && !has_own_alias
-            && !self.is_expression
-        {
-            self.edits.push((at..at, format!(" AS {}", quote_identifier(&old))));
+        let is_item = self.starts_item(first) && is_in_list && ends_item;
+        if is_item && !has_own_alias && self.form != Form::Expression {
+            self.edits.push((at..at, format!(" AS {}", quote_identifier(name))));
         }
     }
 

@@ -27,6 +27,7 @@ mod table;
 mod tables;
 mod trigger;
 mod types;
+mod view_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;

@@ -306,3 +306,13 @@ CREATE TABLE p (z int, n int) PARTITION BY LIST (z); CREATE TABLE p1 PARTITION O
 CREATE UNIQUE INDEX u ON p (z); ALTER TABLE p1 ADD CONSTRAINT k UNIQUE USING INDEX p1_z_idx
 CREATE INDEX own ON p1 (n); CREATE INDEX ON p1 (n); CREATE INDEX whole ON ONLY p (n); ALTER INDEX whole ATTACH PARTITION p1_n_idx
 ?SELECT string_agg(inhrelid::regclass::text, ' ' ORDER BY inhrelid::regclass::text) FROM pg_inherits -- k p1 p1_n_idx
+
+CREATE TABLE fares (id int PRIMARY KEY, amount int CHECK ((fares).amount > 0)); CREATE TYPE fee AS (amount int)
+INSERT INTO fares VALUES (1, 250)
+CREATE FUNCTION price(f fares, e fee) RETURNS int RETURN f.amount + e.amount + ($1).amount + amount(f)
+CREATE VIEW latest AS SELECT amount FROM (SELECT (array_agg(f ORDER BY id DESC))[1].amount FROM fares f) last
+CREATE VIEW opened AS SELECT amount FROM (SELECT (whole).* FROM (SELECT f AS whole FROM fares f) a) b
+ALTER TABLE fares RENAME amount TO gross; ALTER TABLE fares ADD amount int DEFAULT 7; ALTER TABLE fares RENAME TO prices
+?SELECT price(prices, ROW(1)::fee) FROM prices -- 751
+?SELECT latest.amount + opened.amount FROM latest, opened -- 500
+?INSERT INTO prices VALUES (2, 0, 1) -- 23514

@@ -147,17 +147,32 @@ pub fn stop(target: &Target, node: Option<&str>) -> Result<()> {
     let stopped = match (&target.local, node) {
         (Some(local), None) => local.stop(0..local.layout.next_index)?,
         (Some(local), Some(node)) => local.stop([local_index(local, node)?].into_iter())?,
-        (None, _) => {
-            let survey = target.survey().require_answer()?;
-            let addresses = match node.map(|node| target.member_named(&survey, node)).transpose()? {
-                Some(name) => survey.address_of(&name).into_iter().cloned().collect(),
-                None => survey.addresses(),
-            };
-            stop_by_address(target, &addresses)?
-        }
+        (None, _) => stop_members(target, node)?,
     };
     println!("Stopped {}.", text::count(stopped, "node"));
     Ok(())
+}
+
+/// Operators fence a region with this, so a silent member is not taken for a stopped one.
+fn stop_members(target: &Target, node: Option<&str>) -> Result<usize> {
+    let survey = target.survey().require_answer()?;
+    let (addresses, mut unheard) = match node {
+        Some(node) => {
+            let name = target.member_named(&survey, node)?;
+            (Vec::from_iter(survey.address_of(&name).cloned()), vec![name])
+        }
+        None => {
+            let present = survey.members.iter().filter(|(_, member)| member.is_present());
+            (survey.addresses(), present.map(|(name, _)| name.clone()).collect())
+        }
+    };
+    unheard.retain(|name| survey.address_of(name).is_none());
+    let stopped = stop_by_address(target, &addresses)?;
+    let (count, unheard) = (text::count(stopped, "node"), unheard.join(", "));
+    if !unheard.is_empty() {
+        bail!("stopped {count}, but these do not answer, and may still be running: {unheard}");
+    }
+    Ok(stopped)
 }
 
 pub fn stop_by_address(target: &Target, addresses: &[String]) -> Result<usize> {

@@ -6,8 +6,8 @@
 
 **Cause.** Both took the catalog of a partition that the node believed it led.
 
-**Fix.** `recent_catalog` is gone. A snapshot's rights, the feed's sender, a trusted login and every statement but an unnamed one that is bound at once get a confirmed catalog. That one is checked where it runs. Still open, by reading: if it is bound again in a later transaction with no new Parse, it keeps the types of the unconfirmed catalog.
+**Fix.** `recent_catalog` is gone. A snapshot's rights, the feed's sender, a trusted login and every statement but an unnamed one that is bound at once get a confirmed catalog. That one is checked where it runs. That first fix left out its other uses: a Describe, a Bind to a named portal or with binary values, and a value that the old type refuses. Each of those now confirms its types first.
 
-**Test.** Both tests of `server/tests/access/woken.rs`.
+**Test.** The tests of `server/tests/access/woken.rs`.
 
 **Cost.** A confirmation for each of those: each named Parse, `PREPARE`, `DECLARE` and `COPY`, each step of a snapshot that is not the built-in superuser's, and each chunk of the feed.

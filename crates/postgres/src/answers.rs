@@ -12,8 +12,8 @@ use shardline_value::{ErrorFields, SqlError, SqlState, Value};
 use crate::batch::Batch;
 use crate::link::{Limit, Link};
 use crate::results::{Ending, Remainder, Shape, Sink};
-use crate::session::Session;
 use crate::session::transaction::CommitState;
+use crate::session::{Request, Session};
 use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Direction, Format, Mark, Output, Signal, tuple};
 
@@ -311,7 +311,8 @@ impl<'s, 'a> Answers<'s, 'a> {
     #[inline(always)]
     fn send(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.session.note_activity();
-        let (mut sent, mut limit) = (0, Limit::new(self.session.idle_timeout()));
+        let timeout = self.session.idle_timeout(self.session.request != Request::Awaited);
+        let (mut sent, mut limit) = (0, Limit::new(timeout));
         poll_fn(move |cx| {
             let Link { socket, output, .. } = &mut *self.link;
             let result = match socket.poll_send(cx, output.bytes(), &mut sent) {

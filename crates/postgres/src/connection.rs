@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shardline_sql::{Settings, State};
 use shardline_value::Encoding;
 
 use crate::alarm::Alarm;
 use crate::batch::Batch;
-use crate::clock;
 use crate::command::control::sync;
 use crate::command::extended::handle;
 use crate::command::simple::run_query;
@@ -18,11 +18,12 @@ use crate::frontend::Frontend;
 use crate::link::Link;
 use crate::pipeline::Pipeline;
 use crate::replication::Replication;
-use crate::session::Session;
+use crate::session::{Request, Session};
 use crate::startup::Login;
 use crate::stop::{Handled, Stop, finish};
 use crate::wire::{Closed, Frame, Message, Status};
 use crate::working_set::{Part, WorkingSet};
+use crate::{clock, refusal};
 
 pub struct Connection<'a> {
     pipeline: Pipeline<'a>,
@@ -32,6 +33,8 @@ pub struct Connection<'a> {
     replication: Option<Replication>,
     /// After an error in the extended protocol, all up to the next Sync is ignored.
     skipping: bool,
+    /// Whether the session's own state depends on a commit that is in doubt, so that it cannot go on.
+    is_in_doubt: bool,
 }
 
 /// What the connection must do next.
@@ -60,6 +63,7 @@ impl<'a> Connection<'a> {
             reported_settings: settings,
             replication: subscriber.map(Replication::new),
             skipping: false,
+            is_in_doubt: false,
         }
     }
 
@@ -82,8 +86,9 @@ impl<'a> Connection<'a> {
         loop {
             match self.next()? {
                 Next::Receive => {
-                    self.pipeline.receive().await?;
-                    if self.pipeline.batch.is_empty() {
+                    self.pipeline.receive(false).await?;
+                    let has_run = self.pipeline.session.request == Request::Running;
+                    if self.pipeline.batch.is_empty() && !has_run {
                         // It came while there was nothing to cancel.
                         self.pipeline.session.backend.take_cancel();
                     }
@@ -91,6 +96,9 @@ impl<'a> Connection<'a> {
                 Next::Flush => Box::pin(self.answer_flush()).await?,
                 Next::RunBatch => Box::pin(self.run_batch()).await?,
                 Next::Handle(frame) => {
+                    if self.pipeline.session.request == Request::Awaited {
+                        self.pipeline.session.request = Request::Begun;
+                    }
                     let handled = match frame.tag {
                         b'Q' => self.query(&frame).await,
                         b'S' if frame.is_empty() => sync(&mut self.pipeline).await,
@@ -114,6 +122,12 @@ impl<'a> Connection<'a> {
                         }
                         // The answer to one transaction must not wait for the next.
                         self.pipeline.answers().flush().await?;
+                        self.end_request();
+                        if self.is_in_doubt {
+                            // Some drivers would report a last error, or a prompt close, in place of 08007.
+                            Box::pin(tokio::time::sleep(Duration::from_secs(1))).await;
+                            return Err(Closed::Gone);
+                        }
                     }
                 }
             }
@@ -168,6 +182,9 @@ impl<'a> Connection<'a> {
     /// before it run as one whole transaction.
     async fn answer_flush(&mut self) -> Result<(), Closed> {
         self.run_batch().await?;
+        if self.pipeline.session.request == Request::Running {
+            self.pipeline.session.request = Request::Begun;
+        }
         self.pipeline.answers().flush().await
     }
 
@@ -192,10 +209,13 @@ impl<'a> Connection<'a> {
         }
         match stop {
             Stop::Closed(closed) => Err(closed),
-            Stop::Error(error) => {
+            Stop::Error(mut error) => {
                 if !self.pipeline.session.transaction.is_outcome_unknown() {
                     self.pipeline.session.backend.termination().map_or(Ok(()), Err)?;
+                } else if self.pipeline.session.depends_on_outcome() {
+                    (self.is_in_doubt, error) = (true, refusal::before_closing(error));
                 }
+                self.pipeline.session.backend.take_cancel();
                 self.pipeline.link.output.error(&error);
                 self.pipeline.session.fail();
                 self.skipping = true;
@@ -203,6 +223,13 @@ impl<'a> Connection<'a> {
                 Ok(())
             }
         }
+    }
+
+    #[inline(always)]
+    fn end_request(&mut self) {
+        self.pipeline.session.request = Request::Awaited;
+        self.pipeline.session.backend.take_cancel();
+        self.pipeline.link.end_request();
     }
 
     #[cold]

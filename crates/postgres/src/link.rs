@@ -16,6 +16,8 @@ use crate::watch::Peer;
 use crate::wire::{Closed, Output, Socket};
 
 const GOODBYE_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A client may send its last statement and hang up. Only one that runs on is stopped.
+const HANG_UP_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Link {
     pub socket: Socket,
@@ -23,6 +25,8 @@ pub struct Link {
     /// The client is owed its answers before the connection next waits.
     pub flush_wanted: bool,
     pub idle_timer: IdleTimer,
+    /// What is left to the present request, once its client has hung up.
+    grace: Limit,
 }
 
 impl Link {
@@ -32,7 +36,13 @@ impl Link {
             output: Output::default(),
             flush_wanted: false,
             idle_timer: IdleTimer::default(),
+            grace: Limit::new(Some(HANG_UP_GRACE)),
         }
+    }
+
+    #[inline]
+    pub fn end_request(&mut self) {
+        self.grace.timer = None;
     }
 
     pub fn keep_alive(&self, settings: &Settings) {
@@ -55,7 +65,8 @@ impl Link {
 
 impl Peer for Link {
     fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        self.socket.poll_ended(cx)
+        std::task::ready!(self.socket.poll_ended(cx));
+        self.grace.poll_passed(cx)
     }
 }
 

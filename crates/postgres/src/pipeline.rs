@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::answers::Answers;
 use crate::batch::{Batch, Waiting};
+use crate::clock;
 use crate::dispatch::{Dispatch, Then};
 use crate::link::Link;
 use crate::results::{Shape, Sink};
@@ -92,12 +93,14 @@ impl<'a> Pipeline<'a> {
         };
         let implicit = waiting.iter().take_while(|it| it.status == Status::Idle).count();
         dispatch.begin(script, request, then, implicit);
+        let began = clock::instant();
         dispatch.run_transaction(script, then, reply).await;
-        if dispatch.session.backend.procedure.goes_on(reply.error.is_none())
-            || reply.backfill.is_some()
-        {
+        if dispatch.session.backend.procedure.has_more() || reply.backfill.is_some() {
             Box::pin(dispatch.follow_up(script, reply)).await;
         }
+        let Session { frontend, transaction, .. } = &mut *dispatch.session;
+        transaction.effort.time += clock::instant() - began;
+        frontend.engine.statistics().record(script, reply, &mut transaction.effort);
         if changes_schema && then == Then::Commit && reply.error.is_none() {
             Box::pin(dispatch.learn_own_change()).await;
         }
@@ -198,10 +201,10 @@ impl<'a> Pipeline<'a> {
     /// Waits for more bytes from the client, for no longer than the session may be idle. Meanwhile
     /// it sends the client its notifications.
     #[inline(always)]
-    pub async fn receive(&mut self) -> Result<(), Closed> {
+    pub async fn receive(&mut self, is_in_statement: bool) -> Result<(), Closed> {
         self.session.note_activity();
-        let deadline = self.session.idle_timeout().map(|span| Instant::now() + span);
-        while !poll_fn(|cx| self.poll_input(cx, deadline)).await? {
+        let deadline = self.session.idle_timeout(is_in_statement).map(|span| Instant::now() + span);
+        while !poll_fn(|cx| self.poll_input(cx, deadline, is_in_statement)).await? {
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
@@ -214,6 +217,7 @@ impl<'a> Pipeline<'a> {
         &mut self,
         cx: &mut Context<'_>,
         deadline: Option<Instant>,
+        is_in_statement: bool,
     ) -> Poll<Result<bool, Closed>> {
         let backend = &self.session.backend;
         if self.link.socket.poll_fill(cx)?.is_ready() {
@@ -221,7 +225,9 @@ impl<'a> Pipeline<'a> {
         } else if let Poll::Ready(error) = backend.poll_termination(cx) {
             Poll::Ready(Err(error.into()))
         } else if deadline.is_some_and(|it| self.link.idle_timer.poll_passed(cx, it).is_ready()) {
-            Poll::Ready(Err(idle_too_long(self.session.transaction.is_open()).into()))
+            Poll::Ready(Err(
+                idle_too_long(is_in_statement || self.session.transaction.is_open()).into()
+            ))
         } else if self.session.takes_notifications() && backend.has_notifications() {
             Poll::Ready(Ok(false))
         } else {

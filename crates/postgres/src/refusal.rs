@@ -112,9 +112,33 @@ pub fn savepoint_lost(name: &str) -> SqlError {
         .with_detail("A deadlock, a failover or a cancellation ended the whole transaction.")
 }
 
+/// For an 08007 after which the connection is closed.
+pub fn before_closing(error: SqlError) -> SqlError {
+    let hint = error.hint.as_deref().unwrap_or_default();
+    let hint = format!("{hint} Use another connection, since this one will be closed.");
+    error.with_hint(hint)
+}
+
+/// For doubt about one of a procedure's several transactions. They are numbered from 1.
+pub fn of_part_in_doubt(error: SqlError, number: u64, is_last: bool) -> SqlError {
+    let rest = match is_last {
+        true => "It is the last, so the procedure is complete only if it commits.",
+        false => "The rest was not run, so the procedure is incomplete even if it commits.",
+    };
+    let hint = format!(
+        "What the procedure committed earlier stays. This error and its id concern only \
+         transaction {number} of the procedure. {rest} {}",
+        error.hint.as_deref().unwrap_or_default()
+    );
+    let mut error = error.with_hint(hint);
+    let message = format!("the procedure stopped at its transaction {number}, which is in doubt");
+    error.message = message;
+    error
+}
+
 /// The usual hints would have a client call a procedure again that has committed some of its work.
-pub fn of_later_part(error: SqlError, is_unknown: bool) -> SqlError {
-    if !is_unknown && !error.hint.as_ref().is_some_and(|it| it.starts_with("Nothing was written")) {
+pub fn of_later_part(error: SqlError) -> SqlError {
+    if !error.hint.as_ref().is_some_and(|it| it.starts_with("Nothing was written")) {
         return error;
     }
     error.with_hint(

@@ -1,4 +1,7 @@
 //! What stops a running statement: a cancel request, a timeout, or its client hanging up.
+//!
+//! A cancel or a hang-up concerns the client's whole request. One that comes too late for a
+//! transaction stays in force, and stops the next.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -8,12 +11,9 @@ use std::time::Duration;
 use shardline_sql::Backend;
 use tokio::time::{Sleep, sleep};
 
-/// A client may send its last statement and hang up. Only one that runs on is stopped.
-const HANG_UP_GRACE: Duration = Duration::from_secs(1);
-
 /// The client, as far as a running statement is concerned with it.
 pub trait Peer {
-    /// Ready once it has hung up.
+    /// Ready once it has hung up, and its request has had a moment to finish.
     fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()>;
 }
 
@@ -34,7 +34,6 @@ pub struct Watch<'a> {
     /// The position of the first statement that the deadline is for.
     first_timed: usize,
     lock_deadline: Option<Pin<Box<Sleep>>>,
-    grace: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Watch<'a> {
@@ -42,7 +41,7 @@ impl<'a> Watch<'a> {
     pub fn new(peer: &'a mut dyn Peer, backend: &'a Backend, limit: Option<Duration>) -> Self {
         let deadline = limit.map(|limit| Box::pin(sleep(limit)));
         backend.new_limit.set(None);
-        Watch { peer, backend, deadline, first_timed: 0, lock_deadline: None, grace: None }
+        Watch { peer, backend, deadline, first_timed: 0, lock_deadline: None }
     }
 
     /// Also limits what it watches from now on, as a wait for a lock.
@@ -62,18 +61,24 @@ impl<'a> Watch<'a> {
         })
     }
 
+    /// Fails if there has been an interruption already. It never waits.
+    pub fn check(&mut self) -> impl Future<Output = Result<(), Interruption>> {
+        poll_fn(|cx| match self.poll_interruption(cx) {
+            Poll::Ready(interruption) => Poll::Ready(Err(interruption)),
+            Poll::Pending => Poll::Ready(Ok(())),
+        })
+    }
+
     pub fn poll_interruption(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
         if let Poll::Ready(interruption) = self.poll_all_but_hang_up(cx) {
             return Poll::Ready(interruption);
         }
-        std::task::ready!(self.peer.poll_ended(cx));
-        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(HANG_UP_GRACE)));
-        grace.as_mut().poll(cx).map(|()| Interruption::HungUp)
+        self.peer.poll_ended(cx).map(|()| Interruption::HungUp)
     }
 
     #[inline]
     pub fn poll_all_but_hang_up(&mut self, cx: &mut Context<'_>) -> Poll<Interruption> {
-        if self.backend.poll_termination(cx).is_ready() || self.backend.take_cancel() {
+        if self.backend.poll_termination(cx).is_ready() || self.backend.is_canceled() {
             return Poll::Ready(Interruption::Canceled);
         }
         // A script that is run again gets no more time for that.

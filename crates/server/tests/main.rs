@@ -34,6 +34,7 @@ mod membership;
 mod metrics;
 mod outcomes;
 mod protocol;
+mod requests;
 mod restarts;
 mod schema_changes;
 mod sessions;

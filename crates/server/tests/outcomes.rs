@@ -1,8 +1,14 @@
 //! After 08007, any node gives a final answer.
 
-use std::thread::scope;
+use std::collections::BTreeSet;
+use std::iter::repeat_with;
+use std::sync::{Barrier, OnceLock};
+use std::thread::{scope, sleep};
+use std::time::Duration;
 
 use rustix::process::Signal;
+use shardline_value::Value;
+use shardline_value::key::distribution_hash;
 
 use crate::harness::{Cluster, eventually};
 use crate::sessions::ask;
@@ -67,4 +73,138 @@ fn an_index_whose_build_never_began_has_failed_for_certain() {
     eventually("it can be run again", || client.batch_execute(create).is_ok());
     cluster.wait();
     assert_eq!(ask(&mut client, "INSERT INTO users VALUES (0, '1')"), "23505");
+}
+
+const CLIENTS_A_KIND: usize = 64;
+
+/// A client that has got 08007.
+struct InDoubt {
+    key: usize,
+    client: postgres::Client,
+    hint: String,
+    has_committed: bool,
+}
+
+/// Many clients each run a first text, and then a second until it fails, as the other nodes are paused.
+/// `KEY` stands for a client's number. Each 08007 is checked, and all that is repeated until `check`
+/// has said for each pair of texts that it saw what it was looking for.
+fn put_in_doubt(setup: &str, texts: &[(&str, &str)], check: impl Fn(usize, InDoubt) -> bool) {
+    let mut unseen = BTreeSet::from_iter(0..texts.len());
+    eventually("each has been in doubt", || {
+        let cluster = Cluster::start_with(3, &["--partitions", "3", "--", "--cores", "1"]);
+        let mut admin = cluster.connect(0);
+        admin.batch_execute("CREATE TABLE paid (id int, n serial, PRIMARY KEY (id, n))").unwrap();
+        admin.batch_execute(setup).unwrap();
+        let count = CLIENTS_A_KIND * texts.len();
+        let (ready, paused) = (Barrier::new(count + 1), OnceLock::new());
+        let run = |key: usize| {
+            let (first, second) = texts[key % texts.len()];
+            let mut client = cluster.connect(0);
+            let mut send = |sql: &str| client.batch_execute(&sql.replace("KEY", &key.to_string()));
+            let begun = send(first);
+            ready.wait();
+            begun.unwrap();
+            if second == "COMMIT" {
+                paused.wait();
+            }
+            let error = repeat_with(|| send(second)).find_map(Result::err)?;
+            let error = error.as_db_error().filter(|it| it.code().code() == "08007")?;
+            Some((key, client, error.hint().unwrap().to_owned()))
+        };
+        let in_doubt = scope(|scope| {
+            let threads = Vec::from_iter((0..count).map(|key| scope.spawn(move || run(key))));
+            ready.wait();
+            // Those that do not wait for the pause get out of step with each other.
+            sleep(Duration::from_millis(300));
+            paused.get_or_init(|| (1..3).for_each(|node| cluster.signal(node, Signal::STOP)));
+            Vec::from_iter(threads.into_iter().filter_map(|it| it.join().unwrap()))
+        });
+        (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
+        cluster.wait();
+        for (key, client, hint) in in_doubt {
+            let id = hint.split('\'').nth(1).expect(&hint);
+            let mut outcome = String::new();
+            eventually("it is answered", || {
+                outcome = ask(&mut admin, &format!("SELECT shardline_outcome('{id}')"));
+                outcome != "40001"
+            });
+            let (kind, has_committed) = (key % texts.len(), outcome != "aborted");
+            if check(kind, InDoubt { key, client, hint, has_committed }) {
+                unseen.remove(&kind);
+            }
+        }
+        unseen.is_empty()
+    });
+}
+
+#[test]
+fn a_session_whose_state_is_in_doubt_is_closed() {
+    let blocks = [
+        "SET LOCAL TimeZone = 'Asia/Tokyo'",
+        "SET TimeZone = 'Asia/Tokyo'",
+        "SET ROLE clerk",
+        "UNLISTEN *",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+    ]
+    .map(|sql| format!("BEGIN; INSERT INTO paid VALUES (KEY); {sql}"));
+    let texts = blocks.each_ref().map(|it| (&**it, "COMMIT"));
+    put_in_doubt("CREATE ROLE clerk", &texts, |kind, mut doubt| {
+        assert_eq!(doubt.client.simple_query("").is_ok(), kind == 0, "{}", blocks[kind]);
+        true
+    });
+}
+
+/// One that is in doubt on its way to a coordinator, which would have sent it back to run at its
+/// gateway, has aborted, and needs no warning.
+#[test]
+fn doubt_about_a_call_says_if_it_is_unfinished_or_has_changed_its_session() {
+    let procedure = "CREATE PROCEDURE pay(id int, commits bool) LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO paid VALUES (id);
+        IF commits THEN COMMIT; ELSE PERFORM set_config('app.at', now()::text, false); END IF;
+    END $$";
+    let calls = ["CALL pay(KEY, true)", "CALL pay(KEY, false)"].map(|call| (call, call));
+    let warnings = ["transaction 1 of the procedure. The rest was not run", "will be closed"];
+    put_in_doubt(procedure, &calls, |kind, InDoubt { hint, has_committed, .. }| {
+        let is_warned = hint.contains(warnings[kind]);
+        assert!(is_warned || !has_committed, "{hint}");
+        is_warned
+    });
+}
+
+#[test]
+fn doubt_about_a_later_part_of_a_procedure_has_an_id_that_tells_where_to_resume() {
+    let pay =
+        "DO 'BEGIN FOR n IN 1..1e9 LOOP INSERT INTO paid VALUES (KEY, n); COMMIT; END LOOP; END'";
+    put_in_doubt("", &[("", pay)], |_, InDoubt { key, mut client, hint, has_committed }| {
+        let number: u32 = hint.split(' ').find_map(|word| word.parse().ok()).unwrap_or(1);
+        let count = ask(&mut client, &format!("SELECT count(*) FROM paid WHERE id = {key}"));
+        assert_eq!(count, (number - u32::from(!has_committed)).to_string());
+        number > 1
+    });
+}
+
+/// Such an answer would still be on its way from the primary that is killed, and is too big to be saved.
+#[test]
+fn the_rows_of_a_big_committed_write_outlast_its_coordinator() {
+    let cluster = Cluster::start_with(4, &["--", "--cores", "1"]);
+    let (mut drainer, mut watcher) = (cluster.connect(0), cluster.connect(1));
+    let led = "SELECT partition::int8, modulus::int8 FROM shardline_partitions
+        WHERE primary_node = 'node-1' AND backup_node <> 'node-0'";
+    let led = &watcher.query(led, &[]).unwrap()[0];
+    let [partition, modulus] = [0, 1].map(|column| led.get::<_, i64>(column) as u64);
+    let batch =
+        (0..).find(|&it| distribution_hash(&Value::Int(it)) % modulus == partition).unwrap();
+    let setup = format!(
+        "CREATE TABLE outbox (batch int, id int, PRIMARY KEY (batch, id));
+         INSERT INTO outbox SELECT {batch}, generate_series(1, 1000)"
+    );
+    watcher.batch_execute(&setup).unwrap();
+    let drain =
+        format!("DELETE FROM outbox WHERE batch = {batch} RETURNING repeat('x', 28000 + id)");
+    let left = format!("SELECT count(*) FROM outbox WHERE batch = {batch} AND id = 1");
+    scope(|scope| {
+        scope.spawn(|| assert_eq!(drainer.query(&drain, &[]).unwrap().len(), 1000));
+        while ask(&mut watcher, &left) != "0" {}
+        cluster.kill(1);
+    });
 }

@@ -255,3 +255,35 @@ fn a_monitor_sees_no_password_in_a_sessions_statement() {
     assert_eq!(seen("DO $$ BEGIN ALTER USER boss PASSWORD 'secret'; END $$"), "DO $1");
     assert_eq!(seen("SELECT 'plain'"), "SELECT 'plain'");
 }
+
+#[test]
+fn a_statement_of_several_transactions_or_pieces_counts_once() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    ask(&mut client, "CREATE TABLE t (id int PRIMARY KEY)");
+    ask(&mut client, "DO 'BEGIN FOR i IN 1..5 LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END'");
+    let mut copy = client.copy_in("COPY t FROM STDIN").unwrap();
+    let rows = String::from_iter((0..250_000).map(|id| format!("{id}\n")));
+    std::io::Write::write_all(&mut copy, rows.as_bytes()).unwrap();
+    copy.finish().unwrap();
+    let mut of = |what: &str, start: &str| {
+        ask(&mut client, &format!("SELECT {what} FROM pg_stat_statements WHERE query ~ '^{start}'"))
+    };
+    assert_eq!(of("(calls, total_exec_time >= 500)", "DO"), "(1,t)");
+    assert_eq!(of("(calls, rows)", "COPY"), "(1,250000)");
+}
+
+#[test]
+fn a_timeout_counts_for_all_the_statements_that_it_left_unanswered() {
+    let cluster = Cluster::start(1);
+    let (mut holder, mut client) = (cluster.connect(0), cluster.connect(0));
+    ask(&mut holder, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    ask(&mut holder, "BEGIN; UPDATE t SET id = 1 WHERE id = 1 RETURNING id");
+    ask(&mut client, "SET statement_timeout = 200");
+    assert_eq!(ask(&mut client, "SELECT 1; DELETE FROM t WHERE id = 1 RETURNING id"), "57014");
+    ask(&mut holder, "ROLLBACK");
+    assert_eq!(ask(&mut holder, "VALUES (1 / 0); TABLE t"), "22012");
+    let failed = "SELECT string_agg(left(query, 6), ' ' ORDER BY query) FROM pg_stat_statements
+        WHERE errors > 0";
+    assert_eq!(ask(&mut holder, failed), "DELETE SELECT VALUES");
+}

@@ -65,4 +65,4 @@ pub use shardline_planner::plpgsql::program::Severity;
 use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};
-pub use statistics::{Histogram, StatementTotals};
+pub use statistics::{Effort, Histogram, StatementTotals};

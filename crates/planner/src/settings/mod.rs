@@ -525,6 +525,11 @@ impl Scopes {
         Ok(())
     }
 
+    /// Whether the two differ in what outlasts the transaction.
+    pub fn outlasts_differently(&self, other: &Scopes) -> bool {
+        self.session.bytes() != other.session.bytes()
+    }
+
     /// Takes over what a script has set.
     pub fn adopt(&mut self, assigned: Assigned) {
         assigned.lasting.iter().for_each(|it| Rc::make_mut(&mut self.session).apply(it));

@@ -11,29 +11,35 @@ use shardline_sql::Statement;
 use shardline_value::{Context, Result, SqlError, Type, Value, array};
 use smallvec::SmallVec;
 
+use super::prepare::confirm_unnamed;
 use crate::pipeline::Pipeline;
 use crate::retained::{SLIGHT_BYTES, size_of_values};
 use crate::session::portals::{Portal, PortalState, duplicate_cursor};
 use crate::session::statements::Parsed;
-use crate::stop::{Handled, Started, later};
+use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Bind, Format, Signal, violation};
 
 #[inline(always)]
 pub fn bind<'p>(pipeline: &'p mut Pipeline<'_>, bind: Bind<'p>) -> Started<'p> {
     if !pipeline.batch.is_empty() && must_run_batch_to_read(pipeline, &bind) {
-        return pipeline.after_batch_if(true, move |pipeline| bind_now(pipeline, &bind));
+        return pipeline.after_batch_if(true, move |pipeline| bind_now(pipeline, bind));
     }
-    bind_now(pipeline, &bind)
+    bind_now(pipeline, bind)
 }
 
 #[inline(always)]
-fn bind_now<'p>(pipeline: &'p mut Pipeline<'_>, bind: &Bind<'p>) -> Started<'p> {
-    let Err(error) = open_portal(pipeline, bind) else { return Ok(None) };
-    let statement = bind.statement;
-    later(async move {
-        note_failed_bind(pipeline, statement, &error).await?;
-        Err(error.into())
-    })
+fn bind_now<'p>(pipeline: &'p mut Pipeline<'_>, bind: Bind<'p>) -> Started<'p> {
+    match open_portal(pipeline, &bind) {
+        Ok(true) => Ok(None),
+        Ok(false) => later(async move {
+            confirm_unnamed(pipeline).await?;
+            finish!(self::bind(pipeline, bind))
+        }),
+        Err(error) => later(async move {
+            note_failed_bind(pipeline, bind.statement, &error).await?;
+            Err(error.into())
+        }),
+    }
 }
 
 /// Whether a waiting statement may change the settings under which a parameter is read.
@@ -61,10 +67,13 @@ async fn note_failed_bind(
     }
 }
 
-fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<()> {
+/// False if it has done nothing, since the statement's inferred types must be confirmed first.
+fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<bool> {
     let (parsed, prepared_in, _) = pipeline.session.statements.entry(bind.statement)?;
     let is_new =
         bind.statement.is_empty() || *prepared_in == pipeline.session.statements.transaction;
+    let may_be_stale = !pipeline.session.statements.is_confirmed(bind.statement)
+        && parsed.prepared.as_ref().is_some_and(|it| it.inferred().next().is_some());
     let mut parsed = parsed.clone();
     // A prepared `FETCH` may by now mean another cursor of the same name.
     if let Some(Statement::Cursor(command)) = &parsed.statement {
@@ -104,13 +113,19 @@ fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<()> {
     drop(unread);
     let bytes = match are_integers {
         true => size_of_val(&values[..]),
-        false => read_remaining(pipeline, &parsed, bind, &mut values)?,
+        false => match read_remaining(pipeline, &parsed, bind, &mut values) {
+            Err(_) if may_be_stale => return Ok(false),
+            read => read?,
+        },
     };
     // A named portal may run much later, under other settings than it was bound with.
     let can_wait = || !parsed.parameters.iter().any(|ty| ty.depends_on_settings());
     let is_unread = is_new
         && (bind.portal.is_empty() || can_wait())
         && restore_text(&parsed, bind, &mut values, &pipeline.session.display_context())?;
+    if may_be_stale && !is_unread {
+        return Ok(false);
+    }
     let charge = if bind.portal.is_empty() {
         (bytes > SLIGHT_BYTES).then(|| pipeline.session.retained.charge(bytes))
     } else {
@@ -127,7 +142,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<()> {
     };
     pipeline.session.portals.add(bind.portal, portal)?;
     pipeline.link.output.signal(Signal::BindComplete);
-    Ok(())
+    Ok(true)
 }
 
 /// Reads the parameters that have no values yet, and returns the size of them all.

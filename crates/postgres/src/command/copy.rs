@@ -158,7 +158,7 @@ async fn note_unread_row(
 /// Also returns at a cancel request, and at the deadline.
 async fn await_data(pipeline: &mut Pipeline<'_>, deadline: Option<Instant>) -> Result<(), Closed> {
     let is_interrupted = pipeline.session.backend.interruption_check();
-    let mut receive = pin!(pipeline.receive());
+    let mut receive = pin!(pipeline.receive(true));
     let received = poll_fn(|cx| match receive.as_mut().poll(cx) {
         Poll::Pending if is_interrupted() => Poll::Ready(Ok(())),
         poll => poll,

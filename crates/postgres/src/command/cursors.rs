@@ -91,7 +91,7 @@ pub async fn cursor_command(
 /// It waits, so that the answer does not depend on how the messages were cut into packets.
 async fn sync_comes_next(pipeline: &mut Pipeline<'_>) -> Handled<bool> {
     while pipeline.link.socket.next_tag().is_none() {
-        pipeline.receive().await?;
+        pipeline.receive(false).await?;
     }
     Ok(pipeline.link.socket.next_tag() == Some(b'S'))
 }

@@ -5,7 +5,7 @@ use shardline_value::SqlError;
 use super::bind::bind;
 use super::cursors::execute_cursor;
 use super::execute::{close, describe, execute, execute_at_once};
-use super::prepare::parse;
+use super::prepare::{confirm_unnamed, parse};
 use crate::pipeline::Pipeline;
 use crate::stop::{Started, later};
 use crate::wire::{Closed, Frame, Message, Target};
@@ -15,6 +15,14 @@ pub fn handle<'p>(pipeline: &'p mut Pipeline<'_>, frame: &'p Frame) -> Started<'
     match frame.decode()? {
         Message::Parse { name, text, type_oids } => parse(pipeline, name, text, type_oids),
         Message::Bind(message) => bind(pipeline, message),
+        Message::Describe(target @ Target::Statement(name))
+            if !session.statements.is_confirmed(name) =>
+        {
+            later(async move {
+                confirm_unnamed(pipeline).await?;
+                Ok(describe(pipeline, target)?)
+            })
+        }
         Message::Describe(target) => Ok(describe(pipeline, target).map(|()| None)?),
         Message::Execute { portal, limit } => {
             if !portal.is_empty() && !session.portals.has_named(portal) {

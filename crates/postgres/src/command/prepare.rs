@@ -53,15 +53,35 @@ fn find_parsed(
     }
 }
 
-/// In the transaction that prepared it, a statement has its types checked where it runs, so an
-/// unconfirmed catalog will do. Types that are kept need a round trip: this node may have been deposed.
+/// The unnamed statement has its types inferred again where it runs, so an unconfirmed catalog will
+/// do until [`confirm_unnamed`]. Types that are kept need a round trip: this node may have been deposed.
 fn is_run_at_once(pipeline: &Pipeline, name: &str) -> bool {
     name.is_empty() && pipeline.link.socket.next_tag() == Some(b'B')
 }
 
 fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled {
+    if name.is_empty() {
+        pipeline.session.statements.is_unnamed_confirmed = !is_run_at_once(pipeline, name)
+            || !matches!(parsed.statement, Some(Statement::Query(_)));
+    }
     pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
     pipeline.link.output.signal(Signal::ParseComplete);
+    Ok(())
+}
+
+/// Comes before the unnamed statement's parameter types are shown, or decide what a value means.
+pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>) -> Handled {
+    let old = pipeline.session.statements.get("")?.clone();
+    let declared = old.type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
+    let new = analyze(pipeline, old.statement.clone(), declared).await?;
+    if new.columns != old.columns {
+        return Err(SqlError::result_type_changed().into());
+    } else if new.parameters != old.parameters {
+        let (text, type_oids) = (old.text.clone(), old.type_oids.clone());
+        let new = Rc::new(Parsed { text, length: old.length, type_oids, ..new });
+        pipeline.session.statements.add("", new, &pipeline.session.retained)?;
+    }
+    pipeline.session.statements.is_unnamed_confirmed = true;
     Ok(())
 }
 

@@ -58,7 +58,7 @@ impl Dispatch<'_, '_> {
 
     /// Runs the further transactions that a statement needs.
     pub async fn follow_up(&mut self, script: &mut Script, reply: &mut Reply) {
-        if self.session.backend.procedure.is_suspended() {
+        if self.session.backend.procedure.has_more() {
             finish_procedure(self, script, reply).await;
         }
         let Some(backfill) = reply.backfill else { return };

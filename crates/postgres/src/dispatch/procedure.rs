@@ -20,15 +20,19 @@ pub async fn finish_procedure(
 ) {
     let (start, limit) = (Instant::now(), dispatch.session.settings.current.statement_timeout);
     let (mut notices, mut bytes) = (Vec::new(), 0);
-    loop {
+    let mut number = 1;
+    let is_last = loop {
         let raised = reply.outcomes.iter_mut().flat_map(|it| take(&mut it.notices));
         for notice in raised.chain(take(&mut reply.notices)) {
             bytes += size_of::<ErrorFields>() + notice.report.to_string().len();
             notices.push(notice);
         }
-        if !dispatch.session.backend.procedure.is_suspended() {
-            break;
+        let procedure = &dispatch.session.backend.procedure;
+        let is_last = !procedure.has_more();
+        if !procedure.goes_on(reply.error.is_none()) {
+            break is_last;
         }
+        number += 1;
         dispatch.session.adopt_session(reply);
         dispatch.session.begin_next();
         if limit.is_some_and(|limit| start.elapsed() > limit) {
@@ -42,10 +46,13 @@ pub async fn finish_procedure(
             script.session = dispatch.session.for_job();
             dispatch.run_transaction(script, Then::Commit, reply).await;
         }
-        dispatch.session.backend.procedure.goes_on(reply.error.is_none());
-    }
+    };
     let is_unknown = dispatch.session.transaction.is_outcome_unknown();
-    reply.error = reply.error.take().map(|error| refusal::of_later_part(error, is_unknown));
+    reply.error = reply.error.take().map(|error| match number {
+        _ if is_unknown => refusal::of_part_in_doubt(error, number, is_last),
+        1 => error,
+        _ => refusal::of_later_part(error),
+    });
     match reply.outcomes.first_mut().filter(|_| reply.error.is_none()) {
         Some(outcome) => outcome.notices = notices,
         None => reply.notices = notices,

@@ -12,8 +12,8 @@ use shardline_value::{DateOrder, Result, SqlError, SqlState};
 use super::commit::{finish_block, outcome_of};
 use super::pass::Pass;
 use crate::batch::SETTERS_MAX;
-use crate::session::Session;
 use crate::session::transaction::CommitState;
+use crate::session::{Request, Session};
 use crate::watch::{Peer, Watch};
 use crate::{clock, refusal};
 
@@ -64,17 +64,16 @@ impl Dispatch<'_, '_> {
     /// so that this one stays small.
     #[inline(always)]
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
-        let (is_whole, began) = (self.is_whole(then), clock::instant());
+        let is_whole = self.is_whole(then);
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
         if let Err(error) = self.run_script(script, is_whole, reply).await {
-            *reply = error.into();
+            (*reply, self.session.transaction.effort.is_cut_short) = (error.into(), true);
         }
         if then == Then::Commit && reply.error.is_none() && self.session.transaction.block.is_some()
         {
             let retries = is_whole.then(|| Retries { deadline, ..Retries::default() });
             Box::pin(self.commit_script(script, retries, reply)).await;
         }
-        self.session.frontend.engine.statistics().record(script, reply, clock::instant() - began);
         // A job that is stopped gives no outcomes, but those of its first `set_config`s are known.
         if script.timeout.is_some()
             && reply.outcomes.is_empty()
@@ -115,7 +114,7 @@ impl Dispatch<'_, '_> {
             }
             self.session.transaction.has_run = false;
             if let Err(error) = self.run_script(script, self.is_whole(Then::Commit), reply).await {
-                *reply = error.into();
+                (*reply, self.session.transaction.effort.is_cut_short) = (error.into(), true);
             }
         }
     }
@@ -145,6 +144,13 @@ impl Dispatch<'_, '_> {
         }
         backend.procedure.begin_attempt();
         let watch = &mut Watch::new(*peer, &backend, limit);
+        if std::mem::replace(&mut session.request, Request::Running) == Request::Running
+            || backend.is_canceled()
+        {
+            watch.check().await.map_err(refusal::interrupted).inspect_err(|error| {
+                session.inherited_age = session.transaction.lose(error);
+            })?;
+        }
         if session.transaction.unchecked_start.is_some() {
             Box::pin(check_clock(session, watch, script)).await?;
         }

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use std::vec;
 
 use shardline_sql::{
-    Assignment, Column, CursorCommand, Cursors, Modes, Outcome, Query, Registration, Reply, Scopes,
-    Script, Sequences, Settings, SettingsUse, SqlEngine, TransactionModes, on_or_off,
+    Assignment, Column, CursorCommand, Cursors, Effort, Modes, Outcome, Query, Registration, Reply,
+    Scopes, Script, Sequences, Settings, SettingsUse, SqlEngine, TransactionModes, on_or_off,
 };
 use shardline_transaction::{Age, Catalog, Interactive};
 use shardline_value::{Context, Result, SqlError, SqlState, Type};
@@ -41,6 +41,16 @@ pub struct Session<'a> {
     pub transaction: Transaction,
     /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
     pub inherited_age: Option<Age>,
+    pub request: Request,
+}
+
+/// How far a session is with all that its client sends for one ReadyForQuery.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Request {
+    Awaited,
+    Begun,
+    /// It has started a script since its client was last answered.
+    Running,
 }
 
 impl<'a> Session<'a> {
@@ -64,6 +74,7 @@ impl<'a> Session<'a> {
             retained: Retained::default(),
             transaction: Transaction::default(),
             inherited_age: None,
+            request: Request::Awaited,
         }
     }
 
@@ -242,11 +253,20 @@ impl<'a> Session<'a> {
 
     /// How long the client may keep us waiting, whether to send or to take what we send.
     #[inline]
-    pub fn idle_timeout(&self) -> Option<Duration> {
-        match self.transaction.is_open() {
-            true => self.settings.current.idle_in_transaction_timeout,
-            false => self.settings.current.idle_session_timeout,
+    pub fn idle_timeout(&self, is_in_statement: bool) -> Option<Duration> {
+        let settings = &self.settings.current;
+        match is_in_statement || self.transaction.is_open() {
+            true => settings.idle_in_transaction_timeout,
+            false => settings.idle_session_timeout.filter(|_| self.request == Request::Awaited),
         }
+    }
+
+    /// Whether its settings, channels or cursors depend on whether its transaction commits.
+    pub fn depends_on_outcome(&self) -> bool {
+        let before = self.transaction.settings_before.as_ref();
+        before.is_some_and(|before| self.settings.outlasts_differently(before))
+            || self.backend.changes_channels()
+            || self.cursors.has_uncommitted_held()
     }
 
     /// Its last transaction may have made or dropped their schema, and may or may not have committed.
@@ -357,9 +377,12 @@ impl<'a> Session<'a> {
     /// Follows every error that the client is told.
     pub fn fail(&mut self) {
         let transaction = &mut self.transaction;
+        transaction.effort = Effort::default();
         let mut metrics = self.frontend.metrics.borrow_mut();
         if transaction.is_outcome_unknown() {
             metrics.unknown += 1;
+            // Its reply may have had later numbers.
+            self.sequences = Sequences::default();
         } else if transaction.status != Status::Failed {
             metrics.refused += 1;
         }

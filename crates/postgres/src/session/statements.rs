@@ -44,6 +44,8 @@ pub struct Statements {
     changes: Vec<(Text, Option<Entry>)>,
     /// The number of the present transaction.
     pub transaction: u64,
+    /// Whether the unnamed one's types are known to come from a confirmed catalog.
+    pub is_unnamed_confirmed: bool,
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same
@@ -154,6 +156,11 @@ impl Statements {
         self.changes.extend(self.by_name.remove_entry(name).map(|(name, old)| (name, Some(old))));
     }
 
+    #[inline]
+    pub fn is_confirmed(&self, name: &str) -> bool {
+        !name.is_empty() || self.is_unnamed_confirmed
+    }
+
     pub fn remove_named(&mut self) {
         self.by_name.retain(|name, _| name.is_empty());
     }
@@ -174,6 +181,7 @@ impl Statements {
     /// Goes back to when `changes` gave this count.
     pub fn undo_changes(&mut self, count: usize) {
         for (name, before) in self.changes.drain(count..).rev() {
+            self.is_unnamed_confirmed &= !name.is_empty();
             match before {
                 Some(parsed) => self.by_name.insert(name, parsed),
                 None => self.by_name.remove(&name),

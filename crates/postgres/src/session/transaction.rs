@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Instant;
 
-use shardline_sql::{Control, Scopes, Statement, TransactionModes};
+use shardline_sql::{Control, Effort, Scopes, Statement, TransactionModes};
 use shardline_transaction::{Abort, Age, Catalog, Client, Failure, Interactive};
 use shardline_value::{Result, SqlError, SqlState};
 
@@ -27,6 +27,7 @@ pub struct Transaction {
     /// Whether any step has left constraints to be checked at the commit.
     pub has_deferred_events: bool,
     pub commit: CommitState,
+    pub effort: Effort,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
     /// Why the block was given up, if the transaction has outlived it.

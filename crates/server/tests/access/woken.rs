@@ -66,3 +66,34 @@ fn a_statement_is_prepared_with_the_types_of_a_migration_that_ran_meanwhile() {
     }
     assert_eq!(ask(&mut admin, "SELECT min(ends) FROM passes"), "2025-03-05 18:30:00");
 }
+
+#[test]
+fn an_unnamed_statement_takes_no_type_from_before_a_migration() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "2"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE TABLE passes (ends date, rides int)").unwrap();
+    assert_eq!(ask(&mut cluster.connect(1), "SELECT count(*) FROM passes"), "0");
+    let parse = "Parse _ : INSERT INTO passes VALUES ($1, $2)";
+    let (plain, named) = ("Bind _ _ 2025-03-05T18:30 1", "Bind p _ 2025-03-05T18:30 1");
+    let uses = [
+        &[parse, plain, "Execute _", "Sync", named, "Execute p", "Sync"][..],
+        &[parse, plain, "Execute _", "Sync", plain, "Execute _", "Sync"],
+        &[parse, named, "Execute p", "Sync", "Sync"],
+        &[parse, "Bind _ _ 2025-03-05T18:30 5000000000", "Execute _", "Sync", "Sync"],
+        &[parse, plain, "Execute _", "Sync", "Describe S _", "Sync"],
+    ];
+    let mut pool = Vec::from_iter((0..20).map(|_| Wire::log_in(cluster.sql_port(1))));
+    let migration = "ALTER TABLE passes ALTER ends TYPE timestamp, ALTER rides TYPE bigint";
+    change_behind_its_back(&cluster, &mut admin, migration);
+    for (wire, lines) in pool.iter_mut().zip(uses.iter().cycle()) {
+        wire.send(&Vec::from_iter(lines.iter().flat_map(|it| encode(it))));
+    }
+    cluster.signal(1, Signal::CONT);
+    for wire in &mut pool {
+        for answer in [wire.receive_until_ready(), wire.receive_until_ready()].concat() {
+            assert!(!answer.starts_with("ERROR"), "{answer}");
+            assert!(!answer.starts_with("Parameters") || answer.ends_with("1114 20"), "{answer}");
+        }
+    }
+    assert_eq!(ask(&mut admin, "SELECT min(ends) FROM passes"), "2025-03-05 18:30:00");
+}

@@ -43,6 +43,14 @@ impl Wire {
         }
         Ok(show(tag, Body(&body)))
     }
+
+    pub fn receive_until_ready(&mut self) -> Vec<String> {
+        let mut answers: Vec<String> = Vec::new();
+        while answers.last().is_none_or(|it| !it.starts_with("Ready")) {
+            answers.push(self.receive().unwrap());
+        }
+        answers
+    }
 }
 
 pub fn with_length(body: &[u8]) -> Vec<u8> {

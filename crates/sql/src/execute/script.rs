@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use shardline_fiber::guard;
-use shardline_transaction::{Abort, Halt, Shows};
+use shardline_transaction::{Abort, Halt, LARGEST_SAVED_REPLY, Shows};
 use shardline_value::{Column, Encoding, Result, SqlError, Value};
 
 use super::machine::Machine;
@@ -643,10 +643,20 @@ impl Run {
         if self.here.is_none() && (is_outdated || !script.only_acknowledges()) {
             self.txn.show_reads();
         }
-        match &script.rest {
-            None => Ok(script.outcomes.finish(self.txn.cluster_version())),
-            Some(rest) => script.outcomes.finish_with(rest, self.txn.cluster_version()),
+        let reply = match &script.rest {
+            None => script.outcomes.finish(self.txn.cluster_version()),
+            Some(rest) => script.outcomes.finish_with(rest, self.txn.cluster_version())?,
+        };
+        // A commit can outlast its reply. The gateway must then still have rows that were too big to
+        // save, and know that its session's settings are in doubt.
+        if (reply.len() > LARGEST_SAVED_REPLY || !self.session.assigned().lasting.is_empty())
+            && self.here.is_some()
+            && self.session.pid() != 0
+            && !self.script.only_reads()
+        {
+            return Err(needs_gateway());
         }
+        Ok(reply)
     }
 
     pub fn notify(&self, severity: Severity, report: SqlError) -> Result<()> {

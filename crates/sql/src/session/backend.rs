@@ -303,6 +303,11 @@ impl Backend {
         self.is_canceled.take()
     }
 
+    #[inline]
+    pub fn is_canceled(&self) -> bool {
+        self.is_canceled.get()
+    }
+
     pub(super) fn terminate(&self, why: SqlError) {
         self.termination.borrow_mut().get_or_insert(why);
         self.wake();
@@ -336,6 +341,12 @@ impl Backend {
 
     pub(crate) fn add_effect(&self, effect: Effect) {
         self.transaction.borrow_mut().effects.push(effect);
+    }
+
+    /// Whether its transaction has said `LISTEN` or `UNLISTEN`.
+    pub fn changes_channels(&self) -> bool {
+        let effects = &self.transaction.borrow().effects;
+        effects.iter().any(|it| matches!(it, Effect::Listen(_) | Effect::Unlisten(_)))
     }
 
     pub(crate) fn note_attempt(&self, name: TxnName) {

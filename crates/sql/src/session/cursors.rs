@@ -200,6 +200,10 @@ impl Cursors {
         self.open.retain(|(number, _)| *number < savepoint);
     }
 
+    pub fn has_uncommitted_held(&self) -> bool {
+        self.open.iter().any(|(number, it)| *number >= self.committed && it.options.is_held)
+    }
+
     pub fn roll_back(&mut self) {
         self.roll_back_to(self.committed);
     }

@@ -18,7 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::Oid;
 use crate::execute::Run;
+use crate::job::CopyPiece;
 use crate::parse::{Bookmark, redacted};
+use crate::script::Entry;
 use crate::{Reply, Script};
 
 /// Beyond it, the tenth that have taken the least time are forgotten.
@@ -64,6 +66,16 @@ pub struct StatementTotals {
     pub rows: u64,
     pub costs: Costs,
     pub times: Histogram,
+}
+
+/// What a gateway has seen of statements that it has yet to record.
+#[derive(Default)]
+pub struct Effort {
+    pub time: Duration,
+    /// Whether they were stopped from outside, at an unknown one. Then all of them have failed.
+    pub is_cut_short: bool,
+    /// Those of a `COPY`'s earlier pieces.
+    rows: u64,
 }
 
 /// Times a function's statement until it is dropped.
@@ -135,9 +147,16 @@ impl Statistics {
 
     /// At its gateway. Statements that were sent together share their time equally.
     #[inline]
-    pub fn record(&self, script: &Script, reply: &Reply, took: Duration) {
-        let (settings, ran) =
-            (&script.session.settings, script.len().min(reply.outcomes.len() + 1));
+    pub fn record(&self, script: &Script, reply: &Reply, effort: &mut Effort) {
+        if let [Entry::Statement { piece: Some(CopyPiece::Early), .. }] = script.entries[..]
+            && reply.error.is_none()
+        {
+            effort.rows += reply.outcomes.iter().map(|it| it.tag.count()).sum::<u64>();
+            return;
+        }
+        let Effort { time: took, is_cut_short, rows } = std::mem::take(effort);
+        let reached = if is_cut_short { usize::MAX } else { reply.outcomes.len() + 1 };
+        let (settings, ran) = (&script.session.settings, script.len().min(reached));
         let each = if ran > 1 { took / ran as u32 } else { took };
         for (number, query) in script.queries(0).take(ran).enumerate() {
             let tally = self.tally(
@@ -146,10 +165,10 @@ impl Statistics {
                 (settings.role().id, settings.database),
                 true,
             );
-            let has_failed = number + 1 == ran && reply.error.is_some();
+            let has_failed = is_cut_short || number + 1 == ran && reply.error.is_some();
             tally.record(
                 each,
-                reply.outcomes.get(number).filter(|_| !has_failed).map(|it| it.tag.count()),
+                reply.outcomes.get(number).filter(|_| !has_failed).map(|it| rows + it.tag.count()),
             );
             if settings.log_min_duration.is_some_and(|least| took >= least) {
                 log_slow(script, &tally, took);

@@ -29,7 +29,7 @@ use crate::table::Table;
 use crate::timeouts::GIVE_UP;
 
 /// A longer reply is not saved at all, and one above the second size only while a resend is likely.
-const LARGEST_SAVED: usize = 1 << 20;
+pub const LARGEST_SAVED: usize = 1 << 20;
 const LARGEST_KEPT: usize = 1 << 10;
 /// A row starts with its request's number, little-endian, which leaves the eighth byte zero. Then come
 /// this and the reply, if that is saved.

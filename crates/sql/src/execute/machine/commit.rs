@@ -47,6 +47,12 @@ enum Open {
 }
 
 impl Procedure {
+    /// Whether the latest attempt stopped at a `COMMIT` or `ROLLBACK`, short of the call's end.
+    #[inline]
+    pub fn has_more(&self) -> bool {
+        self.reached.borrow().is_some()
+    }
+
     /// After a statement. Says whether it must be sent again, in a new transaction.
     #[inline]
     pub fn goes_on(&self, has_committed: bool) -> bool {

@@ -1,0 +1,102 @@
+//! A cancel, a hang-up and the idle timeouts concern a whole request, however many transactions it has.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::harness::{Cluster, ask, eventually};
+use crate::wire::{Wire, encode};
+
+fn run(wire: &mut Wire, sql: &str) -> Vec<String> {
+    wire.send(&encode(&format!("Query {sql}")));
+    wire.receive_until_ready()
+}
+
+/// The same 3,000 transactions as one message, as one pipeline and as one procedure.
+fn requests_of_many_transactions() -> [Vec<u8>; 3] {
+    let each = |id| ["BEGIN".into(), format!("INSERT INTO t VALUES ({id})"), "COMMIT".into()];
+    let statements = Vec::from_iter((0..3000).flat_map(each));
+    let extended = |sql| [&format!("Parse _ : {sql}"), "Bind _ _", "Execute _"].map(encode);
+    let procedure = "Query DO $$ BEGIN
+        FOR id IN 1..3000 LOOP INSERT INTO t VALUES (id); COMMIT; END LOOP; END $$";
+    [
+        encode(&format!("Query {}", statements.join(";"))),
+        statements.iter().flat_map(extended).flatten().chain(encode("Sync")).collect(),
+        encode(procedure),
+    ]
+}
+
+#[test]
+fn a_cancel_stops_the_rest_of_a_request() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(1);
+    ask(&mut admin, "CREATE TABLE t (id int PRIMARY KEY)");
+    let mut wire = Wire::log_in(cluster.sql_port(0));
+    let pid = u32::from_be_bytes(*wire.key.first_chunk().unwrap());
+    for request in requests_of_many_transactions().iter().cycle().take(12) {
+        assert_eq!(ask(&mut admin, "DELETE FROM t"), "");
+        let mut sender = Wire { stream: wire.stream.try_clone().unwrap(), key: Vec::new() };
+        std::thread::scope(|scope| {
+            scope.spawn(|| sender.send(request));
+            eventually("it has begun", || ask(&mut admin, "SELECT count(*) > 0 FROM t") == "t");
+            assert_eq!(ask(&mut admin, &format!("SELECT pg_cancel_backend({pid})")), "t");
+            let count = "SELECT count(*) FROM t";
+            let at_cancel: u32 = ask(&mut admin, count).parse().unwrap();
+            let answers = wire.receive_until_ready();
+            let at_end: u32 = ask(&mut admin, count).parse().unwrap();
+            assert!(at_end <= at_cancel + 1, "{at_cancel} rows at the cancel, then {at_end}");
+            assert!(at_end == 3000 || answers.contains(&"ERROR 57014".into()));
+        });
+        run(&mut wire, "ROLLBACK");
+        assert_eq!(run(&mut wire, "DO 'BEGIN COMMIT; END'"), ["DO", "Ready I"]);
+    }
+}
+
+#[test]
+fn a_hang_up_stops_a_request_of_short_transactions() {
+    let cluster = Cluster::start(1);
+    let mut admin = cluster.connect(0);
+    let procedure = "DO $$ BEGIN LOOP PERFORM pg_sleep(0.05); COMMIT; END LOOP; END $$";
+    let restless = "DO $$ BEGIN LOOP COMMIT; END LOOP; END $$";
+    let script = "BEGIN; SELECT pg_sleep(0.5); COMMIT;".repeat(400);
+    for (key, request) in [procedure, restless, &script].into_iter().enumerate() {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        run(&mut wire, &format!("SELECT pg_advisory_lock({key})"));
+        wire.send(&encode(&format!("Query {request}")));
+        drop(wire);
+        let take = format!("SELECT pg_try_advisory_lock({key})");
+        eventually("its session has ended", || ask(&mut admin, &take) == "t");
+    }
+}
+
+/// One has stopped sending a `COPY`, and the other reads none of its 40 MB.
+fn stalled_clients(cluster: &Cluster, timeout: &str) -> [Wire; 2] {
+    ask(&mut cluster.connect(0), "CREATE TABLE t (id int PRIMARY KEY)");
+    ["COPY t FROM STDIN", "SELECT repeat('x', 10000) FROM generate_series(1, 4000)"].map(|sql| {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        let messages = [format!("Query SET {timeout} = 500"), format!("Query {sql}")];
+        wire.send(&messages.map(|it| encode(&it)).concat());
+        wire.receive_until_ready();
+        wire.receive().unwrap();
+        wire
+    })
+}
+
+#[test]
+fn a_session_is_not_idle_while_its_statement_runs() {
+    let cluster = Cluster::start(1);
+    let [mut loader, mut reader] = stalled_clients(&cluster, "idle_session_timeout");
+    sleep(Duration::from_secs(2));
+    loader.send(&encode("CopyDone"));
+    assert_eq!(loader.receive_until_ready(), ["COPY 0", "Ready I"]);
+    assert_eq!(reader.receive_until_ready().len(), 4002);
+    assert_eq!(loader.receive().unwrap(), "FATAL 57P05");
+}
+
+#[test]
+fn a_client_that_stalls_in_a_statement_is_idle_in_its_transaction() {
+    let cluster = Cluster::start(1);
+    let [mut loader, _reader] = stalled_clients(&cluster, "idle_in_transaction_session_timeout");
+    assert_eq!(loader.receive().unwrap(), "FATAL 25P03");
+    let mut admin = cluster.connect(0);
+    eventually("both are gone", || ask(&mut admin, "SELECT count(*) FROM pg_stat_activity") == "1");
+}

@@ -16,6 +16,6 @@ The limit is the node's, and applies only in an outage or to a backlog that has 
 
 `archive/backlogs.rs`. Moves and checkpoints take longer by their backlog.
 
-## What is left
+## Writers that outrun the store
 
-Writers that outrun a healthy store are not held back, so they can still leave a gap. A standby still stops at a gap. Its leader should run the reload by itself: a node cannot leap alone, since both replicas must number their records alike.
+From an eighth of the memory, a commit of over 8 kB waits, with its locks, until the store has caught up or is away. Payments do not, so a store that is slower than they are still gets a gap.

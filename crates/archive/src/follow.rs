@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, RecordId};
@@ -11,7 +11,8 @@ use shardline_store::{clock_of, varint};
 use crate::format::base::Base;
 use crate::format::segment::{self, Segment};
 use crate::index::{Clocks, Route};
-use crate::{Archive, Cache, Index, Keep, Point, Progress, Reading};
+use crate::reading::Replay;
+use crate::{Archive, Cache, Index, Keep, Lost, Point, Progress, Reading};
 
 /// One that is far behind catches up by so many of each node's segments at a time.
 const STRIDE: usize = 16;
@@ -32,7 +33,7 @@ pub struct Position {
 
 /// Consecutive records of one partition, each a length and a batch.
 #[derive(Default, Deserialize, Serialize)]
-pub struct Records(Vec<u8>);
+pub struct Records(pub(crate) Vec<u8>);
 
 pub struct Advance {
     pub position: Position,
@@ -127,6 +128,21 @@ impl Outlook {
         Ok(Some(Step { point, routes, is_latest: true }))
     }
 
+    /// The latest instant, if the records up to it are missing or if bases have replaced them all.
+    pub fn beyond_gap(
+        &self,
+        from: &Position,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Option<Point> {
+        let latest = self.latest.filter(|it| it.clock > from.point.clock)?;
+        let is_replaced = |route: &Route| {
+            let anew = self.index.route(route.base.partition, latest.clock);
+            anew.is_some_and(|it| it.base.at > route.base.at)
+        };
+        let routes = self.routes(from, is_wanted, latest.clock);
+        routes.ok().is_none_or(|all| all.iter().all(is_replaced)).then_some(latest)
+    }
+
     fn window_after(&self, from: &Position) -> Result<Option<&Clocks>> {
         let window = self.windows.iter().find(|it| *it.end() > from.point.clock);
         ensure!(window.is_some() || self.index.flaws.is_empty(), "{}", self.index.flaws.join("; "));
@@ -145,12 +161,24 @@ impl Outlook {
 }
 
 impl Position {
-    pub async fn advance(&self, archive: &Archive, step: Step) -> Result<Advance> {
-        let Step { point, routes, is_latest } = step;
-        let (keeps, progress) = (Keep::Records, &Progress::default());
-        let reading = Reading { clock: point.clock, keeps, memory_limit: u64::MAX, progress };
+    /// It goes only part of the way if the records would take more than `room` bytes.
+    pub async fn advance(
+        &self,
+        archive: &Archive,
+        cache: &mut Cache,
+        step: Step,
+        room: u64,
+    ) -> Result<Advance> {
+        let Step { mut point, routes, mut is_latest } = step;
+        let (clock, all) = self.read_within(archive, &routes, point.clock, room).await?;
+        if clock < point.clock {
+            let index = Index::refresh(archive, cache).await?;
+            let is_whole = index.windows().iter().any(|it| it.contains(&clock));
+            ensure!(is_whole, Lost(format!("the archive has a gap after {}", self.point.time)));
+            (point, is_latest) = (index.point_at(archive, clock).await, false);
+        }
         let (mut bookmarks, mut records) = (BTreeMap::new(), Vec::new());
-        for read in reading.read(archive, &routes).await? {
+        for read in all {
             let clocks = [Some(self.point.clock + 1)]
                 .into_iter()
                 .chain(read.records.clocks().map(|it| it.1));
@@ -161,15 +189,40 @@ impl Position {
         Ok(Advance { position: Position { point, bookmarks }, records, is_latest })
     }
 
+    /// Also returns the clock that it has read up to. The records of one clock are never divided.
+    async fn read_within(
+        &self,
+        archive: &Archive,
+        routes: &[Route],
+        mut clock: u64,
+        mut room: u64,
+    ) -> Result<(u64, Vec<Replay>)> {
+        loop {
+            let (keeps, progress) = (Keep::Records, &Progress::default());
+            match (Reading { clock, keeps, memory_limit: room, progress })
+                .read(archive, routes)
+                .await
+            {
+                Err(_) if progress.bytes() > room => {}
+                read => return Ok((clock, read?)),
+            }
+            match progress.middle_clock().max(self.point.clock + 1) {
+                middle if middle < clock => clock = middle,
+                _ => room *= 2,
+            }
+        }
+    }
+
     fn route(&self, index: &Index, partition: PartitionId, clock: u64) -> Result<Route> {
         let Bookmark { at, sequel } = self.bookmarks.get(&partition).copied().unwrap_or_default();
-        index.route_from(Base { partition, at, sequel, ..Base::default() }, clock).with_context(|| {
-            let time = self.point.time;
-            let gap = format!(
-                "the archive has a gap after {time}. If that lasts, run `shardline standby --reload`"
-            );
-            [&index.flaws[..], &[gap]].concat().join("; ")
-        })
+        index.route_from(Base { partition, at, sequel, ..Base::default() }, clock).ok_or_else(
+            || {
+                let time = self.point.time;
+                let gap =
+                    format!("the archive has a gap after {time}, which takes new bases to cross");
+                Lost([&index.flaws[..], &[gap]].concat().join("; ")).into()
+            },
+        )
     }
 }
 

@@ -13,7 +13,7 @@ use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
-use crate::timeline::{PRECISION, Timeline};
+use crate::timeline::{LOGICAL_BITS, PRECISION, Timeline};
 use crate::{Archive, Lost, Moment};
 
 const READS_AT_ONCE: usize = 32;
@@ -29,6 +29,14 @@ pub struct Point {
     pub clock: u64,
     pub time: Moment,
     pub partitions: u32,
+}
+
+impl Point {
+    /// Where a new cluster's clock starts. The original's may have been ahead of the time of day, and has
+    /// run on since. A consumer that has read that far must not pass over the new cluster's commits.
+    pub fn clock_by_now(&self) -> u64 {
+        self.clock.saturating_add((self.time.age().as_micros() as u64) << LOGICAL_BITS)
+    }
 }
 
 #[derive(Default)]

@@ -22,7 +22,7 @@ impl Moment {
         Moment::now().max(self).distance(self)
     }
 
-    pub(crate) fn plus(self, span: Duration) -> Moment {
+    pub fn plus(self, span: Duration) -> Moment {
         Moment(self.0.saturating_add(span.as_micros().try_into().unwrap_or(i64::MAX)))
     }
 

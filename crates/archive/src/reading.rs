@@ -26,12 +26,24 @@ pub struct Progress {
     total: AtomicU64,
     row_bytes: AtomicI64,
     is_canceled: AtomicBool,
+    /// Of the records that are kept: their bytes, and the sum of each byte's clock.
+    weights: Mutex<(u128, u128)>,
 }
 
 impl Progress {
     /// How many steps are done, and of how many.
     pub fn steps(&self) -> (u64, u64) {
         (self.done.load(Relaxed), self.total.load(Relaxed))
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.row_bytes.load(Relaxed) as u64
+    }
+
+    /// The mean over the bytes of the records that are kept.
+    pub(crate) fn middle_clock(&self) -> u64 {
+        let (bytes, clocks) = *self.weights.lock();
+        clocks.checked_div(bytes).unwrap_or(0) as u64
     }
 
     pub fn cancel(&self) {
@@ -188,13 +200,17 @@ impl Reading<'_> {
         Ok(())
     }
 
-    fn account(&self, Replay { rows, counted_bytes, .. }: &mut Replay, steps: u64) -> Result<()> {
+    fn account(
+        &self,
+        Replay { rows, records, counted_bytes, .. }: &mut Replay,
+        steps: u64,
+    ) -> Result<()> {
         if self.keeps == Keep::Nothing {
             *rows = Rows::default();
         }
         let Progress { done, row_bytes, is_canceled, .. } = self.progress;
         done.fetch_add(steps, Relaxed);
-        let growth = rows.bytes() as i64 - *counted_bytes;
+        let growth = rows.bytes() as i64 + records.0.len() as i64 - *counted_bytes;
         *counted_bytes += growth;
         let held = (row_bytes.fetch_add(growth, Relaxed) + growth) as u64;
         ensure!(held <= self.memory_limit, "the rows would not fit within the memory limit");
@@ -216,7 +232,14 @@ impl Replay {
                 return Some(self.spans.drain(..).map(|span| length(&span)).sum());
             }
             match reading.keeps {
-                Keep::Records => self.records.push(record),
+                Keep::Records => {
+                    self.records.push(record);
+                    if let Some(clock) = clock_of(record) {
+                        let (bytes, clocks) = &mut *reading.progress.weights.lock();
+                        *bytes += record.len() as u128;
+                        *clocks += record.len() as u128 * u128::from(clock);
+                    }
+                }
                 Keep::Rows | Keep::Nothing => self.rows.apply(record),
             }
             self.bookmark.at = id;

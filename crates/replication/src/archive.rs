@@ -1,7 +1,7 @@
 //! What the archive's shipper needs of a shard: its durable records, and now and then its rows.
 //!
-//! No commit waits for any of it. If the archive is away for too long, records are dropped, and the
-//! shipper finds that out from their ids.
+//! Bulk writers that outrun the store wait for it. No other commit does. If the archive is away for too
+//! long, records are dropped, and the shipper finds that out from their ids.
 
 use std::time::Duration;
 
@@ -22,13 +22,17 @@ use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replica
 const STALL: Duration = Duration::from_mins(1);
 /// Backlogs that are being shipped may keep memory short for so long.
 const SHORTAGE: Duration = Duration::from_secs(20);
-/// And may be so many times their limit, which leaves room for the largest transaction.
+/// And may be so many times their limit. Bulk writers wait from the lesser multiple on.
 const BURST: u64 = 8;
+const CONGESTION: u64 = 2;
 
 /// What decides whether a shard drops records.
 #[derive(Default)]
 pub(crate) struct Pressure {
     is_outage: bool,
+    is_congested: bool,
+    /// The first tick since the shipper last came.
+    unvisited_since: Option<Time>,
     /// When the backlogs last took no memory that the node was short of.
     eased_at: Time,
 }
@@ -63,6 +67,12 @@ impl Replication {
 
     pub fn set_archive_outage(&mut self, is_away: bool) {
         self.local.backlogs.is_outage = is_away;
+    }
+
+    /// Whether the store is well, but takes records more slowly than the node makes them.
+    #[inline]
+    pub fn is_archive_congested(&self) -> bool {
+        self.local.backlogs.is_congested
     }
 
     pub fn is_archived(&self, partition: PartitionId) -> bool {
@@ -101,6 +111,7 @@ impl Replication {
         archived: impl Fn(PartitionId) -> RecordId,
         room: usize,
     ) -> Vec<Unarchived> {
+        self.local.backlogs.unvisited_since = None;
         let (least, mut left) = (room.div_ceil(self.replicas.len().max(1)), room);
         let take = |replica: &mut Replica| {
             let taken =
@@ -214,6 +225,9 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     }
     by_shard[cx.shard.index()] = own;
     let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
+    let is_away =
+        cx.backlogs.is_outage || now - *cx.backlogs.unvisited_since.get_or_insert(now) > STALL;
+    cx.backlogs.is_congested = !is_away && bytes / CONGESTION > usual;
     // A gap in the archive is better than payments that are refused for long.
     let limit = if cx.memory_is_short { usual / 8 } else { usual };
     if !cx.memory_is_short || bytes <= usual {
@@ -222,8 +236,7 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
         return;
     }
-    let must_drop =
-        cx.backlogs.is_outage || now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
+    let must_drop = is_away || now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
     let has_stalled = |it: &Backlog| it.waits_since.is_some_and(|since| now - since > STALL);
     let backlogs = replicas
         .values_mut()

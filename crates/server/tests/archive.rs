@@ -3,6 +3,7 @@
 mod backlogs;
 mod clones;
 mod faults;
+mod promotions;
 mod rescues;
 mod retention;
 mod s3;

@@ -9,13 +9,13 @@ use shardline_replication::{Barrier, ClusterId, Incarnation, PartitionId, Record
 use shardline_store::{Batch, Rows, Space, Tree};
 
 use crate::bookkeeping::prepared::StoredBranches;
-use crate::ids::ARCHIVE;
+use crate::ids::{ARCHIVE, FORGOTTEN_REPLIES};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, encode};
 use crate::split::copy::SHADOWS;
 use crate::state::State;
-use crate::timeouts::{FAILOVER, TICK};
-use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
+use crate::timeouts::{FAILOVER, POLL, TICK};
+use crate::{Abort, CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
 
 /// For some partitions, the last record that is archived, and the shipper's notes for its successor.
 pub type ArchiveMarks = BTreeMap<PartitionId, (RecordId, Vec<u8>)>;
@@ -53,6 +53,16 @@ pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
     }
     rows.apply(locked.as_bytes());
     rows
+}
+
+impl crate::Node {
+    /// What a restored or promoted cluster applies to each partition. The tombstones of replies name the
+    /// original's epochs, and no request or outcome id of the original's is taken here.
+    pub fn first_change_after_restore() -> Batch {
+        let mut batch = Batch::new();
+        batch.clear_space(FORGOTTEN_REPLIES);
+        batch
+    }
 }
 
 impl Client {
@@ -180,6 +190,29 @@ impl State {
 }
 
 impl Txn {
+    /// Whether it writes more than a payment does, on a node that has too much for the archive already.
+    #[inline]
+    pub(crate) fn outruns_archive(&self) -> bool {
+        const PAYMENT_BYTES: usize = 8 << 10;
+        let (here, state) = (self.here(), self.shared.state());
+        state.replication.is_archive_congested() && {
+            let branch = here.and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
+            let others = state.attempts.get(&self.attempt).map(|it| &it.participants);
+            let writers = others.filter(|all| all.values().any(|it| it.wrote));
+            branch.map_or(0, |it| it.writes.bytes_with_slices(state.replication.config()))
+                + writers.map_or(0, |it| it.called_bytes)
+                > PAYMENT_BYTES
+        }
+    }
+
+    pub(crate) async fn wait_for_archive(&self) -> Result<(), Abort> {
+        while self.outruns_archive() {
+            self.shared.state().replication.count("waited_for_archive");
+            self.take_turn(POLL).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {
         self.lock_reference_rows(ARCHIVE, &[&[]], Mode::Exclusive).await?;
         let mut change = Batch::new();

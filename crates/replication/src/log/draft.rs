@@ -78,10 +78,10 @@ impl Draft {
     }
 
     /// Makes it the log of a node of this cluster, whose clocks start from that reading.
-    pub fn finish(&mut self, genesis: &Genesis, node: NodeId, clock: u64) {
-        let (mut unmark, mut last) = (Batch::new(), Vec::new());
-        unmark.delete(MARK, &[]);
-        varint::push_field(&mut last, &[&clock_header(clock), unmark.as_bytes()].concat());
+    pub fn finish(&mut self, genesis: &Genesis, node: NodeId, clock: u64, mut change: Batch) {
+        let mut last = Vec::new();
+        change.delete(MARK, &[]);
+        varint::push_field(&mut last, &[&clock_header(clock), change.as_bytes()].concat());
         genesis.replicas_on(node).into_iter().for_each(|partition| self.append(partition, &last));
         genesis.founding(node).into_iter().for_each(|write| self.push(write));
         for key in Vec::from_iter(self.replay.notes.keys().copied()) {

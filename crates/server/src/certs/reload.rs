@@ -61,10 +61,14 @@ impl Credentials {
 
     pub async fn warn_of_expiry(self) {
         loop {
-            if let days_left @ ..WARNING_DAYS = self.days_left() {
-                warn!(days_left, "the certificate is running out; renew it with `shardline certs`");
-            }
+            self.warn_if_running_out();
             tokio::time::sleep(DAY / 24).await;
+        }
+    }
+
+    pub fn warn_if_running_out(&self) {
+        if let days_left @ ..WARNING_DAYS = self.days_left() {
+            warn!(days_left, "the certificate is running out; renew it with `shardline certs`");
         }
     }
 }

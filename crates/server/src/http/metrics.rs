@@ -17,7 +17,8 @@ use shardline_replication::{CopyState, Outlook, Resilience, Status};
 use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
 use super::add_counts;
-use crate::node::standby::Report;
+use crate::certs::Credentials;
+use crate::node::standby::Standby;
 use crate::node::{Handle, Server, Shard};
 
 pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
@@ -26,14 +27,22 @@ pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
     page(snapshot)
 }
 
-pub fn of_standby(report: Report) -> impl IntoResponse {
+pub fn of_standby(standby: &Standby) -> impl IntoResponse + use<> {
+    let report = standby.report();
     let is_failing = !report.errors.is_empty() || report.is_held;
     #[rustfmt::skip]
-    let plain = vec![
+    let mut plain = vec![
         (Gauge, "standby_lag_seconds", "Age of the latest instant on this node's disk", report.fetched.time.age().as_secs()),
         (Gauge, "standby_failing", "1 while the node cannot follow the archive", is_failing.into()),
     ];
+    plain.extend(standby.credentials.as_ref().map(certificate_expiry));
     page(Plain(plain))
+}
+
+fn certificate_expiry(credentials: &Credentials) -> (MetricType, &'static str, &'static str, u64) {
+    let end = credentials.current().ends_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let help = "When the node's certificate expires, in Unix time";
+    (Gauge, "certificate_expiry_timestamp_seconds", help, end.as_secs())
 }
 
 fn page(snapshot: impl Collector) -> impl IntoResponse {
@@ -145,11 +154,7 @@ impl Snapshot {
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
             (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", server.disk_space.is_short().into()),
         ];
-        plain.extend(server.credentials.as_ref().map(|credentials| {
-            let end = credentials.current().ends_at.duration_since(UNIX_EPOCH).unwrap_or_default();
-            let help = "When the node's certificate expires, in Unix time";
-            (Gauge, "certificate_expiry_timestamp_seconds", help, end.as_secs())
-        }));
+        plain.extend(server.credentials.as_ref().map(certificate_expiry));
         if let Some(archive) = server.archive.report() {
             let age = archive.contents.as_ref().map_or(0, |it| it.age().as_secs());
             let gaps = archive.contents.map_or(0, |it| it.gaps + it.flaws.len());

@@ -9,7 +9,8 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use shardline_replication::NodeId;
+use shardline_archive::Point;
+use shardline_replication::{ClusterId, NodeId};
 
 use super::admin::{BRIEF_STATUS, ORDER, Order, STATUS, abridge};
 use super::archive::{PLAN_BYTES, RESTORE, answer, blocking, obey_restore};
@@ -23,8 +24,14 @@ const NOT_PROMOTED: &str = "the node belongs to a standby, which has not been pr
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StandbyOrder {
-    Hold { without: BTreeSet<NodeId> },
+    Hold {
+        without: BTreeSet<NodeId>,
+    },
     Promote(Promotion),
+    /// A new copy, by the same plan.
+    Load(ClusterId, Point),
+    /// To that copy. The node restarts without an answer.
+    Switch(ClusterId),
 }
 
 type Node = State<Arc<Standby>>;
@@ -35,6 +42,8 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
         let obey = move || match order {
             StandbyOrder::Hold { without } => node.hold(&without),
             StandbyOrder::Promote(promotion) => node.promote(&promotion),
+            StandbyOrder::Load(cluster, point) => node.load(cluster, point),
+            StandbyOrder::Switch(cluster) => node.switch(cluster, || ()).map(drop),
         };
         answer(blocking(obey).await)
     };
@@ -53,7 +62,7 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
         .route(STATUS, get(async |State(node): Node| Json(node.status())))
         .route(BRIEF_STATUS, get(async |State(node): Node| Json(abridge(node.status()))))
         .route(ORDER, post(async |Json(order)| answer(stop(order))))
-        .route("/metrics", get(async |State(node): Node| metrics::of_standby(node.report())));
+        .route("/metrics", get(async |State(node): Node| metrics::of_standby(&node)));
     let open = Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get((StatusCode::SERVICE_UNAVAILABLE, NOT_PROMOTED)));

@@ -16,11 +16,11 @@ use crate::harness::{Cluster, Payments, Record, ask, eventually, fail, shardline
 /// The hybrid clock may be this far ahead of the time of day.
 const LEAD: Duration = Duration::from_millis(100);
 
-fn follow(source: &Cluster, target: &Cluster) -> Command {
+pub fn follow(source: &Cluster, target: &Cluster) -> Command {
     tool("standby", target, "--from", &place(source))
 }
 
-fn reload(source: &Cluster, target: &Cluster) -> Command {
+pub fn reload(source: &Cluster, target: &Cluster) -> Command {
     let (mut command, address) = (shardline(), format!("127.0.0.1:{}", target.http_port(0)));
     command
         .args(["standby", "--timeout", "120", "--reload", &address, "--from"])
@@ -46,7 +46,7 @@ fn first_segment(cluster: &Cluster) -> u64 {
     first
 }
 
-fn with_cards(nodes: u16) -> (Cluster, Cluster) {
+pub fn with_cards(nodes: u16) -> (Cluster, Cluster) {
     let (source, standby) = (start(1), start(nodes));
     run(&source, CARDS);
     succeed(&mut archive(&source));

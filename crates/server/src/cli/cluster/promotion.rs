@@ -6,22 +6,27 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shardline_archive::Point;
-use shardline_replication::{ClusterId, NodeId};
+use shardline_replication::{ClusterId, MemberState, NodeId};
 
 use super::progress::Deadline;
 use super::restoring::{await_start, survey_without};
 use super::standby::Roles;
 use super::survey::Survey;
 use super::target::Target;
+use crate::http::admin::Order;
 use crate::http::client::for_all;
 use crate::http::standby::{STANDBY, StandbyOrder};
 use crate::node::standby::{Promotion, Report};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Nodes that keep up are no further apart.
+const LAG: Duration = Duration::from_secs(2);
 
 pub fn promote(target: &Target, without: &[String]) -> Result<()> {
-    let (survey, absent) = survey_without(target, without)?;
+    let members = target.survey().require_answer()?.members.into_keys();
+    let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
+    let (mut survey, absent) = survey_without(target, without)?;
     let roles = Roles::ask(&target.api, &survey);
     // An earlier decision may come to light meanwhile, since a node is silent as it starts its shards.
     let overtaken = |error| {
@@ -29,20 +34,39 @@ pub fn promote(target: &Target, without: &[String]) -> Result<()> {
         let (survey, _) = survey_without(target, without)?;
         Roles::ask(&target.api, &survey).promotion().cloned().ok_or(error)
     };
-    let Promotion { cluster, point, .. } = match roles.promotion() {
+    let Promotion { cluster, point, without: left_out, .. } = match roles.promotion() {
         Some(promotion) => promotion.clone(),
-        None => decide(target, &survey, &roles, absent).or_else(overtaken)?,
+        None => decide(target, &survey, &roles, absent.clone()).or_else(overtaken)?,
     };
+    for (node, name) in names {
+        if left_out.contains(&node) {
+            survey.leave_out(&name);
+        } else if absent.contains(&node) {
+            forget(target, &survey, &name)?;
+        }
+    }
     await_start(target, &survey, cluster)?;
     println!("Promoted. The cluster has the commits up to {}, and no archive yet.", point.time);
     Ok(())
+}
+
+/// For a node that was part of the decision, and has died since.
+fn forget(target: &Target, survey: &Survey, name: &str) -> Result<()> {
+    if target.survey().answer_of(name).is_some() {
+        return Ok(());
+    }
+    let order = Order::SetState { node: name.into(), state: MemberState::Lost };
+    target.deadline.wait("leaving a node out", || {
+        let told = for_all(&survey.addresses(), |address| target.api.order(address, &order));
+        Ok(told.into_iter().filter_map(|it| Some(format!("{:#}", it.err()?))).collect())
+    })
 }
 
 fn decide(
     target: &Target,
     survey: &Survey,
     roles: &Roles,
-    without: BTreeSet<NodeId>,
+    mut without: BTreeSet<NodeId>,
 ) -> Result<Promotion> {
     let tell_all = |order: StandbyOrder| {
         let tell = |address: &String| {
@@ -59,7 +83,25 @@ fn decide(
         .into_iter()
         .collect::<Result<()>>()?;
 
-    let point = common_point(target, survey)?;
+    let mut point = common_point(target, survey)?;
+    // Commits count for more than a node's replicas, which can be rebuilt.
+    let roles = Roles::ask(&target.api, survey);
+    require_all(&roles, survey)?;
+    let mut by_progress = Vec::from_iter(roles.reports());
+    by_progress.sort_by_key(|(_, report)| report.fetched.clock);
+    for (rank, (_, Report { fetched, .. })) in by_progress.iter().enumerate().rev() {
+        let behind = Vec::from_iter(by_progress[..rank].iter().map(|it| it.0.as_str()));
+        let more =
+            BTreeSet::from_iter(behind.iter().map(|it| NodeId::named(it)).chain(without.clone()));
+        if by_progress[..rank].last().is_some_and(|it| it.1.fetched.time.plus(LAG) < fetched.time)
+            && tell_all(StandbyOrder::Hold { without: more.clone() }).iter().all(Result::is_ok)
+        {
+            println!("Left out for being behind, to join again empty: {}.", behind.join(", "));
+            let partitions = fetched.partitions.max(point.partitions);
+            (point, without) = (Point { partitions, ..*fetched }, more);
+            break;
+        }
+    }
     let promotion =
         Promotion { standby, cluster: ClusterId(getrandom::u64()?.max(1)), point, without };
     let answers = tell_all(StandbyOrder::Promote(promotion.clone()));
@@ -76,7 +118,7 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
     }
     ensure!(
         roles.reports().all(|(_, report)| report.standby == standby),
-        "a reload was cut short; finish it with `shardline restore --finish`"
+        "its nodes are starting on a new copy; repeat this once they all have"
     );
     Ok(standby)
 }

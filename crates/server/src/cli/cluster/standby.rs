@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use shardline_archive::Point;
 use shardline_backup::Instant;
 
 use super::archiving::source;
@@ -38,7 +39,7 @@ pub struct Standby {
 
 pub fn standby(args: Standby) -> Result<()> {
     let Standby { target: sql, from, key_file, reload, without, common } = args;
-    let instant = Instant::find(source(&from, key_file.as_deref())?, None)?;
+    let source = source(&from, key_file.as_deref())?;
     let (purpose, addresses) = match reload.is_empty() {
         true => (Purpose::Standby, shardline_backup::http_addresses(&sql)?),
         false => (Purpose::Reload, reload),
@@ -54,6 +55,15 @@ pub fn standby(args: Standby) -> Result<()> {
     let mut target = Target::at(addresses, &common)?;
     check(&target)?;
     let (survey, _) = survey_without(&target, &without)?;
+    let (roles, instant) = (Roles::ask(&target.api, &survey), Instant::find(source, None)?);
+    for (name, Report { fetched, .. }) in roles.reports() {
+        let Point { archive, clock, time, .. } = instant.point;
+        ensure!(
+            if archive == fetched.archive { clock >= fetched.clock } else { time >= fetched.time },
+            "{name} has the commits up to {}, and that archive only up to {time}, so nothing was changed",
+            fetched.time
+        );
+    }
     let plan = plan(&survey, instant, purpose)?;
     replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let survey = Survey::take(&target.api, &survey.addresses());

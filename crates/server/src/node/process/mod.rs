@@ -81,6 +81,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         let mut config = config.clone();
         if is_new.get() {
             (config.is_copy, config.is_put_back) = (false, false);
+            config.seeds.clear();
         }
         ShardSeed::all(config, replay, cores, clock.time(Instant::now()))
     };

@@ -18,6 +18,8 @@ use shardline_archive::{
     Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD, block_on,
 };
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
+use shardline_store::{Rows, clock_header};
+use shardline_transaction::Node;
 use shardline_wal::{Log, Route};
 
 use super::directory::{NEXT_LOG, rename_durably};
@@ -88,6 +90,10 @@ struct Job {
 
 impl Restorer {
     pub fn new(site: Site) -> Restorer {
+        // `start_again` leaves the process with the name of the link that it ran.
+        if fs::read("/proc/self/comm").is_ok_and(|name| name == b"exe\n") {
+            _ = fs::write("/proc/self/comm", "shardline");
+        }
         // A crash may have left it.
         _ = fs::remove_dir_all(site.directory.join(DRAFT));
         Restorer { site, job: Mutex::new(None) }
@@ -149,6 +155,11 @@ impl Restorer {
         rename_durably(&self.site.ready_log(cluster), &next)
             .context("it has not loaded that restore")
     }
+
+    /// After that: has the next start delete the present log. If this fails, it is only kept.
+    pub fn give_up_own_log(&self) {
+        _ = rename_durably(&self.site.directory.join("log"), &self.site.directory.join(DRAFT));
+    }
 }
 
 impl Site {
@@ -173,7 +184,11 @@ impl Site {
         })?;
         let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
         let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
-        let write = |partition, rows| {
+        let write = |partition, mut rows: Rows| {
+            if plan.purpose == Purpose::Restore {
+                let change = Node::first_change_after_restore();
+                rows.apply(&[&clock_header(plan.point.clock_by_now()), change.as_bytes()].concat());
+            }
             let mut writes = Genesis::replica(partition, rows).peekable();
             while writes.peek().is_some() {
                 let group = Vec::from_iter(writes.by_ref().take(WRITES_AN_FSYNC));
@@ -201,9 +216,10 @@ impl Site {
 
 /// Runs the program again in this process, so that it needs no supervisor. To the log it is a crash.
 pub fn start_again() -> ! {
-    let arguments = std::env::args_os().skip(1);
-    let run = |program| std::process::Command::new(program).args(arguments).exec();
-    let (Ok(error) | Err(error)) = std::env::current_exe().map(run);
+    let mut arguments = std::env::args_os();
+    // The file at its path may have been replaced or deleted.
+    let mut command = std::process::Command::new("/proc/self/exe");
+    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
     tracing::error!(%error, "the node could not restart itself; start it to finish the restore");
     std::process::exit(1)
 }

@@ -7,6 +7,7 @@
 //! The first member that answers is the *leader*. Only it asks every node and reads every manifest, and
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
+mod gaps;
 mod store;
 mod tasks;
 
@@ -18,7 +19,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -62,6 +63,8 @@ pub struct Report {
     /// How often this process has read the archive to its end.
     pub readings: u64,
     pub errors: BTreeMap<Task, String>,
+    /// A later instant, which it can reach only from new bases.
+    pub beyond_gap: Option<Point>,
 }
 
 /// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
@@ -85,7 +88,7 @@ pub struct Standby {
     config: Config,
     plan: Plan,
     genesis: Genesis,
-    credentials: Option<Credentials>,
+    pub credentials: Option<Credentials>,
     pub restorer: Arc<Restorer>,
     /// None once it has been promoted, or its log has failed.
     store: Mutex<Option<Store>>,
@@ -95,6 +98,7 @@ pub struct Standby {
     leader: Mutex<Option<String>>,
     /// This node's last reading of the archive, for as long as it goes on reading.
     outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
+    crossing_error: Mutex<Option<String>>,
     was_asked_to_hold: AtomicBool,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
@@ -124,6 +128,7 @@ pub fn await_promotion(
         leads: false,
         readings: 0,
         errors: BTreeMap::new(),
+        beyond_gap: None,
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
     let standby = Arc::new(Standby {
@@ -136,6 +141,7 @@ pub fn await_promotion(
         report: Mutex::new(report),
         leader: Mutex::default(),
         outlook: Mutex::default(),
+        crossing_error: Mutex::default(),
         was_asked_to_hold: AtomicBool::new(false),
         promotion: OnceLock::new(),
         outcome,
@@ -143,7 +149,13 @@ pub fn await_promotion(
     let routes = http::standby::routes(standby.clone());
     let port = http::Port::open(ports::listen(address)?, routes, credentials.clone())?;
     tasks::start(&standby)?;
-    let promoted = ended.recv()??;
+    let promoted = loop {
+        credentials.iter().for_each(Credentials::warn_if_running_out);
+        match ended.recv_timeout(Duration::from_hours(1)) {
+            Err(RecvTimeoutError::Timeout) => {}
+            outcome => break outcome??,
+        }
+    };
     port.close();
     is_new.set(standby.was_asked_to_hold.load(Relaxed));
     let restorer = restorer.clone();
@@ -153,21 +165,41 @@ pub fn await_promotion(
 
 impl Standby {
     pub fn report(&self) -> Report {
-        self.report.lock().clone()
+        let mut report = self.report.lock().clone();
+        if let Some(error) = self.crossing_error.lock().clone() {
+            report.errors.entry(Task::Apply).or_insert(error);
+        }
+        report
     }
 
     pub fn role(&self) -> Role {
         self.promotion.get().cloned().map_or_else(|| Role::Standby(self.report()), Role::Promoted)
     }
 
+    /// If not, it may be a copy, and the other members' addresses those of its original.
+    fn is_in_place(&self) -> bool {
+        let own = &self.config.profile;
+        let mut profiles = self.plan.members.iter().map(|it| &it.profile);
+        profiles.any(|it| it.name == own.name && it.http_address == own.http_address)
+    }
+
     /// Enough for the operator's commands to find the other nodes.
     pub fn status(&self) -> Status {
+        let mut members = self.plan.members.clone();
+        if !self.is_in_place() {
+            for member in &mut members {
+                (member.version, member.profile.http_address) = (0, String::new());
+                if member.profile.name == self.config.profile.name {
+                    (member.version, member.profile) = (2, self.config.profile.clone());
+                }
+            }
+        }
         Status {
             profile: self.config.profile.clone(),
             cluster: Some(self.plan.cluster),
             version: ClusterVersion::RELEASE_0_4,
             partition_count: self.report.lock().applied.partitions,
-            members: self.plan.members.clone(),
+            members,
             directory_digest: Some(self.plan.cluster.0),
             copies: Vec::new(),
             moves_wanted: None,

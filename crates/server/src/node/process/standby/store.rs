@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
 use shardline_replication::{Draft, NodeId, PartitionId, Replay};
+use shardline_transaction::Node;
 use shardline_wal::Log;
 
 use super::Promotion;
@@ -157,7 +158,7 @@ impl Store {
         let Promotion { cluster, point, without, .. } = promotion;
         self.move_rows_to(*point)?;
         let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
-        self.draft.finish(&genesis, node, point.clock);
+        self.draft.finish(&genesis, node, point.clock_by_now(), Node::first_change_after_restore());
         self.log.append_sealed(&self.draft.take_writes())?;
         Ok((self.draft.into_replay(), self.log))
     }

@@ -8,18 +8,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use shardline_archive::{Archive, Cache, Outlook, Point, Position, Step, block_on};
+use shardline_archive::{Archive, Cache, Lost, Outlook, Point, Position, Step, block_on};
 use shardline_replication::Profile;
 use tracing::{info, warn};
 
+use super::gaps::Crossing;
 use super::{Promotion, Report, Role, Standby};
 use crate::http::client::{Api, for_all};
 use crate::http::standby::{STANDBY, STEP};
 use crate::node::process::directory::NEXT_LOG;
 use crate::node::restoring::start_again;
 
-const PERIOD: Duration = Duration::from_millis(500);
-const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PERIOD: Duration = Duration::from_millis(500);
+pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A silent node is waited for so long, so that a restart leaves it fit to be promoted.
 const GRACE: Duration = Duration::from_mins(1);
 
@@ -51,6 +52,16 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
         let mut peers = Vec::from_iter(others.map(|profile| Peer { profile, fetched, heard_at }));
         applier.repeat(Task::Apply, || applier.keep_step(&mut peers));
     })?;
+    if standby.is_first_member() && standby.is_in_place() {
+        let standby = standby.clone();
+        thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(move || {
+            let mut crossing = Crossing::new();
+            while standby.store.lock().is_some() {
+                let error = standby.watch_for_gaps(&mut crossing).err();
+                *standby.crossing_error.lock() = error.map(|it| format!("{it:#}"));
+            }
+        })?;
+    }
     Ok(())
 }
 
@@ -97,18 +108,35 @@ impl Standby {
                 ensure!(has_room, "it is too far ahead of the other nodes");
                 store.state.fetched.clone()
             };
-            let mut is_latest = true;
-            if let Some(step) = self.next_step(&archive, &mut cache, &position).await? {
-                let advance = position.advance(&archive, step).await?;
-                is_latest = advance.is_latest;
-                self.change(|store| store.add(advance))?;
-            }
+            let fetched = self.fetch_step(&archive, &mut cache, &position).await;
+            let beyond_gap = match &fetched {
+                Err(error) if error.is::<Lost>() => {
+                    let is_own = |it| self.genesis.has_copy_on(it, site.node);
+                    Outlook::read(&archive, &mut cache).await?.beyond_gap(&position, is_own)
+                }
+                _ => None,
+            };
+            self.report.lock().beyond_gap = beyond_gap;
+            let is_latest = fetched?;
             self.note(Task::Fetch, Ok(()));
             if is_latest {
                 self.report.lock().readings += 1;
                 tokio::time::sleep(PERIOD).await;
             }
         }
+    }
+
+    /// Returns whether the archive had no later instant.
+    async fn fetch_step(
+        &self,
+        archive: &Archive,
+        cache: &mut Cache,
+        from: &Position,
+    ) -> Result<bool> {
+        let Some(step) = self.next_step(archive, cache, from).await? else { return Ok(true) };
+        let advance = from.advance(archive, cache, step, self.room_for_unapplied() / 2).await?;
+        let is_latest = advance.is_latest;
+        self.change(|store| store.add(advance)).map(|()| is_latest)
     }
 
     async fn next_step(
@@ -163,7 +191,7 @@ impl Standby {
         Ok(present.iter().map(|it| it.fetched).min_by_key(|it| it.clock))
     }
 
-    fn api(&self) -> Api {
+    pub(super) fn api(&self) -> Api {
         let credentials = self.credentials.as_ref().map(|it| it.current());
         Api::with_credentials(credentials.as_ref().map(|it| &it.operator), PEER_TIMEOUT)
     }
@@ -171,10 +199,15 @@ impl Standby {
     /// The role of a peer that has been promoted, or else the leader's. None if this node leads.
     fn find_leader(&self, peers: &mut [Peer]) -> Option<Role> {
         let (api, known) = (self.api(), self.leader.lock().clone());
+        let other_standbys = parking_lot::Mutex::new(Vec::new());
         let ask = |address: &str| {
             api.get::<Option<Role>>(address, STANDBY).ok()?.filter(|role| match role {
-                Role::Standby(it) => it.standby == self.plan.cluster,
-                Role::Promoted(it) => it.standby == self.plan.cluster,
+                Role::Standby(it) if it.standby == self.plan.cluster => true,
+                Role::Standby(it) => {
+                    other_standbys.lock().push(it.standby);
+                    false
+                }
+                Role::Promoted(it) => it.standby == self.plan.cluster && self.is_in_place(),
             })
         };
         match known.and_then(|address| ask(&address)) {
@@ -194,6 +227,9 @@ impl Standby {
                 None => {}
             }
         }
+        if let Err(error) = self.follow_into(&other_standbys.lock()) {
+            warn!("could not start on the copy that a peer has started on: {error:#}");
+        }
         let (address, report) = leader.unzip();
         self.report.lock().leads = address.is_none();
         *self.leader.lock() = address;
@@ -202,7 +238,10 @@ impl Standby {
 
     fn follow(&self, promotion: &Promotion) -> Result<()> {
         let site = &self.restorer.site;
-        if !promotion.without.contains(&site.node) {
+        // A disk that lacks the instant is from before the promotion, and has been put back.
+        let Report { applied, fetched, .. } = self.report();
+        let has_instant = (applied.clock..=fetched.clock).contains(&promotion.point.clock);
+        if has_instant && !promotion.without.contains(&site.node) {
             return self.promote(promotion);
         }
         warn!("the standby was promoted without this node; setting its log aside, to join empty");

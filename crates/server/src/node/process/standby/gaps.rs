@@ -1,0 +1,166 @@
+//! A standby crosses a gap in the archive by loading a new copy beside its own, from the next bases.
+//!
+//! No node can do that alone, since both replicas of a partition must number their records alike. So the
+//! first member has them all load, and is the first to switch. Until then the old copy can be promoted,
+//! and a promotion calls the load off. A node that misses the order to switch follows a peer that has not.
+
+use std::convert::Infallible;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use shardline_archive::Point;
+use shardline_replication::{ClusterId, Member};
+use tracing::info;
+
+use super::tasks::{PEER_TIMEOUT, PERIOD};
+use super::{PROMOTED, Report, Role, Standby};
+use crate::http::archive::{RESTORE, RestoreOrder, RestoreStage};
+use crate::http::client::{Api, for_all};
+use crate::http::standby::{STANDBY, StandbyOrder};
+use crate::node::restoring::{Plan, Purpose, Stage, start_again};
+
+/// A gap may close within so long, and an operator's command goes on with a copy that it has loaded.
+const DELAY: Duration = Duration::from_secs(10);
+const LONGEST_DELAY: Duration = Duration::from_mins(10);
+/// How long a node may be silent as it loads.
+const PATIENCE: Duration = Duration::from_mins(1);
+
+pub struct Crossing {
+    needed_since: Instant,
+    /// It doubles with each load that fails.
+    delay: Duration,
+    failure: Option<String>,
+}
+
+impl Crossing {
+    pub fn new() -> Crossing {
+        Crossing { needed_since: Instant::now(), delay: DELAY, failure: None }
+    }
+}
+
+impl Standby {
+    pub(super) fn is_first_member(&self) -> bool {
+        self.plan.members.iter().all(|it| it.profile.name >= self.config.profile.name)
+    }
+
+    fn ask_all<T: Send>(&self, ask: impl Fn(&Api, &str) -> Result<T> + Sync) -> Vec<Result<T>> {
+        let api = self.api();
+        for_all(&self.plan.members, |Member { profile, .. }| {
+            ask(&api, &profile.http_address).with_context(|| profile.name.clone())
+        })
+    }
+
+    fn reports(&self) -> Vec<Result<Report>> {
+        self.ask_all(|api, address| match api.get(address, STANDBY)? {
+            Some(Role::Standby(report)) if report.standby == self.plan.cluster => Ok(report),
+            _ => bail!("it has none of this standby's rows"),
+        })
+    }
+
+    fn stages(&self) -> Result<Vec<RestoreStage>> {
+        self.ask_all(|api, address| api.get(address, RESTORE)).into_iter().collect()
+    }
+
+    /// On the first member. If it crosses a gap, it does not return.
+    pub(super) fn watch_for_gaps(&self, crossing: &mut Crossing) -> Result<()> {
+        sleep(3 * PERIOD);
+        let reports = self.reports();
+        let beyond =
+            reports.iter().flatten().filter_map(|it| it.beyond_gap).max_by_key(|it| it.clock);
+        let is_held = reports.iter().flatten().any(|it| it.is_held);
+        let Some(point) = beyond.filter(|_| !is_held) else {
+            *crossing = Crossing::new();
+            return Ok(());
+        };
+        let reports = reports.into_iter().collect::<Result<Vec<_>>>().context(
+            "it can cross the gap only with every node, or by `shardline standby --reload`",
+        )?;
+        if self.stages()?.iter().flatten().any(|it| matches!(it.1, Stage::Loading { .. })) {
+            crossing.needed_since = Instant::now();
+        } else if crossing.needed_since.elapsed() > crossing.delay {
+            let points = reports.iter().map(|it| it.fetched).chain([point]);
+            let Err(error) = self.cross(points.max_by_key(|it| it.clock).unwrap_or(point));
+            *crossing = Crossing {
+                needed_since: Instant::now(),
+                delay: LONGEST_DELAY.min(2 * crossing.delay),
+                failure: Some(format!("could not cross the gap: {error:#}")),
+            };
+        }
+        crossing.failure.iter().try_for_each(|failure| bail!("{failure}"))
+    }
+
+    fn cross(&self, point: Point) -> Result<Infallible> {
+        let cluster = ClusterId(getrandom::u64()?.max(1));
+        let tell_others = || {
+            self.ask_all(|api, address| {
+                ensure!(address != self.config.profile.http_address);
+                api.post(address, STANDBY, &StandbyOrder::Switch(cluster), PEER_TIMEOUT)
+            });
+        };
+        let failed =
+            self.load_everywhere(cluster, point).and_then(|()| self.switch(cluster, tell_others));
+        self.ask_all(|api, address| {
+            ensure!(api.get::<RestoreStage>(address, RESTORE)?.is_some_and(|it| it.0 == cluster));
+            api.post(address, RESTORE, &RestoreOrder::Discard, PATIENCE)
+        });
+        failed
+    }
+
+    fn load_everywhere(&self, cluster: ClusterId, point: Point) -> Result<()> {
+        let order = StandbyOrder::Load(cluster, point);
+        let told = self.ask_all(|api, address| api.post(address, STANDBY, &order, PATIENCE));
+        told.into_iter().try_for_each(|it| it.map(drop))?;
+        let mut heard_at = Instant::now();
+        loop {
+            sleep(PERIOD);
+            ensure!(!self.report().is_held, "a promotion has begun");
+            let stages = match self.stages() {
+                Err(_) if heard_at.elapsed() < PATIENCE => continue,
+                stages => stages?,
+            };
+            let mut are_ready = true;
+            for stage in stages {
+                match stage.filter(|it| it.0 == cluster).map(|it| it.1) {
+                    Some(Stage::Ready) => {}
+                    Some(Stage::Loading { .. }) => are_ready = false,
+                    Some(Stage::Failed(why)) => bail!("{why}"),
+                    None => bail!("a node has restarted, or has been given another load"),
+                }
+            }
+            if are_ready {
+                return Ok(());
+            }
+            heard_at = Instant::now();
+        }
+    }
+
+    pub fn load(&self, cluster: ClusterId, point: Point) -> Result<()> {
+        self.restorer.load(Plan { point, cluster, purpose: Purpose::Reload, ..self.plan.clone() })
+    }
+
+    /// Starts again on the new copy. The old one is deleted, or each gap would take more of the disk.
+    pub fn switch(&self, cluster: ClusterId, announce: impl FnOnce()) -> Result<Infallible> {
+        let store = self.store.lock();
+        ensure!(!store.as_ref().context(PROMOTED)?.state.is_held, "a promotion has begun");
+        self.restorer.install(cluster)?;
+        info!(%cluster, "starting again, on the copy from beyond the gap");
+        announce();
+        self.restorer.give_up_own_log();
+        start_again()
+    }
+
+    /// Finishes a switch or a reload that was cut short, if a peer has started on a copy that is ready here.
+    pub(super) fn follow_into(&self, standbys: &[ClusterId]) -> Result<()> {
+        let store = self.store.lock();
+        if let Some((cluster, Stage::Ready)) = self.restorer.stage()?
+            && standbys.contains(&cluster)
+            && store.is_some()
+        {
+            self.restorer.install(cluster)?;
+            info!(%cluster, "starting again, on the copy that a peer has started on");
+            start_again();
+        }
+        Ok(())
+    }
+}

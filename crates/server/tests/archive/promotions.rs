@@ -1,0 +1,155 @@
+//! A standby is there on the day that it is needed, with all the commits that it could have.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use super::standby::{catch_up, follow, reload, with_cards};
+use super::{CARDS, COUNT, archive, files, place, run, start, stop_archiving, tool};
+use crate::harness::{Clock, Cluster, ask, eventually, fail, succeed};
+
+fn copy(from: &std::path::Path, to: &std::path::Path) {
+    succeed(Command::new("cp").arg("-a").args([from, to]));
+}
+
+#[test]
+fn a_standby_crosses_one_gap_after_another_by_itself() {
+    let (source, standby) = with_cards(3);
+    for last in [400, 300] {
+        stop_archiving(&source, 1);
+        run(&source, &format!("DELETE FROM cards WHERE id > {last}"));
+        // Or the records might still be in memory.
+        sleep(Duration::from_secs(2));
+        standby.kill(2);
+        succeed(&mut archive(&source));
+        eventually("the gap shows", || standby.metrics(0).contains("shardline_standby_failing 1"));
+        standby.restart(2);
+        let starts = |node| standby.messages(node).matches("standing by").count();
+        let before = [0, 1, 2].map(starts);
+        eventually("all have switched", || (0..3).all(|it| starts(it) > before[usize::from(it)]));
+    }
+    assert!(files(standby.dir()).iter().all(|it| !it.to_str().unwrap().contains("restore-2")));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(1), COUNT), "300");
+}
+
+#[test]
+fn a_standby_of_two_is_promoted_without_one() {
+    let (_source, standby) = with_cards(2);
+    standby.kill(1);
+    standby.run(&["promote", "--without", "1"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_node_that_is_behind_or_on_an_old_disk_costs_no_commits() {
+    let (source, standby) = with_cards(3);
+    standby.kill(2);
+    let old = standby.dir().join("old");
+    copy(&standby.node_dir(2), &old);
+    sleep(Duration::from_secs(3));
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    catch_up(&standby);
+    source.run(&["stop"]);
+    fs::remove_dir_all(place(&source)).unwrap();
+    standby.restart(2);
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+    let await_all = || {
+        eventually("it has joined", || {
+            let active = "SELECT count(*) FROM shardline_nodes WHERE primaries + backups > 0";
+            ask(&mut standby.connect(0), active) == "3"
+        });
+        standby.wait();
+    };
+    await_all();
+
+    standby.kill(2);
+    fs::remove_dir_all(standby.node_dir(2)).unwrap();
+    fs::rename(old, standby.node_dir(2)).unwrap();
+    standby.restart(2);
+    await_all();
+    assert_eq!(ask(&mut standby.connect(2), COUNT), "400");
+}
+
+#[test]
+fn a_copy_of_a_standby_does_not_lead_a_promotion_to_its_original() {
+    let ((_source, standby), drill) = (with_cards(3), start(1));
+    drill.kill(0);
+    standby.kill(0);
+    fs::remove_dir_all(drill.node_dir(0).join("log")).unwrap();
+    copy(&standby.node_dir(0).join("log"), &drill.node_dir(0).join("log"));
+    standby.restart(0);
+    drill.restart(0);
+    assert!(fail(&mut drill.command(&["promote"])).contains("node-1 does not answer"));
+    catch_up(&standby);
+}
+
+#[test]
+fn a_node_that_catches_up_stays_within_its_memory_limit() {
+    let source = start(1);
+    let standby = Cluster::start_with(1, &["--partitions", "2", "--", "--memory-limit", "384MiB"]);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    succeed(&mut archive(&source));
+    succeed(&mut follow(&source, &standby));
+    standby.kill(0);
+    for round in 10..50 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 2500)"));
+    }
+    standby.restart(0);
+    catch_up(&standby);
+    let pid = fs::read_to_string(standby.node_dir(0).join("pid")).unwrap();
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+    let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    assert!(peak.parse::<u64>().unwrap() < 384 << 10, "{peak} kB");
+}
+
+#[test]
+fn a_reload_does_not_take_a_standby_back() {
+    let (source, standby) = with_cards(1);
+    let mirror = source.dir().join("mirror");
+    source.run(&["stop"]);
+    copy(&place(&source), &mirror);
+    succeed(&mut source.start_command());
+    catch_up(&standby);
+    source.run(&["stop"]);
+    super::faults::put_back(&mirror, &source);
+    assert!(fail(&mut reload(&source, &standby)).contains("and that archive only up to"));
+}
+
+#[test]
+fn a_new_cluster_gives_out_no_position_that_its_original_has() {
+    let (source, standby, restored) = (start(1), start(1), start(1));
+    let clock = Clock::of(&source, 0, 3600);
+    run(&source, CARDS);
+    run(&source, "CREATE PUBLICATION everything FOR ALL TABLES");
+    run(&source, "SELECT pg_create_logical_replication_slot('reader', 'pgoutput')");
+    clock.set(0);
+    succeed(&mut archive(&source));
+    succeed(&mut follow(&source, &standby));
+    stop_archiving(&source, 1);
+    let client = &mut source.connect(0);
+    (0..5000).for_each(|_| client.batch_execute("INSERT INTO cards DEFAULT VALUES").unwrap());
+    let lost = ask(client, "SELECT pg_current_wal_lsn()");
+    source.run(&["stop"]);
+
+    standby.run(&["promote"]);
+    let is_beyond = format!("SELECT pg_current_wal_lsn() > '{lost}'");
+    assert_eq!(ask(&mut standby.connect(0), &is_beyond), "t");
+    succeed(&mut tool("restore", &restored, "--from", &place(&source)));
+    assert_eq!(ask(&mut restored.connect(0), &is_beyond), "t");
+}
+
+#[test]
+fn nodes_whose_program_has_been_deleted_start_again_after_a_restore() {
+    let source = start(1);
+    run(&source, CARDS);
+    succeed(&mut archive(&source));
+    let program = source.dir().join("shardline");
+    copy(env!("CARGO_BIN_EXE_shardline").as_ref(), &program);
+    let target = Cluster::start_by(&program, 1, &["--partitions", "2"]);
+    fs::remove_file(program).unwrap();
+    succeed(&mut tool("restore", &target, "--from", &place(&source)));
+    assert_eq!(ask(&mut target.connect(0), COUNT), "500");
+}

@@ -1,0 +1,19 @@
+# A standby stops at a gap
+
+## How it showed
+
+A tester of the archive, archive-1: after a gap the standby stayed where it was, and a promotion lacked every later commit.
+
+## Cause
+
+Only an operator could reload it.
+
+## Fix
+
+A node that meets a gap, or a damaged piece that bases have replaced, reports the latest instant. After 10 s the first member has every node load that beside its own copy. It switches first, and a node that misses the order follows a peer. That also finishes a reload that was cut short.
+
+A node could instead apply the difference to the new bases as one record. But both replicas must number their records alike, and the difference may be as large as the rows.
+
+## Tests and cost
+
+`a_standby_crosses_one_gap_after_another_by_itself`. A crossing takes the disk for a second copy, and a promotion waits while the nodes replay it. It needs every node: one that is gone for good takes `standby --reload --without`.

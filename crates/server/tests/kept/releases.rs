@@ -144,6 +144,10 @@ impl Kept {
             eventually("the row expires", || answer(&self.cluster, "TABLE expired") == "2");
             assert_eq!(answer(&self.cluster, "TABLE tickets"), "1");
         }
+        if self.version >= 4 {
+            let why = "SELECT max(error) FROM shardline_expiry WHERE table_name = 'held'";
+            eventually("the pause is kept", || answer(&self.cluster, why).contains("is paused"));
+        }
     }
 
     /// The slot is older than any payment and has never been read, so it must give each one once.
@@ -170,10 +174,16 @@ impl Kept {
     }
 }
 
-/// Raising the cluster version makes this ask for the files of the release before.
+/// That of the last release. Raising the cluster version makes this ask for the one before.
+fn last_version() -> u16 {
+    let releases = fs::read_to_string(kept("releases")).unwrap();
+    let versions = releases.lines().map(|it| it.split_once(' ').unwrap().0.parse().unwrap());
+    versions.fold(ClusterVersion::LATEST.0 - 1, u16::max)
+}
+
 fn for_each_release(oldest: u16, test: fn(u16)) {
     std::thread::scope(|scope| {
-        for version in oldest..ClusterVersion::LATEST.0 {
+        for version in oldest..=last_version() {
             let thread = std::thread::Builder::new().name(format!("version {version}"));
             thread.spawn_scoped(scope, move || test(version)).unwrap();
         }
@@ -201,10 +211,8 @@ fn each_releases_cluster_opens() {
     });
 }
 
-/// Until version 4 is released, `tests/kept/make.py continuous 4` follows a change of its formats.
 fn check_each_continuous(open: fn(u16) -> Kept) {
-    let first = ClusterVersion::RELEASE_0_4.0;
-    for version in first..ClusterVersion::LATEST.0.max(first + 1) {
+    for version in ClusterVersion::RELEASE_0_4.0..=last_version() {
         let mut kept = open(version);
         kept.check_through_an_upgrade();
         kept.check_slot();

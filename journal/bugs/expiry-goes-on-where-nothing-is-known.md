@@ -12,6 +12,8 @@ Five routes each left 100 of 100 rows in neither database, and listed-14 lost a 
 | listed-2, listed-14 | A dump sets expiry before its rows, keys and publications | Every expiry from `pg_dump` comes back paused | `a_dump_starts_no_expiry` |
 | By reading | A subscription that named other publications, and then the first again, still counted as having their tables | What it gives up is paused until it is copied again | `a_table_that_a_subscription_gives_up_and_takes_again_waits_for_its_copy` |
 
+`no_row_is_ever_in_neither_database` also subscribes, refreshes, drops, dumps and upgrades at random, with a real PostgreSQL.
+
 ## What failed
 The first try marked a reader that is no subscription by listing OID 0 in its `Offered` row. `end_pauses` took that for a dropped table and removed it within two seconds,
 so such readers' tables never expired. 0.4 would do the same. The mark is now a row of its own, under a name that no slot can have.

@@ -3,6 +3,7 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+mod subscribing;
 mod unfinalized;
 
 use std::io::Write;

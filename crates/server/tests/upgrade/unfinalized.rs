@@ -110,6 +110,8 @@ fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
     restart(&cluster, 2, Path::new(PROGRAM));
     cluster.wait();
     let [holder, old] = &mut [1, 0].map(|node| cluster.connect(node));
+    let uneven = "SELECT count(*) FROM shardline_nodes WHERE primaries <> 2";
+    eventually("both releases lead partitions", || ask(old, uneven) == "0");
     holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
     holder.batch_execute("BEGIN; INSERT INTO t SELECT generate_series(1, 24)").unwrap();
     let waiters = Vec::from_iter((1..=24).map(|id| {

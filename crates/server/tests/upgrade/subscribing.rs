@@ -1,0 +1,238 @@
+//! An operator subscribes, refreshes, drops, dumps and upgrades in a random order, while rows are
+//! written that are due at once. Each must stay here until a real PostgreSQL has it.
+//!
+//! `SEEDS=10..20` tries others.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use postgres::{Client, NoTls};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shardline_oracle::Reference;
+
+use crate::harness::{Cluster, ask, eventually, succeed};
+use crate::previous_release;
+
+const STEPS: usize = 24;
+const STEPS_BETWEEN_REPAIRS: usize = 8;
+const COLUMNS: &str = "(id int, part int, due date DEFAULT '2020-01-01')";
+const EXPIRY: &str = "(ttl_expiration_expression = 'due')";
+
+struct History {
+    cluster: Cluster,
+    database: String,
+    ours: Client,
+    /// Its tables have no keys, so that a second copy adds to them.
+    theirs: Client,
+    partitions: usize,
+    written: i32,
+    steps: Vec<String>,
+}
+
+impl History {
+    fn start(postgres: &Reference) -> History {
+        let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
+        let (mut ours, mut theirs) = (cluster.connect(0), postgres.connect().unwrap());
+        let tables = format!(
+            "CREATE TABLE fares {COLUMNS}; CREATE TABLE ledger {COLUMNS} PARTITION BY LIST (part)"
+        );
+        let own = format!(
+            "{tables}; {}; CREATE TABLE canary {COLUMNS}; CREATE PUBLICATION nothing;
+            CREATE PUBLICATION archive FOR TABLE fares, ledger WITH (publish = 'insert')",
+            create_partition(0)
+        );
+        ours.batch_execute(&own).unwrap();
+        let tuning = ["wal_retrieve_retry_interval = 100", "wal_receiver_status_interval = 1"];
+        let tuning = tuning.map(|it| format!("ALTER SYSTEM SET {it}"));
+        let setup = tuning.into_iter().chain(["SELECT pg_reload_conf()".into(), tables]);
+        for sql in setup.chain((0..=STEPS).map(create_partition)) {
+            theirs.batch_execute(&sql).unwrap();
+        }
+        let (database, steps) = ("shardline".into(), Vec::new());
+        History { cluster, database, ours, theirs, partitions: 1, written: 0, steps }
+    }
+
+    fn address(&self) -> String {
+        let port = self.cluster.sql_port(0);
+        format!("host=127.0.0.1 port={port} user=shardline dbname={}", self.database)
+    }
+
+    /// The statement may be refused.
+    fn try_here(&mut self, sql: &str) {
+        self.steps.push(format!("here: {sql} {}", ask(&mut self.ours, sql)));
+    }
+
+    fn try_there(&mut self, sql: &str) {
+        self.steps.push(format!("there: {sql} {}", ask(&mut self.theirs, sql)));
+    }
+
+    /// The previous release would let rows expire regardless, so it is given no expiry.
+    fn upgrade(&mut self) {
+        self.cluster.run(&["stop"]);
+        self.cluster.run(&["start"]);
+        self.ours = self.cluster.connect(0);
+        let expire = format!("ALTER TABLE fares SET {EXPIRY}; ALTER TABLE ledger_0 SET {EXPIRY}");
+        self.ours.batch_execute(&expire).unwrap();
+    }
+
+    fn finalize(&mut self) {
+        self.steps.push(self.cluster.run(&["finalize"]));
+    }
+
+    fn subscribe(&mut self, options: &str) {
+        let source = format!("CONNECTION '{}' PUBLICATION archive", self.address());
+        self.try_there(&format!("CREATE SUBSCRIPTION s {source} WITH ({options})"));
+    }
+
+    fn set_workers(&mut self, count: u8) {
+        self.try_there(&format!("ALTER SYSTEM SET max_sync_workers_per_subscription = {count}"));
+        self.theirs.batch_execute("SELECT pg_reload_conf()").unwrap();
+    }
+
+    fn unsubscribe(&mut self) {
+        self.finalize();
+        let drop = "DROP SUBSCRIPTION IF EXISTS s";
+        eventually("the subscription is dropped", || self.theirs.batch_execute(drop).is_ok());
+    }
+
+    fn act(&mut self, dice: &mut StdRng) {
+        let (is_on, number) = (dice.random::<bool>(), self.partitions);
+        let either = |on, off| if is_on { on } else { off };
+        match dice.random_range(0..15) {
+            0 => self.finalize(),
+            1 => self.try_there("DROP SUBSCRIPTION s"),
+            2 | 3 => {
+                self.try_there("DROP SUBSCRIPTION IF EXISTS s");
+                self.subscribe(&format!("copy_data = {is_on}, enabled = {}", dice.random_bool(0.8)))
+            }
+            4 => self.try_there(&format!("ALTER SUBSCRIPTION s {}", either("ENABLE", "DISABLE"))),
+            5 | 6 => self.try_there(&format!(
+                "ALTER SUBSCRIPTION s REFRESH PUBLICATION WITH (copy_data = {is_on})"
+            )),
+            7 => self.try_there(&format!(
+                "ALTER SUBSCRIPTION s SET PUBLICATION {}",
+                either("archive", "nothing")
+            )),
+            8 => self.set_workers(u8::from(is_on)),
+            9 => self.try_here(&format!(
+                "ALTER PUBLICATION archive {} TABLE fares",
+                either("ADD", "DROP")
+            )),
+            10 => self.try_here(&format!(
+                "ALTER PUBLICATION archive SET (publish_via_partition_root = {is_on})"
+            )),
+            11 => self.move_by_dump(),
+            _ => {
+                let made = format!("{} WITH {EXPIRY}", create_partition(number));
+                let attached = format!(
+                    "CREATE TABLE ledger_{number} {COLUMNS} WITH {EXPIRY};
+                    INSERT INTO ledger_{number} VALUES ({}, {number});
+                    ALTER TABLE ledger ATTACH PARTITION ledger_{number} FOR VALUES IN ({number})",
+                    self.written + 1
+                );
+                self.try_here(if is_on { &attached } else { &made });
+                (self.written, self.partitions) = (self.written + i32::from(is_on), number + 1);
+            }
+        }
+    }
+
+    /// Goes on in a new database. Sweeps run between the dump's rows and its publications.
+    fn move_by_dump(&mut self) {
+        self.unsubscribe();
+        let file = self.cluster.dir().join("dump");
+        succeed(Command::new("pg_dump").args([&self.address(), "-Fc", "--file"]).arg(&file));
+        self.database = format!("copy_{}", self.steps.len());
+        self.try_here(&format!("CREATE DATABASE {}", self.database));
+        self.ours = Client::connect(&self.address(), NoTls).unwrap();
+        for section in ["pre-data", "data", "post-data"] {
+            let flags = ["--exit-on-error", "--section", section, "--dbname", &self.address()];
+            succeed(Command::new("pg_restore").args(flags).arg(&file));
+            self.ours.batch_execute("SELECT shardline_resume_expiry('canary')").unwrap();
+            self.sweep();
+        }
+    }
+
+    fn write(&mut self) {
+        let partitions = (0..self.partitions).map(|part| ("ledger", part));
+        for (table, part) in partitions.chain([("fares", 0)]) {
+            self.written += 1;
+            let insert = format!("INSERT INTO {table} VALUES ({}, {part})", self.written);
+            self.ours.batch_execute(&insert).unwrap();
+        }
+    }
+
+    /// Setting an expiry starts a sweep of every table.
+    fn sweep(&mut self) {
+        let start = format!("INSERT INTO canary VALUES (0); ALTER TABLE canary SET {EXPIRY}");
+        self.ours.batch_execute(&start).unwrap();
+        eventually("a sweep has run", || ask(&mut self.ours, "SELECT count(*) FROM canary") == "0");
+    }
+
+    fn check(&mut self) {
+        let (here, there) = (ids(&mut self.ours), ids(&mut self.theirs));
+        let lost = &BTreeSet::from_iter(1..=self.written) - &(&here | &there);
+        assert!(lost.is_empty(), "{lost:?} are in neither database after {:#?}", self.steps);
+    }
+
+    /// As the manual says. It is the only place where these tables are resumed.
+    fn repair(&mut self) {
+        self.unsubscribe();
+        // PostgreSQL may leave the slot of a copy that it has cut short.
+        let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+            WHERE database = current_database()";
+        eventually("no slot is left", || self.ours.batch_execute(drop).is_ok());
+        self.try_here("ALTER PUBLICATION archive SET TABLE fares, ledger");
+        self.set_workers(2);
+        self.subscribe("copy_data");
+        let copying = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel";
+        eventually("all is copied", || ask(&mut self.theirs, copying) == "t");
+        self.try_here("SELECT shardline_resume_expiry('fares'), shardline_resume_expiry('ledger')");
+        eventually("all has expired", || {
+            self.sweep();
+            ids(&mut self.ours).is_empty()
+        });
+        self.check();
+    }
+}
+
+fn create_partition(number: usize) -> String {
+    format!("CREATE TABLE ledger_{number} PARTITION OF ledger FOR VALUES IN ({number})")
+}
+
+fn ids(client: &mut Client) -> BTreeSet<i32> {
+    let rows = client.query("SELECT id FROM ledger UNION SELECT id FROM fares", &[]).unwrap();
+    rows.iter().map(|row| row.get(0)).collect()
+}
+
+fn run(seed: u64) {
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let (mut history, dice) = (History::start(&postgres), &mut StdRng::seed_from_u64(seed));
+    if dice.random_bool(0.7) {
+        history.subscribe("copy_data");
+    }
+    history.upgrade();
+    for step in 1..=STEPS {
+        history.act(dice);
+        history.write();
+        // One finds the rows, and a later one deletes those that have been acknowledged.
+        (0..3).for_each(|_| history.sweep());
+        history.check();
+        if step % STEPS_BETWEEN_REPAIRS == 0 {
+            history.repair();
+        }
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn no_row_is_ever_in_neither_database() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    std::thread::scope(|scope| {
+        for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+            let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn_scoped(scope, move || run(seed)).unwrap();
+        }
+    });
+}

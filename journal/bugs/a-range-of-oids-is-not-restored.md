@@ -18,7 +18,7 @@ Four cases of `awkward_schemas_come_back_with_the_same_answers`, in `backup`.
 Such a table is read whole, or in pages, and not a partition at a time. Under a hash or a bare number, its rows may come back in other leaves. A default partition that is kept takes rows that the table used to refuse.
 
 ## What is left
-A hash can have no default partition, so a row is refused if its new remainder is missing. To add them all could take two billion partitions.
+A hash can have no default partition, so a row whose new remainder is missing [goes into a plain table](a-hash-of-oids-loses-rows.md). To add them all could take two billion partitions.
 To load a row into its old leaf regardless would hide it from lookups and from its unique keys. To keep the OIDs would need them to be free in the new cluster, which has the restore's own objects.
 
 ## No new ones

@@ -11,11 +11,13 @@
 //! (`instant`), or one table is taken from it (`rescue`).
 
 mod archive;
+mod first_release;
 mod instant;
 mod rehearsal;
 mod rescue;
 mod restore;
 mod save;
+mod strays;
 
 use std::path::PathBuf;
 

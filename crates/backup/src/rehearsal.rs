@@ -24,7 +24,7 @@ use shardline_value::{Context, Value, quote_literal};
 
 use crate::archive::{Archive, Manifest, Table};
 use crate::restore::next_batch;
-use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, flaw, is_attempt};
+use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, first_release, flaw, is_attempt};
 
 const LONGEST_SLEEP: Duration = Duration::from_micros(200);
 
@@ -32,7 +32,7 @@ const LONGEST_SLEEP: Duration = Duration::from_micros(200);
 const PLAIN_TYPES: &str =
     "{bool,int2,int4,int8,numeric,text,varchar,bpchar,bytea,uuid,date,timestamp,timestamptz}";
 
-const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
+pub const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
@@ -152,6 +152,8 @@ impl Stage {
             for sql in &mut manifest.before {
                 if let Some(kept) = self.with_moving_default(&settings, sql) {
                     *sql = kept;
+                } else {
+                    flaws.extend(first_release::doubt_about(sql).map(|it| flaw(database, sql, it)));
                 }
             }
         }

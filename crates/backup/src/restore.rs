@@ -14,6 +14,7 @@ use shardline_client::{Cluster, Failure, RetryingConnection};
 use shardline_planner::catalog::scratch_namespace;
 
 use crate::archive::{Archive, Table};
+use crate::strays::Strays;
 use crate::{FIRST_DATABASE, flaw};
 
 pub const BATCH_BYTES: usize = 512 << 10;
@@ -150,16 +151,21 @@ async fn fill(
         progress.set_message(table.name.clone());
         let statement = table.copy_statement();
         let (file, refusals) = (RefCell::new(archive.rows(index)?), RefCell::new(Vec::new()));
+        let strays = Strays::new(steps, index, table);
         let next = || next_batch(&mut *file.borrow_mut());
         let load = async |loader: &mut RetryingConnection| {
             while let Some(batch) = next()? {
-                load_batch(loader, steps, &statement, &batch, &refusals).await?;
+                let unfit = load_batch(loader, steps, &statement, &batch, &refusals).await?;
+                forgive(strays.add(loader, &unfit).await, |failure| {
+                    refusals.borrow_mut().push(failure.to_string())
+                })?;
                 progress.inc(batch.len() as u64);
             }
             anyhow::Ok(())
         };
         try_join_all(loaders.iter_mut().map(load)).await?;
         flaws.extend(refusals.take().first().map(|failure| flaw(database, &statement, failure)));
+        flaws.extend(strays.keep(server).await?.map(|it| flaw(database, &table.name, it)));
     }
     let patience = (LEAST_PATIENCE + 10 * began.elapsed()).as_millis().min(i32::MAX as u128);
 
@@ -206,27 +212,31 @@ async fn fill(
     }
 }
 
-/// A row that the cluster refuses does not take the rest of its batch with it.
-async fn load_batch(
+/// A row that the cluster refuses does not take the rest of its batch with it. Returns the lines
+/// that fit no partition.
+async fn load_batch<'a>(
     loader: &mut RetryingConnection,
     steps: &Steps,
     statement: &str,
-    batch: &[u8],
+    batch: &'a [u8],
     refusals: &RefCell<Vec<String>>,
-) -> Result<()> {
+) -> Result<Vec<&'a [u8]>> {
     let lines = Vec::from_iter(batch.split_inclusive(|&byte| byte == b'\n'));
-    let mut parts = vec![&lines[..]];
+    let (mut parts, mut unfit) = (vec![&lines[..]], Vec::new());
     while let Some(part) = parts.pop() {
         let rows = Some(part.concat().into());
         forgive(loader.commit_once(&steps.next_marker(), statement, rows).await, |failure| {
-            if part.len() > 1 && refusals.borrow().len() < MOST_REFUSALS {
+            let has_strays = Strays::are_cause_of(failure);
+            if part.len() > 1 && (has_strays || refusals.borrow().len() < MOST_REFUSALS) {
                 parts.extend(part.chunks(part.len().div_ceil(2)));
+            } else if has_strays {
+                unfit.extend(part);
             } else {
                 refusals.borrow_mut().push(failure.to_string());
             }
         })?;
     }
-    Ok(())
+    Ok(unfit)
 }
 
 /// Whole lines. `COPY` text escapes the line breaks inside values.

@@ -516,3 +516,45 @@ fn a_superuser_restores_a_backup_that_has_its_own_role() {
     let (_target, mut command) = restore_as("lesser");
     assert!(fail(&mut command).contains("already exists"));
 }
+
+#[test]
+fn rows_that_fit_no_partition_with_their_new_oids_are_kept_in_a_plain_table() {
+    let (source, target) = (small(), small());
+    // Only a restore may still make such a key.
+    let schema = "SET shardline.restoring = on; CREATE TABLE gone (); DROP TABLE gone;
+        CREATE TABLE p (r regclass, n int) PARTITION BY HASH ((r::int8));
+        CREATE TABLE half PARTITION OF p FOR VALUES WITH (MODULUS 2, REMAINDER 0)";
+    ask(&source, schema);
+    let fill = "DO $$BEGIN FOR n IN 1..30 LOOP EXECUTE format('CREATE TABLE t%s ()', n);
+        BEGIN INSERT INTO p SELECT ('t' || n)::regclass, generate_series(1, 20);
+        EXCEPTION WHEN check_violation THEN END; END LOOP; END$$";
+    ask(&source, fill);
+    let dir = source.dir().join("backup");
+    assert!(fail(&mut backup(&source, &dir)).contains("no partition"));
+    let report = fail(&mut restore(&target, &dir));
+    let (_, strays) = report.split_once("fit no partition, and are in ").expect(&report);
+    let rows = |from: &str| format!("SELECT r::text, n FROM ({from}) rows ORDER BY 1, 2");
+    let both = format!("TABLE p UNION ALL TABLE {}", strays.lines().next().unwrap());
+    assert_eq!(ask(&target, &rows(&both)), ask(&source, &rows("TABLE p")));
+}
+
+#[test]
+fn what_a_backup_from_before_0_1_cannot_bring_back_is_named() {
+    let (target, kept) = (small(), "/../../tests/kept/archives/version-0.tar.xz");
+    let mut tar = std::process::Command::new("tar");
+    let archive = env!("CARGO_MANIFEST_DIR").to_owned() + kept;
+    succeed(tar.args(["-xJf", &archive, "-C"]).arg(target.dir()).arg("backup"));
+    let oddities = [
+        "CREATE TABLE bare ()",
+        "CREATE VIEW clock (at) AS SELECT 'now'::timestamptz",
+        "CREATE OR REPLACE FUNCTION to_json(IN n integer) RETURNS integer LANGUAGE plpgsql AS 'BEGIN END'",
+    ];
+    let (dir, first) = (target.dir().join("backup"), "CREATE TABLE cities");
+    forge(&dir, "manifest.json", first, &[&oddities[..], &[first]].concat().join("\", \""));
+    let report = fail(&mut restore(&target, &dir));
+    assert!(report.contains("3 part(s)"), "{report}");
+    for words in ["without columns", "fixed at the restore", "built-in function"] {
+        assert!(report.contains(words), "{report}");
+    }
+    assert_eq!(ask(&target, "SELECT count(*) FROM wallets, clock"), "200");
+}

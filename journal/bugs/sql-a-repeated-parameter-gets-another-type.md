@@ -20,6 +20,16 @@ They are bound in the order of PostgreSQL: the select list, `WHERE`, `HAVING`, k
 
 A statement that relied on the old order needs a cast, as it does in PostgreSQL.
 
+## The rest of the class
+
+That left the order within expressions, and a tester of clients found that `f($1, $1)` still stored midnight (drivers-2).
+
+`CASE`, `BETWEEN`, `AND`, aggregates, `DISTINCT ON` and a row against a subquery now follow PostgreSQL's order. A window's definition cannot be bound last, since its call is made of it. So the types that it wants are kept back until its query ends, and if another use has won by then, the statement is bound again.
+The check for `42P08` moved into the one place where an untyped parameter is cast. A parameter that is named once may be a lifted literal, which is read anew for each comparison, so its error is raised only when a client prepares the statement.
+A parameter alone in a side of a `UNION` takes the other side's type (connections-7).
+
+The test now puts `$1` in every pair of places of the forms in `parameter_places.sql`. Before the fix, 87 of its statements differed.
+
 ## What is left
 
-The order still differs in windows, `DISTINCT ON` beside `GROUP BY`, ordered aggregates, a row against a subquery, the bounds of `BETWEEN`, and `CASE`. See `tests/known-issues/cases/repeated-parameters.sql`.
+In `$1 BETWEEN n AND $2` the second parameter is text, and the statement fails without a cast.

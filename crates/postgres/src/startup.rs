@@ -130,7 +130,16 @@ impl Startup<'_> {
         let is_asked = |name| parameters.iter().any(|it| it.0.eq_ignore_ascii_case(name));
         let stored = shared.iter().chain(&entry.settings).filter(|it| !is_asked(&it.0));
         let stale = Vec::from_iter(stored.filter_map(|(name, value)| set(name, value, true).err()));
-        parameters.iter().try_for_each(|(name, value)| set(name, value, false))?;
+        // A partial `DateStyle` builds on the client's earlier ones, though on no stored one.
+        let mut asked = Settings::default();
+        for (name, value) in &parameters {
+            if name.eq_ignore_ascii_case("datestyle") {
+                asked.apply(&Assignment::new(name, Some(value))?);
+                set(name, asked.get("datestyle"), false)?;
+            } else {
+                set(name, value, false)?;
+            }
+        }
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
         let seat = seat.ok_or_else(too_many_clients)?;
@@ -175,7 +184,8 @@ impl Startup<'_> {
                 break;
             }
             match (name, fields.string()?) {
-                ("options", options) => parameters.extend(parse_options(options)?),
+                // As in PostgreSQL, these are applied first, wherever they stand.
+                ("options", options) => drop(parameters.splice(..0, parse_options(options)?)),
                 _ if name.starts_with("_pq_.") => extensions.push(name),
                 (_, value) => parameters.push((name.to_owned(), value.to_owned())),
             }

@@ -74,3 +74,21 @@ fn copy_to_is_held_to_its_own_encoding_and_not_the_clients() {
     let copied = psql(&cluster, "LATIN1", b"COPY signs TO STDOUT (ENCODING 'UTF8')");
     assert_eq!(copied, ("€\n".into(), String::new()));
 }
+
+#[test]
+fn a_logins_own_parameters_build_on_its_options() {
+    let cluster = Cluster::start(1);
+    let mut psql = Command::new("psql");
+    psql.args(["-XAt", "-cSHOW DateStyle", "-cSHOW application_name"])
+        .arg(format!("postgresql://shardline@{}", cluster.sql_address(0)))
+        .env("PGOPTIONS", "-c DateStyle=ISO,DMY -c application_name=weaker")
+        .env("PGAPPNAME", "gate")
+        .env("PGDATESTYLE", "ISO");
+    assert_eq!(crate::harness::succeed(&mut psql).trim(), "ISO, DMY\ngate");
+
+    // This driver names its encoding before the options.
+    let login = format!("host=127.0.0.1 port={} user=shardline", cluster.sql_port(0));
+    let mut config: postgres::Config = login.parse().unwrap();
+    let mut client = config.options("-c client_encoding=LATIN1").connect(postgres::NoTls).unwrap();
+    assert_eq!(ask(&mut client, "SHOW client_encoding"), "UTF8");
+}

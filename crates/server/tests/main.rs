@@ -30,6 +30,7 @@ mod kept;
 mod kestrel;
 mod limits;
 mod lock_waits;
+mod locking_clauses;
 mod membership;
 mod metrics;
 mod outcomes;

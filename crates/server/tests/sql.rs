@@ -36,17 +36,36 @@ fn a_repeated_parameter_gets_postgresqls_type() {
     let mut servers = [cluster.connect(0), postgres.connect().unwrap()];
     for server in &mut servers {
         let table =
-            "CREATE TABLE t (id int PRIMARY KEY, day date, at timestamptz, n numeric, a numeric[])";
+            "CREATE TABLE t (id int PRIMARY KEY, day date, at timestamptz, n numeric, a numeric[]);
+             CREATE TABLE names (short name, padded char(5), long text);
+             CREATE FUNCTION tap(date, timestamptz) RETURNS int LANGUAGE sql AS 'SELECT 1'";
         server.batch_execute(table).unwrap();
     }
-    let differences = include_str!("repeated_parameters.sql").lines().filter_map(|statement| {
+    let written = include_str!("repeated_parameters.sql").lines().map(String::from);
+    let generated = include_str!("parameter_places.sql").lines().flat_map(with_a_parameter_twice);
+    let differences = written.chain(generated).filter_map(|statement| {
         let [ours, theirs] = servers.each_mut().map(|server| {
-            let prepared = server.prepare(statement);
+            let prepared = server.prepare(&statement);
             prepared.map(|it| it.params().to_vec()).map_err(|it| it.code().cloned())
         });
         (ours != theirs).then(|| format!("{statement}\n  {ours:?}, and not {theirs:?}"))
     });
     assert_none(differences.collect());
+}
+
+/// Puts `$1` in each pair of the places that `?` marks, with casts and without. The others get a 1.
+fn with_a_parameter_twice(form: &str) -> Vec<String> {
+    let places = form.matches('?').count();
+    let pairs = (0..places).flat_map(|second| (0..second).map(move |first| [first, second]));
+    let statements = pairs.flat_map(|pair| {
+        [["$1::int2", "$1::int4"], ["$1", "$1"]].map(|uses| {
+            (0..places).fold(form.to_string(), |text, place| {
+                let which = pair.iter().position(|&it| it == place);
+                text.replacen('?', which.map_or("1", |it| uses[it]), 1)
+            })
+        })
+    });
+    statements.collect()
 }
 
 #[test]
@@ -742,6 +761,35 @@ fn a_row_is_written_in_the_time_zone_of_its_own_statement() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(shown), ["2030-01-01 00:00:00+00", "2030-01-01 09:00:00+09"]);
+}
+
+#[test]
+fn a_copy_of_several_pieces_has_one_snapshot_and_one_time() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, pad text, n int, at timestamptz DEFAULT statement_timestamp());
+        CREATE FUNCTION seen() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM t WHERE id = 0';
+        CREATE FUNCTION look() RETURNS trigger STABLE LANGUAGE plpgsql
+            AS 'BEGIN NEW.n := seen(); RETURN NEW; END'";
+    client.batch_execute(schema).unwrap();
+    let load = |client: &mut postgres::Client| {
+        let mut copy = client.copy_in("COPY t (id, pad) FROM STDIN").unwrap();
+        (0..400).for_each(|id| _ = writeln!(copy, "{id}\t{}", "x".repeat(10_000)));
+        copy.finish().map_err(|it| it.code().unwrap().code().to_string())
+    };
+    for reader in [
+        "ALTER TABLE t ALTER n SET DEFAULT seen()",
+        "ALTER TABLE t ALTER n DROP DEFAULT; CREATE TRIGGER look BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION look()",
+        "DROP TRIGGER look ON t; ALTER TABLE t ALTER n SET DEFAULT 0, ADD CHECK (seen() = 0)",
+    ] {
+        client.batch_execute(reader).unwrap();
+        assert_eq!(load(client), Ok(400), "{reader}");
+        let stored = "SELECT max(n), count(DISTINCT at) FROM t; DELETE FROM t";
+        assert_eq!(crate::sessions::ask(client, stored), "0|1", "{reader}");
+    }
+    client.batch_execute("SELECT create_reference_table('t')").unwrap();
+    assert_eq!(load(client), Err("0A000".into()));
 }
 
 #[test]

@@ -178,7 +178,8 @@ impl SqlEngine {
                 None => Ok(*ty),
             });
             let declared = resolved.collect::<Result<Vec<_>>>()?;
-            Ok((database.plan_with_inference(query.text(), &declared)?, declared, database.number))
+            let planned = database.plan_with_inference(query.text(), &declared)?;
+            Ok((planned.ambiguity.clone().map_or(Ok(planned), Err)?, declared, database.number))
         })??;
         declared.resize(planned.parameters.len(), Type::UNKNOWN);
         let query = Query::new(query.text(), &planned.parameters);

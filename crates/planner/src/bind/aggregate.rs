@@ -52,6 +52,7 @@ impl Binder<'_> {
         };
         let values = nodes.into_iter().map(|node| self.in_clause(INSIDE, node));
         let mut values = values.collect::<Result<Vec<_>>>()?;
+        let conditions = self.conditions("FILTER", call.agg_filter())?;
         let users = self.user_aggregate(call, &mut values)?;
         if users.is_none() && matches!(name, "min" | "max") {
             // The call's own place has its name's binding, so this goes by its bracket.
@@ -77,7 +78,7 @@ impl Binder<'_> {
             order.push(sort_key(item, known.unwrap_or(inputs.len()))?);
             inputs.extend(known.is_none().then_some(key));
         }
-        let filter = self.filter_inputs(call, &mut inputs)?;
+        let filter = self.filter_inputs(conditions, &mut inputs);
         let is_distinct = call.agg_distinct;
         let call = AggregateCall { aggregate, arguments, filter, is_distinct, order };
         let value = Expr::Apply(Op::Aggregate(Box::new(call)), inputs);
@@ -93,8 +94,9 @@ impl Binder<'_> {
         if !is_function(&function) || call.agg_order().len() != 1 || call.over().is_some() {
             refuse!("this use of {name} as an ordered-set aggregate");
         }
+        let fractions = self.expressions(call.args())?;
         let mut values = vec![self.aggregate("array_agg", call)?];
-        for fraction in self.expressions(call.args())? {
+        for fraction in fractions {
             // A parameter or a literal without a type is one fraction, unless it spells an array.
             let is_array = matches!(&fraction.expr, Expr::Constant(it) if it.as_str().is_some_and(|it| it.contains('{')));
             values.push(match fraction.ty == Type::UNKNOWN && !is_array {
@@ -108,11 +110,10 @@ impl Binder<'_> {
     /// Adds a call's `FILTER` to its inputs, and gives its position.
     pub(super) fn filter_inputs(
         &mut self,
-        call: &FuncCall,
+        conditions: Vec<Expr>,
         inputs: &mut Vec<Expr>,
-    ) -> Result<Option<usize>> {
-        let conditions = self.conditions("FILTER", call.agg_filter())?;
-        Ok((!conditions.is_empty()).then(|| {
+    ) -> Option<usize> {
+        (!conditions.is_empty()).then(|| {
             // The arguments of a row that is left out are not evaluated, so they raise no errors.
             let mut condition = super::expression::all_of(conditions);
             for input in inputs.iter_mut().filter(|input| matches!(input, Expr::Apply(..))) {
@@ -128,6 +129,6 @@ impl Binder<'_> {
             }
             inputs.push(condition);
             inputs.len() - 1
-        }))
+        })
     }
 }

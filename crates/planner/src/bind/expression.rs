@@ -53,7 +53,9 @@ impl Binder<'_> {
                 None => (constant.location, literal(constant)),
             },
             Node::ColumnRef(reference) => (reference.location, self.column_reference(reference)),
-            Node::ParamRef(parameter) => (parameter.location, self.parameter(parameter.number)),
+            Node::ParamRef(parameter) => {
+                (parameter.location, self.parameter(parameter.number, parameter.location))
+            }
             Node::A_Expr(operation) => (operation.location, self.operation(operation)),
             Node::FuncCall(call) => (call.location, self.call(call)),
             Node::SubLink(link) => (link.location, self.sublink(link)),
@@ -98,8 +100,9 @@ impl Binder<'_> {
         self.at(location, bound)
     }
 
-    fn parameter(&mut self, number: i32) -> Result<Typed> {
+    fn parameter(&mut self, number: i32, location: i32) -> Result<Typed> {
         let slot = usize::try_from(number - 1).unwrap_or(usize::MAX);
+        self.name_parameter(slot, location);
         match self.parameters.get(slot) {
             // A function's argument has been checked, and its fields may be an outer join's NULLs.
             Some(&ty) if self.is_in_function && self.is_relation_row(ty) => {
@@ -152,8 +155,10 @@ impl Binder<'_> {
                 .with_detail(format!("The limit is {MOST_CONDITIONS}."))
                 .with_hint("Use IN, or join with a list of values."));
         }
-        let operands = self.expressions(logic.args())?.into_iter();
-        let operands = operands.map(|operand| self.require(operand, Type::BOOL, name));
+        let operands = logic.args().iter().map(|node| {
+            let operand = self.expression(node)?;
+            self.require(operand, Type::BOOL, name)
+        });
         Ok(Typed::boolean(Expr::apply(op, operands.collect::<Result<_>>()?)))
     }
 
@@ -195,18 +200,24 @@ impl Binder<'_> {
     fn case(&mut self, case: &CaseExpr) -> Result<Typed> {
         let subject = tree::present(case.arg()).map(|node| self.expression(node)).transpose()?;
         let subject = subject.map(|subject| self.settle(subject)).transpose()?;
+        let (mut tests, mut results) = (Vec::new(), Vec::new());
+        for branch in case.args() {
+            if let Node::CaseWhen(branch) = branch {
+                let test = self.lazily(branch.expr())?;
+                if self.untyped_parameter(&test).is_some() {
+                    let equals = subject.as_ref().map(|it| Binary::resolve("=", it.ty, test.ty));
+                    self.deduce(&test, equals.transpose()?.map_or(Type::BOOL, |it| it.right));
+                }
+                tests.push(test);
+                results.push(self.lazily(branch.result())?);
+            }
+        }
         let otherwise = match tree::present(case.defresult()) {
             Some(node) => self.lazily(node)?,
             None => Typed::new(Expr::NULL, Type::UNKNOWN),
         };
         // PostgreSQL gives ELSE the first say in the type.
-        let (mut tests, mut results) = (Vec::new(), vec![otherwise]);
-        for branch in case.args() {
-            if let Node::CaseWhen(branch) = branch {
-                tests.push(self.lazily(branch.expr())?);
-                results.push(self.lazily(branch.result())?);
-            }
-        }
+        results.insert(0, otherwise);
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
         let mut has_subject = false;

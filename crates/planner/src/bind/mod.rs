@@ -89,6 +89,7 @@ pub struct Binder<'a> {
     parameters: Vec<Type>,
     /// Further readings of those that arrive as text, as a literal is read anew for each use.
     readings: Vec<Reading>,
+    inference: parameters::Inference,
     variables: Vec<Variable>,
     precedence: Precedence,
     slots: Slots,
@@ -217,6 +218,7 @@ impl<'a> Binder<'a> {
             slots: Slots(parameters.len()),
             parameters,
             readings: Vec::new(),
+            inference: Default::default(),
             variables: Vec::new(),
             precedence: Precedence::Neither,
             levels: Vec::new(),
@@ -357,6 +359,10 @@ impl<'a> Binder<'a> {
         if let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty)
             && slot.0 < self.parameters.len()
         {
+            match self.check_deduced(&value, to) {
+                Err(error) if !self.is_repeated(&value) => self.inference.ambiguity = Some(error),
+                outcome => outcome?,
+            }
             let Typed { expr, ty, .. } = self.read_parameter(slot, to);
             value = self.read_written(expr, ty)?;
             // It has been read as text only to look its names up.

@@ -78,7 +78,6 @@ impl Binder<'_> {
                 if let (Node::RowExpr(_), Node::SubLink(link)) = (left, right)
                     && link.sub_link_type == SubLinkType::EXPR_SUBLINK =>
             {
-                let left = self.fields(left)?;
                 self.compare_with_subquery(symbol, left, link)
             }
             AEXPR_OP if matches!((left, right), (Node::RowExpr(_), Node::RowExpr(_))) => {
@@ -144,7 +143,16 @@ impl Binder<'_> {
             AEXPR_BETWEEN | AEXPR_NOT_BETWEEN | AEXPR_BETWEEN_SYM | AEXPR_NOT_BETWEEN_SYM => {
                 let (value, mut shared) = (self.expression(left)?, Shared::default());
                 let value = shared.operand(&mut self.slots, value);
-                let bounds = self.expressions(tree::members(right))?;
+                let nodes = tree::members(right);
+                let low = self.expression(nodes[0])?;
+                // The first comparison gives its parameters their types before the second is bound.
+                if let Ok(above) = Binary::resolve(">=", value.ty, low.ty) {
+                    self.deduce(&value, above.left);
+                    self.deduce(&low, above.right);
+                }
+                let high = self.expression(nodes[1])?;
+                let value = self.with_deduced_type(value)?;
+                let bounds = vec![self.with_deduced_type(low)?, high];
                 self.record_comparison(operation.location, bounds.iter().chain([&value]));
                 let bounds = shared.operands(&mut self.slots, bounds);
                 let mut within = self.between(&value, &bounds[0], &bounds[1])?;
@@ -246,8 +254,14 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &Typed, low: &Typed, high: &Typed) -> Result<Expr> {
+        // PostgreSQL names each operand anew, so a parameter is converted from its first type.
+        let is_scalar = [value, low, high].iter().all(|it| !it.ty.is_row());
+        let ambiguity = self.inference.ambiguity.clone();
         let above = self.binary(">=", value.clone(), low.clone())?;
         let below = self.binary("<=", value.clone(), high.clone())?;
+        if is_scalar {
+            self.inference.ambiguity = ambiguity;
+        }
         Ok(all_of(vec![above.expr, below.expr]))
     }
 

@@ -50,6 +50,8 @@ pub struct Level {
     /// Whether its `FROM` names the recursive query that it is part of.
     pub is_recursive_term: bool,
     pub windows: Vec<(String, super::window::Definition)>,
+    /// The types that its windows want for parameters which had none.
+    pub window_types: Vec<(usize, Type)>,
     /// The [`Name::origin`] of each of its targets.
     pub origins: Vec<Option<(Oid, usize)>>,
     /// The targets that its `GROUP BY` names.

@@ -48,6 +48,7 @@ impl Binder<'_> {
         check_entries(select.group_clause().len())?;
         check_entries(select.sort_clause().len().max(select.distinct_clause().len()))?;
         let is_fetched = std::mem::take(&mut self.is_fetched) && may_be_suspended(select);
+        let is_operand = std::mem::take(&mut self.inference.is_operand);
         if is_fetched {
             self.marked_queries = Some(Vec::new());
         }
@@ -55,7 +56,7 @@ impl Binder<'_> {
             binder.level().has_rows = !select.from_clause().is_empty();
             let mut rows = match select.op {
                 SetOperation::SETOP_NONE if select.values_lists().is_empty() => {
-                    return binder.select(select, expected, is_fetched);
+                    return binder.select(select, expected, is_fetched, is_operand);
                 }
                 SetOperation::SETOP_NONE => binder.values(select)?,
                 _ => binder.set_operation(select, expected).map(|it| binder.with_domains(it))?,
@@ -93,7 +94,13 @@ impl Binder<'_> {
         }
     }
 
-    fn select(&mut self, select: &SelectStmt, expected: &[Type], is_fetched: bool) -> Result<Rows> {
+    fn select(
+        &mut self,
+        select: &SelectStmt,
+        expected: &[Type],
+        is_fetched: bool,
+        is_operand: bool,
+    ) -> Result<Rows> {
         let (source, marks) = self.locked_sources(select)?;
         let mut plan = source.plan;
         self.level().names = source.names;
@@ -115,7 +122,7 @@ impl Binder<'_> {
             self.require(condition, Type::BOOL, "HAVING")
         });
         let mut having = having.transpose()?;
-        self.settle_targets(&mut targets, expected)?;
+        let open = self.settle_targets(&mut targets, expected, is_operand)?;
         self.level().allows_sets = true;
         let has_twin_sets = self.tell_twins_apart(select, &mut targets);
         let mut arrangement = self.arrangement(select, &targets)?;
@@ -131,10 +138,13 @@ impl Binder<'_> {
         }
 
         let (mut keys, mut sets) = self.group_keys(select, &targets)?;
+        self.distinct_on(select, &targets, &mut arrangement)?;
         if has_twin_sets {
             share_keyed_sets(&mut targets, &mut arrangement.exprs, &keys)?;
         }
         self.limit(select, &targets, &mut arrangement)?;
+        self.settle_windows()?;
+        self.inference.open_columns = open;
         let is_grouped = !select.group_clause().is_empty() || having.is_some();
         // A key that repeats a target is that target, and must not become a second volatile call.
         let repeats = Vec::from_iter(arrangement.exprs.iter_mut().map(|key| {
@@ -343,7 +353,7 @@ impl Binder<'_> {
         list: impl IntoIterator<Item = &'n ResTarget>,
     ) -> Result<Targets> {
         let mut targets = self.unsettled_targets(list)?;
-        self.settle_targets(&mut targets, &[])?;
+        self.settle_targets(&mut targets, &[], false)?;
         Ok(targets)
     }
 
@@ -437,11 +447,15 @@ impl Binder<'_> {
         let mut side = |query: Option<&SelectStmt>, is_barred: bool| {
             let query = query.map_or(Node::None, Node::SelectStmt);
             let place = if is_difference { "EXCEPT" } else { "INTERSECT" };
-            self.barring_recursion(is_barred.then_some(place), |it| it.query(query, expected))
-                .map(|rows| (rows, self.declared.clone()))
+            self.inference.is_operand = true;
+            self.barring_recursion(is_barred.then_some(place), |it| it.query(query, expected)).map(
+                |rows| {
+                    (rows, std::mem::take(&mut self.inference.open_columns), self.declared.clone())
+                },
+            )
         };
-        let (left, of_left) = side(select.larg(), counts_rows)?;
-        let (right, _) = side(select.rarg(), counts_rows || is_difference)?;
+        let (mut left, open_left, of_left) = side(select.larg(), counts_rows)?;
+        let (mut right, open_right, _) = side(select.rarg(), counts_rows || is_difference)?;
         if left.columns.len() != right.columns.len() {
             bail!(SYNTAX_ERROR, "each {name} query must have the same number of columns");
         }
@@ -452,6 +466,8 @@ impl Binder<'_> {
             })
         });
         let columns = columns.collect::<Result<Vec<_>>>()?;
+        self.settle_operand(&mut left, open_left, &columns)?;
+        self.settle_operand(&mut right, open_right, &columns)?;
         self.settle_strings(select.larg(), &left, &columns)?;
         self.settle_strings(select.rarg(), &right, &columns)?;
         let inputs = vec![self.retyped(left, &columns)?, self.retyped(right, &columns)?];
@@ -519,20 +535,29 @@ impl Binder<'_> {
 
     fn arrangement(&mut self, select: &SelectStmt, targets: &Targets) -> Result<Arrangement> {
         let mut exprs: Vec<Expr> = Vec::new();
-        let mut position_of = |binder: &mut Self, node, clause| -> Result<usize> {
-            let expr = match target_meant(node, targets, clause)? {
-                Some(target) => target,
-                None => binder.key(node)?,
-            };
-            Ok(position_in(&mut exprs, expr))
-        };
         let mut keys = Vec::new();
         for item in select.sort_clause() {
-            keys.push(sort_key(item, position_of(self, item.node(), "ORDER BY")?)?);
+            let target = target_meant(item.node(), targets, "ORDER BY")?;
+            let key = target.map_or_else(|| self.key(item.node()), Ok)?;
+            keys.push(sort_key(item, position_in(&mut exprs, key))?);
         }
-        let distinct_on = select.distinct_clause().iter().filter_map(tree::present);
-        let distinct_on = distinct_on.map(|node| position_of(self, node, "DISTINCT ON"));
-        let distinct_on = distinct_on.collect::<Result<Vec<_>>>()?;
+        let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
+        Ok(Arrangement { tie: Vec::new(), order, distinct_on: Vec::new(), exprs })
+    }
+
+    /// Adds `DISTINCT ON`.
+    fn distinct_on(
+        &mut self,
+        select: &SelectStmt,
+        targets: &Targets,
+        Arrangement { order: Order { keys, .. }, distinct_on, exprs, .. }: &mut Arrangement,
+    ) -> Result<()> {
+        self.level().allows_sets = true;
+        for node in select.distinct_clause().iter().filter_map(tree::present) {
+            let target = target_meant(node, targets, "DISTINCT ON")?;
+            distinct_on.push(position_in(exprs, target.map_or_else(|| self.key(node), Ok)?));
+        }
+        self.level().allows_sets = false;
         let leading = keys.iter().take_while(|key| distinct_on.contains(&key.column)).count();
         let is_led = |&column: &usize| keys[..leading].iter().any(|key| key.column == column);
         if leading < keys.len() && !distinct_on.iter().all(is_led) {
@@ -541,8 +566,7 @@ impl Binder<'_> {
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
             );
         }
-        let order = Order { keys, count: Expr::NULL, offset: Expr::NULL, is_partial: false };
-        Ok(Arrangement { tie: Vec::new(), order, distinct_on, exprs })
+        Ok(())
     }
 
     /// Adds `OFFSET` and `LIMIT`.

@@ -28,6 +28,9 @@ use crate::{Column, bail, refuse};
 /// The protocol counts parameters in 16 bits.
 const MOST_PARAMETERS: usize = u16::MAX as usize;
 
+/// How often a statement is bound again because its windows have mistyped parameters.
+const MOST_REBINDINGS: usize = 3;
+
 /// The column of a table or a view that a result's column repeats, as `pg_attribute` knows it.
 /// All zeros stand for none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +62,8 @@ pub struct Planned {
     pub tag: Tag,
     pub parameters: Vec<Type>,
     pub infers_parameters: bool,
+    /// Why one type for each parameter will not do, as in `$1 IN (day, at)`.
+    pub ambiguity: Option<shardline_value::SqlError>,
     /// Checks the parameters that are declared as domains, for values that a client has sent.
     pub domain_checks: Option<Plan>,
     /// The parameters that arrive as text, because their types were not declared.
@@ -216,15 +221,22 @@ pub fn plan_statement(
     tables: Vec<Variable>,
 ) -> Result<Planned> {
     let tree = Tree::parse(text)?;
-    let new_binder = || Binder {
-        text: Some(text),
-        variables: tables.clone(),
-        ..Binder::new(database, declared.clone())
+    let new_binder = |foreseen| {
+        let mut binder = Binder::new(database, declared.clone());
+        binder.inference.foreseen = foreseen;
+        Binder { text: Some(text), variables: tables.clone(), ..binder }
     };
-    let mut binder = new_binder();
+    let mut binder = new_binder(Default::default());
+    let mut bound = binder.statement(tree.root());
+    for _ in 0..MOST_REBINDINGS {
+        if bound.is_err() && !binder.inference.foreseen.is_empty() {
+            binder = new_binder(binder.inference.foreseen);
+            bound = binder.statement(tree.root());
+        }
+    }
+    let bound = bound?;
     let mut footprint = Footprint::default();
     let (mut plan, mut tag, mut columns, mut copied) = (None, Tag::from(""), None, None);
-    let bound = binder.statement(tree.root())?;
     let origins = match tree.root() {
         Node::ExplainStmt(_) | Node::CallStmt(_) => &[][..],
         _ => &binder.origins,
@@ -261,7 +273,8 @@ pub fn plan_statement(
         && (binder.has_locking_clause || plan.writes_or_locks())
         && !plan.writes_anywhere()
     {
-        let mut again = Binder { is_fetched: true, ..new_binder() };
+        let mut again =
+            Binder { is_fetched: true, ..new_binder(binder.inference.foreseen.clone()) };
         let rows = again.query(tree.root(), &[])?.settled();
         let rows = again.rows_as_shown(rows)?;
         fetched = Some(again.optimize(rows.plan)?).filter(Plan::rechecks);
@@ -299,6 +312,7 @@ pub fn plan_statement(
         tag,
         parameters,
         infers_parameters: declared.contains(&Type::UNKNOWN),
+        ambiguity: binder.inference.ambiguity,
         domain_checks,
         untyped,
         copied,

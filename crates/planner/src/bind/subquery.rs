@@ -3,6 +3,7 @@
 //! One that takes nothing from the row is hoisted: it runs once, before its query, which sees only
 //! a variable. So `WHERE id IN (SELECT …)` looks up keys like any list, and can run where the rows are.
 
+use pg_raw_parse::Node;
 use pg_raw_parse::nodes::SubLink;
 use pg_raw_parse::raw::SubLinkType::*;
 use shardline_value::{Coercion, Result, Type};
@@ -62,10 +63,11 @@ impl Binder<'_> {
     pub(super) fn compare_with_subquery(
         &mut self,
         symbol: &str,
-        left: Vec<Typed>,
+        left: Node,
         link: &SubLink,
     ) -> Result<Typed> {
         let (rows, captures) = self.subselect(link)?;
+        let left = self.fields(left)?;
         let right: Vec<Typed> = rows.outputs().collect();
         check_widths(&left, &right)?;
         let fields = Expr::Apply(Op::Array, (0..right.len()).map(Expr::Column).collect());

@@ -83,11 +83,12 @@ impl Binder<'_> {
         let Definition { partition, order, frame, reaches } =
             self.definition(over, over.name().or(over.refname()))?;
         let mut values = self.expressions(call.args())?;
+        let conditions = self.conditions("FILTER", call.agg_filter())?;
         let users = self.user_aggregate(call, &mut values)?;
         let name = if users.is_some() { "array_agg" } else { name };
         let (function, mut inputs, ty) = self.window_function(name, values)?;
         let arguments = 0..inputs.len();
-        let filter = self.filter_inputs(call, &mut inputs)?;
+        let filter = self.filter_inputs(conditions, &mut inputs);
         // PostgreSQL evaluates these anew for each row whose result needs them, and not once each.
         let is_running =
             matches!(function, WindowFunction::Aggregate(_)) && frame[0] == Edge::Unbounded;
@@ -170,6 +171,10 @@ impl Binder<'_> {
 
     /// A window that adds to the one called `base`, if it names one.
     fn definition(&mut self, window: &WindowDef, base: Option<&str>) -> Result<Definition> {
+        self.typing_last(|binder| binder.window_clauses(window, base))
+    }
+
+    fn window_clauses(&mut self, window: &WindowDef, base: Option<&str>) -> Result<Definition> {
         let blank = Definition {
             partition: vec![],
             order: vec![],
@@ -188,11 +193,11 @@ impl Binder<'_> {
         {
             bail!(WINDOWING_ERROR, "cannot override a clause of a named window");
         }
-        for node in window.partition_clause() {
-            definition.partition.push(self.expression(node)?.expr);
-        }
         for item in window.order_clause() {
             definition.order.push((self.expression(item.node())?, sort_key(item, 0)?));
+        }
+        for node in window.partition_clause() {
+            definition.partition.push(self.expression(node)?.expr);
         }
         if window.frame_options as u32 & FRAMEOPTION_NONDEFAULT != 0 {
             let start = [

@@ -120,7 +120,7 @@ impl Binder<'_> {
         mut write: Write,
         mut targets: Targets,
     ) -> Result<Rows> {
-        self.settle_targets(&mut targets, &[])?;
+        self.settle_targets(&mut targets, &[], false)?;
         let columns =
             targets.iter().map(|(name, value)| Column { name: name.clone(), ty: value.ty });
         let columns = columns.collect();

@@ -243,6 +243,8 @@ pub enum Instruction {
     Read(Rc<Lookup>),
     Lock { space: Space, mode: Mode },
     Decode { lookup: Rc<Lookup>, absent: Label },
+    /// A locking clause begins.
+    KeepLocks,
     DeclareRowLock { space: Space, mode: Mode },
     /// Goes on if an exclusive lock is needed.
     Add { lookup: Rc<Lookup>, escrow: Box<Escrow>, done: Label },

@@ -9,7 +9,7 @@ use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers, upsert}
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
-    Action, Expr, Intent, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Slots, Wait, Write,
+    Action, Expr, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Slots, Wait, Write,
 };
 
 /// What is wanted of a plan.
@@ -89,7 +89,7 @@ impl<'p> Source<'p> {
     fn locks(&self) -> bool {
         match self {
             Source::Values(_) => false,
-            Source::Read(_, scan) => scan.mode != Mode::Shared || scan.intent == Intent::Share,
+            Source::Read(_, scan) => scan.locks_explicitly(),
             Source::Update(..) | Source::Insert(..) | Source::Upsert(..) => true,
         }
     }
@@ -226,6 +226,9 @@ impl Builder<'_> {
     }
 
     fn read(&mut self, relation: Rc<Relation>, scan: &Scan, absent: Label) -> Vec<Operand> {
+        if scan.declared_lock().is_some() {
+            self.emit(Instruction::KeepLocks);
+        }
         let lookup = self.lookup(relation, scan, absent);
         self.emit(Instruction::Read(lookup.clone()));
         let (row, table) = (self.decode(&lookup, absent), &lookup.relation.table);

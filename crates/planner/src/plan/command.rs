@@ -26,6 +26,8 @@ pub(super) struct Effects {
     queues_events: bool,
     /// The foreign keys whose actions it may set off.
     acting_keys: Vec<Oid>,
+    /// The tables that its stable functions use, and whether those may use any other too.
+    used_by_stable_calls: (Vec<Oid>, bool),
     /// The tables that its volatile functions use.
     used_by_calls: Vec<Oid>,
     pub calls_change_rows: bool,
@@ -129,7 +131,11 @@ impl Effects {
                     self.reads_sequences |= footprint.reads_sequences;
                     self.draws |= footprint.writes;
                     match function.routine.is_stable {
-                        true => self.reads |= footprint.writes || !footprint.tables.is_empty(),
+                        true => {
+                            self.reads |= footprint.writes || !footprint.tables.is_empty();
+                            self.used_by_stable_calls.0.extend(&footprint.tables);
+                            self.used_by_stable_calls.1 |= footprint.writes;
+                        }
                         false => self.used_by_calls.extend(&footprint.tables),
                     }
                 }
@@ -223,6 +229,11 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
         }
     });
     statement.needs_command()
+}
+
+pub fn stable_calls_may_read(database: &Database, plan: &Plan, table: Oid) -> bool {
+    let (tables, may_use_any) = Effects::of(database, plan).used_by_stable_calls;
+    may_use_any || tables.contains(&table)
 }
 
 /// Whether a plan's calls could tell in which order its rows are written.

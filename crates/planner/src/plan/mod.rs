@@ -47,8 +47,8 @@ mod write;
 use std::cmp::Ordering;
 
 pub use command::{
-    calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads, tables_changed,
-    tables_used,
+    calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads,
+    stable_calls_may_read, tables_changed, tables_used,
 };
 pub use escrow::{Escrow, Limit, Obstacle, Step, Sum, summands};
 pub use eval::{Evaluator, Lazy};

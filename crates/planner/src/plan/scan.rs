@@ -133,9 +133,9 @@ impl Scan {
         declared.filter(|_| self.index.is_none() && !table.is_reference())
     }
 
-    /// Whether it is for `FOR UPDATE` or `FOR SHARE`, for a write, or has a clause about others' locks.
+    /// Whether it is for a locking clause or a write, or has a clause about others' locks.
     pub fn locks_explicitly(&self) -> bool {
-        self.mode != Mode::Shared || self.wait != Wait::Block || self.intent == Intent::Share
+        self.mode != Mode::Shared || self.wait != Wait::Block || self.declared_lock().is_some()
     }
 
     /// Whether it is `FOR KEY SHARE`, and reads nothing that an update could change.

@@ -158,6 +158,10 @@ impl Run {
         self.session.context.borrow()
     }
 
+    pub fn set_statement_start(&self, time: i64) {
+        self.session.context.borrow_mut().statement_start = time;
+    }
+
     pub fn set_now_to_statement_start(&self) {
         let context = &mut *self.session.context.borrow_mut();
         context.now = context.statement_start;

@@ -28,6 +28,8 @@ const MOST_DECLARED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct RowLocks {
+    /// Whether a locking clause has looked for rows here, even in vain.
+    pub has_clause: bool,
     /// Most branches declare only the parent of one new row.
     first: Option<(Key, LockMode)>,
     declared: BTreeMap<Key, LockMode>,
@@ -118,7 +120,7 @@ impl Primary {
     pub fn has_only_read(&self, attempt: AttemptId) -> bool {
         let branch = &self.branches[&attempt];
         branch.writes.is_empty()
-            && branch.row_locks.as_ref().is_none_or(|it| it.first.is_none())
+            && branch.row_locks.as_ref().is_none_or(|it| it.first.is_none() && !it.has_clause)
             && self.locks.held_by(attempt).all(|(target, mode)| {
                 let key = if let Target::Key(key) = target { Some(key) } else { None };
                 target.start().space() >= FIRST_ENGINE_SPACE && !branch.is_for_writing(key, mode)

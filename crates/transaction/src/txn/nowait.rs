@@ -110,6 +110,15 @@ impl Txn {
         });
     }
 
+    /// [`Txn::keep_locks`], for a job in any partition.
+    pub fn note_locking_clause(&self) -> Result<(), crate::Abort> {
+        if self.leads {
+            return self.keep_locks();
+        }
+        self.with_row_locks(|locks| locks.get_or_insert_default().has_clause = true);
+        Ok(())
+    }
+
     /// Says that the exclusive lock that it is about to ask for is so far only for a read.
     pub fn anticipate(&self, space: Space, key: &[u8]) {
         if !self.is_exclusive(space, key) {

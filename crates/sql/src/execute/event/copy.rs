@@ -8,7 +8,7 @@ use super::{Cause, Event};
 use crate::bind::Planned;
 use crate::execute::{Flow, Run};
 use crate::job::CopyPiece;
-use crate::plan::Operator;
+use crate::plan::{Operator, Plan, stable_calls_may_read};
 use crate::{Tag, refuse};
 
 impl Run {
@@ -20,6 +20,11 @@ impl Run {
     ) -> Flow<Tag> {
         self.require(&planned.needs)?;
         let plan = planned.plan.as_ref().ok_or_else(|| SqlError::internal("not a COPY"))?;
+        let now = self.context().statement_start;
+        self.set_statement_start(self.with_deferred(|it| match piece {
+            CopyPiece::Early => *it.copy_start.get_or_insert(now),
+            CopyPiece::Last => it.copy_start.take().unwrap_or(now),
+        }));
         let frame = self.frame(planned.arguments(rows, &self.context())?);
         let work = async || {
             // These keep the `BEFORE` triggers from firing again.
@@ -31,18 +36,26 @@ impl Run {
             self.events.queue.borrow_mut().extend(fired);
             let count = match plan.operator {
                 Operator::Command => {
-                    let _snapshot = self.take_snapshot()?;
-                    self.perform(&frame, &plan.inputs[0], true).await?
+                    let begun = self.with_deferred(|it| it.copy_command);
+                    let command = begun.map_or_else(|| self.txn.new_command(), Ok)?;
+                    let _snapshot = self.open_snapshot(command);
+                    let count = self.perform(&frame, &plan.inputs[0], true).await?;
+                    if piece == CopyPiece::Early {
+                        self.check_snapshot_can_last(plan)?;
+                        self.with_deferred(|it| it.copy_command = Some(command));
+                    }
+                    count
                 }
                 _ => self.perform(&frame, plan, true).await?,
             };
             self.check_no_stable_readers(&self.events.queue.borrow()[own..])?;
             let mut events = self.events.queue.borrow_mut();
-            self.with_deferred(|Deferred { unfinished, .. }| {
+            self.with_deferred(|Deferred { unfinished, copy_command, .. }| {
                 events.drain(own..).for_each(|event| unfinished.push(event));
                 events.truncate(start);
                 if piece == CopyPiece::Last {
                     events.extend(unfinished.take());
+                    *copy_command = None;
                 }
             });
             Ok(planned.tag.with_count(count))
@@ -50,7 +63,22 @@ impl Run {
         self.with_events(work).await
     }
 
-    /// A stable trigger must not see the statement's rows, but no snapshot lasts for several steps.
+    /// The old rows of reference tables are kept for only one step.
+    fn check_snapshot_can_last(&self, plan: &Plan) -> Result<()> {
+        let database = self.database();
+        for space in self.changed_references() {
+            let table =
+                database.schema.tables.values().find(|it| it.is_reference() && it.space == space);
+            if table.is_some_and(|it| stable_calls_may_read(&database, plan, it.id)) {
+                refuse!(
+                    "a large COPY that changes a reference table which its stable functions read"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A stable trigger must not see the statement's rows, but its events are handled without a snapshot.
     fn check_no_stable_readers(&self, events: &[Event]) -> Result<()> {
         let database = self.database();
         for event in events {

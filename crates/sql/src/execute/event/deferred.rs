@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use shardline_transaction::CommandId;
 use shardline_value::Result;
 
 use super::{Cause, Event};
@@ -19,6 +20,10 @@ pub(crate) struct Deferred {
     log: EventLog,
     /// The events of a `COPY` that has more rows to come.
     pub unfinished: EventLog,
+    /// The command whose snapshot that `COPY` reads.
+    pub copy_command: Option<CommandId>,
+    /// Its `statement_timestamp()`.
+    pub copy_start: Option<i64>,
     /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,

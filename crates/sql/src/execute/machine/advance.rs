@@ -123,8 +123,8 @@ impl Machine<'_> {
                 Instruction::Decode { ref lookup, absent } => {
                     jump_if!(!self.decode(lookup), absent)
                 }
+                Instruction::KeepLocks => self.run.begin_locking_clause()?,
                 Instruction::DeclareRowLock { space, mode } => {
-                    self.run.check_can_lock()?;
                     self.run.txn.declare_row_lock(space, &self.bytes, mode)
                 }
                 Instruction::Add { ref lookup, ref escrow, done } => {

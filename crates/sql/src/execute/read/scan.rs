@@ -137,9 +137,11 @@ impl Run {
                 self.check_writable("SELECT FOR UPDATE")?;
             } else if scan.intent == Intent::Share {
                 self.check_writable("SELECT FOR SHARE")?;
+            } else if scan.intent == Intent::KeyShare {
+                self.check_writable("SELECT FOR KEY SHARE")?;
             }
             if scan.declared_lock().is_some() {
-                self.check_can_lock()?;
+                self.begin_locking_clause()?;
             }
             let relation = self.relation(frame, scan.table)?;
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
@@ -164,6 +166,16 @@ impl Run {
                 None => Box::pin(self.read_ranges(reader, ranges, sink)).await,
             }
         })
+    }
+
+    /// From here on a block keeps its locks, whether or not the clause finds a row.
+    #[inline]
+    pub(crate) fn begin_locking_clause(&self) -> Flow<()> {
+        if self.is_in_block() {
+            self.check_can_lock()?;
+            self.txn.note_locking_clause()?;
+        }
+        Ok(())
     }
 
     /// `None` if the scan is to do without its index.

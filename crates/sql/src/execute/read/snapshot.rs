@@ -10,6 +10,7 @@
 //! finds the others. Partitions apply a snapshot by the command ids on the transaction's writes.
 //! Reference tables are in the catalog, of which the coordinator keeps the old version.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use indexmap::IndexMap;
@@ -70,11 +71,16 @@ impl Run {
         if self.has_snapshot() {
             return Ok(None);
         }
-        let (outer, command) = (self.txn.command(), self.txn.new_command()?);
+        Ok(Some(self.open_snapshot(self.txn.new_command()?)))
+    }
+
+    /// The snapshot of a command, with the reference tables as they are now.
+    pub(crate) fn open_snapshot(&self, command: CommandId) -> Snapshot<'_> {
+        let outer = self.txn.command();
         let (catalog, changed) = (self.txn.catalog(), IndexMap::default());
         self.reads.references.borrow_mut().push(References { command, catalog, changed });
         self.txn.set_command(command);
-        Ok(Some(Snapshot { run: self, command, outer }))
+        Snapshot { run: self, command, outer }
     }
 
     #[inline]
@@ -167,6 +173,12 @@ impl Run {
 
     pub(crate) fn reference_changed_by(&self, space: Space, key: &[u8]) -> Option<CommandId> {
         self.with_references(|open| open.changed.get(&(space, key.to_vec())).copied())?
+    }
+
+    /// The spaces of the reference tables that have changed under the snapshot.
+    pub(crate) fn changed_references(&self) -> BTreeSet<Space> {
+        self.with_references(|open| open.changed.keys().map(|it| it.0).collect())
+            .unwrap_or_default()
     }
 
     /// How many keys each open snapshot has noted, for [`Run::forget_reference_changes`].

@@ -16,6 +16,4 @@ Ranges are checked against the size, and a panic in work on the archive is its e
 
 The unit tests of `format/segment.rs`. Each node reads the manifests once in two seconds for each node.
 
-## What is left
-
-The last three have no test in the project. A clone still goes by an index with a damaged manifest. Instants between a late PUT and the new bases are a gap.
+If a manifest is lost or damaged, a shipper checks its history against all the others, even those that no longer count. `archive/bad_stores.rs` tests that and the label. [A late PUT](a-late-put-cuts-the-archive.md) has a fix of its own too.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -13,8 +13,14 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterId;
 
 use crate::Place;
+use crate::client::{BRIEFLY, Client, Written};
 use crate::format::label::{LABEL, Label};
 use crate::format::seal::{Key, Seal};
+
+/// How long a failed read is tried again, since a restore would lose all its work.
+const PATIENCE: Duration = Duration::from_mins(5);
+/// The same for the first, which fails also if the store's address is wrong.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 
 /// All that it takes to open an archive. The key itself never leaves its machine.
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
@@ -51,7 +57,8 @@ impl std::error::Error for Lost {}
 
 pub struct Archive {
     pub(crate) place: Place,
-    store: Arc<dyn ObjectStore>,
+    client: Client,
+    patience: Duration,
     label: Label,
     key: Option<Key>,
 }
@@ -61,12 +68,14 @@ impl Archive {
     pub async fn create(source: &Source, cluster: ClusterId, founded_with: u32) -> Result<Archive> {
         let (place, label) = (&source.place, Label::new(cluster, founded_with, source.key()?));
         place.create()?;
-        let (store, bytes) = (place.open()?, label.encode());
+        let (client, bytes) = (Client::open(place)?, label.encode());
         // Some stores ignore the condition, and a second label would spoil every object.
-        match read(&*store, place, LABEL).await {
+        match read(&client, place, LABEL, BRIEFLY).await {
             Err(error) if error.is::<Lost>() => {
-                match store.put_opts(&Path::from(LABEL), bytes.into(), PutMode::Create.into()).await
-                {
+                let path = Path::from(LABEL);
+                let put =
+                    || client.reader.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+                match client.retry(BRIEFLY, put).await {
                     Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
                     Err(error) => bail!("could not write to {place}: {error}"),
                 }
@@ -79,11 +88,20 @@ impl Archive {
     }
 
     pub async fn open(source: &Source) -> Result<Archive> {
+        Archive::open_with(source, PATIENCE).await
+    }
+
+    /// For a caller that reports failures, and tries again by itself.
+    pub async fn open_impatiently(source: &Source) -> Result<Archive> {
+        Archive::open_with(source, BRIEFLY).await
+    }
+
+    async fn open_with(source: &Source, patience: Duration) -> Result<Archive> {
         let (place, key) = (source.place.clone(), source.key()?);
-        let store = place.open()?;
-        let label = read_label(&*store, &place).await?;
+        let client = Client::open(&place)?;
+        let label = read_label(&client, &place, patience.min(FIRST_PATIENCE)).await?;
         label.check_key(key.as_ref()).with_context(|| format!("could not open {place}"))?;
-        Ok(Archive { place, store, label, key })
+        Ok(Archive { place, client, patience, label, key })
     }
 
     pub fn id(&self) -> u64 {
@@ -97,7 +115,7 @@ impl Archive {
 
     /// Writes would succeed in a directory that has been emptied, or is no longer mounted.
     pub(crate) async fn check_presence(&self) -> Result<()> {
-        self.require_id(read_label(&*self.store, &self.place).await?.id)
+        self.require_id(read_label(&self.client, &self.place, self.patience).await?.id)
     }
 
     pub fn require_id(&self, id: u64) -> Result<()> {
@@ -114,36 +132,48 @@ impl Archive {
     }
 
     /// The object appears whole or not at all, and is then durable.
-    pub(crate) async fn put(&self, name: &str, bytes: impl Into<Bytes>) -> Result<()> {
-        let put = self.store.put(&Path::from(name), bytes.into().into()).await;
-        put.map(drop).map_err(|error| anyhow!("could not write {}/{name}: {error}", self.place))
+    pub(crate) async fn put(&self, name: &str, bytes: impl Into<Bytes>) -> Result<Written> {
+        let put = self.client.put(&Path::from(name), bytes.into()).await;
+        put.map_err(|error| anyhow!("could not write {}/{name}: {error}", self.place))
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
-        read(&*self.store, &self.place, name).await
+        read(&self.client, &self.place, name, self.patience).await
     }
 
     /// Up to so many bytes from its start, and its size.
     pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<(Bytes, u64)> {
         let (path, options) = (Path::from(name), GetOptions::new().with_range(Some(0..bytes)));
-        let get = async {
-            let got = self.store.get_opts(&path, options).await?;
-            let size = got.meta.size;
-            Ok((got.bytes().await?, size))
-        };
-        match get.await {
-            // An empty object has no range.
-            Err(_) if self.store.head(&path).await.is_ok_and(|it| it.size == 0) => {
-                Err(self.damaged(name))
+        let get = || async {
+            let store = &self.client.reader;
+            match store.get_opts(&path, options.clone()).await {
+                Ok(got) => {
+                    let size = got.meta.size;
+                    Ok((got.bytes().await?, size))
+                }
+                // An empty object has no range.
+                Err(_) if store.head(&path).await.is_ok_and(|it| it.size == 0) => {
+                    Ok((Bytes::new(), 0))
+                }
+                Err(error) => Err(error),
             }
-            got => got.map_err(|error| unreadable(&self.place, name, error)),
-        }
+        };
+        self.retry(name, get).await
+    }
+
+    async fn retry<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        name: &str,
+        request: impl FnMut() -> F,
+    ) -> Result<T> {
+        let outcome = self.client.retry(self.patience, request).await;
+        outcome.map_err(|error| unreadable(&self.place, name, error))
     }
 
     /// They must lie within the object.
     pub(crate) async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let got = self.store.get_ranges(&Path::from(name), ranges).await;
-        got.map_err(|error| unreadable(&self.place, name, error))
+        let path = Path::from(name);
+        self.retry(name, || self.client.reader.get_ranges(&path, ranges)).await
     }
 
     /// What `pick` makes of the names in a folder and those within it.
@@ -161,40 +191,49 @@ impl Archive {
         folder: &str,
         pick: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<(T, Option<String>)>> {
-        let objects = self.store.list(Some(&Path::from(folder)));
-        let picked = objects.try_filter_map(|it| {
-            std::future::ready(Ok(pick(it.location.as_ref()).zip(Some(it.e_tag))))
-        });
-        picked.try_collect().await.map_err(|error| unreadable(&self.place, folder, error))
+        let list = || {
+            let objects = self.client.reader.list(Some(&Path::from(folder)));
+            let picked = objects.try_filter_map(|it| {
+                std::future::ready(Ok(pick(it.location.as_ref()).zip(Some(it.e_tag))))
+            });
+            picked.try_collect()
+        };
+        self.retry(folder, list).await
     }
 
     pub(crate) async fn folders_in(&self, folder: &str) -> Result<Vec<String>> {
-        let listed = self.store.list_with_delimiter(Some(&Path::from(folder))).await;
-        let listed = listed.map_err(|error| unreadable(&self.place, folder, error))?;
+        let path = Path::from(folder);
+        let listed =
+            self.retry(folder, || self.client.reader.list_with_delimiter(Some(&path))).await?;
         Ok(listed.common_prefixes.into_iter().map(String::from).collect())
     }
 
     /// Another node may have deleted some of them already.
     pub(crate) async fn delete(&self, names: Vec<String>) -> Result<()> {
-        let paths = stream::iter(names).map(|name| Ok(Path::from(name)));
-        let mut outcomes = self.store.delete_stream(paths.boxed());
-        while let Some(outcome) = outcomes.next().await {
-            match outcome {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => bail!("could not delete from {}: {error}", self.place),
+        let delete = || async {
+            let paths = stream::iter(names.clone()).map(|name| Ok(Path::from(name)));
+            let mut outcomes = self.client.reader.delete_stream(paths.boxed());
+            while let Some(outcome) = outcomes.next().await {
+                match outcome {
+                    Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                    Err(error) => return Err(error),
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let deleted = self.client.retry(self.patience, delete).await;
+        deleted.map_err(|error| anyhow!("could not delete from {}: {error}", self.place))
     }
 }
 
-async fn read(store: &dyn ObjectStore, place: &Place, name: &str) -> Result<Bytes> {
-    let got = async { store.get(&Path::from(name)).await?.bytes().await };
-    got.await.map_err(|error| unreadable(place, name, error))
+async fn read(client: &Client, place: &Place, name: &str, patience: Duration) -> Result<Bytes> {
+    let get = || async { client.reader.get(&Path::from(name)).await?.bytes().await };
+    client.retry(patience, get).await.map_err(|error| unreadable(place, name, error))
 }
 
-async fn read_label(store: &dyn ObjectStore, place: &Place) -> Result<Label> {
-    Label::decode(&read(store, place, LABEL).await?).map_err(|it| anyhow!("{place}/{LABEL} {it}"))
+async fn read_label(client: &Client, place: &Place, patience: Duration) -> Result<Label> {
+    Label::decode(&read(client, place, LABEL, patience).await?)
+        .map_err(|it| anyhow!("{place}/{LABEL} {it}"))
 }
 
 fn unreadable(place: &Place, name: &str, error: object_store::Error) -> Error {

@@ -46,7 +46,7 @@ pub struct Index {
     /// The same with the volumes that do not count yet.
     stored: BTreeMap<PartitionId, Log>,
     extents: Vec<Extent>,
-    floor: u64,
+    pub(crate) floor: u64,
     /// The clock beyond which the archive has two histories.
     fork: Option<u64>,
     /// That, and the manifests that are missing or damaged. An instant that is clear of them can be restored.
@@ -105,6 +105,13 @@ fn add_to_logs(logs: &mut BTreeMap<PartitionId, Log>, manifest: &Manifest) {
 /// The manifests of the last reading, each with its entity tag. Only a node's latest ever changes.
 #[derive(Default)]
 pub struct Cache(BTreeMap<u64, (String, Manifest)>);
+
+impl Cache {
+    /// With those that do not count.
+    pub(crate) fn manifests(&self) -> impl Iterator<Item = &Manifest> {
+        self.0.values().map(|(_, manifest)| manifest)
+    }
+}
 
 impl Index {
     pub async fn read(archive: &Archive) -> Result<Index> {

@@ -11,6 +11,7 @@
 //! - `lineage` keeps out the records of a clone of the cluster.
 
 mod archive;
+mod client;
 mod follow;
 mod format;
 mod index;

@@ -13,7 +13,7 @@ use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig, StaticCredentialProvider};
+use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 use serde::{Deserialize, Serialize};
 
 /// Looks up an environment variable.
@@ -64,7 +64,8 @@ impl Place {
         created.with_context(|| format!("could not create {self}"))
     }
 
-    pub(crate) fn open(&self) -> Result<Arc<dyn ObjectStore>> {
+    /// A request fails after `silence` without an answer, or without more of one. None is tried again.
+    pub(crate) fn open(&self, silence: Option<Duration>) -> Result<Arc<dyn ObjectStore>> {
         match self {
             Place::Directory(path) => {
                 std::fs::read_dir(path).with_context(|| format!("could not open {self}"))?;
@@ -72,7 +73,7 @@ impl Place {
                 Ok(Arc::new(files.with_fsync(true).with_automatic_cleanup(true)))
             }
             Place::S3 { bucket, prefix } => {
-                let client = s3_client(&|name| std::env::var(name).ok())?;
+                let client = s3_client(&|name| std::env::var(name).ok(), silence)?;
                 let bucket = client.with_bucket_name(bucket).build()?;
                 Ok(Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
             }
@@ -81,7 +82,7 @@ impl Place {
 }
 
 /// It always has credentials of its own. Without any, the library would ask the machine's metadata service.
-fn s3_client(environment: Environment) -> Result<AmazonS3Builder> {
+fn s3_client(environment: Environment, silence: Option<Duration>) -> Result<AmazonS3Builder> {
     let optional = |name: &str| environment(name).filter(|value| !value.is_empty());
     let required =
         |name| optional(name).with_context(|| format!("S3 needs {name} in the environment"));
@@ -103,11 +104,11 @@ fn s3_client(environment: Environment) -> Result<AmazonS3Builder> {
     let provider = rustls::crypto::ring::default_provider();
     // It fails only if the process has one already.
     _ = provider.install_default();
-    // Briefly, so that the shipper can report a failure. It then tries again by itself.
-    let retry_timeout = Duration::from_secs(10);
+    let options = ClientOptions::new().with_timeout_disabled();
     let mut client = AmazonS3Builder::new()
+        .with_client_options(silence.into_iter().fold(options, ClientOptions::with_read_timeout))
         .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
-        .with_retry(RetryConfig { max_retries: 5, retry_timeout, ..RetryConfig::default() });
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     if let Some(region) = region {
         client = client.with_region(region);
     }
@@ -143,7 +144,7 @@ mod tests {
                     true => value.clone(),
                     false => name.contains("ACCESS_KEY").then(|| "x".into()),
                 };
-                assert!(s3_client(&environment).unwrap_err().to_string().contains(missing));
+                assert!(s3_client(&environment, None).unwrap_err().to_string().contains(missing));
             }
         }
     }

@@ -41,16 +41,22 @@ pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment
         Base::named(name).filter(|&(it, clock)| is_superseded(it, clock)).map(|_| name.to_owned())
     };
     let pieces = archive.list(BASES, needless).await?;
-    if pieces.is_empty() && volumes.is_empty() {
+    let mut bases = index.logs.values().flat_map(|log| &log.bases);
+    let is_floor_too_low = bases.any(|it| is_superseded(it.partition, it.clock.max(index.floor)));
+    if pieces.is_empty() && volumes.is_empty() && !is_floor_too_low {
         return Ok(());
     }
 
-    archive.put(&floor_name(floor), Vec::new()).await?;
+    // A full store takes not even this until something has been deleted.
+    let floored = archive.put(&floor_name(floor), Vec::new()).await;
     archive.delete(pieces).await?;
     for Manifest { volume, .. } in volumes {
         let segments = archive.list(&segment::folder(*volume), |it| Some(it.to_owned())).await?;
         archive.delete(segments).await?;
         archive.delete(vec![Manifest::name(*volume)]).await?;
+    }
+    if floored.is_err() {
+        archive.put(&floor_name(floor), Vec::new()).await?;
     }
     let lower = |name: &str| number_in(name).filter(|&it| it < floor).map(floor_name);
     archive.delete(archive.list(FLOORS, lower).await?).await

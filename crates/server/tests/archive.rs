@@ -1,6 +1,8 @@
 //! `shardline backup --continuous` and `shardline restore --as-of`, between real clusters.
 
 mod backlogs;
+mod bad_stores;
+mod bucket;
 mod clones;
 mod faults;
 mod promotions;

@@ -63,7 +63,7 @@ impl Base {
             let seal = archive.seal(&name);
             let block = spawn_blocking(move || seal.close(0, &batch)).await?;
             let bytes = block.len() as u64;
-            archive.put(&name, block).await.map(|()| bytes)
+            archive.put(&name, block).await.map(|_| bytes)
         };
         let stored = stream::try_unfold((Image::new(rows), 0), cut).map_ok(store);
         let sizes: Vec<u64> = stored.try_buffer_unordered(PIECES_AT_ONCE).try_collect().await?;

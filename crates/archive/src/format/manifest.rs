@@ -11,6 +11,7 @@ use super::base::Base;
 use super::encode;
 use super::segment::{Part, Sample};
 use crate::Archive;
+use crate::client::Written;
 use crate::lineage::Landmarks;
 
 pub const MANIFESTS: &str = "manifests";
@@ -101,7 +102,7 @@ impl Manifest {
         }
     }
 
-    pub async fn write(&self, archive: &Archive) -> Result<()> {
+    pub async fn write(&self, archive: &Archive) -> Result<Written> {
         let name = Manifest::name(self.volume);
         archive.put(&name, archive.seal(&name).close(0, &encode(self))).await
     }

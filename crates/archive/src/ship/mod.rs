@@ -108,6 +108,8 @@ struct Shipper<'a, S> {
     position: Cell<(u64, u64)>,
     /// That of its first segment.
     first_clock: Cell<Option<u64>>,
+    /// Where its first round takes up the system partition, if that fits the archive's history.
+    resumed_at: Cell<Option<RecordId>>,
     bases: RefCell<Bases>,
     writer: RefCell<Writer>,
 }
@@ -180,12 +182,12 @@ async fn ship(
     spool: &Spool,
 ) -> Infallible {
     let open = async || {
-        let archive = Archive::open(&setting.source).await?;
+        let archive = Archive::open_impatiently(&setting.source).await?;
         archive.require_id(setting.archive)?;
         Ok(archive)
     };
     let archive = &persist(monitor, open).await;
-    let (cursors, position, first_clock, bases, writer) = Default::default();
+    let (cursors, position, first_clock, resumed_at, bases, writer) = Default::default();
     let shipper = Shipper {
         shards,
         monitor,
@@ -196,6 +198,7 @@ async fn ship(
         cursors,
         position,
         first_clock,
+        resumed_at,
         bases,
         writer,
     };

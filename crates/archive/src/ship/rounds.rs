@@ -1,19 +1,25 @@
 //! A *round* stores one segment, and then the manifest that lists it.
+//!
+//! A write that has failed may still take effect at any time. So a volume ends with the first manifest
+//! that took more than one try, and a late one replaces only the same bytes.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use shardline_replication::PartitionId;
 use tokio::time::sleep_until;
 
 use super::{PERIOD, Shards, Shipper, persist};
-use crate::Index;
+use crate::client::Written;
 use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
 use crate::lineage::Lineage;
+use crate::{Cache, Index};
 
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -46,13 +52,20 @@ impl<S: Shards> Shipper<'_, S> {
         let parts = cursors.advance(shipments, &bases, self.setting.run, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
+            let system = parts.iter().find(|it| it.partition == PartitionId::SYSTEM);
+            self.resumed_at
+                .set(system.map(|it| it.after).filter(|_| self.first_clock.get().is_none()));
             if volume.is_none() {
                 // Before the records that they date.
                 persist(self.monitor, async || self.spool.store_leftovers(self.archive).await)
                     .await;
             }
             let manifest = self.current_manifest(volume, samples[0]).await;
-            self.store(manifest, (samples, parts), &bases, partitions).await;
+            if self.store(manifest, (samples, parts), &bases, partitions).await == Written::InDoubt
+            {
+                *volume = None;
+            }
+            self.resumed_at.set(None);
         }
         self.samples.forget_before(clock);
         self.monitor.note_round(now, cursors.0.values());
@@ -65,8 +78,14 @@ impl<S: Shards> Shipper<'_, S> {
     async fn require_same_history(&self, found: &mut Option<Lineage>, parts: &[Part]) {
         if found.is_none() {
             let read = async || {
-                let index = Index::read(self.archive).await?;
-                self.archive.check_presence().await.map(|()| Lineage::of(&index.manifests))
+                let mut cache = Cache::default();
+                let index = Index::refresh(self.archive, &mut cache).await?;
+                self.archive.check_presence().await?;
+                // Without one manifest its peers' may not count either, and nothing would contradict a clone.
+                Ok(match index.flaws.is_empty() {
+                    true => Lineage::of(&index.manifests),
+                    false => Lineage::of(cache.manifests().chain(&index.manifests)),
+                })
             };
             *found = Some(persist(self.monitor, read).await);
         }
@@ -92,13 +111,14 @@ impl<S: Shards> Shipper<'_, S> {
         let current = match volume.take().filter(is_young) {
             Some(current) => current,
             None => {
-                let manifest = Manifest::new(sample);
-                let write = async || {
+                let begin = async || loop {
                     self.archive.check_presence().await?;
-                    manifest.write(self.archive).await
+                    let manifest = Manifest::new(sample);
+                    if manifest.write(self.archive).await? == Written::Once {
+                        return Ok(manifest);
+                    }
                 };
-                persist(self.monitor, write).await;
-                Volume { manifest, begun_at: Instant::now() }
+                Volume { manifest: persist(self.monitor, begin).await, begun_at: Instant::now() }
             }
         };
         &mut volume.insert(current).manifest
@@ -110,7 +130,7 @@ impl<S: Shards> Shipper<'_, S> {
         (samples, parts): (Vec<Sample>, Vec<Part>),
         bases: &[Base],
         partitions: u32,
-    ) {
+    ) -> Written {
         let name = segment::name(manifest.volume, manifest.segments);
         let bytes = Bytes::from(segment::assemble(&self.archive.seal(&name), &samples, &parts));
         let sample = samples[samples.len() - 1];
@@ -119,16 +139,20 @@ impl<S: Shards> Shipper<'_, S> {
         drop(parts);
         self.note_peers().await;
         manifest.writer = self.writer.borrow().clone();
-        let manifest = &*manifest;
+        let (manifest, is_in_doubt) = (&*manifest, Cell::new(false));
         let write = async || {
             self.archive.check_presence().await?;
             self.archive.put(&name, bytes.clone()).await?;
-            manifest.write(self.archive).await?;
+            let was_in_doubt = is_in_doubt.replace(true);
+            if manifest.write(self.archive).await? == Written::Once {
+                is_in_doubt.set(was_in_doubt);
+            }
             self.archive.check_presence().await
         };
         persist(self.monitor, write).await;
         self.position.set((manifest.volume, manifest.segments));
         self.first_clock.update(|first| first.or(Some(sample.clock)));
         self.monitor.note_stored(bytes.len() as u64);
+        if is_in_doubt.get() { Written::InDoubt } else { Written::Once }
     }
 }

@@ -27,7 +27,8 @@ impl<S> Shipper<'_, S> {
         loop {
             let began = Instant::now();
             let leads =
-                self.cursors.borrow().0.get(&PartitionId::SYSTEM).is_some_and(|it| it.leads);
+                self.cursors.borrow().0.get(&PartitionId::SYSTEM).is_some_and(|it| it.leads)
+                    || self.resumed_at.get().is_some();
             let mut outcome = match leads {
                 true => self.review(&mut pruned_at, &mut cache).await,
                 false => {
@@ -68,8 +69,11 @@ impl<S> Shipper<'_, S> {
             is_continued: reached.is_some_and(|(latest, first)| latest >= first),
             flaws: index.flaws.clone(),
         }));
-        // A clone whose volume does not count must not apply its own time to keep.
-        let counts = index.manifests.iter().any(|it| it.volume == self.position.get().0);
+        // A clone whose volume does not count must not apply its own time to keep. But a full store takes no
+        // volume, so it is enough that the archive knows this process, or has all before its first record.
+        let own = self.writer.borrow().incarnation;
+        let counts = index.manifests.iter().any(|it| it.writer.peers.contains(&own))
+            || self.resumed_at.get().is_some_and(|it| index.reaches(PartitionId::SYSTEM, it));
         if counts && pruned_at.is_none_or(|at| at.elapsed() >= self.setting.volume_period()) {
             prune(self.archive, &index, self.setting.keep, Moment::now()).await?;
             *pruned_at = Some(Instant::now());

@@ -21,19 +21,23 @@ fn copy_files(from: &Path, to: &Path) {
     }
 }
 
-fn stop_and_snapshot(cluster: &Cluster, name: &str) {
+pub fn stop_and_snapshot(cluster: &Cluster, name: &str) {
     cluster.run(&["stop"]);
     let directories = (0..NODES).map(|node| cluster.node_dir(node));
     directories.for_each(|it| copy_files(&it.join("log"), &it.join(name)));
 }
 
 /// Each log's directory keeps its inode, and opening it makes the files originals. So no node can tell.
-fn start_from(cluster: &Cluster, name: &str) {
+pub fn put_snapshot_back(cluster: &Cluster, name: &str) {
     for log in (0..NODES).map(|node| cluster.node_dir(node).join("log")) {
         files(&log).iter().for_each(|file| fs::remove_file(file).unwrap());
         copy_files(&log.with_file_name(name), &log);
         Log::open(&log, Route::PageCache, |_| {}).unwrap();
     }
+}
+
+fn start_from(cluster: &Cluster, name: &str) {
+    put_snapshot_back(cluster, name);
     succeed(&mut cluster.start_command());
 }
 

@@ -94,7 +94,8 @@ impl Standby {
     }
 
     async fn fetch(&self) -> Result<()> {
-        let (archive, mut cache) = (Archive::open(&self.plan.source).await?, Cache::default());
+        let (archive, mut cache) =
+            (Archive::open_impatiently(&self.plan.source).await?, Cache::default());
         archive.require_id(self.plan.point.archive)?;
         let site = &self.restorer.site;
         loop {

@@ -1,0 +1,92 @@
+//! How long requests to a store may take, and how long a failed one is tried again.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Place;
+
+/// How long a store may be silent.
+pub const SILENCE: Duration = Duration::from_secs(30);
+/// For those that report a failure, and try again by themselves.
+pub const BRIEFLY: Duration = Duration::from_secs(1);
+/// No upload tells of its progress. So it has time for so many bytes a second, and for half as many
+/// after each that has run out.
+const FIRST_RATE: u64 = 100_000;
+const LEAST_RATE: u64 = 4000;
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+pub struct Client {
+    pub reader: Arc<dyn ObjectStore>,
+    writer: Arc<dyn ObjectStore>,
+    /// None for a directory, whose writes cannot be called off.
+    rate: Option<AtomicU64>,
+}
+
+/// Of a write that has succeeded.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Written {
+    Once,
+    /// An earlier try may yet take effect, after any later write to the same name.
+    InDoubt,
+}
+
+impl Client {
+    pub fn open(place: &Place) -> Result<Client> {
+        let rate = matches!(place, Place::S3 { .. }).then(|| FIRST_RATE.into());
+        Ok(Client { reader: place.open(Some(SILENCE))?, writer: place.open(None)?, rate })
+    }
+
+    /// The pauses grow, so many readers together slow down to what a store that throttles allows.
+    pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        patience: Duration,
+        mut request: impl FnMut() -> F,
+    ) -> Result<T, Error> {
+        let patience = if self.rate.is_some() { patience } else { BRIEFLY / 4 };
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        loop {
+            match request().await {
+                Err(Error::Generic { .. }) if began.elapsed() < patience => {}
+                outcome => return outcome,
+            }
+            sleep(pause * u32::from(crate::random::<1>()[0]) / 255).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    pub async fn put(&self, path: &Path, bytes: Bytes) -> Result<Written> {
+        let doubts = &AtomicU64::new(0);
+        let put = self.retry(BRIEFLY, || async {
+            let outcome = self.writer.put(path, bytes.clone().into()).await;
+            outcome.inspect_err(|error| _ = doubts.fetch_add((!is_refusal(error)).into(), Relaxed))
+        });
+        match &self.rate {
+            None => put.await?,
+            Some(rate) => {
+                let assumed = rate.load(Relaxed);
+                let limit = SILENCE + Duration::from_secs(bytes.len() as u64 / assumed);
+                timeout(limit, put).await.map_err(|_| {
+                    if limit > SILENCE {
+                        rate.store(LEAST_RATE.max(assumed / 2), Relaxed);
+                    }
+                    anyhow!("it took over {} s", limit.as_secs())
+                })??
+            }
+        };
+        Ok(if doubts.load(Relaxed) == 0 { Written::Once } else { Written::InDoubt })
+    }
+}
+
+/// Whether the store is throttling. The library tells the status only in its message.
+fn is_refusal(error: &Error) -> bool {
+    error.to_string().contains("503 Service Unavailable")
+}

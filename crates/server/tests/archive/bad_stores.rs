@@ -1,0 +1,181 @@
+//! A store that fails, throttles, is slow or is full costs time, and no instant.
+
+use std::sync::mpsc::channel;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use axum::http::Method;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::bucket::{Bucket, Fault};
+use super::clones::{put_snapshot_back, stop_and_snapshot};
+use super::standby::catch_up;
+use super::{CARDS, COUNT, await_success, lull, run};
+use crate::harness::{Cluster, Payments, ask, eventually, fail, succeed};
+
+fn archived(nodes: u16, flags: &[&str]) -> (Bucket, Cluster) {
+    let bucket = Bucket::start();
+    let source = bucket.cluster(nodes, flags);
+    run(&source, CARDS);
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    (bucket, source)
+}
+
+fn check(bucket: &Bucket, source: &Cluster, time: SystemTime) -> std::process::Command {
+    let time = humantime::format_rfc3339_micros(time).to_string();
+    bucket.tool("restore", source, &["--check", "--as-of", &time])
+}
+
+fn assert_no_gap(bucket: &Bucket, source: &Cluster) {
+    await_success(&mut check(bucket, source, lull()));
+    // The refusal lists what the archive has.
+    let has = fail(&mut check(bucket, source, std::time::UNIX_EPOCH));
+    assert!(has.contains("it has the instants from") && !has.contains(", and from"), "{has}");
+}
+
+/// `STORE_SEED` gives other faults. Which request meets each depends on the timing too.
+#[test]
+fn random_faults_of_the_store_lose_no_payment() {
+    let seed = std::env::var("STORE_SEED").map_or(0, |it| it.parse().unwrap());
+    let (bucket, source) = archived(3, &[]);
+    let (standby, target) = (bucket.cluster(2, &[]), bucket.cluster(1, &[]));
+    Payments::create_tables(&source);
+    let (payments, (delay, late)) = (Payments::start(&source, &[0]), channel());
+    let mut dice = StdRng::seed_from_u64(seed);
+    bucket.set_faults(move |method, name, body| match dice.random_range(0..40) {
+        0 => Some(Fault::Refuse(500)),
+        1 | 2 => Some(Fault::Refuse(503)),
+        3 => Some(Fault::LoseAnswer),
+        4 => Some(Fault::Delay(Duration::from_millis(dice.random_range(0..500)))),
+        5..=8 if method == Method::PUT => {
+            _ = delay.send((name.to_owned(), body.clone()));
+            Some(Fault::Refuse(504))
+        }
+        _ => None,
+    });
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    source.kill(2);
+    sleep(Duration::from_secs(5));
+    succeed(&mut bucket.with_access(source.command(&["restart", "--node", "2"])));
+    sleep(Duration::from_secs(5));
+    let record = payments.finish();
+    succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "8days"]));
+    bucket.contents.objects.lock().extend(late.try_iter());
+
+    assert_no_gap(&bucket, &source);
+    succeed(&mut bucket.tool("restore", &target, &[]));
+    record.check(&target, 0);
+    catch_up(&standby);
+    standby.run(&["promote"]);
+    record.check(&standby, 0);
+}
+
+#[test]
+fn a_late_manifest_and_an_ignored_condition_cost_no_instant() {
+    let ((bucket, source), (delay, late)) = (archived(1, &[]), channel());
+    let mut delay = Some(delay);
+    bucket.set_faults(move |method, name, body| {
+        let delay = delay.take_if(|_| method == Method::PUT && name.starts_with("manifests"))?;
+        _ = delay.send((name.to_owned(), body.clone()));
+        Some(Fault::Refuse(504))
+    });
+    let late = late.recv().unwrap();
+    let time = lull();
+    await_success(&mut check(&bucket, &source, time));
+    succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "8days"]));
+    bucket.contents.objects.lock().extend([late]);
+    succeed(&mut check(&bucket, &source, time));
+    assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn a_clone_that_cannot_read_one_manifest_does_not_take_the_archive_over() {
+    let (bucket, source) = archived(3, &[]);
+    let start = || succeed(&mut bucket.with_access(source.start_command()));
+    stop_and_snapshot(&source, "snapshot");
+    let earlier = bucket.names("manifests");
+    start();
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    await_success(&mut check(&bucket, &source, lull()));
+    source.run(&["stop"]);
+    let manifests = bucket.names("manifests");
+    // If it is lost, nothing contradicts one node. Its volume alone does not count.
+    for (status, error, nodes) in [(503, "could not read", 3), (404, "has another history", 2)] {
+        let lost = manifests.iter().find(|it| !earlier.contains(it)).unwrap().clone();
+        bucket.set_faults(move |_, name, _| (name == lost).then_some(Fault::Refuse(status)));
+        put_snapshot_back(&source, "snapshot");
+        start();
+        eventually("they refuse", || source.run(&["status"]).matches(error).count() >= nodes);
+        assert!(bucket.names("manifests").len() <= manifests.len() + 3 - nodes);
+        source.run(&["stop"]);
+    }
+}
+
+#[test]
+fn a_restore_outlasts_throttling() {
+    let (bucket, source) = archived(1, &[]);
+    let (target, mut began) = (bucket.cluster(1, &[]), None);
+    source.run(&["stop"]);
+    bucket.set_faults(move |_, name, _| {
+        let is_busy = name.starts_with("bases")
+            && began.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(12);
+        is_busy.then_some(Fault::Refuse(503))
+    });
+    succeed(&mut bucket.tool("restore", &target, &[]));
+    assert_eq!(ask(&mut target.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_large_segment_has_the_time_that_a_slow_link_needs() {
+    let (bucket, source) = archived(1, &[]);
+    bucket.set_faults(|_, _, body| {
+        (body.len() > 500_000).then_some(Fault::Delay(Duration::from_secs(32)))
+    });
+    run(&source, "CREATE TABLE photos (bytes bytea)");
+    let photo = Vec::<u8>::from_iter(rand::random_iter().take(900_000));
+    source.connect(0).execute("INSERT INTO photos VALUES ($1)", &[&photo]).unwrap();
+    assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn bulk_writers_wait_for_a_store_that_they_outrun() {
+    let (bucket, source) = archived(1, &["--", "--memory-limit", "400MB", "--no-splits"]);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    bucket.set_faults(|method, name, _| {
+        let is_segment = method == Method::PUT && name.starts_with("segments");
+        is_segment.then_some(Fault::Delay(Duration::from_secs(8)))
+    });
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for round in 100..220 {
+                run(&source, &format!("UPDATE t SET padding = repeat('{round}', 700)"));
+            }
+        });
+        eventually("it waits or ends", || {
+            writer.is_finished() || source.metrics(0).contains("waited_for_archive")
+        });
+        run(&source, "INSERT INTO cards DEFAULT VALUES");
+        assert!(!writer.is_finished());
+        bucket.heal();
+    });
+    assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn a_full_store_is_pruned_even_after_a_restart() {
+    let (bucket, source) = archived(1, &[]);
+    let old = bucket.names("bases");
+    succeed(&mut bucket.tool("backup", &source, &["--stop"]));
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    await_success(&mut check(&bucket, &source, SystemTime::now() + Duration::from_secs(12)));
+    let contents = std::sync::Arc::downgrade(&bucket.contents);
+    bucket.set_faults(move |method, _, _| {
+        let is_full = contents.upgrade()?.objects.lock().contains_key(&old[0]);
+        (is_full && method == Method::PUT).then_some(Fault::Refuse(507))
+    });
+    source.run(&["stop"]);
+    succeed(&mut bucket.with_access(source.start_command()));
+    succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "10s"]));
+    succeed(&mut bucket.tool("restore", &source, &["--check"]));
+}

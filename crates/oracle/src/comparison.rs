@@ -13,7 +13,7 @@ use postgres::Client;
 
 use crate::Reference;
 use crate::answer::{Answer, Refusal};
-use crate::generator::{Generator, SECRET, Statement};
+use crate::generator::{SECRET, Statement};
 
 #[derive(Default)]
 pub struct Report {
@@ -32,6 +32,7 @@ pub struct Report {
 pub fn compare(
     nodes: &mut [Client],
     reference: &Reference,
+    scenario: fn(u64) -> Vec<Statement>,
     seeds: Range<u64>,
     mut log: impl FnMut(&str),
 ) -> Result<Report> {
@@ -40,7 +41,7 @@ pub fn compare(
         reference.reset()?;
         let mut postgres = [reference.connect()?, reference.connect()?];
         let (mut node, mut diverged) = (0, false);
-        for (index, statement) in Generator::scenario(seed).iter().enumerate() {
+        for (index, statement) in scenario(seed).iter().enumerate() {
             diverged &= !statement.starts_afresh;
             if diverged && !statement.cleans_up || statement.is_elsewhere && nodes.len() == 1 {
                 continue;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use postgres::{Client, NoTls};
-use shardline_oracle::{Reference, compare, logic_test};
+use shardline_oracle::{Generator, Reference, compare, logic_test, routes};
 
 #[derive(Parser)]
 enum Command {
@@ -21,6 +21,9 @@ enum Command {
         /// How many scenarios to run, of about 250 statements each
         #[arg(long, default_value_t = 400)]
         scenarios: u64,
+        /// Compare random functions, each called in several ways, and not single statements
+        #[arg(long)]
+        programs: bool,
         /// Print each statement
         #[arg(long)]
         verbose: bool,
@@ -33,16 +36,18 @@ fn main() -> Result<ExitCode> {
     let command = Command::parse();
     let reference = Reference::start()?.context("PostgreSQL 15 is needed")?;
     match command {
-        Command::Compare { addresses, seed, scenarios, verbose } => {
+        Command::Compare { addresses, seed, scenarios, programs, verbose } => {
             let connect = |address| {
                 Client::connect(&format!("postgresql://shardline@{address}/shardline"), NoTls)
             };
             let mut nodes = addresses.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
-            let report = compare(&mut nodes, &reference, seed..seed + scenarios, |statement| {
-                if verbose {
-                    println!("{statement}");
-                }
-            })?;
+            let scenario = if programs { routes } else { Generator::scenario };
+            let report =
+                compare(&mut nodes, &reference, scenario, seed..seed + scenarios, |statement| {
+                    if verbose {
+                        println!("{statement}");
+                    }
+                })?;
             println!("{report}");
             Ok(if report.differences.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
         }

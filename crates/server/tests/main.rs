@@ -37,6 +37,7 @@ mod outcomes;
 mod protocol;
 mod requests;
 mod restarts;
+mod routes;
 mod schema_changes;
 mod sessions;
 mod sql;

@@ -23,7 +23,7 @@ fn random_statements_get_postgresqls_answers() {
     // With few partitions, rows both share them and lie apart.
     let cluster = Cluster::start_with(3, &["--partitions", "7"]);
     let mut nodes = [0, 1, 2].map(|node| cluster.connect(node));
-    let report = compare(&mut nodes, &postgres, 0..12, |_| {}).unwrap();
+    let report = compare(&mut nodes, &postgres, Generator::scenario, 0..12, |_| {}).unwrap();
     assert!(report.differences.is_empty(), "{report}");
     assert!(report.with_rows > report.statements / 3, "too little was compared: {report}");
 }

@@ -11,6 +11,7 @@ mod expression;
 mod meanings;
 mod query;
 mod roles;
+mod routes;
 mod schema;
 mod triggers;
 mod write;
@@ -20,6 +21,7 @@ use std::fmt;
 use fastrand::Rng;
 
 pub use self::roles::SECRET;
+pub use self::routes::routes;
 use self::schema::Table;
 
 /// Statements in a scenario, besides those that set it up and check it.

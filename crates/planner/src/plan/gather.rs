@@ -198,7 +198,7 @@ impl Gather {
             }
         };
         let lifts = packing == Packing::WithFields && matches!(self.route, Route::One(_));
-        let (lifted, fields): (Vec<_>, _) =
+        let (lifted, fields): (Vec<_>, Vec<_>) =
             lifts.then(|| input.lift_fields(&mut slots)).into_iter().flatten().unzip();
         let mut variables = Vec::new();
         input.visit_plans_mut(&mut |plan| match plan.as_repartition() {
@@ -225,6 +225,7 @@ impl Gather {
         };
         variables.retain(|slot| !is_set_within(slot) && !lifted.contains(slot));
         let all = [&variables[..], &lifted].concat();
+        input.assert_given(&all, &fields, &lifted);
         let piece = Piece { plan: input, variables: all, needs: self.needs.clone() };
         Parcel { bytes: codec::encode(&piece), variables, fields, share, naming: Naming::default() }
     }

@@ -3,6 +3,8 @@
 //! A slot has a meaning only in one frame, and the statements of a function use the same slots in
 //! turn. So a new slot comes only from [`Slots`], and a plan sets its own before it reads them.
 
+use std::collections::BTreeSet;
+
 use super::{Expr, Op, Operator, Plan, Repartition, Route, Slot};
 
 /// Hands out the slots that a statement's parameters and variables have left free.
@@ -19,6 +21,23 @@ impl Slots {
     pub fn take(&mut self) -> Slot {
         self.0 += 1;
         Slot(self.0 - 1)
+    }
+}
+
+impl Plan {
+    /// Fails the statement if this piece would read a variable that it neither sets nor is `given`,
+    /// or if the sender would look for one of the piece's `own` to work out `fields`. Both read as NULL.
+    pub(super) fn assert_given(&mut self, given: &[Slot], fields: &[Expr], own: &[Slot]) {
+        let (mut read, mut set) = (BTreeSet::new(), BTreeSet::from_iter(given.iter().copied()));
+        visit_slots(self, &mut |slot, is_set| {
+            if is_set { &mut set } else { &mut read }.insert(*slot);
+        });
+        assert!(read.is_subset(&set), "a piece reads a variable that it is not given");
+        let is_own = |it: &Expr| matches!(it, Expr::Variable(slot) if own.contains(slot));
+        assert!(
+            !fields.iter().any(|it| it.contains(&is_own)),
+            "a field is of the piece's variable"
+        );
     }
 }
 

@@ -161,8 +161,12 @@ impl Run {
         {
             return Ok(false);
         }
+        // Tests compare this route with the others on small tables.
+        let is_forced =
+            cfg!(debug_assertions) && std::env::var_os("SHARDLINE_REPARTITION").is_some();
+        let fewest = if is_forced { 0 } else { FEWEST_MOVED_ROWS + 1 };
         for source in samples_for(large) {
-            if self.estimate(frame, source).await?.0 > FEWEST_MOVED_ROWS {
+            if self.estimate(frame, source).await?.0 >= fewest {
                 return Ok(true);
             }
         }

@@ -1,0 +1,35 @@
+//! The same random programs give PostgreSQL's answers and rows, by every route.
+
+use std::ops::Range;
+
+use shardline_oracle::{Reference, compare, routes};
+
+use crate::harness::{Cluster, succeed};
+
+const SEEDS: Range<u64> = 0..12;
+
+fn assert_same_as_postgres(cluster: &Cluster, nodes: u16) {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let mut nodes = Vec::from_iter((0..nodes).map(|node| cluster.connect(node)));
+    let report = compare(&mut nodes, &postgres, routes, SEEDS, |sql| eprintln!("{sql}")).unwrap();
+    assert!(report.differences.is_empty() && report.unsupported.is_empty(), "{report}");
+    assert!(report.errors < report.statements / 20, "too little was compared: {report}");
+}
+
+#[test]
+fn with_all_rows_in_one_partition() {
+    assert_same_as_postgres(&Cluster::start_with(1, &["--partitions", "1"]), 1);
+}
+
+#[test]
+fn with_rows_on_other_nodes() {
+    assert_same_as_postgres(&Cluster::start_with(3, &["--partitions", "7"]), 3);
+}
+
+#[test]
+fn with_every_join_repartitioned() {
+    let cluster = Cluster::unstarted();
+    let flags = ["--nodes", "3", "--partitions", "7"];
+    succeed(cluster.start_command().args(flags).env("SHARDLINE_REPARTITION", "1"));
+    assert_same_as_postgres(&cluster, 3);
+}

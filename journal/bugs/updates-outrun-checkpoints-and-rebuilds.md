@@ -16,11 +16,18 @@ The debt is carried over, and a log that is past its limit is checkpointed witho
 A copy that retains too much ignores `--rebuild-rate`. At twice that, writes wait until their new backup is complete (`replica/transfer.rs`).
 The first attempt went only by the primary's tail, and the test's log still grew to 237 MB. So a transfer also goes by what its node has logged since it began.
 
+If checkpoints still fall behind, writers wait: once the log has taken five twelfths of the disk's room beside the rows, a primary sequences nothing and a backup takes no records, until the oldest replicas are checkpointed.
+A group is cut to what its segment can hold, so a large one wastes no space.
+
+`disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else` then failed one run in three. The first guess was those wasted ends, but cutting the groups did not help.
+The rows had reached 36 MB where 16 were allowed, since the disk's room was worked out only by the clock. It now also is whenever the node has logged a thirty-second of its disk.
+
 ## Tests
 
 `checkpoints_keep_up_with_bulk_updates` and `updates_during_a_slow_rebuild_do_not_pile_up`, in `replication/tests/versions/rebuilds.rs`.
 Their first drafts failed with and without the fix. Their writers now wait for each commit, as clients do, and the first has one node and longer pauses.
-Without the fix their logs grow to 300 and 237 MB, where 136 are allowed.
+`writes_wait_while_a_log_has_no_room_for_more_than_its_checkpoints` was seen to fail too.
+Without the fix the first two's logs grow to 300 and 237 MB, where 136 are allowed.
 
 ## Cost
 
@@ -28,4 +35,5 @@ A rebuild or a move under heavy writes may pass `--rebuild-rate`, and writes may
 
 ## What is left
 
-Writers do not wait for free space as such, nor for a learner on a narrow network. The unused ends of segments are not counted. A node whose log has filled its disk still needs a larger one.
+Writers do not wait for a learner on a narrow network.
+A disk that an earlier release has filled to its last block needs more room before its node can start. Only the head of the log can be freed, and only once a checkpoint has been written after it; freeing segments in its middle would take a new manifest.

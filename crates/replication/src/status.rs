@@ -123,6 +123,11 @@ impl Status {
 
         let roles = roles_needed(first.members.iter());
         let copies = || statuses.iter().flat_map(|status| &status.copies);
+        let labels = first.members.iter().map(|it| (it.profile.id(), &it.profile.machine));
+        let labels = BTreeMap::from_iter(labels);
+        let machines = |nodes: &mut dyn Iterator<Item = NodeId>| {
+            BTreeSet::from_iter(nodes.map(|node| labels.get(&node))).len()
+        };
         let backed: BTreeSet<_> = copies()
             .filter(|copy| copy.state == CopyState::Backup)
             .map(|copy| (copy.partition, copy.epoch))
@@ -130,7 +135,8 @@ impl Status {
         let whole: BTreeSet<_> = copies()
             .filter(|copy| copy.state == CopyState::Primary)
             .filter(|copy| roles < 2 || backed.contains(&(copy.partition, copy.epoch)))
-            .filter(|copy| roles < 3 || copy.placement.arbiter.is_some())
+            .filter(|copy| machines(&mut copy.placement.replicas()) >= roles.min(2))
+            .filter(|copy| machines(&mut copy.placement.nodes()) >= roles)
             .map(|copy| copy.partition)
             .collect();
         let lacking = (first.partition_count as usize).saturating_sub(whole.len());

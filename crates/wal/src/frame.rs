@@ -70,6 +70,15 @@ impl Header {
     }
 }
 
+/// How many of the batches a frame of at most this length can hold.
+pub fn count_within(length: u64, batches: impl Iterator<Item = usize>) -> usize {
+    let ends = batches.scan(HEADER, |end, batch| {
+        *end += LENGTH + batch;
+        Some(*end as u64)
+    });
+    ends.take_while(|&end| end <= length).count()
+}
+
 /// What goes before a batch in a body.
 pub fn length_of(batch: &[u8]) -> [u8; LENGTH] {
     u32::try_from(batch.len()).expect("a batch is under 4 GiB").to_le_bytes()

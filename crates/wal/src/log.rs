@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::error::{Error, Result};
-use crate::frame::{BLOCK, Header};
+use crate::frame::{BLOCK, Header, count_within};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
-use crate::recycler::{Recycler, RecyclerHandle, Request};
+use crate::recycler::{FULL_LENGTH, Recycler, RecyclerHandle, Request};
 use crate::seal::Seal;
 use crate::segment::{Buffer, Route, Segment};
 
@@ -89,6 +89,16 @@ impl Log {
             return Err(Error::Stopped);
         }
         self.commit(batches).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// How many batches of these lengths the next group should have, so that it neither leaves the end of a
+    /// segment unused nor lengthens one. It is at least one.
+    pub fn group_size(&self, batches: impl Iterator<Item = usize> + Clone) -> usize {
+        let used = self.extents.back().map_or(0, |extent| extent.length);
+        match count_within(self.current.length.saturating_sub(used), batches.clone()) {
+            0 => count_within(FULL_LENGTH, batches).max(1),
+            count => count,
+        }
     }
 
     /// Appends, and seals. The groups before are sealed first, if they have not been. Or the loss of

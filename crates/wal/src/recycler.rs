@@ -25,7 +25,7 @@ use crate::segment::{Route, Segment};
 
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
 const FIRST_LENGTH: u64 = 256 << 10;
-const FULL_LENGTH: u64 = 16 << 20;
+pub const FULL_LENGTH: u64 = 16 << 20;
 /// What a log needs besides its contents: a segment that is partly trimmed, one partly filled, and the next.
 pub const OVERHEAD_BYTES: u64 = 3 * FULL_LENGTH;
 const FEW_SPARES: usize = 2;

@@ -58,6 +58,8 @@ pub(crate) struct PlacementDriver {
     /// The hosts that `wanted` was planned for, and when.
     hosts: BTreeSet<NodeId>,
     planned_at: Option<Time>,
+    /// Their machines and zones then, in order.
+    labels: Vec<(String, Option<String>)>,
     /// The loads that it was planned for, and the directory's digest then.
     planned_from: (BTreeMap<PartitionId, u32>, u64),
     /// Active members that are not hosts, and since when that has been so of this incarnation.
@@ -97,6 +99,7 @@ impl PlacementDriver {
             detours: BTreeMap::new(),
             hosts: BTreeSet::new(),
             planned_at: None,
+            labels: Vec::new(),
             planned_from: Default::default(),
             left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
@@ -212,13 +215,23 @@ impl PlacementDriver {
                 || self.waits_for_room(cx, partition))
     }
 
+    /// Whether a host has gone to another machine or zone since the plan was made.
+    fn is_relabelled(&self, cx: &Context<impl LocalRef>) -> bool {
+        let profiles = self.hosts.iter().map(|node| &cx.directory.members()[node].profile);
+        profiles
+            .zip(&self.labels)
+            .any(|(it, (machine, zone))| (&it.machine, &it.zone) != (machine, zone))
+    }
+
     pub fn moves_wanted(&self, cx: &Context<impl LocalRef>) -> Option<u32> {
         // A node that has only just started is about to report, and the plan will then change.
         let is_away = |peer: &Peer| {
             self.left_out.get(peer).is_some_and(|&since| cx.now - since > 4 * report_interval(cx))
         };
         let expected = active_peers(cx).filter(|peer| !is_away(peer)).map(|peer| peer.node);
-        let current = self.planned_at.is_some() && expected.eq(self.hosts.iter().copied());
+        let current = self.planned_at.is_some()
+            && expected.eq(self.hosts.iter().copied())
+            && !self.is_relabelled(cx);
         // A full cluster is as balanced as it can be, but a node that is to leave has not left.
         let is_wanted = |&partition: &PartitionId| {
             !self.waits_for_room(cx, partition)
@@ -261,7 +274,7 @@ impl PlacementDriver {
         self.wanted.extend(added.iter().map(Epoch::placement));
         self.occupancy = Occupancy::new(&cx.routes, &self.recent_holdings(cx));
         self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
-        if due || !added.is_empty() || hosts != self.hosts {
+        if due || !added.is_empty() || hosts != self.hosts || self.is_relabelled(cx) {
             self.replan(cx, hosts);
             self.plan_detours(cx);
         }
@@ -309,6 +322,8 @@ impl PlacementDriver {
             });
             self.wanted = wanted;
         }
+        self.labels =
+            listed.iter().map(|it| (it.machine.into(), it.zone.map(String::from))).collect();
         (self.hosts, self.planned_from) = (hosts, from);
     }
 

@@ -52,6 +52,9 @@ pub(crate) struct Checkpointer {
     debt: u64,
     /// Its bytes in each write that may not be fsynced yet.
     unsynced: Vec<(WriteNumber, u64)>,
+    /// The node's other bytes when they had last grown much, and where the log ended then. What has been
+    /// checkpointed since would free nothing if it were checkpointed again.
+    last_growth: (u64, RedoPoint),
 }
 
 impl Checkpointer {
@@ -96,10 +99,28 @@ impl Checkpointer {
             (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
         }
         self.debt = self.debt.max(overdue);
+        self.judge_room(cx, replicas, rows);
         cx.rebuild_pressure = RebuildPressure::of(replicas, own, overdue > 0);
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
+    }
+
+    /// Makes writers wait while checkpoints are so far behind that the disk might not hold them.
+    fn judge_room(&mut self, cx: &mut Local, replicas: &Replicas, rows: u64) {
+        let (end, written) = (cx.log.redo_point(), cx.log.foreground_bytes());
+        if written > self.last_growth.0 + LEAST_BYTES_BETWEEN {
+            self.last_growth = (written, end);
+        }
+        let most = rows + self.room_beside(rows) / 4 * 5 + LEAST_BYTES_BETWEEN;
+        let oldest =
+            replicas.values().filter(|it| it.can_checkpoint()).map(|it| it.redo_point).min();
+        let is_full =
+            oldest.is_some_and(|it| it < self.last_growth.1 && end.bytes - it.bytes > most);
+        if is_full && !cx.log_is_full {
+            cx.count("log_full");
+        }
+        cx.log_is_full = is_full;
     }
 
     /// How many other bytes the disk can hold beside one checkpoint of the rows. Their padding is only
@@ -181,6 +202,10 @@ impl Checkpointer {
             cx.log.append(&Entry::Chunk(*partition, chunk));
             if let Some(replica) = replicas.get_mut(partition).filter(|_| last) {
                 cx.count("checkpoint");
+                if self.debt > LEAST_BYTES_BETWEEN || cx.log_is_full {
+                    // The log is trimmed at a tick.
+                    cx.tick_soon();
+                }
                 replica.redo_point = replica.redo_point.max(*redo_point);
             }
             self.rows.take_if(|_| last);

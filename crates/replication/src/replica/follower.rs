@@ -96,6 +96,10 @@ impl Replica {
         epoch: EpochNumber,
         run: RecordRun,
     ) -> Option<()> {
+        // The primary sends it again, as if it had been lost.
+        if cx.log_is_full {
+            return None;
+        }
         let is_open = self.stream(from, epoch).is_some_and(|stream| !stream.is_paused);
         // A replay may have forgotten what is below the commit point, and could not fit such a run on.
         let history = self.history.as_mut().filter(|it| run.after.lsn >= it.commit_point().lsn);

@@ -326,7 +326,8 @@ impl Replica {
     /// Sequences, logs and sends the pending records, and starts a ReadIndex round for waiting
     /// reads.
     pub fn flush(&mut self, cx: &mut Outlet) {
-        let is_held = cx.rebuild_pressure == RebuildPressure::Full && self.retains_long_tail();
+        let is_held = cx.log_is_full
+            || cx.rebuild_pressure == RebuildPressure::Full && self.retains_long_tail();
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };

@@ -76,6 +76,8 @@ pub(crate) struct Local {
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub memory_is_short: bool,
+    /// Whether the rest of the disk is needed for checkpoints, so that no records are logged.
+    pub log_is_full: bool,
     pub rebuild_pressure: RebuildPressure,
     pub backlogs: crate::archive::Pressure,
     pub clock: Clock,
@@ -120,6 +122,7 @@ impl Local {
             direct: Direct::default(),
             load: 0,
             memory_is_short: false,
+            log_is_full: false,
             rebuild_pressure: RebuildPressure::Low,
             backlogs: Default::default(),
             clock: Clock::default(),

@@ -252,3 +252,32 @@ fn updates_during_a_slow_rebuild_do_not_pile_up() {
     assert!(longest < 130 << 20, "a log grew to {longest} bytes");
     cluster.settle();
 }
+
+/// Whether the node with the full log is the primary or the backup.
+#[test]
+fn writes_wait_while_a_log_has_no_room_for_more_than_its_checkpoints() {
+    for role in 0..2 {
+        let mut cluster = Cluster::with_rows(2);
+        cluster.longest_log_under_updates(100, 3, 20);
+        let ranks = cluster.primary_and_backup();
+        let shards = cluster.processes[ranks[role]].node.shards.iter_mut();
+        shards.for_each(|it| it.replication.set_log_room(64 << 20));
+        let count = |cluster: &Cluster, event| {
+            let mut shards = cluster.processes[ranks[role]].node.shards.iter();
+            let owner = shards.find(|it| it.replication.rows(PartitionId(0)).is_some());
+            owner.unwrap().replication.counts().get(event).copied()
+        };
+        while count(&cluster, "log_full").is_none() {
+            assert!(cluster.now.0 < 100_000_000, "the log is never taken for full");
+            cluster.step();
+        }
+        let write = cluster.processes[ranks[0]].node.append(PartitionId(0), Batch::new());
+        let checkpoints = count(&cluster, "checkpoint");
+        while count(&cluster, "checkpoint") == checkpoints {
+            assert!(!cluster.processes[ranks[0]].node.has_passed(PartitionId(0), write));
+            cluster.step();
+        }
+        cluster.await_durability();
+        assert_eq!(cluster.count("failover"), 0);
+    }
+}

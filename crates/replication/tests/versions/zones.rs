@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{MemberState, PartitionId, Profile, Resilience};
+use shardline_replication::{MemberState, PartitionId, Profile, Resilience, Status};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
@@ -136,4 +136,46 @@ fn the_memory_that_a_loss_would_take_is_foreseen() {
         assert_eq!(outlook.exposed, 0);
         assert_eq!(outlook.shortfall.map(|(node, bytes)| (node, bytes / PARTITION_BYTES)), lacking);
     }
+}
+
+#[test]
+fn a_cluster_is_not_whole_until_it_has_caught_up_with_a_nodes_new_labels() {
+    for (nodes, has_zones) in [(4, false), (6, true)] {
+        for (moved, phase) in (1..nodes).flat_map(|it| [0, 100, 200, 300].map(|phase| (it, phase)))
+        {
+            let mut cluster = Cluster::filled(nodes);
+            for rank in (0..nodes).filter(|_| has_zones) {
+                cluster.start_in_zone(rank);
+                cluster.settle();
+            }
+            cluster.run(phase * STEP);
+            cluster.start_with(moved, 4, |mut config| {
+                match has_zones {
+                    true => config.profile.zone = Some("0".into()),
+                    false => config.profile.machine = "0".into(),
+                }
+                config
+            });
+            let is_whole = (0..4000).any(|_| {
+                cluster.step();
+                let statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+                Status::problems(&statuses).is_empty()
+            });
+            assert!(is_whole);
+            let pair = [0, moved].map(|rank| cluster.processes[rank].node.me().node);
+            for at in cluster.processes[0].node.placements() {
+                assert!(!at.replicas().all(|it| pair.contains(&it)), "zones: {has_zones}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_partition_with_two_roles_on_one_machine_is_not_whole() {
+    let cluster = Cluster::filled(4);
+    let mut statuses = Vec::from_iter(cluster.processes.iter().map(|it| it.node.status()));
+    for Status { members, .. } in &mut statuses {
+        members[1].profile.machine = members[0].profile.machine.clone();
+    }
+    assert_ne!(Status::problems(&statuses), Vec::<String>::new());
 }

@@ -3,6 +3,7 @@
 //! The thread fsyncs whatever any shard has queued during the last fsync, so groups grow with the
 //! load, and nothing waits on a timer.
 
+use std::collections::VecDeque;
 use std::io::{
     self,
     ErrorKind::{QuotaExceeded, StorageFull},
@@ -168,9 +169,11 @@ fn write_groups(
     wakers: &[Waker],
 ) -> Result<(), Error> {
     progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
-    let mut is_stamped = false;
+    let (mut is_stamped, mut left_over) = (false, VecDeque::new());
     loop {
-        let group = queue.take_all();
+        let mut group = if left_over.is_empty() { queue.take_all() } else { left_over };
+        let size = log.group_size(group.iter().map(|write| write.bytes.len()));
+        left_over = group.split_off(size.min(group.len()));
         if progress.is_stamp_due.swap(false, Ordering::Relaxed) && is_stamped {
             log.stamp();
         }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -15,6 +16,9 @@ use super::{Server, background};
 use crate::node::shard::{Host, Jobs, Room, Shard, Usage};
 use crate::peers::Network;
 use crate::tuning::affinity::{self, Affinity};
+
+/// A small disk can fill between two rounds of maintenance.
+const CHECKS_PER_DISK: u64 = 32;
 
 pub struct Common {
     pub disk: Disk,
@@ -32,6 +36,10 @@ struct ShardHost {
     /// On the first shard, which also does the process's chores.
     server: Option<Rc<Server>>,
     granted: Option<Room>,
+    /// On the first shard: what memory alone left at its last check.
+    memory_room: Option<Room>,
+    /// How much the node may have logged before the disk's room is worked out again.
+    disk_check_at: u64,
 }
 
 /// Gives a shard its turns, its jobs and its background work, on the calling thread.
@@ -45,7 +53,14 @@ pub async fn run(
     background::start(&shard);
     spawn_local(jobs.run_on(shard.clone()));
     let (port, shares_machine) = (common.network.port(), common.shares_machine);
-    let host = ShardHost { common, shard: shard.clone(), server, granted: None };
+    let host = ShardHost {
+        common,
+        shard: shard.clone(),
+        server,
+        granted: None,
+        memory_room: None,
+        disk_check_at: u64::MAX,
+    };
     // As a task, so that it queues behind the input and does not run ahead of it.
     Ok(spawn_local(async move { shard.driver.run(host, port, shares_machine).await }).await?)
 }
@@ -55,14 +70,18 @@ impl Host for ShardHost {
         self.common.disk.synced()
     }
 
-    fn sync(&self) {
+    fn sync(&mut self) {
         self.common.disk.wake();
+        if self.bytes_written() >= self.disk_check_at {
+            self.report_usage();
+            self.grant_room();
+        }
     }
 
     fn maintain(&mut self, now: Instant, starvation: f32) {
         let (Common { disk, memory, .. }, node) = (&*self.common, self.shard.node());
         let index = node.shard().index();
-        memory.report(index, Usage::of(node, self.granted.is_none_or(|it| it.wants_rows)));
+        self.report_usage();
         let worst = {
             let mut all = self.common.starvation.lock();
             all[index] = starvation;
@@ -71,12 +90,33 @@ impl Host for ShardHost {
         if let Some(server) = &self.server {
             node.set_cpu_steal(worst);
             server.peers.maintain(now);
+            self.memory_room = Some(server.memory.check(disk.synced(), memory.usage()));
+        }
+        self.grant_room();
+    }
+}
+
+impl ShardHost {
+    fn bytes_written(&self) -> u64 {
+        self.common.disk.progress().bytes_written.load(Relaxed)
+    }
+
+    fn report_usage(&self) {
+        let node = self.shard.node();
+        let usage = Usage::of(node, self.granted.is_none_or(|it| it.wants_rows));
+        self.common.memory.report(node.shard().index(), usage);
+    }
+
+    fn grant_room(&mut self) {
+        let (Common { disk, memory, .. }, node) = (&*self.common, self.shard.node());
+        if let Some((server, room)) = self.server.as_ref().zip(self.memory_room) {
             let (usage, allocated) = (memory.usage(), disk.allocated_bytes());
-            let room = server.memory.check(disk.synced(), usage);
             memory.publish(server.disk_space.restrict(room, allocated, usage.rows.unwrap_or(0)));
         }
         if let Some(room) = memory.room() {
             room.grant_to(node, self.granted.replace(room));
+            let step = (room.disk.for_log / CHECKS_PER_DISK).max(1 << 20);
+            self.disk_check_at = self.bytes_written().saturating_add(step);
         }
     }
 }

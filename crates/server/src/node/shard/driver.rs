@@ -36,7 +36,7 @@ const LONG_TURN: Duration = Duration::from_micros(500);
 pub trait Host {
     fn synced(&self) -> WriteNumber;
     /// Has whatever is in the log's queue synced.
-    fn sync(&self);
+    fn sync(&mut self);
     /// Called at every `MAINTENANCE_INTERVAL`, between turns, with the share of time that was lost.
     fn maintain(&mut self, now: Instant, starvation: f32);
 }

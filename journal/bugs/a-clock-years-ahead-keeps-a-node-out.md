@@ -19,3 +19,7 @@ behind had been allowed for, and one that is ahead had not. If a bad time server
 
 **What it costs.** Nodes that are never renewed go on accepting their own expired certificate from each other, and so from whoever has stolen its key.
 They warn every hour, and clients and the operator's commands still refuse it. During a renewal, a renewed node whose clock is years ahead refuses those that are not yet renewed.
+
+**A second fix,** for listed-46, from a review of the documents. The clock now goes on past that end as far as the median of the members' clocks, which nodes already compare for expiry.
+`the_nodes_own_certificate_lets_nobody_in_once_most_clocks_say_that_it_has_expired` tests it. The cost is that no link can be made again in a cluster that was not renewed, or while most of its clocks are years ahead.
+A node that has never compared three clocks, as in a cluster of one or two or on a standby, still accepts its own expired certificate. No certificate can be revoked but by retiring its authority.

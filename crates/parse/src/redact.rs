@@ -12,7 +12,11 @@ pub type Bookmark = std::cell::Cell<(u64, u32)>;
 /// With a parameter for each constant, and without comments, since either may be a secret. The bodies
 /// of functions are constants too. A long text is cut short.
 pub fn redacted(text: &str) -> String {
-    let tokens = || Lexer::new(text).take(LONGEST);
+    redacted_within(text, LONGEST)
+}
+
+pub fn redacted_within(text: &str, longest: usize) -> String {
+    let tokens = || Lexer::new(text).take(longest);
     let own = tokens().filter(|it| it.kind == Kind::Parameter);
     let mut last = own.filter_map(|it| it.text[1..].parse::<u32>().ok()).max().map_or(0, u64::from);
     let (mut shown, mut end) = (String::new(), 0);
@@ -27,8 +31,8 @@ pub fn redacted(text: &str) -> String {
         } else {
             shown.push_str(token.text);
         }
-        if shown.len() >= LONGEST {
-            shown.truncate(shown.floor_char_boundary(LONGEST));
+        if shown.len() >= longest {
+            shown.truncate(shown.floor_char_boundary(longest));
             return shown + "…";
         }
     }

@@ -27,6 +27,7 @@ pub struct Link {
     pub idle_timer: IdleTimer,
     /// What is left to the present request, once its client has hung up.
     grace: Limit,
+    sentry: Option<keepalive::Sentry>,
 }
 
 impl Link {
@@ -37,6 +38,7 @@ impl Link {
             flush_wanted: false,
             idle_timer: IdleTimer::default(),
             grace: Limit::new(Some(HANG_UP_GRACE)),
+            sentry: None,
         }
     }
 
@@ -45,8 +47,8 @@ impl Link {
         self.grace.timer = None;
     }
 
-    pub fn keep_alive(&self, settings: &Settings) {
-        self.socket.tcp().into_iter().for_each(|socket| keepalive::apply(socket, settings));
+    pub fn keep_alive(&mut self, settings: &Settings) {
+        self.sentry = self.socket.tcp().map(|socket| keepalive::apply(socket, settings));
     }
 
     /// Sends the output. A client that does not take it in time is given up.

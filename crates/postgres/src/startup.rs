@@ -10,11 +10,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::hmac;
 use shardline_sql::{
-    AUDIT_TARGET, Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, SUPERUSER,
-    Scopes, Seat, Settings, Subscriber, Verifier, boolean,
+    Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, SUPERUSER, Scopes, Seat,
+    Settings, Subscriber, Verifier, audit, boolean,
 };
 use shardline_transaction::Catalog;
-use shardline_value::{Context, SqlError, SqlState, utf8};
+use shardline_value::{Context, SqlError, SqlState, Value, utf8};
 
 use crate::frontend::Frontend;
 use crate::link::{Link, within};
@@ -87,7 +87,12 @@ impl Startup<'_> {
     }
 
     fn audit_failure(&self, user: Option<&str>) {
-        tracing::info!(target: AUDIT_TARGET, event = "login_failed", user, client = %self.peer);
+        // It is refused in any case.
+        _ = audit(&[
+            ("event", "login_failed".into()),
+            ("user", user.map_or(Value::Null, Value::from)),
+            ("client", self.peer.to_string().into()),
+        ]);
     }
 
     async fn open_session(
@@ -143,8 +148,14 @@ impl Startup<'_> {
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
         let seat = seat.ok_or_else(too_many_clients)?;
-        let (pid, client, tls) = (seat.pid, self.peer, self.tls.is_some());
-        tracing::info!(target: AUDIT_TARGET, event = "login", user = role, database, pid, %client, tls);
+        audit(&[
+            ("event", "login".into()),
+            ("user", role.into()),
+            ("database", database.into()),
+            ("pid", Value::Int(seat.pid.into())),
+            ("client", self.peer.to_string().into()),
+            ("tls", Value::Bool(self.tls.is_some())),
+        ])?;
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
         let subscriber = is_replication.then(|| Box::new(Subscriber::new(&parameters)));

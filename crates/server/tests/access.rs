@@ -1,7 +1,9 @@
 //! Nobody gets in who should not, and those who do can touch only what they were granted.
 
+mod audit;
 mod escalation;
 mod leaks;
+mod snapshots;
 mod woken;
 
 use std::process::Command;

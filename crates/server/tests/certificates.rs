@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, eventually, fail, shardline, succeed};
+use crate::harness::{Clock, Cluster, eventually, fail, shardline, succeed};
 
 fn certs(dir: &Path, flags: &[&str]) -> Command {
     let mut command = shardline();
@@ -108,4 +108,30 @@ fn a_node_without_certificates_outlives_a_hangup() {
     let mut open = cluster.connect(0);
     cluster.signal(0, rustix::process::Signal::HUP);
     open.batch_execute("SELECT pg_sleep(0.2)").unwrap();
+}
+
+#[test]
+fn the_nodes_own_certificate_lets_nobody_in_once_most_clocks_say_that_it_has_expired() {
+    let folder = TempDir::new().unwrap();
+    succeed(&mut certs(folder.path(), &["--days", "3"]));
+    let cluster = Cluster::start_with(3, &["--certs", folder.path().to_str().unwrap()]);
+    let clocks = [0, 1].map(|node| Clock::of(&cluster, node, 0));
+    let is_let_in = || {
+        let mut openssl = Command::new("openssl");
+        // In this version the handshake itself fails.
+        openssl.args(["s_client", "-tls1_2", "-cert", "node.pem", "-key", "node.key", "-connect"]);
+        openssl.arg(format!("127.0.0.1:{}", cluster.sql_port(0) + 2000));
+        let output = openssl.current_dir(&folder).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("BEGIN CERTIFICATE"));
+        !String::from_utf8_lossy(&output.stderr).contains("certificate expired")
+    };
+    clocks[0].set(5 * 86_400);
+    assert!(is_let_in());
+    clocks[1].set(5 * 86_400);
+    eventually("the key is refused", || !is_let_in());
+    cluster.connect(0).batch_execute("CREATE TABLE still_linked ()").unwrap();
+
+    succeed(&mut certs(folder.path(), &[]));
+    hang_up(&cluster, 3, "reloaded");
+    assert!(is_let_in());
 }

@@ -3,6 +3,8 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use socket2::{SockFilter, SockRef};
+
 use crate::harness::{Cluster, ask, eventually};
 use crate::wire::{Wire, encode};
 
@@ -99,4 +101,24 @@ fn a_client_that_stalls_in_a_statement_is_idle_in_its_transaction() {
     assert_eq!(loader.receive().unwrap(), "FATAL 25P03");
     let mut admin = cluster.connect(0);
     eventually("both are gone", || ask(&mut admin, "SELECT count(*) FROM pg_stat_activity") == "1");
+}
+
+#[test]
+fn a_client_that_vanishes_while_it_is_owed_an_answer_is_ended_but_not_a_slow_one() {
+    let cluster = Cluster::start(1);
+    let [mut slow, mut gone] = [1, 2].map(|key| {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        let settings =
+            ["idle", "interval", "count"].map(|it| format!("SET tcp_keepalives_{it} = 1;"));
+        run(&mut wire, &format!("{} SELECT pg_advisory_lock({key})", settings.concat()));
+        wire
+    });
+    slow.send(&encode("Query SELECT repeat('x', 10000) FROM generate_series(1, 4000)"));
+    let drop_every_packet = [SockFilter::new(6, 0, 0, 0)];
+    SockRef::from(&gone.stream).attach_filter(&drop_every_packet).unwrap();
+    gone.send(&encode("Query SELECT 1"));
+    let mut admin = cluster.connect(0);
+    eventually("its lock is free", || ask(&mut admin, "SELECT pg_try_advisory_lock(2)") == "t");
+    sleep(Duration::from_secs(6));
+    assert_eq!(slow.receive_until_ready().len(), 4003);
 }

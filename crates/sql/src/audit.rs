@@ -1,24 +1,24 @@
-//! The audit log's events about statements.
+//! The audit log's events. What cannot be logged is refused.
 //!
-//! Each is written where its statement runs, before that has any effect. So none is missed if the
+//! A statement is logged where it runs, before it has any effect. So none is missed if the
 //! client hangs up or its gateway fails, but a statement that is run again is logged again.
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::OnceLock;
 
-use shardline_value::{Context, Value};
+use shardline_value::{Context, Result, Value};
 
 use crate::access::{Need, Privilege};
 use crate::catalog::Oid;
+use crate::error;
 use crate::execute::Run;
 use crate::parse::lexer::Lexer;
-use crate::parse::redacted;
+use crate::parse::redacted_within;
 use crate::statistics::Tally;
 
-/// That of the `tracing` events which make up the log.
-pub const AUDIT_TARGET: &str = "audit";
+/// Writes one line, of the fields that are not null.
+type Writer = Box<dyn Fn(&[(&str, Value)]) -> std::io::Result<()> + Send + Sync>;
 
 /// Statements that are run as changes of the schema are, but make none themselves.
 const HARMLESS_VERBS: &[&str] =
@@ -32,17 +32,23 @@ pub(crate) struct AuditState {
     logged: RefCell<Vec<Need>>,
 }
 
-/// `tracing::enabled!` would not do. Where layers have filters, it makes one lose the next event.
-static IS_ON: AtomicBool = AtomicBool::new(false);
+static WRITER: OnceLock<Writer> = OnceLock::new();
 
 /// For the whole process, before it runs any statement.
-pub fn turn_on_audit() {
-    IS_ON.store(true, Relaxed);
+pub fn turn_on_audit(writer: Writer) {
+    _ = WRITER.set(writer);
 }
 
 #[inline(always)]
 pub(crate) fn is_on() -> bool {
-    IS_ON.load(Relaxed)
+    WRITER.get().is_some()
+}
+
+/// Logs what is about to be done, if there is an audit log. After an error it must not be done.
+pub fn audit(fields: &[(&str, Value)]) -> Result<()> {
+    let Some(write) = WRITER.get() else { return Ok(()) };
+    shardline_fiber::unbroken(|| write(fields))
+        .map_err(|why| error!(IO_ERROR, "could not write the audit log: {why}"))
 }
 
 impl AuditState {
@@ -55,60 +61,60 @@ impl AuditState {
 impl Run {
     /// Logs each use of a chosen table, once for a client's statement.
     #[inline(never)]
-    pub(crate) fn audit_uses(&self, needs: &[Need]) {
+    pub(crate) fn audit_uses(&self, needs: &[Need]) -> Result<()> {
         let database = self.database();
         for &need in needs.iter().filter(|&&need| database.is_audited(need)) {
             let state = self.audit.get_or_init(Box::default);
             if state.logged.borrow().contains(&need) {
                 continue;
             }
-            state.logged.borrow_mut().push(need);
             let event = match need.1 {
                 Privilege::Nothing | Privilege::AnyChange | Privilege::AnyWrite => "use".into(),
                 privilege => privilege.name().to_ascii_lowercase(),
             };
-            self.log_about(&event, need.0);
+            self.log_about(&event, need.0)?;
+            state.logged.borrow_mut().push(need);
         }
+        Ok(())
     }
 
     /// For a change of the schema that a built-in function makes.
-    pub(crate) fn audit_change_of(&self, object: Oid) {
-        if is_on() {
-            self.log_about("ddl", object);
-        }
+    pub(crate) fn audit_change_of(&self, object: Oid) -> Result<()> {
+        if is_on() { self.log_about("ddl", object) } else { Ok(()) }
     }
 
-    pub(crate) fn audit_definition(&self, text: &str) {
+    /// Its text is all that names its objects and roles, so none of that is cut.
+    pub(crate) fn audit_definition(&self, text: &str) -> Result<()> {
         if is_on() && Lexer::new(text).next().is_none_or(|verb| !verb.is_any(HARMLESS_VERBS)) {
-            self.log_audit("ddl", None, Some(&redacted(text)));
+            self.log_audit("ddl", None, Some(&redacted_within(text, usize::MAX)))?;
         }
+        Ok(())
     }
 
-    fn log_about(&self, event: &str, object: Oid) {
+    fn log_about(&self, event: &str, object: Oid) -> Result<()> {
         let schema = &self.database().schema;
         let namespace = schema.namespace_of(object).map_or("", |it| schema.namespace_name(it));
         let object = format!("{namespace}.{}", schema.kind_and_name(object).1);
         let statement = self.audit.get().and_then(|it| it.statement.borrow().clone());
-        self.log_audit(event, Some(&object), statement.as_ref().map(|it| it.text.as_str()));
+        self.log_audit(event, Some(&object), statement.as_ref().map(|it| it.text.as_str()))
     }
 
-    fn log_audit(&self, event: &str, object: Option<&str>, statement: Option<&str>) {
+    fn log_audit(&self, event: &str, object: Option<&str>, statement: Option<&str>) -> Result<()> {
         let started =
             Value::TimestampTz(self.context().statement_start).to_text(&Context::default());
         let (role, database, settings) =
             (self.role_name(self.current_role()).ok(), self.database(), self.settings());
-        shardline_fiber::unbroken(|| {
-            tracing::info!(
-                target: AUDIT_TARGET,
-                event,
-                user = settings.login().name,
-                role,
-                database = database.schema.database_name(),
-                pid = Some(self.session.pid()).filter(|&pid| pid != 0),
-                statement_start = &*started,
-                object,
-                statement,
-            )
-        });
+        let text = |text: Option<&str>| text.map_or(Value::Null, Value::from);
+        let pid = self.session.pid();
+        audit(&[
+            ("event", event.into()),
+            ("user", (*settings.login().name).into()),
+            ("role", text(role.as_deref())),
+            ("database", database.schema.database_name().into()),
+            ("pid", if pid == 0 { Value::Null } else { Value::Int(pid.into()) }),
+            ("statement_start", (*started).into()),
+            ("object", text(object)),
+            ("statement", text(statement)),
+        ])
     }
 }

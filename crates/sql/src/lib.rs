@@ -27,7 +27,7 @@ mod statistics;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use audit::{AUDIT_TARGET, turn_on_audit};
+pub use audit::{audit, turn_on_audit};
 pub use bind::Origin;
 pub use commit_room::set_room_for_commits;
 pub use ddl::{

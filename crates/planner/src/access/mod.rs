@@ -3,6 +3,7 @@
 //!
 //! A view, a foreign key's action and a `SECURITY DEFINER` function act with their owner's rights.
 
+mod lending;
 mod owner;
 mod verifier;
 

@@ -44,7 +44,7 @@ pub struct Database {
     scope: Scope,
     is_same_for_all_roles: bool,
     other_scopes: Memo<Scope, Rc<Database>>,
-    /// Shared by all scopes, as is `compiling`.
+    /// Shared by all scopes, as are `compiling` and `audited`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
     functions: Memo<FunctionId, Rc<Function>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
@@ -54,16 +54,19 @@ pub struct Database {
     /// By their digests.
     named_pieces: Cache<CompiledPiece>,
     rights: RefCell<FxHashMap<Oid, Rc<Rights>>>,
-    audited: std::cell::OnceCell<FxHashSet<Need>>,
+    audited: Rc<std::cell::OnceCell<FxHashSet<Need>>>,
     /// See [`Database::may_use_rows`].
     row_users: RefCell<FxHashMap<Oid, bool>>,
     /// See [`Database::may_write`].
     writers: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
-    /// What [`Database::with_rights_of`] has last made, and for which schema.
-    with_later_rights: RefCell<Option<(Stamp, Option<Rc<Database>>)>>,
+    with_later_rights: Following,
+    with_later_audit: Following,
 }
+
+/// What a database was last made into for a later schema, if that made a difference, and for which.
+type Following = RefCell<Option<(Stamp, Option<Rc<Database>>)>>;
 
 impl Database {
     pub fn new(stamp: Stamp, schema: Schema, schema_bytes: usize) -> Database {
@@ -92,6 +95,7 @@ impl Database {
             system_rows: Memo::default(),
             lent_paths: Memo::default(),
             with_later_rights: RefCell::default(),
+            with_later_audit: RefCell::default(),
         }
     }
 
@@ -165,6 +169,7 @@ impl Database {
             scope: scope.clone(),
             relations: self.relations.clone(),
             compiling: self.compiling.clone(),
+            audited: self.audited.clone(),
             ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
         self.other_scopes.shrink_to(MOST_SCOPES - 1);
@@ -172,25 +177,41 @@ impl Database {
         Some(self.other_scopes.keep(scope, database, bytes))
     }
 
-    /// The same objects, with the roles and grants of a later schema. What that has dropped keeps its own.
+    /// The same objects, with the roles and grants of a later schema.
     pub fn with_rights_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
-        if self.with_later_rights.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
-            let (old, mut access) = (&self.schema.access, later.schema.access.clone());
-            let is_dropped = |id| self.schema.contains(id) && !later.schema.contains(id);
-            let grants = old.grants.difference(&later.schema.access.grants);
-            access.grants.extend(grants.filter(|it| is_dropped(it.object)).cloned());
-            let owners =
-                old.owners.iter().filter(|it| !later.schema.access.owners.contains_key(it.0));
-            access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
-            access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
-            let changed = (codec::encode(&access) != codec::encode(old)).then(|| {
-                let mut schema = self.schema.clone();
-                schema.access = access;
-                Rc::new(Database::new(self.stamp, schema, self.schema_bytes))
+        self.following(later, &self.with_later_rights, || self.schema.with_rights_of(&later.schema))
+    }
+
+    /// The same objects and grants, but what a later schema audits is audited too.
+    pub fn with_audit_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
+        self.following(later, &self.with_later_audit, || None)
+    }
+
+    fn following(
+        self: &Rc<Self>,
+        later: &Database,
+        known: &Following,
+        changed: impl FnOnce() -> Option<Schema>,
+    ) -> Rc<Database> {
+        if known.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
+            let mut audited = self.audited_uses();
+            let own = audited.len();
+            audited.extend(later.audited_uses());
+            // A table may have come to be audited before it was dropped.
+            if later.schema.access.roles.contains_key(AUDITOR) {
+                let dropped = self.schema.tables.keys().filter(|&&id| !later.schema.contains(id));
+                audited.extend(
+                    dropped.flat_map(|&id| [(id, Privilege::Select), (id, Privilege::Nothing)]),
+                );
+            }
+            let schema = changed().or_else(|| (audited.len() > own).then(|| self.schema.clone()));
+            let database = schema.map(|schema| Database {
+                audited: Rc::new(audited.into()),
+                ..Database::new(self.stamp, schema, self.schema_bytes)
             });
-            self.with_later_rights.replace(Some((later.stamp, changed)));
+            known.replace(Some((later.stamp, database.map(Rc::new))));
         }
-        let changed = self.with_later_rights.borrow().as_ref().and_then(|it| it.1.clone());
+        let changed = known.borrow().as_ref().and_then(|it| it.1.clone());
         changed.unwrap_or_else(|| self.clone())
     }
 

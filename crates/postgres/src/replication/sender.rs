@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt};
 use shardline_sql::{FeedStart, HeldSlot, Subscriber};
-use shardline_value::{Lsn, Result, SqlError, SqlState};
+use shardline_value::{Lsn, Result, SqlError, SqlState, Value};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::decoding::{Chunk, Decoding};
@@ -54,6 +54,13 @@ pub async fn stream_changes(
     let (client, settings) =
         (&pipeline.session.frontend.client, &pipeline.session.settings.current);
     let backend = &*pipeline.session.backend;
+    shardline_sql::audit(&[
+        ("event", "stream".into()),
+        ("user", (*settings.login().name).into()),
+        ("pid", Value::Int(backend.pid.into())),
+        ("object", slot.into()),
+        ("publications", publications.join(", ").into()),
+    ])?;
     let start = async {
         let mut slot = backend.hold_slot(slot, false, settings).await?;
         let claimed = slot.claim(Some(&publications), Some(subscriber)).await;

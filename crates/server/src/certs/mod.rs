@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 pub use issue::{add_authority, make, retire_authorities};
+use parking_lot::Mutex;
 pub use reload::Credentials;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -21,6 +22,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use shardline_postgres::Tls;
+use shardline_sql::SqlEngine;
 use x509_cert::TbsCertificate;
 use x509_cert::der::Decode;
 
@@ -130,16 +132,28 @@ fn plausible(time: SystemTime) -> UnixTime {
 
 /// The clock by which a node judges its peers' certificates. It stops at the end of the node's own,
 /// so that a clock that is years ahead does not keep the node out of the cluster. A certificate
-/// that ended before the node's own is still refused.
+/// that ended before the node's own is still refused, and so is that one once most clocks agree.
 #[derive(Debug)]
 struct PlausibleClock {
     now: fn() -> SystemTime,
     ends_at: SystemTime,
 }
 
+/// The latest median of the cluster's clocks.
+static AGREED_TIME: Mutex<SystemTime> = Mutex::new(SystemTime::UNIX_EPOCH);
+
+pub async fn follow_agreed_time(engine: SqlEngine) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if let Some(lead) = engine.clock_lead() {
+            *AGREED_TIME.lock() = SystemTime::now() - lead;
+        }
+    }
+}
+
 impl TimeProvider for PlausibleClock {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(plausible((self.now)().min(self.ends_at)))
+        Some(plausible((self.now)().min(self.ends_at.max(*AGREED_TIME.lock()))))
     }
 }
 

@@ -83,6 +83,10 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
             )?)
         }
         ArchiveOrder::Set(setting) => {
+            let place = setting.as_ref().map(|it| it.source.place.to_string());
+            let object = ("object", place.map_or(shardline_value::Value::Null, Into::into));
+            shardline_sql::audit(&[("event", "archive".into()), object])
+                .map_err(|it| anyhow!("{it}"))?;
             info!(?setting, "an operator has set the archive");
             let start = move |server: &Server| {
                 let (client, setting) =

@@ -8,6 +8,7 @@
 //! recovery is tested each time that it starts.
 
 mod args;
+mod audit_log;
 mod messages;
 mod panics;
 mod process;
@@ -17,6 +18,8 @@ use std::convert::Infallible;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use rustix::fs::Mode;
+use rustix::process::umask;
 use shardline_replication::ShardId;
 use tracing::error;
 
@@ -29,11 +32,14 @@ use process::{Setup, disk};
 
 pub fn run(args: Args) -> ExitCode {
     huge_pages::start_small();
+    // Its files hold rows and verifiers, and its directory or its archive's may be open to all users.
+    umask(umask(Mode::RWXO) | Mode::RWXO);
     crate::ports::reserve_descriptors(args.max_connections);
-    let audit_log = messages::start(&args);
+    messages::start(&args);
+    let audit_log = args.audit_log.then(|| audit_log::start(args.dir.join("audit")));
     panics::install_hook();
 
-    let Err(error) = audit_log.and_then(|_guard| serve(args));
+    let Err(error) = audit_log.transpose().and_then(|_| serve(args));
     error!("{error:#}");
     if disk::is_disk_failure(&error) { disk::DISK_FAILED.into() } else { ExitCode::FAILURE }
 }

@@ -3,7 +3,7 @@
 use postgres::Client;
 
 use super::PASSWORD;
-use crate::harness::{Cluster, ask};
+use crate::harness::{Cluster, ask, shardline, succeed};
 
 /// With the superuser, and a role that has no right to the wallets.
 fn with_guest(nodes: u16) -> (Cluster, Client, Client) {
@@ -109,4 +109,17 @@ fn a_monitor_sees_no_password_in_a_statement_that_is_cut_short() {
     let prepared = admin.prepare(&long).unwrap();
     admin.execute(&prepared, &[]).unwrap();
     assert_eq!(ask(&mut guest, shown), "DO $1");
+}
+
+#[test]
+fn other_users_can_read_nothing_that_is_written_to_directories_which_existed() {
+    let cluster = Cluster::start(1);
+    let vault = cluster.dir().join("vault");
+    std::fs::create_dir(&vault).unwrap();
+    succeed(
+        shardline().args(["backup", &cluster.sql_address(0), "--continuous", "--to"]).arg(&vault),
+    );
+    let mut find = std::process::Command::new("find");
+    find.args([vault, cluster.node_dir(0).join("log")]);
+    assert_eq!(succeed(find.args(["-mindepth", "1", "-perm", "/o=rwx"])), "");
 }

@@ -379,7 +379,7 @@ fn finalizing_names_the_partitioned_tables_that_could_not_be_made_now() {
 }
 
 #[test]
-fn old_sweeps_go_on_but_do_not_write_for_a_condition_of_unknown_origin() {
+fn sweeps_fire_a_trigger_of_unknown_origin_only_once_it_is_vouched_for() {
     let source = open_and_rebuild("triggers");
     source.run(&["finalize"]);
     let known = "CREATE TABLE t3 (at date) WITH (ttl_expiration_expression = 'at');
@@ -393,7 +393,14 @@ fn old_sweeps_go_on_but_do_not_write_for_a_condition_of_unknown_origin() {
     for cluster in clusters {
         let tried = "SELECT count(*) FROM shardline_expiry WHERE deleted + failed > 0";
         eventually("all are swept", || answer(cluster, tried) == "4");
-        assert_eq!(answer(cluster, "TABLE calls ORDER BY 1"), "audit known reading");
+        assert_eq!(answer(cluster, "TABLE calls ORDER BY 1"), "known");
+        assert_eq!(answer(cluster, "SELECT count(*) FROM t0, t1, t2"), "1");
+        let vouch = "SELECT count(shardline_restore_author(tgrelid, tgname, 'shardline'))
+            FROM pg_trigger WHERE tgrelid::regclass::text IN ('t0', 't1', 't2')";
+        assert_eq!(answer(cluster, vouch), "3");
+    }
+    for cluster in clusters {
+        eventually("all have fired", || answer(cluster, "SELECT count(*) FROM calls") == "4");
     }
 }
 

@@ -24,7 +24,7 @@ pub async fn distribute(
 ) -> Flow<()> {
     let mut editor = Editor::new(run, "");
     editor.schema.table(editor.owned(table)?)?;
-    run.audit_change_of(table);
+    run.audit_change_of(table)?;
     for id in editor.schema.family(table) {
         let table = editor.table(id);
         let distribution = match column.map(|column| table.column_named(column)).transpose()? {

@@ -231,7 +231,7 @@ impl Editor<'_> {
         let (run, tables) = (self.run, self.truncated(statement)?);
         run.check_writable(TAG)?;
         if crate::audit::is_on() {
-            run.audit_uses(&Vec::from_iter(tables.iter().map(|&it| (it, Privilege::Truncate))));
+            run.audit_uses(&Vec::from_iter(tables.iter().map(|&it| (it, Privilege::Truncate))))?;
         }
         tables.iter().try_for_each(|&table| run.check_no_cursor_over(table, "TRUNCATE"))?;
         let triggers = tables.iter().map(|&table| {

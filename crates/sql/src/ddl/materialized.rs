@@ -91,7 +91,7 @@ impl Editor<'_> {
         let plan = binder.population(&database.schema.tables[&id])?;
         let plan = binder.optimize(plan)?;
         if crate::audit::is_on() {
-            self.run.audit_uses(&binder.needs);
+            self.run.audit_uses(&binder.needs)?;
         }
         let frame = self.run.frame(Vec::new());
         self.run.wait_before_scans(&frame, &plan).await?;

@@ -86,7 +86,7 @@ type Variables<'a> = Option<(&'a Environment, &'a Frame<'a>)>;
 pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'a, Tag> {
     let statement = async move {
         let (tree, is_alone) = (Tree::parse(text)?, run.script.take_right_to_backfill());
-        run.audit_definition(text);
+        run.audit_definition(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
             Node::ConstraintsSetStmt(set) => return deferral::set_constraints(run, set).await,

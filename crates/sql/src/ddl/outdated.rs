@@ -118,8 +118,10 @@ fn concerns(database: &Database, table: &Table, _: &str) -> Result<Option<Vec<St
     if table.expiry.is_some() {
         for trigger in provenance::unattributed_triggers(database, table.id) {
             let subject = provenance::describe(schema, trigger);
-            concerns
-                .push(format!("expiry trusts {subject}. {}", provenance::remedy(schema, trigger)));
+            concerns.push(format!(
+                "expiry stops at {subject}. {}",
+                provenance::remedy(schema, trigger)
+            ));
         }
     }
     Ok(Some(concerns))

@@ -1,9 +1,8 @@
 //! Triggers whose author is not known, because an earlier release did not record it.
 //!
 //! Expiry fires triggers with the rights of the table's owner, so it must know who chose their
-//! arguments and conditions. Distrusting the old ones would stop sweeps at an upgrade, until the
-//! nodes were full. So `cluster finalize` names those that sweeps already fire, and no new expiry
-//! may depend on one.
+//! arguments and conditions. Sweeps stop firing the old ones at `cluster finalize`, which names
+//! them, and no new expiry may depend on one.
 
 use std::collections::BTreeSet;
 

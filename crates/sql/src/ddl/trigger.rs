@@ -26,7 +26,7 @@ pub async fn restore_author(run: &Run, relation: Oid, trigger: &str, author: &st
     let trigger = editor.schema.trigger_named(relation, trigger)?.id;
     // No role has a trigger's OID.
     let author = editor.schema.access.roles.get(author).map_or(trigger, |role| role.id);
-    run.audit_change_of(relation);
+    run.audit_change_of(relation)?;
     editor.set_author(trigger, author);
     editor.finish().await
 }
@@ -42,7 +42,7 @@ pub async fn restore_key(
     let mut editor = Editor::new(run, "");
     let key = editor.schema.table(child)?.constraint_named(name)?;
     editor.schema.table(table)?;
-    run.audit_change_of(table);
+    run.audit_change_of(table)?;
     editor.switch_keys(table, &[end(key)].into(), true);
     editor.finish().await
 }

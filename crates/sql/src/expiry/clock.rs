@@ -74,6 +74,14 @@ pub async fn compare_clocks_for_ever(engine: SqlEngine, client: Client) {
 }
 
 impl SqlEngine {
+    /// How far the median of at least three nodes' clocks is behind this one's, if that is known.
+    pub fn clock_lead(&self) -> Option<Duration> {
+        let time = &self.sweeps().time;
+        let (median, at) = time.noted.get().filter(|_| time.is_sure.get())?;
+        let lead = Context::default().clock() - median - at.elapsed().as_micros() as i64;
+        Some(Duration::from_micros(lead.max(0) as u64))
+    }
+
     /// Returns whether enough clocks have answered for a median.
     async fn compare_clocks(&self, client: &Client, whom: Whom) -> bool {
         let Some(sessions) = self.sessions() else { return false };

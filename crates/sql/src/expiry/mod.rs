@@ -243,6 +243,7 @@ async fn delete(run: &Run, relation: &Relation, rows: Vec<(&ByteBuf, Value)>) ->
     if rows.is_empty() {
         return Ok(0);
     }
+    run.audit_uses(&[(relation.table.id, crate::access::Privilege::Delete)])?;
     let plan = bind::delete_rows(&run.database(), &relation.table)?;
     run.perform(&run.frame(vec![Value::Array(rows.into())]), &plan, true).await
 }

@@ -216,6 +216,7 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
     } else if run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
         refuse!("pausing or resuming expiry before the upgrade is finalized");
     }
+    run.audit_change_of(table.id)?;
     if is_paused {
         let pause = Pause::of(schema, PauseCause::Requested, |it| it.id == table.id);
         return slots.edit_pauses(vec![PauseEdit::Add(pause)]).await;

@@ -174,7 +174,10 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     });
     let handle = Handle::start(server.clone(), &remotes);
     http::start(http_listener, handle, credentials.clone())?;
-    credentials.into_iter().for_each(|it| _ = spawn_local(it.warn_of_expiry()));
+    if let Some(credentials) = credentials {
+        spawn_local(credentials.warn_of_expiry());
+        spawn_local(crate::certs::follow_agreed_time(shard.engine.clone()));
+    }
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
     spawn_local(clients::accept(sql_listener, server.clone(), remotes));
 

@@ -318,7 +318,7 @@ impl Run {
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
         if crate::audit::is_on() && !matches!(action, Action::Find) {
-            self.audit_uses(&planned.needs);
+            self.audit_uses(&planned.needs)?;
         }
         self.outdate_reads_ahead(Some(plan));
         let _snapshot = self.take_snapshot()?;

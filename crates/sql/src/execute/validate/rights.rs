@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use crate::access::{Need, Privilege, SUPERUSER_ID};
@@ -75,10 +76,14 @@ impl Run {
         Ok(Some(self.restrict_to(owner)))
     }
 
-    /// Whether the role that made a trigger has another's rights, as far as is known.
+    /// Whether the role that made a trigger has another's rights. One that is not known is taken to
+    /// until the upgrade is finalized, which names its triggers.
     fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
         let schema = &self.database().schema;
-        schema.author_of(trigger).is_none_or(|author| schema.access.has_rights_of(author, role))
+        match schema.author_of(trigger) {
+            Some(author) => schema.access.has_rights_of(author, role),
+            None => self.txn.cluster_version() < ClusterVersion::RELEASE_0_4,
+        }
     }
 
     /// Its arguments can steer a function that runs with more rights than their author has.
@@ -93,7 +98,9 @@ impl Run {
         {
             let name = &trigger.name;
             return Err(error!(INSUFFICIENT_PRIVILEGE, "expiry cannot fire trigger \"{name}\"")
-                .with_detail("Its arguments were chosen by a role with fewer rights.")
+                .with_detail(
+                    "Its arguments were chosen by an unknown role, or one with fewer rights.",
+                )
                 .with_hint("Make it again as the table's owner."));
         }
         Ok(())
@@ -116,7 +123,7 @@ impl Run {
         if !grants.all(|it| is_trusted(&it.role)) || !self.has_author_rights_of(trigger, role) {
             let message = "expiry cannot call functions in a trigger's WHEN condition";
             return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
-                "Another role has made it, or has the TRIGGER privilege on the table.",
+                "Another role may have made it, or has the TRIGGER privilege on the table.",
             ));
         } else if database.schema.author_of(trigger).is_none() {
             let mut footprint = Footprint::default();
@@ -192,7 +199,7 @@ impl Run {
 
     #[inline]
     pub(crate) fn may_have_old_rights(&self) -> bool {
-        self.session_role() != SUPERUSER_ID
+        (self.session_role() != SUPERUSER_ID || crate::audit::is_on())
             && (self.txn.reads_snapshot() || self.txn.serves_snapshot())
     }
 
@@ -204,7 +211,8 @@ impl Run {
             Some(latest) if !(is_superuser(latest) && is_superuser(&database)) => {
                 database.with_rights_of(latest)
             }
-            _ => database,
+            Some(latest) => database.with_audit_of(latest),
+            None => database,
         }
     }
 
@@ -240,7 +248,7 @@ impl Run {
     #[inline]
     pub fn require_of(&self, role: Oid, needs: &[Need]) -> Result<()> {
         if crate::audit::is_on() {
-            self.audit_uses(needs);
+            self.audit_uses(needs)?;
         }
         self.check_rights(role, needs)
     }
@@ -253,7 +261,25 @@ impl Run {
         }
         let database = self.view.database.borrow();
         let required = database.rights(role).require(&database.schema, needs);
-        required.inspect_err(|error| self.note_refused_right(role, needs, error))
+        required.or_else(|error| {
+            self.note_refused_right(role, needs, &error);
+            self.check_not_superseded(needs).and(Err(error))
+        })
+    }
+
+    /// A snapshot may have been refused only because it is old.
+    #[cold]
+    fn check_not_superseded(&self, needs: &[Need]) -> Result<()> {
+        let Some(latest) = self.view.latest.borrow().clone() else { return Ok(()) };
+        let own = self.engine.database(&self.txn.catalog(), self.settings().database)?;
+        if let Some(need) = needs.iter().find(|it| own.schema.is_superseded(it.0, &latest.schema)) {
+            let (kind, name) = own.schema.kind_and_name(need.0);
+            bail!(
+                SERIALIZATION_FAILURE,
+                "{kind} {name} has been dropped or redefined since the transaction began"
+            );
+        }
+        Ok(())
     }
 
     pub fn may(&self, object: Oid, privilege: Privilege) -> bool {

@@ -1,0 +1,46 @@
+//! An open snapshot keeps its schema, but no right that has been taken away since.
+
+use super::{PASSWORD, log_in};
+use crate::harness::{Cluster, ask};
+
+const SCHEMA: &str = "DROP SCHEMA IF EXISTS s CASCADE;  CREATE SCHEMA s;  SET search_path = s;
+    CREATE TABLE cards (number text PRIMARY KEY);  INSERT INTO cards VALUES ('4111');
+    CREATE TABLE granted AS TABLE cards;  CREATE VIEW lent AS TABLE cards;  CREATE VIEW above AS TABLE lent;
+    CREATE FUNCTION lends() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'TABLE s.cards';
+    CREATE FUNCTION plain() RETURNS text LANGUAGE sql AS 'TABLE s.cards';
+    GRANT USAGE ON SCHEMA s TO guest;  GRANT SELECT ON granted, lent, above TO guest";
+
+#[test]
+fn no_change_of_schema_leaves_a_snapshot_a_right_that_is_gone() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE USER guest PASSWORD '{PASSWORD}';  CREATE TABLE stops ();  GRANT SELECT ON stops TO guest"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let mut guest = log_in(&cluster, "guest", PASSWORD).unwrap();
+    let masked = "RETURNS text LANGUAGE sql SECURITY DEFINER AS $$ SELECT '****' $$";
+    let cases = [
+        ("CREATE TABLE other ()", "SELECT s.lends() FROM s.granted, s.above", "4111"),
+        ("ALTER TABLE cards RENAME TO old;  ALTER TABLE old ADD pin int", "TABLE s.above", "4111"),
+        ("REVOKE ALL ON granted FROM guest", "TABLE s.granted", "42501"),
+        ("REVOKE ALL ON granted FROM guest;  DROP TABLE granted", "TABLE s.granted", "40001"),
+        ("REVOKE ALL ON above FROM guest;  DROP VIEW above", "TABLE s.above", "40001"),
+        ("DROP FUNCTION lends", "SELECT s.lends()", "40001"),
+        ("ALTER FUNCTION lends SECURITY INVOKER", "SELECT s.lends()", "40001"),
+        (&format!("CREATE OR REPLACE FUNCTION lends() {masked}"), "SELECT s.lends()", "40001"),
+        (&format!("CREATE OR REPLACE FUNCTION plain() {masked}"), "SELECT s.plain()", "42501"),
+        ("ALTER VIEW lent SET (security_invoker)", "TABLE s.lent", "40001"),
+        ("ALTER VIEW lent SET (security_invoker)", "TABLE s.above", "42501"),
+        ("CREATE OR REPLACE VIEW lent AS SELECT * FROM cards LIMIT 0", "TABLE s.lent", "40001"),
+    ];
+    let answers = cases.map(|(change, query, _)| {
+        admin.batch_execute(SCHEMA).unwrap();
+        guest.batch_execute("BEGIN READ ONLY;  TABLE stops").unwrap();
+        admin.batch_execute(change).unwrap();
+        let answer = ask(&mut guest, query);
+        guest.batch_execute("ROLLBACK").unwrap();
+        answer
+    });
+    assert_eq!(answers, cases.map(|(.., expected)| expected));
+}

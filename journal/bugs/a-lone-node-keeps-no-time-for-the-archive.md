@@ -6,7 +6,11 @@ In later runs a power cut was also refused where a clock was only slow, or was s
 
 **Cause,** from reading the code. A round that has no records stores no segment, and drops its readings of the time of day (`ship/rounds.rs`). The lone node could commit nothing.
 
-**Open.** Keeping those readings for the next segment is a small change, and was not made. A node that is cut off cannot tell whether the others commit meanwhile, and its hybrid clock does not follow theirs.
-Its vote could then turn a refusal into [an instant from another time](a-restore-into-an-outage-is-early-or-late.md#what-is-left). Where nothing was committed, either time that is named serves as well.
+**Fix** (the list of admitted bugs, listed-62). Before it refuses, a restore reads the records between the two nearest times. If none may commit anything, it restores the earlier.
+The power cut with a slow clock was refused because the one nearest sample on each side stood for all. Now most of the samples near each end decide.
+Keeping a lone node's readings was rejected: a node that is cut off cannot tell whether the others commit meanwhile.
 
-The rig allows no refusal, so it fails whenever it draws such an instant.
+**What is left.** After a fast clock, a power cut under load is still refused if the last commits before it have no stored samples.
+
+**Tests.** `a_time_in_doubt_is_restored_if_nothing_was_committed_around_it`, and `a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast`.
+The test of a refused power cut had no commits, so it now has payments. The cost is the reading of those few segments.

@@ -51,10 +51,7 @@ The same field shows a clock that jumped over a time, which is then no witness o
 
 ## What is left
 
-- A split is not seen if only one node of the smaller side shipped records, or if it took up most of those nodes' volumes.
-- Readings are lost if every node's disk is also replaced within the outage, or after its third day.
-
-Either gives a consistent instant, but from elsewhere within that split or outage.
+A side with one leader, and readings that went with the disks, were [fixed later](a-restore-misdates-commits-without-samples.md).
 
 ## Tests and cost
 

@@ -240,10 +240,10 @@ impl Index {
         let (timeline, windows) = (Timeline::of(archive, self), self.windows());
         let latest = windows.last().filter(|_| self.flaws.is_empty());
         let clock_at = async |time| {
-            let clock =
-                timeline.clock_at(time).await?.filter(|it| it.is_precise).map(|it| it.clock);
+            let clock = timeline.precise_clock_at(time).await?;
             match clock.filter(|clock| windows.iter().any(|it| it.contains(clock))) {
-                Some(clock) if timeline.was_split(time, clock).await => Ok(None),
+                Some(clock) if timeline.was_split(time, clock).await? => Ok(None),
+                Some(clock) if timeline.has_undated_commit(clock).await? => Ok(None),
                 held => anyhow::Ok(held),
             }
         };
@@ -262,12 +262,19 @@ impl Index {
             && let Some(&[first, last]) = periods.iter().find(|it| it[0] < time && time < it[1])
         {
             let is_known = async |time| matches!(clock_at(time).await, Ok(Some(_)));
+            let from = time.search_towards(first, &is_known).await;
+            let to = time.search_towards(last, &is_known).await;
+            if let (Some(clock), Some(later)) = (clock_at(from).await?, clock_at(to).await?)
+                && clock <= later
+                && windows.iter().any(|it| it.contains(&clock) && it.contains(&later))
+                && !timeline.has_commit_between(clock, later).await?
+            {
+                return Ok(Point { time, ..self.point_at(archive, clock).await });
+            }
             bail!(
-                "{} cannot tell which commits came before that time: a clock had been wrong, and \
-                 it has no node's time from {} to {}. Give a time outside those",
+                "{} cannot tell which commits came before that time: a clock may have been wrong, \
+                 and it has no node's time from {from} to {to}. Give a time outside those",
                 archive.place,
-                time.search_towards(first, &is_known).await,
-                time.search_towards(last, &is_known).await
             );
         }
         let periods =

@@ -24,6 +24,10 @@ pub struct SlotSpace(pub u8);
 pub struct Slot(pub(crate) u32);
 
 impl Slot {
+    pub fn is_in(self, space: SlotSpace) -> bool {
+        self.space() == space.0 as usize
+    }
+
     /// So that a malformed batch cannot ask for much memory.
     pub(crate) const END: u32 = 1 << 26;
 

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use shardline_replication::{Barrier, ClusterId, Incarnation, PartitionId, RecordId, Unarchived};
-use shardline_store::{Batch, Rows, Space, Tree};
+use shardline_store::{Batch, Change, Rows, SlotChange, Space, Tree, changes};
 
 use crate::bookkeeping::prepared::StoredBranches;
-use crate::ids::{ARCHIVE, FORGOTTEN_REPLIES};
+use crate::bookkeeping::{DECISION_SLOTS, PREPARED_SLOTS};
+use crate::ids::{ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, REPLIES};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, encode};
 use crate::split::copy::SHADOWS;
@@ -53,6 +54,21 @@ pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
     }
     rows.apply(locked.as_bytes());
     rows
+}
+
+/// False for a record that a restore could have or lack, and give the same rows, schemas and sequences.
+pub fn may_commit(record: &[u8]) -> bool {
+    changes(record).any(|change| match change {
+        Change::Put(space, ..)
+        | Change::Delete(space, _)
+        | Change::Clear(space)
+        | Change::DeleteBelow(space, _) => {
+            ![ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, REPLIES].contains(&space)
+        }
+        Change::Swap(..) => true,
+        Change::Slot(_, SlotChange::Write { kept: 0, rest: [] }) => false,
+        Change::Slot(slot, _) => slot.is_in(PREPARED_SLOTS) || slot.is_in(DECISION_SLOTS),
+    })
 }
 
 impl crate::Node {

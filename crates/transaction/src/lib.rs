@@ -46,7 +46,7 @@ mod timeouts;
 mod txn;
 mod wire;
 
-pub use archive::{ArchiveMarks, ClockReading, Shipment, thin_out};
+pub use archive::{ArchiveMarks, ClockReading, Shipment, may_commit, thin_out};
 pub use catalog::locks::{SchemaLocks, SchemaPriority};
 pub use catalog::read::Span;
 pub use catalog::{Catalog, CatalogVersion};

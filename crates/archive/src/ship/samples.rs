@@ -13,7 +13,7 @@ use crate::Moment;
 use crate::format::segment::Sample;
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// Beyond about seven hours' worth, every other one is dropped.
+/// Beyond about seven hours' worth, they are thinned, evenly in time.
 const MOST_SAMPLES: usize = 1 << 18;
 
 #[derive(Default)]
@@ -46,7 +46,9 @@ impl Samples {
     fn push(&self, sample: Sample) {
         let all = &mut *self.waiting.borrow_mut();
         if all.len() > MOST_SAMPLES {
-            *all = all.iter().copied().step_by(2).collect();
+            let span = sample.monotonic_micros() - all[0].monotonic_micros();
+            let step = (2 * span.unsigned_abs() / MOST_SAMPLES as u64).next_power_of_two() as i64;
+            all.dedup_by_key(|it| it.monotonic_micros() / step);
         }
         // Two readings may have been under way at once.
         if all.last().is_none_or(|last| last.clock < sample.clock) {

@@ -3,6 +3,7 @@
 //! The hybrid clock can be trusted for order, and no one node's time of day can. So the nodes that were
 //! shipping at an instant vote on what time it was.
 
+mod commits;
 mod splits;
 
 use std::time::Duration;
@@ -22,6 +23,8 @@ const VOTERS: usize = 7;
 const SKEW: Duration = Duration::from_millis(500);
 /// A time is refused if the commits from so long before it might be missing.
 pub(crate) const PRECISION: Duration = Duration::from_secs(1);
+/// Twice that, as a difference of clocks. A power cut loses about so much of a node's samples.
+const NEAR: u64 = (2 * PRECISION.as_micros() as u64) << LOGICAL_BITS;
 /// The latest instant is the one most asked for, and is within so many segments of a volume's end.
 const RECENT_SEGMENTS: u64 = 4;
 
@@ -33,10 +36,14 @@ fn ticks(time: Moment) -> i128 {
     i128::from(time.0) << LOGICAL_BITS
 }
 
+fn lead(sample: Sample) -> i128 {
+    i128::from(sample.clock) - ticks(sample.wall)
+}
+
 impl Interval {
     /// How far the clock was ahead of the time of day at its ends: the less, and the more.
     fn leads(self) -> [i128; 2] {
-        let [first, last] = self.0.map(|it| i128::from(it.clock) - ticks(it.wall));
+        let [first, last] = self.0.map(lead);
         [first.min(last), first.max(last)]
     }
 
@@ -72,6 +79,12 @@ impl Interval {
             && (first.wall.plus(SKEW)..last.wall.minus(SKEW)).contains(&time)
     }
 
+    /// Whether its node was away in it, or its samples are lost.
+    fn is_long(self) -> bool {
+        let [first, last] = self.0.map(Sample::monotonic_micros);
+        Duration::from_micros(first.abs_diff(last)) > 2 * PRECISION
+    }
+
     fn has_been_set(self) -> bool {
         Duration::from_millis(self.0[0].stepped_millis.unsigned_abs()) > SKEW
     }
@@ -95,6 +108,26 @@ impl<'a> Timeline<'a> {
         Timeline { archive, volumes: index.manifests.iter().filter(|it| it.segments > 0).collect() }
     }
 
+    /// The reading at a time, if the samples place it precisely.
+    pub async fn precise_clock_at(&self, time: Moment) -> Result<Option<u64>> {
+        let voted = self.clock_at(time).await?.filter(|it| it.is_precise);
+        Ok(voted.map(|it| it.clock).or_else(|| self.clock_in_power_cut(time)))
+    }
+
+    /// If most nodes saw the clocks keep time on both sides of it, one that was slow does not matter.
+    fn clock_in_power_cut(&self, time: Moment) -> Option<u64> {
+        let clock = u64::try_from(ticks(time)).ok().filter(|&it| self.witnesses(it).is_empty())?;
+        let clocks = || self.ends().map(|it| it.clock);
+        let sides =
+            [clocks().filter(|&it| it <= clock).max()?, clocks().filter(|&it| it > clock).min()?];
+        let kept_time = |side: u64| {
+            let near = || self.ends().filter(|it| it.clock.abs_diff(side) <= NEAR);
+            let is_level = |it: &Sample| lead(*it).abs() <= ticks(Moment(0).plus(PRECISION));
+            2 * near().filter(is_level).count() > near().count()
+        };
+        sides.into_iter().all(kept_time).then_some(clock)
+    }
+
     /// None if the time is before the archive or after it.
     pub async fn clock_at(&self, time: Moment) -> Result<Option<Estimate>> {
         let is_before = |sample: Sample| sample.wall <= time;
@@ -104,8 +137,10 @@ impl<'a> Timeline<'a> {
         let (precise, vague): (Vec<_>, _) =
             votes.into_iter().partition(|it| it.is_precise_at(time));
         // Either of two nodes passes for a majority, so one whose time has not been set goes first.
-        let (set, steady) = precise.into_iter().partition(|it| is_pair && it.has_been_set());
-        for mut votes in [steady, set, vague] {
+        let (set, steady): (_, Vec<_>) =
+            precise.into_iter().partition(|it| is_pair && it.has_been_set());
+        let (away, steady) = steady.into_iter().partition(|it| it.is_long());
+        for mut votes in [steady, away, set, vague] {
             votes.sort_by_key(|it| it.clock_at(time));
             while !votes.is_empty() {
                 // A node whose time is wrong may be the only one that has seen this time.
@@ -215,6 +250,15 @@ impl<'a> Timeline<'a> {
         volume: &Manifest,
         is_before: impl Fn(Sample) -> bool,
     ) -> Result<Interval> {
+        Ok(self.locate(volume, is_before).await?.1)
+    }
+
+    /// The interval in which `is_before` ceased to hold, after the number of the segment that ends it.
+    async fn locate(
+        &self,
+        volume: &Manifest,
+        is_before: impl Fn(Sample) -> bool,
+    ) -> Result<(u64, Interval)> {
         let read = async |number| {
             let name = segment::name(volume.volume, number);
             Segment::read(self.archive, &name, &[]).await.map(|it| (number, it.samples))
@@ -237,7 +281,7 @@ impl<'a> Timeline<'a> {
             }
             next = unread.start.midpoint(unread.end);
         }
-        Ok(Interval([before, after]))
+        Ok((unread.end, Interval([before, after])))
     }
 }
 

@@ -5,42 +5,66 @@
 //! time of day is wrong, but that one's monotonic time has kept step with the cluster's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::{PRECISION, Timeline, VOTERS};
-use crate::Moment;
+use super::{PRECISION, SKEW, Timeline, VOTERS};
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Sample, Segment};
+use crate::{Lost, Moment};
 
-/// A side with fewer nodes has committed nothing.
-const REPLICAS: usize = 2;
 /// A volume's monotonic time is compared with the cluster's time of day at so many places.
 const PROBES: u64 = 5;
 
 impl Timeline<'_> {
-    pub async fn was_split(&self, time: Moment, clock: u64) -> bool {
+    /// Whether a side that counted apart has commits which the reading would put on the wrong side of the time.
+    pub async fn was_split(&self, time: Moment, clock: u64) -> Result<bool> {
+        let apart = self.volumes_apart(time, clock).await?;
         // If the times of day are evenly divided, a reading converts back to the other half's.
-        self.has_side_apart(time, clock).await
-            && self.has_side_apart(self.time_at(clock).await, clock).await
+        if apart.is_empty()
+            || self.volumes_apart(self.time_at(clock).await, clock).await?.is_empty()
+        {
+            return Ok(false);
+        }
+        let writers = BTreeSet::from_iter(apart.iter().map(|it| it.0.writer.incarnation));
+        for (volume, misplaced) in apart {
+            // A node that was alone has committed nothing, and one from a spool has shipped nothing.
+            let has_all = writers.len() == 1 && !volume.spans.is_empty();
+            let shippers = if has_all { &[volume][..] } else { &self.volumes };
+            if self.has_commit(shippers, misplaced, |_| true).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    async fn has_side_apart(&self, time: Moment, clock: u64) -> bool {
+    async fn volumes_apart(
+        &self,
+        time: Moment,
+        clock: u64,
+    ) -> Result<Vec<(&Manifest, RangeInclusive<u64>)>> {
         let volumes = [self.spanning(|sample| sample.wall <= time), self.witnesses(clock)].concat();
         let volumes = BTreeMap::from_iter(volumes.into_iter().map(|it| (it.volume, it)));
-        let writer_if_apart = async |volume: &Manifest| {
-            let is_apart = self.is_apart(volume, time, clock).await.unwrap_or(false);
-            is_apart.then_some(volume.writer.incarnation)
+        let if_apart = async |volume| match self.misplaced(volume, time, clock).await {
+            // The reading of the records names the damage, if it needs those.
+            Err(error) if error.is::<Lost>() => Ok(None),
+            found => found.map(|it| it.map(|clocks| (volume, clocks))),
         };
-        let writers = stream::iter(volumes.into_values()).map(writer_if_apart);
-        let writers: BTreeSet<_> = writers.buffer_unordered(VOTERS).collect().await;
-        writers.iter().flatten().count() >= REPLICAS
+        let all = stream::iter(volumes.into_values()).map(if_apart).buffer_unordered(VOTERS);
+        Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    /// Whether its node was running at that time, and passed that reading at another or never.
-    async fn is_apart(&self, volume: &Manifest, time: Moment, clock: u64) -> Result<bool> {
+    /// If its node was running at that time, and passed that reading at another or never: the readings
+    /// between that and its own.
+    async fn misplaced(
+        &self,
+        volume: &Manifest,
+        time: Moment,
+        clock: u64,
+    ) -> Result<Option<RangeInclusive<u64>>> {
         let [first, last] = volume.samples;
         let [before, after] = if clock < first.clock {
             [None, Some(first)]
@@ -49,30 +73,46 @@ impl Timeline<'_> {
         } else {
             self.bisect(volume, |sample| sample.clock <= clock).await?.0.map(Some)
         };
-        let is_apart_by = |offset: i64| {
-            let time_of = |sample: Sample| Moment(sample.monotonic_micros() + offset);
-            before.is_some_and(|it| time_of(it) > time.plus(PRECISION))
-                || after.is_some_and(|it| time_of(it) < time.minus(PRECISION))
-        };
+        let time_of = |sample: Sample, offset: i64| Moment(sample.monotonic_micros() + offset);
+        let (earliest, latest) = (time.minus(PRECISION), time.plus(PRECISION));
+        let was_behind = |offset| before.is_some_and(|it| time_of(it, offset) > latest);
+        let is_apart =
+            |offset| was_behind(offset) || after.is_some_and(|it| time_of(it, offset) < earliest);
         let nearest = before.unwrap_or(first);
-        if !is_apart_by(nearest.wall.0 - nearest.monotonic_micros()) {
-            return Ok(false);
+        let own = nearest.wall.0 - nearest.monotonic_micros();
+        if !is_apart(own) {
+            return Ok(None);
         }
-        let running = first.monotonic_micros()..last.monotonic_micros();
-        let confirms =
-            |&&offset: &&i64| running.contains(&(time.0 - offset)) && is_apart_by(offset);
-        let offsets = self.offsets(volume).await;
-        Ok(2 * offsets.iter().filter(confirms).count() >= offsets.len())
+        let offset = self.offset(volume).await.unwrap_or(own);
+        if !is_apart(offset) || !(time_of(first, offset)..time_of(last, offset)).contains(&time) {
+            return Ok(None);
+        }
+        let around = |time| self.bisect(volume, move |it| time_of(it, offset) <= time);
+        Ok(Some(match was_behind(offset) {
+            true => around(latest).await?.0[0].clock + 1..=clock,
+            false => clock + 1..=around(earliest).await?.0[1].clock,
+        }))
     }
 
-    /// The cluster's time of day, less a volume's monotonic time.
-    async fn offsets(&self, volume: &Manifest) -> Vec<i64> {
-        let probe = async |rank| {
+    /// The cluster's time of day, less a volume's monotonic time. None if its node was seldom in step.
+    async fn offset(&self, volume: &Manifest) -> Option<i64> {
+        let read = async |rank| {
             let number = volume.segments * (2 * rank + 1) / (2 * PROBES);
             let name = segment::name(volume.volume, number);
-            let sample = Segment::read(self.archive, &name, &[]).await.ok()?.sample;
-            Some(self.time_at(sample.clock).await.0 - sample.monotonic_micros())
+            Some(Segment::read(self.archive, &name, &[]).await.ok()?.sample)
         };
-        join_all((0..PROBES).map(probe)).await.into_iter().flatten().collect()
+        let samples = join_all((0..PROBES).map(read)).await.into_iter().flatten();
+        let probe = async |sample: Sample| {
+            let time = self.time_at(sample.clock).await;
+            (time.0 - sample.monotonic_micros(), time.distance(sample.wall) <= SKEW)
+        };
+        let probes = join_all(samples.map(probe)).await;
+        // In a split each probe gives another offset. A wrong time of day gives the same at all.
+        let is_usual = |offset: i64| {
+            let alike = probes.iter().filter(|it| Moment(it.0).distance(Moment(offset)) <= SKEW);
+            2 * alike.count() > probes.len()
+        };
+        let confirmed = probes.iter().find(|(_, is_its_own)| *is_its_own);
+        confirmed.or_else(|| probes.iter().find(|it| is_usual(it.0))).map(|it| it.0)
     }
 }

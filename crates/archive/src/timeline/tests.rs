@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use shardline_replication::{ClusterId, EpochNumber, Incarnation, Lsn, PartitionId, RecordId};
-use shardline_store::clock_header;
+use shardline_store::{Batch, FIRST_ENGINE_SPACE, clock_header};
 
 use super::*;
 use crate::format::manifest::Writer;
@@ -45,6 +45,8 @@ struct Process {
     samples: Vec<Sample>,
     /// The clock of its last record.
     closed: u64,
+    /// Those of its records that write a row.
+    commits: Vec<u64>,
 }
 
 /// `read` gives the time of day and the clock, both in milliseconds, at each true second.
@@ -60,7 +62,8 @@ fn process(
         Sample { wall: Moment(wall * 1000), clock: reading(clock), stepped_millis }
     };
     let samples = Vec::from_iter(seconds.clone().map(sample));
-    Process { incarnation, knows, closed: samples[samples.len() - 1].clock, samples }
+    let commits = samples.iter().map(|it| it.clock).collect();
+    Process { incarnation, knows, commits, closed: samples[samples.len() - 1].clock, samples }
 }
 
 fn reading(millis: i64) -> u64 {
@@ -73,14 +76,21 @@ fn with_timeline(processes: impl IntoIterator<Item = Process>, check: impl Async
     let run = async {
         let (archive, mut index) =
             (Archive::create(&source, ClusterId(1), 1).await?, Index::default());
-        for Process { incarnation, knows, samples, closed } in processes {
+        for Process { incarnation, knows, samples, closed, commits } in processes {
             let mut manifest = Manifest::new(samples[0]);
             let peers = knows.map(Incarnation).collect();
             manifest.writer = Writer { incarnation: Incarnation(incarnation), peers };
             for pair in samples.windows(2) {
                 let mut part = Part::new(PartitionId::SYSTEM, RecordId::default());
                 let id = RecordId { epoch: EpochNumber::default(), lsn: Lsn(1) };
-                part.push(id, &clock_header(pair[1].clock.min(closed)));
+                let mut batch = Batch::new();
+                if commits.contains(&pair[1].clock) {
+                    batch.put(FIRST_ENGINE_SPACE, b"key", b"row");
+                }
+                part.push(
+                    id,
+                    &[&clock_header(pair[1].clock.min(closed)), batch.as_bytes()].concat(),
+                );
                 let (name, parts) = (segment::name(manifest.volume, manifest.segments), [part]);
                 let path = directory.path().join(&name);
                 // Not through the archive, which would sync each.
@@ -138,7 +148,7 @@ fn expect_beside_three(clock: fn(i64) -> i64, others: [Process; 2], is_refused: 
     with_timeline(three.chain(others), async |timeline| {
         for second in [20, 39, 50, 55, 60, 71, 90] {
             let found = timeline.clock_at(at(second)).await.unwrap().unwrap().clock;
-            let was_split = timeline.was_split(at(second), found).await;
+            let was_split = timeline.was_split(at(second), found).await.unwrap();
             assert_eq!(was_split, is_refused && SPLIT.contains(&second), "at {second} s");
             assert!(was_split || found == reading(clock(second)), "at {second} s");
         }
@@ -150,6 +160,43 @@ fn a_split_is_found_while_the_clocks_stand_still() {
     for (pace, end) in [(10, 100), (70, 100), (10, 65)] {
         let side = [3, 4].map(|node| process(node, 0..5, 0..end, standing_apart(pace)));
         expect_beside_three(standing, side, true);
+    }
+}
+
+#[test]
+fn a_split_is_found_though_only_one_node_of_a_side_ships_records() {
+    for pace in [10, 70] {
+        let in_step = process(3, 0..5, 0..100, standing_apart(100));
+        let leader = process(4, 0..5, 0..100, standing_apart(pace));
+        expect_beside_three(standing, [in_step, leader], true);
+    }
+}
+
+#[test]
+fn a_split_is_found_though_a_side_has_spent_its_life_in_it() {
+    for life in [38..72, 42..68] {
+        let side = [3, 4].map(|node| process(node, 0..5, life.clone(), standing_apart(10)));
+        expect_beside_three(standing, side, true);
+    }
+}
+
+#[test]
+fn a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast() {
+    for (error, expected) in [(-3000, true), (-HOUR, true), (3000, false)] {
+        let lives = [(0..3, 0..12), (3..6, 100..130)].into_iter().flat_map(|(nodes, life)| {
+            nodes.map(move |node| {
+                // The wrong one has the last sample before the cut, and the first after it.
+                let more = i64::from(node % 3 == 0);
+                let read =
+                    |it| (2 * HOUR + it * 1000 + more * error, 2 * HOUR + it * 1000 + error.max(0));
+                process(node, 0..6, life.start - more..life.end + more, read)
+            })
+        });
+        with_timeline(lives, async |timeline| {
+            let found = timeline.precise_clock_at(at(7250)).await.unwrap();
+            assert!(!expected || found == Some(reading(7_250_000)), "{error}");
+            assert_eq!(timeline.clock_in_power_cut(at(7250)).is_some(), expected);
+        });
     }
 }
 
@@ -171,7 +218,8 @@ fn wrong_times_of_day_and_one_node_that_is_cut_off_are_no_split() {
             })
         };
         expect_beside_three(standing, [wrong(3), wrong(4)], false);
-        let alone = process(4, 0..5, 0..100, standing_apart(10));
+        let mut alone = process(4, 0..5, 0..100, standing_apart(10));
+        alone.commits.drain(SPLIT.start as usize..SPLIT.end as usize);
         expect_beside_three(standing, [wrong(3), alone], false);
     }
 }

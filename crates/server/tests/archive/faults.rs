@@ -210,18 +210,74 @@ fn a_clock_that_was_fast_only_within_an_outage_is_not_forgotten_in_a_restart() {
     history.verify();
 }
 
-#[test]
-fn a_power_cut_that_a_clock_has_jumped_over_is_refused_with_its_nearest_instants() {
-    let source = start(3);
-    let clock = Clock::of(&source, 2, 0);
-    succeed(&mut archive(&source));
+/// Returns a time in the middle of it.
+fn cut_power_after_a_fast_clock(source: &Cluster) -> SystemTime {
+    let clock = Clock::of(source, 2, 0);
+    succeed(&mut archive(source));
     clock.set(3600);
-    await_success(&mut check(&source, SystemTime::now() + Duration::from_secs(3)));
-    source.run(&["stop"]);
+    await_success(&mut check(source, SystemTime::now() + Duration::from_secs(3)));
+    // So the last commits, if there are any, have no samples.
+    let away = source.dir().join("away");
+    std::fs::rename(place(source), &away).unwrap();
+    sleep(Duration::from_millis(500));
+    for node in 0..3 {
+        source.kill(node);
+        _ = std::fs::remove_dir_all(source.node_dir(node).join("archive-spool"));
+    }
+    put_back(&away, source);
     let midway = SystemTime::now() + Duration::from_secs(2);
     sleep(Duration::from_secs(4));
     succeed(&mut source.start_command());
-    await_success(&mut check(&source, SystemTime::now() + Duration::from_secs(2)));
+    await_success(&mut check(source, SystemTime::now() + Duration::from_secs(2)));
+    midway
+}
+
+#[test]
+fn a_time_in_doubt_is_restored_if_nothing_was_committed_around_it() {
+    let (source, target) = (start(3), start(1));
+    run(&source, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    let midway = cut_power_after_a_fast_clock(&source);
+    run(&source, "INSERT INTO t VALUES (2)");
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, midway));
+    assert_eq!(ask(&mut target.connect(0), "SELECT sum(n) FROM t"), "1");
+}
+
+#[test]
+fn a_time_whose_samples_went_with_the_disks_is_refused() {
+    let source = start(3);
+    let clock = Clock::of(&source, 2, 0);
+    run(&source, "CREATE TABLE t (n int PRIMARY KEY)");
+    succeed(&mut archive(&source));
+    let away = source.dir().join("away");
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("the lag shows", || gauge(&source, 1, "lag_seconds") > Some(2));
+    clock.set(8);
+    sleep(Duration::from_secs(1));
+    clock.set(0);
+    run(&source, "INSERT INTO t SELECT generate_series(1, 100)");
+    let midway = SystemTime::now() + Duration::from_secs(3);
+    sleep(Duration::from_secs(8));
+    for node in 0..3 {
+        source.kill(node);
+        for folder in ["log", "archive-spool"] {
+            std::fs::remove_dir_all(source.node_dir(node).join(folder)).unwrap();
+        }
+        source.restart(node);
+        source.wait();
+    }
+    put_back(&away, &source);
+    await_success(&mut check(&source, lull()));
+    assert!(fail(&mut check(&source, midway)).contains("cannot tell which commits"));
+}
+
+#[test]
+fn a_power_cut_that_a_clock_has_jumped_over_is_refused_with_its_nearest_instants() {
+    let source = start(3);
+    Payments::create_tables(&source);
+    let payments = Payments::start(&source, &[0, 1]);
+    let midway = cut_power_after_a_fast_clock(&source);
+    payments.finish();
 
     let error = fail(&mut check(&source, midway));
     let (_, named) = error.split_once("no node's time from ").expect(&error);

@@ -18,8 +18,8 @@ use shardline_store::{Batch, Rows, Slot, SlotSpace};
 use crate::feed::Timestamp;
 use crate::table::Table;
 
-const PREPARED_SLOTS: SlotSpace = SlotSpace(0);
-const DECISION_SLOTS: SlotSpace = SlotSpace(1);
+pub(crate) const PREPARED_SLOTS: SlotSpace = SlotSpace(0);
+pub(crate) const DECISION_SLOTS: SlotSpace = SlotSpace(1);
 const REPLY_SLOTS: SlotSpace = SlotSpace(2);
 const NAME_SLOTS: SlotSpace = SlotSpace(3);
 /// Of a buffer, from one use to the next.

@@ -1,0 +1,93 @@
+//! Where the samples leave a time in doubt, the records tell whether that matters.
+
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use shardline_store::clock_of;
+use shardline_transaction::may_commit;
+
+use super::{Interval, NEAR, Timeline, VOTERS};
+use crate::format::manifest::{Manifest, Span};
+use crate::format::segment::{self, Part, Segment};
+
+/// A record that may change what a restore gives.
+pub(super) struct Commit {
+    clock: u64,
+    /// Whether its partition has had a new epoch between that and its shipping.
+    is_inherited: bool,
+}
+
+impl Timeline<'_> {
+    /// If not, the two readings restore the same rows.
+    pub async fn has_commit_between(&self, after: u64, through: u64) -> Result<bool> {
+        self.has_commit(&self.volumes, after + 1..=through, |_| true).await
+    }
+
+    /// Whether a commit above this reading may have been made before its time, unseen by any sample.
+    ///
+    /// A clock may have run ahead and come right between two distant samples. That spares only the
+    /// commits which a process makes as it starts or wakes, just before its next sample.
+    pub async fn has_undated_commit(&self, clock: u64) -> Result<bool> {
+        let witnesses = self.intervals_at(clock).await?;
+        let end = witnesses.iter().map(|it| it.0[1].clock).min();
+        let Some(end) = end.filter(|_| witnesses.iter().copied().all(Interval::is_long)) else {
+            return Ok(false);
+        };
+        let is_undated = |it: Commit| it.is_inherited || end - it.clock > NEAR;
+        self.has_commit(&self.volumes, clock + 1..=end, is_undated).await
+    }
+
+    pub(super) async fn has_commit(
+        &self,
+        volumes: &[&Manifest],
+        clocks: RangeInclusive<u64>,
+        counts: impl Fn(Commit) -> bool,
+    ) -> Result<bool> {
+        let scans = stream::iter(volumes).map(|it| self.scan(it, &clocks, &counts));
+        scans.buffer_unordered(VOTERS).try_any(std::future::ready).await
+    }
+
+    async fn scan(
+        &self,
+        volume: &Manifest,
+        clocks: &RangeInclusive<u64>,
+        counts: &impl Fn(Commit) -> bool,
+    ) -> Result<bool> {
+        let overlaps = |span: &&Span| {
+            let all = || span.landmarks.0.iter().filter_map(|it| it.1);
+            all().any(|it| it <= *clocks.end()) && all().any(|it| it >= *clocks.start())
+        };
+        let mut spans = Vec::from_iter(volume.spans.iter().filter(overlaps));
+        if spans.is_empty() || clocks.is_empty() {
+            return Ok(false);
+        }
+        // No record is above its segment's last sample.
+        let (mut number, _) = self.locate(volume, |it| it.clock < *clocks.start()).await?;
+        loop {
+            spans.retain(|it| number < it.segments.end);
+            let Some(first) = spans.iter().map(|it| it.segments.start).min() else {
+                return Ok(false);
+            };
+            number = number.max(first);
+            let wanted = Vec::from_iter(spans.iter().map(|it| it.partition));
+            let name = segment::name(volume.volume, number);
+            let segment = Segment::read(self.archive, &name, &wanted).await?;
+            for partition in wanted {
+                let part = segment.part(partition).ok_or_else(|| self.archive.damaged(&name))?;
+                let Some((_, last, newest)) = Part::records(&part).last() else { continue };
+                let mut commits = Part::records(&part).filter_map(|(_, id, record)| {
+                    let clock = clock_of(record).filter(|it| clocks.contains(it))?;
+                    may_commit(record)
+                        .then_some(Commit { clock, is_inherited: id.epoch < last.epoch })
+                });
+                if commits.any(counts) {
+                    return Ok(true);
+                } else if clock_of(newest) > Some(*clocks.end()) {
+                    spans.retain(|it| it.partition != partition);
+                }
+            }
+            number += 1;
+        }
+    }
+}

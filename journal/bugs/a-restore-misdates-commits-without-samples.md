@@ -1,0 +1,27 @@
+# A restore misdates commits that no sample agrees with
+
+## How it showed
+
+From the list of admitted bugs. After a fast clock, `restore --as-of` a time in a split had rows from 9 s later (listed-20). After every disk was replaced in an outage of the archive, it lacked 12 s of rows (listed-21).
+Both printed the time that was asked.
+
+## Cause
+
+Only samples were asked. A split needed two volumes that were out of step, but a node without primaries has none. And two distant samples with right clocks were taken to vouch for all between them.
+
+## Fix
+
+The records decide, in `timeline/commits.rs`.
+
+- One volume that is out of step refuses the time, if it has a commit between its own reading and the chosen one. A node that was cut off alone has none.
+- A node's time of day counts as wrong only if it is off by the same at most probes, or has been set since it agreed. So a life spent in a split no longer passes for a wrong clock.
+- Where no samples are within 2 s of each other, a later commit in that gap refuses the time. Those of a process that is starting are spared: they are within 2 s of its first sample, in the epoch that ships them.
+
+A hole in the records' clocks does not tell an idle cluster from a clock that jumped, and a clock that stands still while nothing commits leaves no trace. So such a gap is refused with right clocks too.
+
+The samples of a long outage were halved again and again, which left minutes between the oldest. They are now thinned evenly, so they stay within 2 s for over a day.
+
+## Tests and cost
+
+`a_time_whose_samples_went_with_the_disks_is_refused`, and the two `a_split_is_found_though_…` in `timeline/tests.rs`.
+A time in an outage whose samples are all lost can no longer be restored if commits follow it in that outage. A time in doubt costs the reading of its segments, up to the first commit.

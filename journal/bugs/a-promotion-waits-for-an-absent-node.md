@@ -14,4 +14,4 @@ A process that took part in the promotion awaits no seed. The command forgets a 
 
 ## Tests and cost
 
-`a_standby_of_two_is_promoted_without_one` and `a_node_that_is_behind_or_on_an_old_disk_costs_no_commits`. No cost.
+`a_standby_of_two_is_promoted_without_one`, `a_node_that_dies_in_a_promotion_can_be_left_out` and `a_node_that_is_behind_or_on_an_old_disk_costs_no_commits`. No cost.

@@ -16,4 +16,4 @@ A node could instead apply the difference to the new bases as one record. But bo
 
 ## Tests and cost
 
-`a_standby_crosses_one_gap_after_another_by_itself`. A crossing takes the disk for a second copy, and a promotion waits while the nodes replay it. It needs every node: one that is gone for good takes `standby --reload --without`.
+`a_standby_crosses_one_gap_after_another_by_itself`. A crossing takes the disk for a second copy, and a promotion waits for it, unless it fails or `--without` is given: `a_promotion_just_after_a_gap_has_the_commits_beyond_it`. It needs every node: one that is gone for good takes `standby --reload --without`.

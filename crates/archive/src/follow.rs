@@ -42,6 +42,12 @@ pub struct Advance {
     pub is_latest: bool,
 }
 
+impl Advance {
+    pub fn bytes(&self) -> u64 {
+        self.records.iter().map(|(_, records)| records.0.len() as u64).sum()
+    }
+}
+
 impl Records {
     /// An epoch's first record is empty, and has no clock to be placed by.
     pub(crate) fn push(&mut self, record: &[u8]) {

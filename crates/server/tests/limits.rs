@@ -235,7 +235,7 @@ fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
 }
 
 /// Returns what makes a command's nodes run with `limits/bad_disk.c`.
-fn bad_disks(cluster: &Cluster) -> impl Fn(Command) -> Command {
+pub fn bad_disks(cluster: &Cluster) -> impl Fn(Command) -> Command {
     let library = cluster.dir().join("bad_disk.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/limits/bad_disk.c");
     succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));

@@ -5,6 +5,8 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use serde_json::{Value, json};
+
 use super::standby::{catch_up, follow, reload, with_cards};
 use super::{CARDS, COUNT, archive, files, place, run, start, stop_archiving, tool};
 use crate::harness::{Clock, Cluster, ask, eventually, fail, succeed};
@@ -32,6 +34,51 @@ fn a_standby_crosses_one_gap_after_another_by_itself() {
     assert!(files(standby.dir()).iter().all(|it| !it.to_str().unwrap().contains("restore-2")));
     standby.run(&["promote"]);
     assert_eq!(ask(&mut standby.connect(1), COUNT), "300");
+}
+
+#[test]
+fn a_promotion_just_after_a_gap_has_the_commits_beyond_it() {
+    let (source, standby) = with_cards(3);
+    stop_archiving(&source, 1);
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    sleep(Duration::from_secs(2));
+    succeed(&mut archive(&source));
+    source.run(&["stop"]);
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(1), COUNT), "400");
+}
+
+#[test]
+fn a_standby_whose_disk_is_nearly_full_stops_following_and_can_be_promoted() {
+    let (_source, standby) = with_cards(1);
+    standby.kill(0);
+    fs::write(standby.dir().join("size"), "1000000").unwrap();
+    succeed(&mut crate::limits::bad_disks(&standby)(standby.start_command()));
+    eventually("it says so", || standby.run(&["status"]).contains("its disk is nearly full"));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_node_that_dies_in_a_promotion_can_be_left_out() {
+    let (_source, standby) = with_cards(3);
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let order = |node, order: Value| {
+        let url = format!("http://127.0.0.1:{}/admin/standby", standby.http_port(node));
+        agent.post(url).content_type("application/json").send(order.to_string()).unwrap();
+    };
+    (0..3).for_each(|node| order(node, json!({"hold": {"without": []}})));
+    let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+    let reports = status["standby"].as_object().unwrap().values().map(|role| &role["standby"]);
+    let slowest = reports.min_by_key(|it| it["fetched"]["clock"].as_u64()).unwrap();
+    let (id, point) = (&slowest["standby"], &slowest["fetched"]);
+    standby.kill(2);
+    order(0, json!({"promote": {"standby": id, "cluster": 7, "point": point, "without": []}}));
+    eventually("the others have started", || {
+        (0..2).all(|node| std::net::TcpStream::connect(standby.sql_address(node)).is_ok())
+    });
+    standby.run(&["promote", "--without", "2"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
 }
 
 #[test]

@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const LAG: Duration = Duration::from_secs(2);
 
 pub fn promote(target: &Target, without: &[String]) -> Result<()> {
+    if without.is_empty() {
+        await_crossing(target)?;
+    }
     let members = target.survey().require_answer()?.members.into_keys();
     let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
     let (mut survey, absent) = survey_without(target, without)?;
@@ -48,6 +51,34 @@ pub fn promote(target: &Target, without: &[String]) -> Result<()> {
     await_start(target, &survey, cluster)?;
     println!("Promoted. The cluster has the commits up to {}, and no archive yet.", point.time);
     Ok(())
+}
+
+/// The commits beyond a gap would be lost, so it waits for a standby that can still reach them.
+fn await_crossing(target: &Target) -> Result<()> {
+    let (survey, mut was_crossing) = (target.survey().require_answer()?, false);
+    // A gap may come to light only with the next reading.
+    if let Some(roles) = Roles::of_standby(&target.api, &survey) {
+        let (patience, first) = (Deadline::after(PATIENCE), Vec::from_iter(roles.reports()));
+        target.deadline.wait("reading the archive", || {
+            let roles = Roles::ask(&target.api, &survey);
+            let reading = roles.reports().zip(&first).filter(|((_, now), (_, then))| {
+                now.readings < then.readings + 2 && now.errors.is_empty() && !patience.has_passed()
+            });
+            Ok(reading.map(|((name, _), _)| format!("{name} is still reading")).collect())
+        })?;
+    }
+    target.deadline.wait("crossing a gap in the archive", || {
+        let roles = Roles::ask(&target.api, &survey);
+        let reports = || roles.reports().map(|(_, report)| report);
+        let absences = roles.absences(&survey);
+        if !absences.is_empty() {
+            // They restart on the new copy.
+            return Ok(if was_crossing { absences } else { Vec::new() });
+        }
+        was_crossing = BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
+            || reports().any(|it| it.beyond_gap.is_some()) && !reports().any(Report::is_stuck);
+        Ok(Vec::from_iter(was_crossing.then(|| "the nodes load a later copy".into())))
+    })
 }
 
 /// For a node that was part of the decision, and has died since.

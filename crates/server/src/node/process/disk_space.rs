@@ -33,7 +33,7 @@ impl DiskWatch {
 
     /// None if the file system has no size, or does not tell.
     #[expect(unsafe_code, reason = "rustix bypasses libc, where tests put in a smaller disk")]
-    fn free_bytes(&self) -> Option<u64> {
+    pub fn free_bytes(&self) -> Option<u64> {
         // SAFETY: it is a struct of integers, and the call writes to nothing else.
         let (status, system) = unsafe {
             let mut system: libc::statvfs = std::mem::zeroed();

@@ -136,6 +136,9 @@ impl Standby {
     }
 
     pub fn load(&self, cluster: ClusterId, point: Point) -> Result<()> {
+        let rows = self.store.lock().as_ref().context(PROMOTED)?.bytes();
+        let has_room = self.free_bytes()? > rows + rows / 4 + shardline_wal::OVERHEAD_BYTES;
+        ensure!(has_room, "its disk has no room for a second copy");
         self.restorer.load(Plan { point, cluster, purpose: Purpose::Reload, ..self.plan.clone() })
     }
 

@@ -163,6 +163,18 @@ pub fn await_promotion(
     Ok(promoted)
 }
 
+fn contain(work: impl FnOnce() -> Result<()>) -> Result<()> {
+    catch_unwind(AssertUnwindSafe(work))
+        .unwrap_or_else(|_| Err(anyhow!("the standby failed on a bug")))
+}
+
+impl Report {
+    /// Whether it would keep the standby from crossing a gap.
+    pub fn is_stuck(&self) -> bool {
+        self.is_held || self.errors.contains_key(&Task::Apply)
+    }
+}
+
 impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
@@ -210,9 +222,7 @@ impl Standby {
     fn change(&self, change: impl FnOnce(&mut Store) -> Result<()>) -> Result<()> {
         let slot = &mut *self.store.lock();
         let store = slot.as_mut().context(PROMOTED)?;
-        let changed = catch_unwind(AssertUnwindSafe(|| change(store)));
-        if let Err(error) = changed.unwrap_or_else(|_| Err(anyhow!("the standby failed on a bug")))
-        {
+        if let Err(error) = contain(|| change(store)) {
             let copy = anyhow!("{error:#}");
             *slot = None;
             _ = self.outcome.send(Err(error));

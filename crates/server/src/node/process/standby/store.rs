@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
 use shardline_replication::{Draft, NodeId, PartitionId, Replay};
 use shardline_transaction::Node;
-use shardline_wal::Log;
+use shardline_wal::{Log, OVERHEAD_BYTES};
 
 use super::Promotion;
 use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
@@ -67,6 +67,17 @@ impl Store {
 
     pub fn unapplied_bytes(&self) -> u64 {
         self.draft.notes().filter(|it| it.0 > STATE).map(|it| it.1.len() as u64).sum()
+    }
+
+    /// How long the log may get, beside so many free bytes.
+    pub fn room_for_log(&self, free: u64) -> u64 {
+        free.saturating_add(self.log.allocated_bytes()).saturating_sub(OVERHEAD_BYTES)
+    }
+
+    /// Records are logged as they are fetched, and again as they are applied. A checkpoint must fit too.
+    pub fn has_disk_for(&self, records: u64, free: u64) -> bool {
+        let needed = self.draft.needed().1 + self.unapplied_bytes() + 2 * records + self.bytes();
+        needed <= self.room_for_log(free)
     }
 
     fn commit(&mut self) -> Result<()> {

@@ -13,10 +13,11 @@ use shardline_replication::Profile;
 use tracing::{info, warn};
 
 use super::gaps::Crossing;
-use super::{Promotion, Report, Role, Standby};
+use super::{Promotion, Report, Role, Standby, contain};
 use crate::http::client::{Api, for_all};
 use crate::http::standby::{STANDBY, STEP};
 use crate::node::process::directory::NEXT_LOG;
+use crate::node::process::disk_space::DiskWatch;
 use crate::node::restoring::start_again;
 
 pub const PERIOD: Duration = Duration::from_millis(500);
@@ -41,11 +42,14 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
     let (fetcher, applier) = (standby.clone(), standby.clone());
     let fetch = move || {
         fetcher.repeat(Task::Fetch, || {
-            block_on(fetcher.fetch()).inspect_err(|_| *fetcher.outlook.lock() = None)
+            let mut beyond_gap = None;
+            let outcome = block_on(fetcher.fetch(&mut beyond_gap));
+            fetcher.report.lock().beyond_gap = beyond_gap;
+            outcome.inspect_err(|_| *fetcher.outlook.lock() = None)
         })
     };
     thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(fetch)?;
-    thread::Builder::new().name("standby-apply".into()).spawn(move || {
+    thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(move || {
         let (fetched, heard_at) = (applier.report().applied, Instant::now());
         let profiles = applier.plan.members.iter().map(|it| &it.profile);
         let others = profiles.filter(|it| it.id() != applier.config.profile.id());
@@ -57,7 +61,7 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
         thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(move || {
             let mut crossing = Crossing::new();
             while standby.store.lock().is_some() {
-                let error = standby.watch_for_gaps(&mut crossing).err();
+                let error = contain(|| standby.watch_for_gaps(&mut crossing)).err();
                 *standby.crossing_error.lock() = error.map(|it| format!("{it:#}"));
             }
         })?;
@@ -68,7 +72,7 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
 impl Standby {
     fn repeat(&self, task: Task, mut step: impl FnMut() -> Result<()>) {
         loop {
-            let outcome = step();
+            let outcome = contain(&mut step);
             if self.store.lock().is_none() {
                 return;
             }
@@ -89,11 +93,15 @@ impl Standby {
         }
     }
 
+    pub(super) fn free_bytes(&self) -> Result<u64> {
+        Ok(DiskWatch::new(&self.restorer.site.directory)?.free_bytes().unwrap_or(u64::MAX))
+    }
+
     fn room_for_unapplied(&self) -> u64 {
         self.restorer.site.memory_limit / 8
     }
 
-    async fn fetch(&self) -> Result<()> {
+    async fn fetch(&self, beyond_gap: &mut Option<Point>) -> Result<()> {
         let (archive, mut cache) =
             (Archive::open_impatiently(&self.plan.source).await?, Cache::default());
         archive.require_id(self.plan.point.archive)?;
@@ -110,15 +118,13 @@ impl Standby {
                 store.state.fetched.clone()
             };
             let fetched = self.fetch_step(&archive, &mut cache, &position).await;
-            let beyond_gap = match &fetched {
-                Err(error) if error.is::<Lost>() => {
-                    let is_own = |it| self.genesis.has_copy_on(it, site.node);
-                    Outlook::read(&archive, &mut cache).await?.beyond_gap(&position, is_own)
-                }
-                _ => None,
-            };
-            self.report.lock().beyond_gap = beyond_gap;
+            if fetched.as_ref().is_err_and(|it| it.is::<Lost>()) {
+                let is_own = |it| self.genesis.has_copy_on(it, site.node);
+                *beyond_gap =
+                    Outlook::read(&archive, &mut cache).await?.beyond_gap(&position, is_own);
+            }
             let is_latest = fetched?;
+            self.report.lock().beyond_gap = None;
             self.note(Task::Fetch, Ok(()));
             if is_latest {
                 self.report.lock().readings += 1;
@@ -136,7 +142,10 @@ impl Standby {
     ) -> Result<bool> {
         let Some(step) = self.next_step(archive, cache, from).await? else { return Ok(true) };
         let advance = from.advance(archive, cache, step, self.room_for_unapplied() / 2).await?;
-        let is_latest = advance.is_latest;
+        let (is_latest, free) = (advance.is_latest, self.free_bytes()?);
+        let fits =
+            self.store.lock().as_ref().is_none_or(|it| it.has_disk_for(advance.bytes(), free));
+        ensure!(fits, "its disk is nearly full");
         self.change(|store| store.add(advance)).map(|()| is_latest)
     }
 
@@ -170,12 +179,13 @@ impl Standby {
             }
             None => self.least_fetched(peers, began),
         };
+        let free = self.free_bytes()?;
         self.change(|store| {
             if let &Ok(limit) = &limit {
                 let fetched = store.state.fetched.point;
                 store.apply(limit.filter(|it| it.clock < fetched.clock).unwrap_or(fetched))?;
             }
-            store.checkpoint(self.config.checkpoint_bytes)
+            store.checkpoint(self.config.checkpoint_bytes.min(store.room_for_log(free) / 2))
         })?;
         limit.map(drop)
     }

@@ -74,4 +74,4 @@ The tests are `a_whole_ledger_that_takes_its_place_by_key_is_in_order`, `a_block
 
 ## What is left
 Those that read nothing after their draws may still commit in another order than they drew.
-The four steps are recognized in the order of the text. A deferred trigger counts where it is queued, and a loop's body once.
+The four steps are recognized in the order of the text. Loops and deferred triggers [followed later](a-ledger-in-a-loop-is-out-of-order.md).

@@ -24,5 +24,5 @@ It is refused too where one statement makes integers of both operands, though Po
 
 ## What is left
 
-Other arithmetic still follows the new type, so it may round otherwise after a change from a float to `numeric`. See `tests/known-issues/cases/sql-differences.sql`.
+A change from a float [followed later](sql-a-check-rounds-otherwise-after-a-float.md).
 A table whose type was changed earlier keeps the integer division.

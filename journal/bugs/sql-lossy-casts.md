@@ -29,6 +29,4 @@ Two more casts and a comparison for each such value. A function that relied on t
 
 `RETURN QUERY SELECT array_agg(ROW(1, 2.555))` still gave 2.56, and so did a row that was given as text. Both are now read with their fields' most exact types, before and after the conversion, and compared as `jsonb`.
 
-## What is left
-
-Conversions to strings or JSON are not checked. They lose trailing spaces, a repeated key's earlier values, and for `"char"` all but the first byte. Nor is the change of zone between `timestamp` and `timestamptz`, which would fail only in the hour in which the clocks change.
+Strings, JSON and time zones [followed later](sql-casts-to-text-and-json-change-values.md).

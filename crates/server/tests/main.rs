@@ -43,6 +43,7 @@ mod sessions;
 mod sql;
 mod statistics;
 mod types;
+mod unchanged_values;
 mod zones;
 
 /// Cargo does not look for tests in this folder, so a file that nothing names would never run.

@@ -10,6 +10,7 @@ use postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
 use shardline_oracle::{Generator, Reference, compare};
 
 use crate::harness::Cluster;
+use crate::sessions::ask;
 
 #[track_caller]
 fn assert_none(failures: Vec<String>) {
@@ -786,7 +787,7 @@ fn a_copy_of_several_pieces_has_one_snapshot_and_one_time() {
         client.batch_execute(reader).unwrap();
         assert_eq!(load(client), Ok(400), "{reader}");
         let stored = "SELECT max(n), count(DISTINCT at) FROM t; DELETE FROM t";
-        assert_eq!(crate::sessions::ask(client, stored), "0|1", "{reader}");
+        assert_eq!(ask(client, stored), "0|1", "{reader}");
     }
     client.batch_execute("SELECT create_reference_table('t')").unwrap();
     assert_eq!(load(client), Err("0A000".into()));
@@ -1051,4 +1052,45 @@ fn an_array_of_rows_is_returned_as_another_type_if_nothing_is_lost() {
     client.batch_execute(setup).unwrap();
     let notes: String = client.query_one("SELECT notes()::text", &[]).unwrap().get(0);
     assert_eq!(notes, r#"{"(calm,1,[],2030-01-01,\"a  \",\"(1,2.50)\")",NULL}"#);
+}
+
+/// A failed build leaves such rows for good.
+#[test]
+fn a_row_that_an_index_build_has_not_reached_can_be_updated() {
+    let cluster = Cluster::start_with(2, &["--partitions", "8"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int, seen timestamptz, padding text);
+        CREATE INDEX ON t (seen);
+        INSERT INTO t SELECT i, i % 50, now(), repeat('x', 1000) FROM generate_series(1, 3000) i";
+    client.batch_execute(setup).unwrap();
+    assert_eq!(ask(client, "CREATE INDEX CONCURRENTLY ON t ((1000 / n))"), "22012");
+    for id in 1..20 {
+        for write in [
+            format!("UPDATE t SET seen = now() WHERE id = {id}"),
+            format!("INSERT INTO t VALUES ({id} + 20) ON CONFLICT (id) DO UPDATE SET seen = now()"),
+        ] {
+            assert_eq!(ask(client, &format!("BEGIN; {write}")), "", "{write}");
+            assert_eq!(ask(client, "COMMIT"), "");
+        }
+    }
+    assert_eq!(ask(client, "UPDATE t SET seen = now() WHERE n > 0"), "");
+}
+
+#[test]
+fn numbers_drawn_under_a_rolled_back_alter_are_not_given_again() {
+    let cluster = Cluster::start(3);
+    let client = &mut cluster.connect(0);
+    assert_eq!(ask(client, "CREATE SEQUENCE s; SELECT nextval('s')"), "1");
+    assert_eq!(ask(client, "BEGIN; ALTER SEQUENCE s INCREMENT 2"), "");
+    assert_eq!(ask(client, "SELECT nextval('s'), nextval('s')"), "3|5");
+    assert_eq!(ask(client, "ROLLBACK; SELECT nextval('s')"), "6");
+}
+
+#[test]
+fn repeated_notifications_do_not_count_towards_the_limit() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let flood = "SELECT count(*) FROM generate_series(1, 20000) i
+        WHERE pg_notify('c', repeat((i % 2)::text, 1000))::text = ''";
+    assert_eq!(ask(client, flood), "20000");
 }

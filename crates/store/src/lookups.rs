@@ -66,6 +66,11 @@ impl PlannedLookups {
     pub fn add_later(&mut self, later: &PlannedLookups) {
         self.0.iter_mut().for_each(|it| it.add_later(later));
     }
+
+    /// After a loop's first round. Each of a ledger's four steps may come in a round of its own.
+    pub fn add_repeats(&mut self, body: &PlannedLookups) {
+        (1..4).for_each(|_| self.add_later(body));
+    }
 }
 
 impl Lookups {

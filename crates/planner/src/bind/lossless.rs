@@ -19,13 +19,23 @@ fn scalar(ty: Type) -> Type {
     ty.element().unwrap_or(ty)
 }
 
+/// The scalar type, or its array if the model is an array.
+fn shaped_like(model: Type, scalar: Type) -> Type {
+    if model.element().is_some() { scalar.array() } else { scalar }
+}
+
+fn may_cut_text(ty: Type) -> bool {
+    scalar(ty).is_string() || scalar(ty) == Type::CHAR
+}
+
 /// A type that keeps what a conversion to this one would round.
 fn most_exact(ty: Type) -> Type {
     match ty.base() {
         Type::DATE => Type::TIMESTAMP,
         Type::INT2 | Type::INT4 | Type::INT8 => Type::NUMERIC,
         // Its length only pads, or is an error.
-        base if scalar(base).is_string() => ty.without_domain(),
+        base if scalar(base) == Type::BPCHAR => ty.without_domain(),
+        base if may_cut_text(base) => shaped_like(base, Type::TEXT),
         base => base,
     }
 }
@@ -48,13 +58,11 @@ fn most_exact_fields(fields: &RowType) -> RowType {
 /// The type in which a value of the type `from` is compared with what becomes of it.
 fn compared_as(from: Type, to: Type) -> Type {
     let is_text = |ty: Type| ty.is_string() || ty == Type::UNKNOWN;
-    let is_moment = |ty: Type| [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(&ty.base());
     match is_text(from) {
         // Text has many spellings of one value, so it is read first, as exactly as it can be.
         true if to.is_integer() => to,
+        true if scalar(to) == Type::JSONB => shaped_like(to, Type::JSON),
         true if !to.is_string() => most_exact(to),
-        // A round trip between these would fail only in the hour in which the clocks change.
-        false if is_moment(from) && is_moment(to) => to.base(),
         _ => from,
     }
 }
@@ -107,6 +115,16 @@ impl Binder<'_> {
         } else if from.is_row() && to.kind() == Kind::Composite {
             return self.are_fields_kept_by(given, to);
         }
+        if scalar(from) == Type::JSON && scalar(to) == Type::JSONB {
+            let given = Typed::new(self.convert(given, from)?, from);
+            return self.are_keys_kept_by(given, to).map(Some);
+        } else if scalar(to).is_string()
+            && scalar(to) != Type::NAME
+            && (scalar(from.base()) == Type::BPCHAR || scalar(from).is_string() && to != to.base())
+        {
+            let given = Typed::new(self.convert(given, from)?, from);
+            return self.are_spaces_kept_by(given, to);
+        }
         // A string that is too long for its type is an error already, unless that is `name`.
         let holds_anything = |ty: Type| {
             ty.is_string() && ty != Type::NAME || matches!(ty.kind(), Kind::Json | Kind::Jsonb)
@@ -124,6 +142,31 @@ impl Binder<'_> {
         let after = Typed::new(self.cast(converted, common, Coercion::Explicit)?, common);
         // Only the casts of `regclass` and its like need the catalog, and those lose nothing.
         Ok(Some(self.binary("=", before, after)?.expr).filter(|it| !it.waits()))
+    }
+
+    /// `jsonb` keeps only the last of a repeated key, and so has fewer strings than its source.
+    fn are_keys_kept_by(&mut self, given: Typed, to: Type) -> Result<Expr> {
+        let converted = Typed::new(self.convert(given.clone(), to)?, to);
+        let [before, after] = [given, converted].map(|value| {
+            let json = self.scalar_function("to_json", vec![value])?;
+            let text = self.cast(json, Type::TEXT, Coercion::Explicit)?;
+            let arguments = [text, Expr::constant(r#""(?:\\.|[^"\\])*""#)];
+            self.scalar_function(
+                "regexp_count",
+                arguments.map(|it| Typed::new(it, Type::TEXT)).into(),
+            )
+        });
+        Ok(self.binary("=", before?, after?)?.expr)
+    }
+
+    /// A string may gain padding, but not lose its trailing spaces.
+    fn are_spaces_kept_by(&mut self, given: Typed, to: Type) -> Result<Option<Expr>> {
+        if given.ty.element().is_some() != to.element().is_some() {
+            return Ok(None);
+        }
+        let converted = Typed::new(self.convert(given.clone(), to)?, to);
+        let [after, before] = [converted, given].map(|it| self.scalar_function("concat", vec![it]));
+        Ok(Some(self.scalar_function("starts_with", vec![after?, before?])?.expr))
     }
 
     /// For an array of rows, or a row's text, whose fields cannot be named one by one.

@@ -5,7 +5,7 @@ use shardline_store::Mode;
 
 use super::{Credit, Escrow, Expr, Obstacle, RowTriggers};
 use crate::cache::Database;
-use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema, Table};
+use crate::catalog::{Deferral, ForeignKey, Index, Oid, Operation, Schema, Table};
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.
@@ -176,7 +176,15 @@ impl Write {
         let Some(distribution) = table.distribution_column() else { return false };
         let adds = |columns: &[usize]| self.adds(columns);
         let removes = |columns: &[usize]| self.removes(columns);
-        let moves_entry = |columns| adds(columns) || removes(columns) || removes(&table.key);
+        // It derives all of a row's columns anew, even those that a build has yet to fill in.
+        let derives = matches!(self.action, Action::Update | Action::Upsert(_));
+        let moves_entry = |index: &Index| {
+            let is_derived = |&column: &usize| table.columns[column].derivation.is_some();
+            adds(&index.columns)
+                || removes(&index.columns)
+                || removes(&table.key)
+                || derives && !index.is_valid && index.columns.iter().any(is_derived)
+        };
         let checks_parent =
             |key: &ForeignKey| adds(&key.columns) || !key.is_valid && adds(&table.key);
         let is_near = |key| is_parent_near(schema, table, distribution, key);
@@ -186,7 +194,7 @@ impl Write {
             && table
                 .indexes
                 .iter()
-                .all(|i| table.is_beside_rows(i) && !i.excludes() || !moves_entry(&i.columns))
+                .all(|i| table.is_beside_rows(i) && !i.excludes() || !moves_entry(i))
             && table.foreign_keys.iter().all(|key| !checks_parent(key) || is_near(key))
             && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))
     }

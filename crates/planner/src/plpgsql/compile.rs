@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pg_raw_parse::Node;
-use shardline_store::LedgerStep;
+use shardline_store::{LedgerStep, PlannedLookups};
 use shardline_value::{Cast, Coercion, Kind, Result, SqlError, Type, Value};
 
 use super::ahead::opening_reads;
@@ -392,7 +392,13 @@ impl<'a> Compiler<'a> {
     fn plan_once(&mut self, received: &Received) -> Planning {
         let mut planning = Planning::default();
         for (at, fragment) in self.program.fragments.iter().enumerate() {
-            let slots = fragment.scope.iter().map(|slot| self.variables[slot.0].slot);
+            let targets = match &fragment.purpose {
+                Purpose::Store(targets) | Purpose::Receive(targets) => &targets[..],
+                _ => &[],
+            };
+            let in_part = targets.iter().filter(|it| it.field.is_some()).map(|it| &it.slot);
+            let slots =
+                fragment.scope.iter().chain(in_part).map(|slot| self.variables[slot.0].slot);
             let shapes = slots.filter_map(|slot| match &self.variables[slot.0].shape {
                 Shape::Record(fields) if !self.is_fixed[slot.0] => {
                     Some((slot, fields.as_deref().map(shape_digest)))
@@ -749,9 +755,27 @@ impl<'a> Compiler<'a> {
         Shape::Record(Some(fields.into()))
     }
 
+    fn lookups_in(
+        &self,
+        units: &[Result<Unit>],
+        fragments: std::ops::Range<usize>,
+    ) -> PlannedLookups {
+        let mut footprint = Footprint::default();
+        for number in fragments {
+            if let Ok(Unit { plan: Some(plan), .. }) = &units[number] {
+                footprint.add_plan(self.database, plan);
+            }
+            if self.program.executed.iter().any(|it| it.0 == number) {
+                footprint.ledger_use.lookups.add_step(LedgerStep::Dynamic);
+            }
+        }
+        footprint.ledger_use.lookups
+    }
+
     /// Also fits the statements' locks to each other.
     fn footprint(&self, units: &mut [Result<Unit>], is_known: impl Fn(Slot) -> bool) -> Footprint {
         let (mut footprint, fallbacks) = (Footprint::default(), fallbacks(self.program));
+        let mut loops = self.program.loops.iter().peekable();
         for (number, (unit, fragment)) in units.iter().zip(&self.program.fragments).enumerate() {
             match unit {
                 Ok(Unit { plan: Some(plan), .. }) if fallbacks.contains(&number) => {
@@ -770,6 +794,9 @@ impl<'a> Compiler<'a> {
             }
             if self.program.executed.iter().any(|it| it.0 == number) {
                 footprint.ledger_use.lookups.add_step(LedgerStep::Dynamic);
+            }
+            while let Some(body) = loops.next_if(|it| it.end <= number + 1) {
+                footprint.ledger_use.lookups.add_repeats(&self.lookups_in(units, body.clone()));
             }
         }
         if footprint.writes {
@@ -952,7 +979,13 @@ pub fn stores(
                 variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(Some(fields)), Some(name)) => {
-                variable.field(name)?;
+                let old = variable.field(name)?.expr;
+                if let ([only], None) = (&fields[..], variable.row_type) {
+                    // Reading a field checks the record's shape, and there is no other to read.
+                    let both = Expr::Apply(Op::Array, vec![old, column(position, only.ty)?]);
+                    let new = Expr::Apply(Op::Element, vec![both, Expr::constant(2)]);
+                    return Ok((*slot, variable_of(fields, vec![new])));
+                }
                 let values = fields.iter().zip(variable.fields()?).map(|(own, (_, value))| {
                     if own.name == *name { column(position, own.ty) } else { Ok(value.expr) }
                 });

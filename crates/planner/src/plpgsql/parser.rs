@@ -43,6 +43,7 @@ pub fn parse(routine: &Routine) -> Result<Program> {
         needs_coordinator: false,
         is_dynamic: false,
         executed: Vec::new(),
+        loops: Vec::new(),
         has_rollback: false,
     };
     let tokens = Tokens::new(&routine.body);

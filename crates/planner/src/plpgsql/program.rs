@@ -23,6 +23,8 @@ pub struct Program {
     pub is_dynamic: bool,
     /// The fragments that give `EXECUTE` its text.
     pub executed: Vec<FragmentId>,
+    /// The fragments that each loop repeats, in the order in which the loops end.
+    pub loops: Vec<std::ops::Range<usize>>,
     pub has_rollback: bool,
 }
 

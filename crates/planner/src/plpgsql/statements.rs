@@ -187,6 +187,7 @@ impl Parser<'_> {
     fn iteration(&mut self, keyword: &str, label: Option<String>) -> Result<Vec<Kind>> {
         self.enclosed(&label.clone(), true, |parser| {
             let mut kinds = Vec::new();
+            let header = parser.program.fragments.len();
             let iteration = match keyword {
                 "loop" => Iteration::Forever,
                 "while" => Iteration::While(parser.expression(&["loop"], Type::BOOL)?),
@@ -199,7 +200,9 @@ impl Parser<'_> {
             if keyword != "loop" {
                 parser.tokens.expect("loop")?;
             }
+            let first = if keyword == "while" { header } else { parser.program.fragments.len() };
             let body = parser.statements(&["end"])?;
+            parser.program.loops.push(first..parser.program.fragments.len());
             parser.tokens.expect("end")?;
             parser.tokens.expect("loop")?;
             kinds.push(Kind::Loop { label, iteration, body });

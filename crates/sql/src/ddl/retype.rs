@@ -108,6 +108,9 @@ impl Editor<'_> {
             )
         })?;
         let (old, mut is_derived_from) = (&before.schema.tables[&id], false);
+        let is_float =
+            |ty: Type| [Type::FLOAT4, Type::FLOAT8].contains(&ty.element().unwrap_or(ty).base());
+        let leaves_floats = is_float(old.columns[column].ty) && !is_float(ty);
         for position in 0..table.columns.len() {
             if let Some(value) = bind::derived(&database, table, position)? {
                 is_derived_from |= value.expr.columns().contains(&column);
@@ -118,6 +121,9 @@ impl Editor<'_> {
                         Ok(bind::derived(before, old, position)?.map_or(Expr::NULL, |it| it.expr))
                     };
                     check_divisions(was, &value.expr, (column, name), ("index", &index.name))?;
+                    if leaves_floats {
+                        check_no_arithmetic(&value.expr, (column, name), ("index", &index.name))?;
+                    }
                 }
             }
         }
@@ -125,6 +131,9 @@ impl Editor<'_> {
             let condition = bind::check(&database, table, &check.condition)?;
             let was = || bind::check(before, old, &check.condition);
             check_divisions(was, &condition, (column, name), ("constraint", &check.name))?;
+            if leaves_floats {
+                check_no_arithmetic(&condition, (column, name), ("constraint", &check.name))?;
+            }
         }
         Ok(is_derived_from)
     }
@@ -156,6 +165,26 @@ fn check_divisions(
     Err(error!(
         FEATURE_NOT_SUPPORTED,
         "cannot alter type of column \"{name}\", since {kind} \"{user}\" would divide integers"
+    )
+    .with_hint(format!("Drop the {kind} first, and add it again afterwards.")))
+}
+
+/// For a column that was a float. PostgreSQL's casts would keep its arithmetic in floats, which round otherwise.
+fn check_no_arithmetic(
+    expr: &Expr,
+    (column, name): (usize, &str),
+    (kind, user): (&str, &str),
+) -> Result<()> {
+    let is_arithmetic = |it: &Expr| {
+        matches!(it, Expr::Apply(Op::Function(_), operands) if operands.len() > 1)
+            && it.columns().contains(&column)
+    };
+    if !expr.contains(&is_arithmetic) {
+        return Ok(());
+    }
+    Err(error!(
+        FEATURE_NOT_SUPPORTED,
+        "cannot alter type of column \"{name}\", since {kind} \"{user}\" would round differently"
     )
     .with_hint(format!("Drop the {kind} first, and add it again afterwards.")))
 }

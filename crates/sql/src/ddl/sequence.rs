@@ -173,6 +173,7 @@ impl Editor<'_> {
                     bail!(INVALID_PARAMETER_VALUE, "RESTART value ({value}) is out of bounds");
                 }
                 new.go_on_from(self.run.unused_counter(), (value, is_used));
+                self.run.note_replacement(old, &new);
                 self.schema.sequences.insert(new.id, new);
             }
         }

@@ -166,7 +166,7 @@ impl Run {
         (drawn > end && sequence.is_before(value, latest)).then_some(latest)
     }
 
-    /// After a `setval`.
+    /// After a `setval`, or an `ALTER SEQUENCE` that goes on from the last number.
     pub fn note_replacement(&self, old: &Sequence, new: &Sequence) {
         let mut replaced = self.replaced_by(old);
         let blocks = &self.engine.sequence_blocks().blocks;

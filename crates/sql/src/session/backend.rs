@@ -67,6 +67,8 @@ pub(super) struct Transaction {
     /// Its latest attempt on this node.
     pub name: Option<TxnName>,
     pub may_have_written: bool,
+    /// The notifications among its effects.
+    pub notified: rustc_hash::FxHashSet<super::notify::Notification>,
     pub notified_bytes: usize,
     /// How many of its effects are `Listen`.
     pub listened: usize,
@@ -374,12 +376,15 @@ impl Backend {
     }
 
     pub(crate) fn undo_effects(&self, savepoint: usize) {
-        let Transaction { effects, notified_bytes, listened, .. } =
+        let Transaction { effects, notified, notified_bytes, listened, .. } =
             &mut *self.transaction.borrow_mut();
         for effect in effects.drain(savepoint.min(effects.len())..) {
             match effect {
                 Effect::Lock(lock) => self.claims.borrow_mut().end_for_transaction(lock),
-                Effect::Notify(notification) => *notified_bytes -= notification.bytes(),
+                Effect::Notify(notification) => {
+                    *notified_bytes -= notification.bytes();
+                    notified.remove(&notification);
+                }
                 Effect::Listen(_) => *listened -= 1,
                 Effect::Unlisten(_) => {}
             }

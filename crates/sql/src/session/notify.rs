@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::rc::Rc;
 
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::shard_share;
 use shardline_value::Result;
@@ -154,9 +153,9 @@ impl Commit<'_> {
     }
 
     fn operation(&self) -> Option<Operation> {
-        let (transaction, mut seen) = (self.backend.transaction.borrow(), FxHashSet::default());
+        let transaction = self.backend.transaction.borrow();
         let sent = transaction.effects.iter().filter_map(|effect| match effect {
-            Effect::Notify(notification) if seen.insert(notification) => Some(notification.clone()),
+            Effect::Notify(notification) => Some(notification.clone()),
             _ => None,
         });
         let (notifications, pid, lease): (Vec<_>, _, _) =
@@ -219,15 +218,15 @@ impl Backend {
         };
         self.check_room(notification.bytes() + size_of::<Effect>())?;
         let transaction = &mut *self.transaction.borrow_mut();
-        // A trigger may repeat one for each row. Other repeats are dropped at the commit.
-        if matches!(transaction.effects.last(), Some(Effect::Notify(last)) if *last == notification)
-        {
+        // A trigger may repeat one for each row.
+        if transaction.notified.contains(&notification) {
             return Ok(());
         }
         transaction.notified_bytes += notification.bytes();
         if transaction.notified_bytes > MOST_SENT_BYTES {
             bail!(PROGRAM_LIMIT_EXCEEDED, "too many notifications in one transaction");
         }
+        transaction.notified.insert(notification.clone());
         transaction.effects.push(Effect::Notify(notification));
         Ok(())
     }
@@ -256,7 +255,7 @@ impl Backend {
     fn held_bytes(&self) -> usize {
         let Transaction { effects, notified_bytes, listened, .. } = &*self.transaction.borrow();
         let channels = self.inbox.borrow().channels.len() + listened;
-        notified_bytes + size_of_val(&effects[..]) + CHANNEL_BYTES * channels
+        2 * notified_bytes + size_of_val(&effects[..]) + CHANNEL_BYTES * channels
     }
 
     /// Each session has limits, which do not bound many. Together they may have no more than is left.

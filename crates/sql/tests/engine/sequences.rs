@@ -410,3 +410,32 @@ fn a_whole_ledger_that_takes_its_place_by_key_is_in_order() {
         assert_eq!(ask(&node, PLACES), "0 1 2", "{payment}");
     }
 }
+
+#[test]
+fn a_ledger_is_in_order_though_its_steps_are_in_a_loop_or_deferred() {
+    let draw = format!("{DRAW} INTO own; PERFORM pg_sleep(delay);");
+    let enter = format!("{ADVANCE} INTO p; INSERT INTO entries VALUES (1, own, 0, p);");
+    for body in [
+        format!("{ADD}; LOOP IF own IS NOT NULL THEN {enter} EXIT; END IF; {draw} END LOOP;"),
+        format!(
+            "FOR i IN 1..3 LOOP IF i = 3 THEN {enter} ELSIF i = 2 THEN {draw} ELSE {ADD}; END IF; END LOOP;"
+        ),
+        format!("INSERT INTO requests VALUES (delay); {ADD}; {draw}"),
+    ] {
+        let node = shop_with_ledger();
+        let setup = format!(
+            "DELETE FROM b; INSERT INTO b VALUES (1, 0); CREATE TABLE requests (id int PRIMARY KEY);
+             CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql
+                AS 'DECLARE own int := lastval(); p int; BEGIN {enter} RETURN NULL; END';
+             CREATE CONSTRAINT TRIGGER enter AFTER INSERT ON requests INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION enter();
+             CREATE PROCEDURE post(delay int) LANGUAGE plpgsql AS $$DECLARE own int; p int; BEGIN {body} END$$"
+        );
+        ask(&node, &setup);
+        let mut first = submit(&node, "CALL post(1)");
+        assert!(node.wait_at_most(5 * A_WHILE, &mut first).is_none());
+        ask(&node, "CALL post(0)");
+        assert_eq!(reply(node.wait(first)).error, None);
+        assert_eq!(ask(&node, PLACES), "0 1 2", "{body}");
+    }
+}

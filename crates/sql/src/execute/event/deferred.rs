@@ -171,6 +171,15 @@ impl Run {
         if are_due {
             self.events.due.set(self.events.count() + events.len());
         }
+        // Their steps come after all that has been done since they were queued.
+        for event in &events {
+            if let Cause::Trigger { trigger, .. } = event.cause
+                && let Ok(function) = self.database().function(trigger)
+            {
+                self.plan_statements_draws(&function.footprint);
+            }
+            breathe!(self, 1);
+        }
         self.with_events(async || {
             events.into_iter().for_each(|event| self.queue(event.table, event.cause));
             Ok(())

@@ -1,0 +1,70 @@
+//! Where PostgreSQL's answer cannot be given, a value is kept as it is or the statement fails.
+
+use crate::harness::Cluster;
+use crate::sessions::ask;
+
+#[test]
+fn return_query_casts_only_what_it_keeps_whole() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    ask(client, "SET TIME ZONE 'Europe/Berlin'");
+    for (value, ty, expected) in [
+        ("'ab'::char(4)", "varchar(2)", "42804"),
+        ("'ab  '::text", "varchar(2)", "42804"),
+        ("ARRAY['ab  ']", "varchar(2)[]", "42804"),
+        ("'abcd'::char(4)", "text", "abcd"),
+        ("'ab'::text", "char(4)", "ab  "),
+        ("NULL::text", "varchar(2)", ""),
+        ("ARRAY['ab']", "varchar(2)[]", "{ab}"),
+        ("'refund'::text", r#""char""#, "42804"),
+        ("ARRAY['refund']", r#""char"[]"#, "42804"),
+        ("'r'::text", r#""char""#, "r"),
+        (r#"'{"a": 1, "a": 2}'::json"#, "jsonb", "42804"),
+        (r#"'[{"a": 1, "a": 2}]'::text"#, "jsonb", "42804"),
+        (r#"ARRAY['{"a": 1, "a": 2}'::json]"#, "jsonb[]", "42804"),
+        (r#"'{"b":"\u0022","a":1}'::json"#, "jsonb", r#"{"a": 1, "b": "\""}"#),
+        ("timestamptz '2026-10-25 00:30+00'", "timestamp", "42804"),
+        ("timestamp '2026-03-29 02:30'", "timestamptz", "42804"),
+        ("timestamptz '2026-07-01 10:00+00'", "timestamp", "2026-07-01 12:00:00"),
+    ] {
+        let function = format!(
+            "DROP TYPE IF EXISTS r CASCADE; CREATE TYPE r AS (v {ty}, n int); CREATE FUNCTION f() RETURNS SETOF r
+             LANGUAGE plpgsql AS $$BEGIN RETURN QUERY SELECT {value}, 1; END$$"
+        );
+        client.batch_execute(&function).unwrap();
+        assert_eq!(ask(client, "SELECT v FROM f()"), expected, "{value} as {ty}");
+    }
+}
+
+#[test]
+fn assigning_to_a_field_does_not_go_by_another_shape() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    for other in ["EXECUTE 'SELECT 1 AS n' INTO r", "SELECT 1 AS n INTO r", "SELECT 1 AS m INTO r"]
+    {
+        for store in ["r.n := 0", "SELECT 0 INTO r.n", "EXECUTE 'SELECT 0' INTO r.n"] {
+            let function = format!(
+                "CREATE OR REPLACE FUNCTION f(taken bool) RETURNS text LANGUAGE plpgsql AS $$
+                 DECLARE r record;
+                 BEGIN SELECT 7 AS id, 5 AS n INTO r; IF taken THEN {other}; END IF; {store}; RETURN 'stored';
+                 EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END$$"
+            );
+            client.batch_execute(&function).unwrap();
+            assert_eq!(ask(client, "SELECT f(false)"), "0A000", "{other}; {store}");
+        }
+    }
+}
+
+#[test]
+fn a_float_keeps_its_type_under_stored_arithmetic() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    for (schema, expected) in [
+        ("(v float8 CHECK (v * 3 > 0.3))", "0A000"),
+        ("(v float4); CREATE UNIQUE INDEX ON t ((v + 0.1))", "0A000"),
+        ("(v float8 CHECK (abs(v) > 0), w int CHECK (w * 2 > 0))", ""),
+    ] {
+        client.batch_execute(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t {schema}")).unwrap();
+        assert_eq!(ask(client, "ALTER TABLE t ALTER v TYPE numeric"), expected, "{schema}");
+    }
+}

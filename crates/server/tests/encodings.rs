@@ -92,3 +92,31 @@ fn a_logins_own_parameters_build_on_its_options() {
     let mut client = config.options("-c client_encoding=LATIN1").connect(postgres::NoTls).unwrap();
     assert_eq!(ask(&mut client, "SHOW client_encoding"), "UTF8");
 }
+
+#[test]
+fn an_upsert_finds_its_index_by_a_date_in_either_order() {
+    let cluster = Cluster::start(3);
+    let client = &mut cluster.connect(0);
+    let upsert = |date| {
+        format!("INSERT INTO prices VALUES (1) ON CONFLICT (sku) WHERE ends = '{date}' DO NOTHING")
+    };
+    let schema = format!(
+        "CREATE TABLE prices (sku int, ends date DEFAULT '9999-12-01');
+         CREATE UNIQUE INDEX ON prices (sku) WHERE ends = '12/01/9999';
+         CREATE PROCEDURE price() LANGUAGE plpgsql SET DateStyle = dmy AS $$BEGIN {}; END$$;
+         CREATE FUNCTION day() RETURNS date LANGUAGE sql STABLE AS $$SELECT date '01/02/2020'$$",
+        upsert("01/12/9999")
+    );
+    client.batch_execute(&schema).unwrap();
+    for (order, own, other, day) in [
+        ("MDY", "12/01/9999", "01/12/9999", "2020-01-02"),
+        ("DMY", "01/12/9999", "12/01/9999", "2020-02-01"),
+    ] {
+        ask(client, &format!("SET DateStyle = {order}"));
+        assert_eq!(ask(client, &upsert(own)), "", "{order}");
+        assert_eq!(ask(client, &upsert(other)), "42P10", "{order}");
+        assert_eq!(ask(client, "CALL price(); SELECT day() FROM prices"), day);
+    }
+    let late = "CREATE FUNCTION late() RETURNS date LANGUAGE sql AS $$SELECT date '31/12/2020'$$";
+    assert_eq!(ask(client, &format!("{late}; SELECT late()")), "2020-12-31");
+}

@@ -117,13 +117,24 @@ impl Cast {
     /// What a literal becomes, if that is the same in every context. `'2024-01-01'` is always the
     /// same date, but not the same `timestamptz`; `'today'` is neither.
     pub fn apply_anywhere(self, literal: &Value) -> Result<Option<Value>> {
-        let here = self.apply(literal.clone(), &Context::default());
+        self.apply_in_any_zone(literal, None)
+    }
+
+    /// The same, where the order of day and month may be known.
+    pub fn apply_in_any_zone(
+        self,
+        literal: &Value,
+        order: Option<crate::DateOrder>,
+    ) -> Result<Option<Value>> {
+        let mut context = Context::default();
+        order.inspect(|&order| context.date_order = order);
+        let here = self.apply(literal.clone(), &context);
         if self.volatility() == Volatility::Immutable {
             return here.map(Some);
         }
         let mut elsewhere = Context::new(0, 0);
         elsewhere.time_zone = TimeZone::fixed(time::HOUR).unwrap_or_default();
-        elsewhere.date_order = crate::DateOrder::Dmy;
+        elsewhere.date_order = order.unwrap_or(crate::DateOrder::Dmy);
         match (here, self.apply(literal.clone(), &elsewhere)) {
             (Ok(here), Ok(there)) if there.is_identical(&here) => Ok(Some(here)),
             (Err(error), Err(_)) => Err(error),

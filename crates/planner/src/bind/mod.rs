@@ -396,7 +396,9 @@ impl<'a> Binder<'a> {
             Expr::Constant(Value::Null) => Expr::NULL,
             expr => {
                 let constant = match (&expr, value.ty) {
-                    (Expr::Constant(literal), Type::UNKNOWN) => cast.apply_anywhere(literal)?,
+                    (Expr::Constant(literal), Type::UNKNOWN) => {
+                        cast.apply_in_any_zone(literal, self.date_order())?
+                    }
                     _ => None,
                 };
                 constant.map_or_else(|| Expr::apply(Op::Cast(cast), vec![expr]), Expr::Constant)
@@ -407,6 +409,12 @@ impl<'a> Binder<'a> {
             false if is_written && expr != Expr::NULL => self.read_written(expr, to)?.expr,
             false => self.read_input(expr, to)?.expr,
         }))
+    }
+
+    /// The session's, unless what is being bound may be kept for other sessions.
+    fn date_order(&self) -> Option<shardline_value::DateOrder> {
+        let is_own = matches!(self.naming, Naming::Current) && !self.is_stored && !self.is_inlining;
+        self.database.date_order().filter(|_| is_own)
     }
 
     /// Gives a parameter of unknown type the type that a use of it wants.

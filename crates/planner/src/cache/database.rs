@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_fiber::{self as fiber, FiberId};
-use shardline_value::{Result, SqlError, Type};
+use shardline_value::{DateOrder, Result, SqlError, Type};
 
 use super::Relation;
 use crate::access::{AUDITOR, Need, PUBLIC, Privilege, Rights, Role};
@@ -144,10 +144,17 @@ impl Database {
             && search_path.is_none()
             && temporary.is_none()
             && !settings.is_replica
+            && settings.date_order == DateOrder::Mdy
         {
             return self.clone();
         }
         self.seen_in_scope(acting, settings)
+    }
+
+    /// `None` for a draft, which serves any session.
+    pub fn date_order(&self) -> Option<DateOrder> {
+        let order = if self.scope.is_day_first { DateOrder::Dmy } else { DateOrder::Mdy };
+        (self.stamp != Stamp::default()).then_some(order)
     }
 
     fn seen_in_scope(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
@@ -395,6 +402,11 @@ impl Database {
             scope.is_replica = role.eq_ignore_ascii_case("replica");
         }
         for (name, value) in &definition.settings {
+            match (name.to_ascii_lowercase().as_str(), value.as_str()) {
+                ("datestyle", "ISO, DMY") => scope.is_day_first = true,
+                ("datestyle", "ISO, MDY") => scope.is_day_first = false,
+                _ => {}
+            }
             if let ("role" | "session_authorization", Some(role)) =
                 (name.as_str(), self.schema.access.roles.get(value))
             {

@@ -24,6 +24,8 @@ pub struct Scope {
     /// or a search path.
     pub borrowed: Option<Oid>,
     pub is_replica: bool,
+    /// Whether `DateStyle` puts the day first, as plans hold the dates that were read by it.
+    pub is_day_first: bool,
     pub is_restoring: bool,
     /// Whether it is that of a sweep of expired rows, with a search path.
     pub is_sweep: bool,
@@ -53,6 +55,7 @@ impl Scope {
             temporary,
             borrowed,
             is_replica: settings.is_replica,
+            is_day_first: settings.date_order == shardline_value::DateOrder::Dmy,
             is_restoring,
         }
     }
@@ -64,6 +67,7 @@ impl Default for Scope {
             Default::default();
         Scope {
             role: SUPERUSER_ID,
+            is_day_first: false,
             search_path,
             temporary,
             borrowed,

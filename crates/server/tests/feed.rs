@@ -1422,12 +1422,36 @@ fn a_table_that_is_sent_under_another_name_waits_for_its_copy() {
         assert_paused(client, "has not copied it");
     }
     // An empty one has nothing to copy.
+    client.batch_execute("SELECT shardline_resume_expiry('whole')").unwrap();
     let replace =
         "DROP TABLE t; CREATE TABLE t (LIKE whole) WITH (ttl_expiration_expression = 'at')";
     for step in [replace, ATTACH, "INSERT INTO t VALUES (now())"] {
         client.batch_execute(step).unwrap();
     }
     await_expiry(client);
+}
+
+#[test]
+fn a_new_partition_waits_if_its_root_has_not_been_copied() {
+    const ADD: &str = "DROP TABLE t;
+        CREATE TABLE t PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at')";
+    for (was_via_root, resumed) in [(true, "first"), (false, "whole")] {
+        let (cluster, mut client) = expiring_cluster(1);
+        let schema = format!(
+            "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY LIST (at);
+            CREATE TABLE first PARTITION OF whole FOR VALUES IN ('2020-01-01'); DROP PUBLICATION p;
+            CREATE PUBLICATION q FOR TABLE whole WITH (publish_via_partition_root = {was_via_root})"
+        );
+        client.batch_execute(&schema).unwrap();
+        create_slot(&mut client, "p");
+        follow_as_worker(&cluster, "q");
+        let resume = format!("SELECT shardline_resume_expiry('{resumed}')");
+        for step in [&resume, "ALTER PUBLICATION q SET (publish_via_partition_root)", ADD] {
+            client.batch_execute(step).unwrap();
+        }
+        insert_and_acknowledge(&mut client);
+        assert_paused(&mut client, "has not copied it");
+    }
 }
 
 #[test]

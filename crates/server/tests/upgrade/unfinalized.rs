@@ -106,8 +106,8 @@ fn nothing_is_stored_that_the_previous_release_could_not_use() {
 #[ignore = "run by make test-upgrade"]
 fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
     let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
+    cluster.kill(1);
     restart(&cluster, 1, Path::new(PROGRAM));
-    restart(&cluster, 2, Path::new(PROGRAM));
     cluster.wait();
     let [holder, old] = &mut [1, 0].map(|node| cluster.connect(node));
     let uneven = "SELECT count(*) FROM shardline_nodes WHERE primaries <> 2";

@@ -229,6 +229,9 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
         let causes = implied_causes(schema, schema.table(id)?, &all, &pauses);
         edits.extend(causes.into_iter().map(exempt).map(PauseEdit::Add));
     }
+    edits.extend(
+        pauses.iter().flat_map(|it| without_uncopied_root(schema, table, it, &pauses)).flatten(),
+    );
     for pause in pauses {
         if pause.applies_in(schema) && !pause.tables.is_disjoint(&resumed) {
             // The other partitions of the tables above it stay paused.
@@ -238,6 +241,26 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
         }
     }
     slots.edit_pauses(edits).await
+}
+
+/// For the resume of a partition whose root a subscription has yet to copy. The root loses its pause,
+/// and must not then count as copied for later partitions.
+fn without_uncopied_root(
+    schema: &Schema,
+    table: &Table,
+    pause: &Pause,
+    pauses: &[Pause],
+) -> Option<[PauseEdit; 2]> {
+    let (PauseCause::Uncopied(slot) | PauseCause::Deferred(slot)) = &pause.cause else {
+        return None;
+    };
+    let known = Pause::find(pauses, schema.database, &PauseCause::Subscribed(slot.clone()))?;
+    let above = BTreeSet::from_iter(schema.ancestry(table).skip(1).map(|it| it.id));
+    pause.covers(schema, table).then(|| {
+        let [roots, own] = [&above & &pause.tables, BTreeSet::from_iter(schema.family(table.id))]
+            .map(|tables| Pause { tables, ..known.clone() });
+        [PauseEdit::Remove(roots), PauseEdit::Add(own)]
+    })
 }
 
 /// For a change of schema. A slot goes on through the time that a table was out of its publication,

@@ -14,17 +14,16 @@ pub async fn pause_relabelled(run: &Run, schema: &Schema) -> Flow<()> {
     let (before, mut changed) = (&database.schema, Vec::new());
     let is_same_feed = schema.feed.is_same_as(&before.feed);
     for old in before.tables.values().take_while(|_| !before.feed.publications.is_empty()) {
-        let table = schema.tables.get(&old.id).filter(|it| it.partitioning.is_none());
-        let Some(table) = table else { continue };
+        let Some(table) = schema.tables.get(&old.id) else { continue };
         let labels = before.ancestry(old).map(|it| label(before, it));
         if is_same_feed && labels.eq(schema.ancestry(table).map(|it| label(schema, it))) {
             continue;
         }
-        for Published { publication, shown_as, .. } in schema.publications_of(table) {
+        for published @ Published { publication, .. } in schema.publications_of(table) {
             let earlier = before.feed.publications.get(&publication.id);
             let earlier = earlier.and_then(|it| before.published_by(it, old));
-            let was_shown_as = earlier.as_ref().map_or(old, |it| it.shown_as);
-            if label(before, was_shown_as) != label(schema, shown_as) {
+            let then = earlier.as_ref().map_or(Some(label(before, old)), |it| sent_as(before, it));
+            if sent_as(schema, &published).is_some_and(|now| Some(now) != then) {
                 changed.push((old, publication, earlier.is_some()));
             }
         }
@@ -44,6 +43,12 @@ pub async fn pause_relabelled(run: &Run, schema: &Schema) -> Flow<()> {
         }
     }
     Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
+}
+
+/// `None` for a partitioned table whose partitions go by their own names.
+fn sent_as<'a>(schema: &'a Schema, published: &Published<'a>) -> Option<(Oid, &'a str, &'a str)> {
+    let Published { publication, shown_as, .. } = published;
+    (publication.is_via_root || shown_as.partitioning.is_none()).then(|| label(schema, shown_as))
 }
 
 fn label<'a>(schema: &'a Schema, table: &'a Table) -> (Oid, &'a str, &'a str) {

@@ -18,7 +18,7 @@ A branch that owes its vote is not asked for a read set. It has none to give, so
 
 ## Its siblings
 
-A second reading found two more ways to decide without a vote. Whether 0.3 has them was not checked.
+A second reading found two more ways to decide without a vote. [0.3 has them too](release-0.3-commits-without-a-vote.md).
 
 - An `Op::Register` that a very busy partition refuses cleared the same mark. Such a branch is now not asked to be the agent. That has no test of its own.
 - A step that timed out on a lock did not report that its branch had read a hot row without one. If the job caught the error, that read was never checked, and the branch could later decline a prepare unnoticed.

@@ -345,6 +345,12 @@ impl Txn {
             }
             Op::Register => {
                 let barrier = self.with_primary(|it, node| it.register(node, self.attempt))?;
+                // A coordinator of 0.3 would take a mere refusal for the vote that is still owed.
+                if self.with_branch(|it| {
+                    !(it.is_speculative() || it.is_prepared() || it.writes.is_empty())
+                })? {
+                    return Err(Abort::Diverged.into());
+                }
                 self.shared.passed(self.partition(), barrier).await?;
             }
             Op::CloseCounter(counter) => {

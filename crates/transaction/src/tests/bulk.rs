@@ -1,12 +1,14 @@
 //! However large a transaction is, each of its records is small.
 
+use std::cell::Cell;
+
 use shardline_store::Batch;
 
 use super::cluster::{Cluster, Job, PARTITIONS, SPACE, add, millis, put};
 use crate::catalog::Catalog;
 use crate::ids::Key;
 use crate::locks::Target;
-use crate::message::{Bytes, CatalogChange};
+use crate::message::{Bytes, CatalogChange, Op};
 use crate::{Claim, Mode, PartitionId};
 
 const ROWS: u16 = 500;
@@ -130,6 +132,25 @@ fn a_bulky_branch_commits_when_a_hot_row_appears_after_it() {
         assert_eq!(cluster.transact(hot, cluster.getter(b"hot", Mode::Shared)), [1]);
         assert!(cluster.count("speculation") > 0);
     }
+}
+
+#[test]
+fn a_branch_that_owes_its_vote_and_cannot_be_the_agent_ends_the_attempt() {
+    let cluster = &mut Cluster::start();
+    let [here, there] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let (read, write) = (cluster.getter(b"other", Mode::Shared), cluster.putter(b"row", b"new"));
+    let _crowd = Vec::from_iter((0..2048).map(|_| cluster.begin(there, read.clone())));
+    let tries = Cell::new(0);
+    let job = cluster.job(async move |txn| {
+        txn.call(there, write.clone()).await?;
+        if tries.replace(tries.get() + 1) == 0 {
+            // As a coordinator of 0.3 may.
+            txn.do_op(there, Op::Register).await?;
+        }
+        Ok(vec![tries.get()])
+    });
+    assert_eq!(cluster.transact(here, job), [2]);
+    assert_eq!(cluster.transact(there, cluster.getter(b"row", Mode::Shared)), b"new");
 }
 
 #[test]

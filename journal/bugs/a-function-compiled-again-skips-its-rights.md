@@ -8,6 +8,6 @@
 
 **Fix.** The direct call is made only to the very compilation that the caller included. Any other takes the general route, which checks rights, audits and bounds the depth. Checking only the rights was rejected, since two compilations could then form a cycle of direct calls.
 
-**Test.** `a_function_that_is_compiled_again_has_its_rights_checked`, in `server/tests/access/leaks.rs`. Its first form passed without the fix, with one set of functions, so it has six. There is no mode yet in which the cache evicts at every lookup.
+**Test.** `a_function_that_is_compiled_again_has_its_rights_checked`, in `server/tests/access/leaks.rs`. Its first form passed without the fix, with one set of functions, so it has six. With `SHARDLINE_EVICT_EVERY=1` the caches evict at every lookup, and the suites of SQL and of rights pass so.
 
 **Cost.** A call whose callee has been evicted is slower until its caller is compiled again.

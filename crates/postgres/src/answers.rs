@@ -9,7 +9,7 @@ use shardline_sql::{Column, Notice, Outcome, Suspended, Tag, Unfetched};
 use shardline_value::copy::Options;
 use shardline_value::{ErrorFields, SqlError, SqlState, Value};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Description};
 use crate::link::{Limit, Link};
 use crate::results::{Ending, Remainder, Shape, Sink};
 use crate::session::transaction::CommitState;
@@ -42,6 +42,7 @@ impl<'s, 'a> Answers<'s, 'a> {
         let ([statement], [outcome]) = (&waiting[..], &reply.outcomes[..]) else { return None };
         let Sink::Rows(shape @ Shape { limit: None, .. }) = &statement.sink else { return None };
         let is_plain = statement.mark == self.link.output.mark()
+            && !matches!(statement.description, Description::Revised(_))
             && outcome.rows.len() <= 1
             && outcome.notices.is_empty()
             && reply.notices.is_empty()
@@ -90,7 +91,17 @@ impl<'s, 'a> Answers<'s, 'a> {
                 }
                 break;
             };
-            self.link.output.copy(&rest, copied, statement.mark);
+            let output = &mut self.link.output;
+            match (&statement.description, &statement.sink) {
+                (Description::Revised(prepared), Sink::Rows(shape))
+                    if let Some(columns) = prepared.columns()
+                        && statement.start.after_signal() != statement.mark =>
+                {
+                    output.copy(&rest, copied, statement.start.after_signal());
+                    output.row_description(columns, prepared.origins(), &shape.formats);
+                }
+                _ => output.copy(&rest, copied, statement.mark),
+            }
             copied = statement.mark;
             let own = local.as_mut().and_then(|it| it.shown_under.remove(&position));
             let left = local.as_mut().and_then(|it| it.unfetched.get_mut(&position));
@@ -311,6 +322,7 @@ impl<'s, 'a> Answers<'s, 'a> {
     #[inline(always)]
     fn send(&mut self) -> impl Future<Output = Result<(), Closed>> {
         self.session.note_activity();
+        self.session.statements.is_unnamed_fresh = false;
         let timeout = self.session.idle_timeout(self.session.request != Request::Awaited);
         let (mut sent, mut limit) = (0, Limit::new(timeout));
         poll_fn(move |cx| {

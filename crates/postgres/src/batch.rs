@@ -10,7 +10,7 @@
 
 use std::mem::take;
 
-use shardline_sql::{LocalRequest, Outcome, Query, Reply, Script, SettingsUse};
+use shardline_sql::{LocalRequest, Outcome, Prepared, Query, Reply, Script, SettingsUse};
 
 use crate::results::{Shape, Sink};
 use crate::retained::InTransit;
@@ -51,6 +51,16 @@ pub struct Waiting {
     pub status: Status,
     pub statement_changes: usize,
     pub portals: usize,
+    pub description: Description,
+}
+
+/// Whether a statement's columns may still follow a change of the schema.
+pub enum Description {
+    /// Its client may know them.
+    Fixed,
+    Unsent,
+    /// The answer to its Describe must be written again.
+    Revised(Box<Prepared>),
 }
 
 impl Batch {

@@ -9,7 +9,7 @@ use shardline_value::{SqlError, SqlState, Type, Value};
 use tokio::time::Instant;
 
 use crate::answers::Answers;
-use crate::batch::{Batch, Waiting};
+use crate::batch::{Batch, Description, Waiting};
 use crate::clock;
 use crate::dispatch::{Dispatch, Then};
 use crate::link::Link;
@@ -39,10 +39,14 @@ impl<'a> Pipeline<'a> {
     #[inline(always)]
     pub fn defer(&mut self, sink: Sink) -> &mut Script {
         self.session.transaction.has_statements = true;
+        let (start, mark) = (self.link.output.take_start_of_statement(), self.link.output.mark());
+        let is_unsent =
+            std::mem::take(&mut self.session.statements.is_unnamed_fresh) && start != mark;
         self.batch.waiting.push(Waiting {
             sink,
-            start: self.link.output.take_start_of_statement(),
-            mark: self.link.output.mark(),
+            start,
+            mark,
+            description: if is_unsent { Description::Unsent } else { Description::Fixed },
             status: self.session.transaction.status,
             statement_changes: self.session.statements.changes(),
             portals: self.session.portals.savepoint(),
@@ -94,7 +98,11 @@ impl<'a> Pipeline<'a> {
         let implicit = waiting.iter().take_while(|it| it.status == Status::Idle).count();
         dispatch.begin(script, request, then, implicit);
         let began = clock::instant();
+        let is_first = dispatch.session.transaction.is_unstarted();
         dispatch.run_transaction(script, then, reply).await;
+        if reply.error.is_some() {
+            Box::pin(dispatch.follow_columns((script, reply), waiting, then, is_first)).await;
+        }
         if dispatch.session.backend.procedure.has_more() || reply.backfill.is_some() {
             Box::pin(dispatch.follow_up(script, reply)).await;
         }

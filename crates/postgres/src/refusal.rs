@@ -103,6 +103,10 @@ pub fn overloaded() -> SqlError {
         .with_hint("Nothing was written. Wait a little, then run the transaction again.")
 }
 
+pub fn schema_changed() -> SqlError {
+    aborted(Abort::StaleCatalog)
+}
+
 pub fn transaction_lost() -> SqlError {
     retry("could not continue because the transaction was aborted")
 }

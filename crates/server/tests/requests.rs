@@ -122,3 +122,33 @@ fn a_client_that_vanishes_while_it_is_owed_an_answer_is_ended_but_not_a_slow_one
     sleep(Duration::from_secs(6));
     assert_eq!(slow.receive_until_ready().len(), 4003);
 }
+
+/// The column is added once the statements have been described, and before their client has been told.
+#[test]
+fn an_unnamed_statement_is_described_by_the_schema_that_it_runs_in() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut wire) = (cluster.connect(0), Wire::log_in(cluster.sql_port(0)));
+    let pay = "Parse _ : UPDATE t SET n = n + 1 WHERE id = $1 RETURNING *";
+    let pay = [pay, "Bind _ _ 1", "Describe P _", "Execute _"].map(encode).concat();
+    for (before, count) in [("", 1), ("", 3), ("BEGIN", 2), ("BEGIN; SELECT 1", 1)] {
+        let setup = "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, n int);
+            INSERT INTO t VALUES (1, 0)";
+        admin.batch_execute(setup).unwrap();
+        run(&mut wire, before);
+        wire.send(&pay.repeat(count));
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'UPDATE%'";
+        eventually("it has been read", || ask(&mut admin, waiting) == "1");
+        admin.batch_execute("ALTER TABLE t ADD new int DEFAULT 7").unwrap();
+        wire.send(&encode("Sync"));
+        let answer = |n| {
+            format!(
+                "ParseComplete, BindComplete, Columns id:23 n:23 new:23, Row 1 {n} 7, UPDATE 1, "
+            )
+        };
+        let ready = if before.is_empty() { "Ready I" } else { "Ready T" };
+        let expected = String::from_iter((1..=count).map(answer)) + ready;
+        assert_eq!(wire.receive_until_ready().join(", "), expected, "{before}");
+        run(&mut wire, "COMMIT");
+        assert_eq!(ask(&mut admin, "SELECT n FROM t"), count.to_string());
+    }
+}

@@ -3,14 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use shardline_transaction::Catalog;
 use shardline_value::codec::Put;
-use shardline_value::{DateOrder, Type, Value};
+use shardline_value::{DateOrder, Result, Type, Value};
 use smallvec::SmallVec;
 
 use crate::bind::{Digest, Origin, count_parameters};
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Step};
-use crate::{Backfill, BackfillStep, Column, Query, Session, Tag};
+use crate::{Backfill, BackfillStep, Column, Query, Session, SqlEngine, Tag};
 
 /// A statement whose parameters and result have been given types.
 #[derive(Clone, Debug)]
@@ -200,6 +201,25 @@ impl Script {
             + values.iter().map(Value::heap_size).sum::<usize>();
         let (query, shape) = (prepared.query.without_literals(), Some(prepared.shape));
         self.entries.push(Entry::Statement { query, shape, values, piece: None });
+    }
+
+    /// Prepares one of its statements, with the types that it is sent with.
+    pub fn prepare_again(
+        &self,
+        engine: &SqlEngine,
+        catalog: &Catalog,
+        position: usize,
+    ) -> Result<Prepared> {
+        let query = self.queries(position).next().expect("the script has that statement");
+        let (_, types): (&str, Vec<Type>) = job::decode(&query.source.key)?;
+        engine.prepare(catalog, &self.session.settings, query, &types)
+    }
+
+    /// For a statement that has been prepared again.
+    pub fn expect_columns(&mut self, position: usize, prepared: &Prepared) {
+        if let Entry::Statement { shape, .. } = &mut self.entries[position] {
+            *shape = Some(prepared.shape);
+        }
     }
 
     /// Adds some or all of the rows of a `COPY FROM`.

@@ -16,7 +16,11 @@ mod relation;
 use std::cell::{Cell, RefCell};
 use std::hash::{BuildHasher, Hash};
 use std::mem::take;
+use std::num::NonZeroU64;
 use std::rc::{Rc, Weak};
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use shardline_fiber::FiberId;
@@ -41,6 +45,18 @@ thread_local! {
     static CLAIMS: RefCell<Vec<Claim>> = const { RefCell::new(Vec::new()) };
     static TOTAL_BYTES: Cell<usize> = const { Cell::new(0) };
     static ALL: RefCell<Vec<Weak<dyn Evict>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// For testing that a cache changes no answer. In a debug build, `SHARDLINE_EVICT_EVERY=N` has one
+/// lookup in N first empty its cache.
+#[inline(always)]
+fn forgets_now() -> bool {
+    static PERIOD: LazyLock<Option<NonZeroU64>> = LazyLock::new(|| {
+        let text = std::env::var("SHARDLINE_EVICT_EVERY").ok()?;
+        Some(text.parse().expect("SHARDLINE_EVICT_EVERY must be a positive number"))
+    });
+    static LOOKUPS: AtomicU64 = AtomicU64::new(0);
+    cfg!(debug_assertions) && PERIOD.is_some_and(|it| LOOKUPS.fetch_add(1, Relaxed) % it == 0)
 }
 
 /// What a shard's caches may take together. Its old schemas may take as much again.
@@ -174,6 +190,9 @@ impl<K, V> Default for Memo<K, V> {
 impl<K: Eq + Hash + 'static, V: Clone + 'static> Memo<K, V> {
     #[inline]
     pub fn get(&self, key: &K) -> Option<V> {
+        if forgets_now() {
+            self.shrink_to(0);
+        }
         self.0.borrow().map.get(key).map(|(value, _)| value.clone())
     }
 
@@ -260,6 +279,10 @@ impl<T: Clone + 'static> Cache<T> {
     /// Failures are not kept. `make` may use the cache.
     #[inline]
     pub fn get_or_make(&self, key: &[u8], make: impl FnOnce() -> Result<T>) -> Result<T> {
+        if forgets_now() {
+            // The big entry, and then each generation.
+            (0..3).for_each(|_| self.0.evict());
+        }
         if key.len() < BIG_KEY_BYTES
             && let Some((value, _)) = self.0.borrow().young.get(key)
         {

@@ -74,6 +74,9 @@ fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<bool> {
         bind.statement.is_empty() || *prepared_in == pipeline.session.statements.transaction;
     let may_be_stale = !pipeline.session.statements.is_confirmed(bind.statement)
         && parsed.prepared.as_ref().is_some_and(|it| it.inferred().next().is_some());
+    if !bind.portal.is_empty() && !pipeline.session.statements.is_confirmed(bind.statement) {
+        return Ok(false);
+    }
     let mut parsed = parsed.clone();
     // A prepared `FETCH` may by now mean another cursor of the same name.
     if let Some(Statement::Cursor(command)) = &parsed.statement {
@@ -141,6 +144,8 @@ fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<bool> {
         charge,
     };
     pipeline.session.portals.add(bind.portal, portal)?;
+    pipeline.session.statements.is_unnamed_fresh &=
+        bind.statement.is_empty() && bind.portal.is_empty();
     pipeline.link.output.signal(Signal::BindComplete);
     Ok(true)
 }

@@ -69,6 +69,7 @@ pub fn execute<'p>(
     name: &'p str,
     limit: Option<usize>,
 ) -> Started<'p> {
+    pipeline.session.statements.is_unnamed_fresh &= name.is_empty();
     let is_first = pipeline.batch.is_empty() && pipeline.session.portals.unstarted.is_empty();
     let portal = pipeline.session.portals.get(name)?;
     let parsed = portal.parsed.clone();

@@ -7,6 +7,7 @@ use shardline_value::{Result, SqlError, SqlState, Type};
 
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
+use crate::refusal;
 use crate::session::statements::Parsed;
 use crate::stop::{Handled, Started, later};
 use crate::wire::Signal;
@@ -61,20 +62,24 @@ fn is_run_at_once(pipeline: &Pipeline, name: &str) -> bool {
 
 fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled {
     if name.is_empty() {
-        pipeline.session.statements.is_unnamed_confirmed = !is_run_at_once(pipeline, name)
-            || !matches!(parsed.statement, Some(Statement::Query(_)));
+        let is_fresh =
+            is_run_at_once(pipeline, name) && matches!(parsed.statement, Some(Statement::Query(_)));
+        let statements = &mut pipeline.session.statements;
+        (statements.is_unnamed_fresh, statements.is_unnamed_confirmed) = (is_fresh, !is_fresh);
     }
     pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
     pipeline.link.output.signal(Signal::ParseComplete);
     Ok(())
 }
 
-/// Comes before the unnamed statement's parameter types are shown, or decide what a value means.
+/// Comes before the unnamed statement's types are shown, or decide what a value means.
 pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>) -> Handled {
     let old = pipeline.session.statements.get("")?.clone();
     let declared = old.type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
     let new = analyze(pipeline, old.statement.clone(), declared).await?;
-    if new.columns != old.columns {
+    if new.columns != old.columns && pipeline.session.statements.is_unnamed_fresh {
+        return Err(refusal::schema_changed().into());
+    } else if new.columns != old.columns {
         return Err(SqlError::result_type_changed().into());
     } else if new.parameters != old.parameters {
         let (text, type_oids) = (old.text.clone(), old.type_oids.clone());

@@ -3,6 +3,7 @@
 //! It reads no messages and writes none. All that it knows of the client is whether it has hung up.
 
 mod backfill;
+mod columns;
 mod commit;
 mod pass;
 mod procedure;

@@ -46,6 +46,8 @@ pub struct Statements {
     pub transaction: u64,
     /// Whether the unnamed one's types are known to come from a confirmed catalog.
     pub is_unnamed_confirmed: bool,
+    /// Whether the next Execute is of a query that has just been parsed, and of which nothing has been sent.
+    pub is_unnamed_fresh: bool,
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same

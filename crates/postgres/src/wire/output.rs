@@ -23,6 +23,13 @@ pub struct Output {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Mark(usize);
 
+impl Mark {
+    /// Past the [`Signal`] that begins here.
+    pub fn after_signal(self) -> Mark {
+        Mark(self.0 + 5)
+    }
+}
+
 /// The messages that have no body.
 #[derive(Clone, Copy)]
 pub enum Signal {

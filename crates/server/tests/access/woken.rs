@@ -81,17 +81,21 @@ fn an_unnamed_statement_takes_no_type_from_before_a_migration() {
         &[parse, named, "Execute p", "Sync", "Sync"],
         &[parse, "Bind _ _ 2025-03-05T18:30 5000000000", "Execute _", "Sync", "Sync"],
         &[parse, plain, "Execute _", "Sync", "Describe S _", "Sync"],
+        &["Parse _ : TABLE passes", "Bind _ _", "Describe P _", "Sync", "Sync"],
+        &["Parse _ : TABLE passes", "Bind p _", "Describe P p", "Sync", "Sync"],
     ];
-    let mut pool = Vec::from_iter((0..20).map(|_| Wire::log_in(cluster.sql_port(1))));
+    let mut pool = Vec::from_iter((0..28).map(|_| Wire::log_in(cluster.sql_port(1))));
     let migration = "ALTER TABLE passes ALTER ends TYPE timestamp, ALTER rides TYPE bigint";
     change_behind_its_back(&cluster, &mut admin, migration);
     for (wire, lines) in pool.iter_mut().zip(uses.iter().cycle()) {
         wire.send(&Vec::from_iter(lines.iter().flat_map(|it| encode(it))));
     }
     cluster.signal(1, Signal::CONT);
-    for wire in &mut pool {
+    for (wire, lines) in pool.iter_mut().zip(uses.iter().cycle()) {
         for answer in [wire.receive_until_ready(), wire.receive_until_ready()].concat() {
-            assert!(!answer.starts_with("ERROR"), "{answer}");
+            let may_retry = lines[0] != parse && answer == "ERROR 40001";
+            assert!(may_retry || !answer.starts_with("ERROR"), "{answer}");
+            assert!(!answer.starts_with("Columns") || answer.ends_with(":20"), "{answer}");
             assert!(!answer.starts_with("Parameters") || answer.ends_with("1114 20"), "{answer}");
         }
     }

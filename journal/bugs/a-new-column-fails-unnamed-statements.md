@@ -1,0 +1,13 @@
+# A new column fails statements that nobody has prepared
+
+**Found by** a tester of drivers, drivers-4.
+
+**How it showed.** Beside `ADD COLUMN`, unnamed statements with `RETURNING *` got 0A000, which no client retries. PostgreSQL fails none.
+
+**Cause.** The columns were fixed at Parse, which takes no lock, and compared where the statement ran.
+
+**Fix.** If nothing of its description has been sent, the statement is described again and its script is run again (`postgres/src/dispatch/columns.rs`). That cannot be done behind another statement in a block's later step, nor with a limit of rows or a format for each column. Those get 40001.
+
+**Test.** `an_unnamed_statement_is_described_by_the_schema_that_it_runs_in`, in `server/tests/requests.rs`.
+
+**Cost.** None, unless the columns change.

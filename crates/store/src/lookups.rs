@@ -67,6 +67,12 @@ impl PlannedLookups {
         self.0.iter_mut().for_each(|it| it.add_later(later));
     }
 
+    /// Whether doing it twice could count for more than doing it once.
+    pub fn counts_again(&self) -> bool {
+        let [start, added, drawn] = &self.0;
+        start.stage != Stage::Start || added.stage != Stage::Added || drawn.stores
+    }
+
     /// After a loop's first round. Each of a ledger's four steps may come in a round of its own.
     pub fn add_repeats(&mut self, body: &PlannedLookups) {
         (1..4).for_each(|_| self.add_later(body));

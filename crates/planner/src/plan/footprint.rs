@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use std::mem::take;
+
 use shardline_store::LedgerStep;
 use shardline_value::{Type, Value, Volatility};
 
@@ -155,6 +157,8 @@ impl Footprint {
     /// Adds a plan whose rows are needed.
     pub fn add_plan(&mut self, database: &Database, plan: &Plan) {
         self.add_operator(database, plan, false, None);
+        let queued = take(&mut self.ledger_use.queued_lookups);
+        self.ledger_use.lookups.add_later(&queued);
     }
 
     /// Adds a plan whose rows are at most counted, so that it may be deferred.
@@ -181,10 +185,13 @@ impl Footprint {
 
     pub fn add_expr(&mut self, database: &Database, expr: &Expr) {
         expr.visit(&mut |expr| match expr {
-            Expr::Apply(Op::Subquery(subquery), _) => self.add_plan(database, &subquery.plan),
+            Expr::Apply(Op::Subquery(subquery), _) => self.add_operator(database, &subquery.plan, false, None),
             Expr::Apply(Op::Routine(routine), arguments) => match database.function(*routine) {
                 Ok(function) => self.add_call(&function, arguments),
-                Err(_) => self.add_anything(),
+                Err(_) => {
+                    self.ledger_use.add_unseen_call(routine.id);
+                    self.add_anything()
+                }
             },
             // A literal is read as its statement is.
             Expr::Apply(Op::Cast(cast), _) => {
@@ -256,19 +263,7 @@ impl Footprint {
                 self.scatters = scattered;
             }
         }
-        plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
-        if let Operator::Write(write) = &plan.operator
-            && write.parts().any(|part| part.escrow.is_some())
-        {
-            self.ledger_use.lookups.add_step(LedgerStep::Add);
-        }
-        for trigger in plan.operator.triggers() {
-            match database.function(trigger) {
-                // Where it goes depends on the rows.
-                Ok(function) => self.add_other(&function.footprint, |_| None),
-                Err(_) => self.add_anything(),
-            }
-        }
+        self.add_calls(database, plan);
         match &plan.operator {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
@@ -314,6 +309,45 @@ impl Footprint {
             Operator::System(_) => self.roams = true,
             Operator::Triggers(_) => (self.roams, self.writes) = (true, true),
             _ => {}
+        }
+    }
+
+    /// Adds an operator's expressions and triggers. A ledger's steps in them count for each of its rows.
+    fn add_calls(&mut self, database: &Database, plan: &Plan) {
+        let earlier = take(&mut self.ledger_use.lookups);
+        plan.operator.exprs().into_iter().for_each(|expr| self.add_expr(database, expr));
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        if let Operator::Write(write) = &plan.operator {
+            if write.parts().any(|part| part.escrow.is_some()) {
+                self.ledger_use.lookups.add_step(LedgerStep::Add);
+            }
+            before.extend(write.parts().flat_map(|it| &it.triggers.before));
+            after.extend(write.parts().flat_map(|it| &it.triggers.after));
+        } else if let Operator::Triggers(triggers) = &plan.operator {
+            before.extend(&triggers.before);
+            after.extend(&triggers.after);
+        }
+        let steps = [before, after].map(|triggers| {
+            for &(_, trigger) in triggers {
+                match database.function(trigger) {
+                    // Where it goes depends on the rows.
+                    Ok(function) => self.add_other(&function.footprint, |_| None),
+                    Err(_) => self.add_anything(),
+                }
+            }
+            take(&mut self.ledger_use.lookups)
+        });
+        let LedgerUse { lookups, queued_lookups, .. } = &mut self.ledger_use;
+        *lookups = earlier;
+        let is_for_rows = !matches!(plan.operator, Operator::Triggers(_));
+        for (all, own) in [lookups, queued_lookups].into_iter().zip(&steps) {
+            all.add_later(own);
+            if own.counts_again()
+                && is_for_rows
+                && plan.inputs.iter().any(|it| may_have_several_rows(database, it))
+            {
+                all.add_repeats(own);
+            }
         }
     }
 
@@ -424,4 +458,19 @@ pub fn wait_for_clocks(database: &Database, plan: &mut Plan) {
             gather.reads_clock = footprint.reads_clock;
         }
     });
+}
+
+fn may_have_several_rows(database: &Database, plan: &Plan) -> bool {
+    plan.contains(&|part| match &part.operator {
+        Operator::Values(rows) => rows.len() > 1,
+        Operator::Scan(scan) => {
+            !scan.has_one_prefix() || scan.searches(&database.schema.tables[&scan.table])
+        }
+        Operator::Expand(..)
+        | Operator::Append
+        | Operator::Recurse { .. }
+        | Operator::CommonTable(_)
+        | Operator::System(_) => true,
+        _ => false,
+    })
 }

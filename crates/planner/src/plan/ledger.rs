@@ -19,6 +19,10 @@ pub struct LedgerUse {
     /// Each with whether that may come after a draw.
     searched: Vec<(Oid, bool)>,
     pub lookups: PlannedLookups,
+    /// Those of the `AFTER` triggers of the statement that is being added, which come at its end.
+    pub(super) queued_lookups: PlannedLookups,
+    /// The functions that it calls but could not look into, as when they call it in turn.
+    pub unseen_calls: Vec<Oid>,
 }
 
 impl LedgerUse {
@@ -28,6 +32,12 @@ impl LedgerUse {
 
     pub fn searched(&self) -> impl Iterator<Item = Oid> {
         self.searched.iter().map(|&(table, _)| table)
+    }
+
+    pub(super) fn add_unseen_call(&mut self, routine: Oid) {
+        if !self.unseen_calls.contains(&routine) {
+            self.unseen_calls.push(routine);
+        }
     }
 
     pub(super) fn add_draw(&mut self) {
@@ -53,6 +63,7 @@ impl LedgerUse {
         later.written.iter().for_each(|&table| self.add_write(table));
         later.searched.iter().for_each(|&(table, is_late)| self.add_search(table, is_late));
         self.lookups.add_later(&later.lookups);
+        later.unseen_calls.iter().for_each(|&it| self.add_unseen_call(it));
         self.draws |= later.draws;
         self.adds |= later.adds;
     }

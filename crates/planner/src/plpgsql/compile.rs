@@ -803,6 +803,10 @@ impl<'a> Compiler<'a> {
             let plans = units.iter_mut().flatten().filter_map(|unit| unit.plan.as_mut());
             plans.for_each(|plan| fit_locks(&self.database.schema, plan, &footprint.touches));
         }
+        if footprint.ledger_use.unseen_calls.contains(&self.routine.id) {
+            let body = footprint.ledger_use.lookups.clone();
+            footprint.ledger_use.lookups.add_repeats(&body);
+        }
         footprint.keep_known(is_known);
         if self.program.is_dynamic {
             footprint.add_anything();

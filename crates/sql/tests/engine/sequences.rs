@@ -415,12 +415,20 @@ fn a_whole_ledger_that_takes_its_place_by_key_is_in_order() {
 fn a_ledger_is_in_order_though_its_steps_are_in_a_loop_or_deferred() {
     let draw = format!("{DRAW} INTO own; PERFORM pg_sleep(delay);");
     let enter = format!("{ADVANCE} INTO p; INSERT INTO entries VALUES (1, own, 0, p);");
+    let step = format!(
+        "IF i = 3 THEN own := lastval(); {enter} ELSIF i = 2 THEN {draw} ELSE {ADD}; END IF;"
+    );
     for body in [
         format!("{ADD}; LOOP IF own IS NOT NULL THEN {enter} EXIT; END IF; {draw} END LOOP;"),
-        format!(
-            "FOR i IN 1..3 LOOP IF i = 3 THEN {enter} ELSIF i = 2 THEN {draw} ELSE {ADD}; END IF; END LOOP;"
-        ),
+        format!("FOR i IN 1..3 LOOP {step} END LOOP;"),
         format!("INSERT INTO requests VALUES (delay); {ADD}; {draw}"),
+        "PERFORM step(i, delay) FROM generate_series(1, 3) i;".into(),
+        format!("{ADD}; {draw} DELETE FROM holds WHERE id = delay;"),
+        "PERFORM steps_from(1, delay);".into(),
+        "INSERT INTO legs VALUES (1, delay), (2, delay), (3, delay);".into(),
+        format!(
+            "{ADD}; WITH w AS (INSERT INTO legs VALUES (3, 0) RETURNING i) SELECT step(2, delay) FROM w INTO p;"
+        ),
     ] {
         let node = shop_with_ledger();
         let setup = format!(
@@ -429,6 +437,15 @@ fn a_ledger_is_in_order_though_its_steps_are_in_a_loop_or_deferred() {
                 AS 'DECLARE own int := lastval(); p int; BEGIN {enter} RETURN NULL; END';
              CREATE CONSTRAINT TRIGGER enter AFTER INSERT ON requests INITIALLY DEFERRED
                 FOR EACH ROW EXECUTE FUNCTION enter();
+             CREATE FUNCTION step(i int, delay int, OUT p int) LANGUAGE plpgsql AS $$DECLARE own int; BEGIN {step} END$$;
+             CREATE FUNCTION steps_from(i int, delay int, OUT p int) LANGUAGE plpgsql
+                AS $$DECLARE own int; BEGIN {step} IF i < 3 THEN PERFORM steps_from(i + 1, delay); END IF; END$$;
+             CREATE TABLE holds (id int PRIMARY KEY); CREATE TABLE held (id int PRIMARY KEY REFERENCES holds ON DELETE CASCADE);
+             INSERT INTO holds VALUES (0), (1); INSERT INTO held VALUES (0), (1);
+             CREATE TRIGGER enter AFTER DELETE ON held FOR EACH ROW EXECUTE FUNCTION enter();
+             CREATE TABLE legs (i int, delay int);
+             CREATE FUNCTION leg() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM step(NEW.i, NEW.delay); RETURN NULL; END';
+             CREATE TRIGGER leg AFTER INSERT ON legs FOR EACH ROW EXECUTE FUNCTION leg();
              CREATE PROCEDURE post(delay int) LANGUAGE plpgsql AS $$DECLARE own int; p int; BEGIN {body} END$$"
         );
         ask(&node, &setup);

@@ -321,6 +321,9 @@ impl Run {
             self.audit_uses(&planned.needs)?;
         }
         self.outdate_reads_ahead(Some(plan));
+        if !matches!(action, Action::Find) {
+            self.plan_statements_draws(&planned.footprint);
+        }
         let _snapshot = self.take_snapshot()?;
         let is_count_needed = matches!(action, Action::Find);
         Ok(self.perform(&self.frame(values), plan, is_count_needed).await? > 0)

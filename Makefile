@@ -64,7 +64,7 @@ clients:
 
 # The black-box checker on the optimised build: every fault once, and each kind of work briefly.
 # It judges waits, so each run has eight cores: five for its nodes, and the rest for its clients.
-CHECKS := every-fault growth rights ledger feed splits shares archive two-disks
+CHECKS := every-fault growth rights ledger feed splits shares archive two-disks delay
 test-checker: build-checker
 	rm -rf target/tmp/check-*
 	@$(MAKE) $(SIDE_BY_SIDE) --jobs=$$(($(CORES) < 8 ? 1 : $(CORES) / 8)) $(CHECKS:%=timed-check-%)
@@ -79,6 +79,9 @@ check-rights:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 \
 	    --beside copy,cancel,constraints,rights,reports,sequences,transfers \
 	    --faults kill-unheard,wake-alone,old-disk,kill-all
+check-delay:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 20 --rate 500 --delay 400 \
+	    --beside functions,transfers --faults kill,pause,kill-all --expect-events halves_paired
 check-ledger:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --read-only \
 	    --beside ledger,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \

@@ -19,3 +19,12 @@ The tester proposed sending rows against room that the receiver has reserved. Th
 All three failed before the fix. The bounds were not taken out one by one. The tester's case peaks at 461 MiB of 512, in a debug build.
 
 **Cost.** None for a report that runs alone.
+
+## On a starved host
+With the host's load at 50, `reports_on_snapshots` still failed in 10 of 20 runs, with up to 324 MiB of 256. Slow reports let nearly all the others in, and each asked 256 partitions at once.
+Their replies stood in queues between threads and nodes, where nobody is charged.
+
+- Refusing a reply at a sender without headroom did not help: 7 of 20 failed. It was undone.
+- A report beside others on its shard now asks a 32nd of the partitions, and then as many at once as should fit its share (`gather_sparingly`). None of 20 failed. That costs a small report one more round trip.
+
+Reports under locks still ask all partitions at once. They reached 247 MiB at a load of over 300.

@@ -15,6 +15,7 @@ pub mod client;
 pub mod clock;
 mod cluster;
 pub mod cores;
+mod defects;
 pub mod deliveries;
 pub mod editions;
 pub mod families;

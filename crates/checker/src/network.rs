@@ -10,7 +10,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, OnceLock, Weak};
-use std::thread::spawn;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
 
 use crate::cluster::{PEER_OFFSET, PORT_OFFSETS, pid_of};
 
@@ -21,6 +22,8 @@ pub struct Network {
     /// The cluster's directory, for its pid files.
     directory: PathBuf,
     nodes: Range<usize>,
+    /// How long, at least, bytes take from one peer to another.
+    delay: Duration,
     /// The senders and receivers between which nothing passes.
     cuts: Mutex<HashSet<(usize, usize)>>,
     cuts_changed: Condvar,
@@ -37,10 +40,16 @@ struct Link {
 
 impl Network {
     /// The relays run until the process ends.
-    pub fn start(directory: PathBuf, base_port: u16, nodes: u16) -> io::Result<Arc<Network>> {
+    pub fn start(
+        directory: PathBuf,
+        base_port: u16,
+        nodes: u16,
+        delay: Duration,
+    ) -> io::Result<Arc<Network>> {
         let network = Arc::new(Network {
             directory,
             nodes: 0..nodes.into(),
+            delay,
             cuts: Mutex::default(),
             cuts_changed: Condvar::new(),
             peer_links: Mutex::default(),
@@ -107,6 +116,9 @@ impl Network {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let length = from.read(&mut buffer);
+            if link.callee_node.is_some() {
+                sleep(self.delay);
+            }
             if !self.cuts.lock().unwrap().is_empty()
                 && let Some(callee) = link.callee_node
                 && let Some(caller) =

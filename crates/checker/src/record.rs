@@ -177,7 +177,8 @@ impl Recorder {
             }
         };
         self.write(&Line::Closing(closing(&tables).context("the closing rows are malformed")?))?;
-        Ok(self.file.lock().unwrap().flush()?)
+        self.file.lock().unwrap().flush()?;
+        crate::defects::check_clients()
     }
 
     fn client(&self, node: usize, is_probe: bool) -> Result<()> {

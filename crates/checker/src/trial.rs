@@ -19,7 +19,7 @@ use crate::ports::Ports;
 use crate::record::{Load, Recorder};
 use crate::reread::reread;
 use crate::restores::{Archive, Restores};
-use crate::{metrics, waits};
+use crate::{defects, metrics, waits};
 
 /// Clients stand ready for this many nodes to be added.
 const SPARE_NODES: u16 = 4;
@@ -52,6 +52,9 @@ pub struct Trial {
     /// Fail unless each of these is counted in some node's `shardline_events_total`.
     #[arg(long, value_delimiter = ',')]
     expect_events: Vec<String>,
+    /// Hold what one node sends to another for this many microseconds. Direct votes begin at 200.
+    #[arg(long, default_value_t = 0)]
+    delay: u64,
     /// Keep the directory even if the check passes.
     #[arg(long)]
     keep: bool,
@@ -76,6 +79,8 @@ impl Trial {
         ensure!(!self.dir.exists(), "{} exists already", self.dir.display());
         fs::create_dir_all(&self.dir)?;
         self.run_in_directory()
+            .and_then(|()| defects::check_clients())
+            .and_then(|()| defects::check_logs(&self.dir))
             .with_context(|| format!("the evidence is in {}", self.dir.display()))?;
         if !self.keep {
             fs::remove_dir_all(&self.dir)?;
@@ -91,9 +96,10 @@ impl Trial {
         let directory = self.dir.join("cluster");
         let mut node_flags: Vec<_> = self.node_flags.iter().map(String::as_str).collect();
         let (mut host, mut network) = (PUBLIC_HOST, None);
-        if faults.iter().any(|fault| fault.needs_relays()) {
+        if self.delay > 0 || faults.iter().any(|fault| fault.needs_relays()) {
+            let delay = Duration::from_micros(self.delay);
             (host, network) =
-                (HIDDEN_HOST, Some(Network::start(directory.clone(), base_port, ports)?));
+                (HIDDEN_HOST, Some(Network::start(directory.clone(), base_port, ports, delay)?));
             node_flags.extend(["--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST]);
         }
         let founders = self.founders.unwrap_or(self.nodes).min(self.nodes);

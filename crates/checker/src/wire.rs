@@ -267,5 +267,6 @@ fn failure(body: &ErrorResponseBody) -> io::Result<Failure> {
         io::Result::Ok(found.map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned()))
     };
     let (code, message) = (field(b'C')?.unwrap_or_default(), field(b'M')?.unwrap_or_default());
+    crate::defects::note_error(&code, &message);
     Ok(Failure::Error { code, message })
 }

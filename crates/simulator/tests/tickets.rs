@@ -284,7 +284,7 @@ impl Model for Bounds {
 }
 
 /// A tap on a shard of its own; a tap, a payment or a last agent's commit; and a third that may link them.
-fn all_bounds(without: Option<Rule>) -> impl Iterator<Item = Bounds> {
+fn all_bounds(without: Option<Rule>, upsets_all: bool) -> impl Iterator<Item = Bounds> {
     let plan = |rows, decider, is_ticketed| Plan { is_ticketed, rows, decider };
     let seconds = [plan(&[1], 1, true), plan(&[1, 2], 1, true), plan(&[2, 1], 1, true)];
     let thirds = [
@@ -298,15 +298,27 @@ fn all_bounds(without: Option<Rule>) -> impl Iterator<Item = Bounds> {
         Bounds { plans, may_upset, without }
     };
     let mut all = Vec::from(seconds.map(|it| bounds(it, None, true)));
-    all.extend(thirds.iter().flat_map(|&third| seconds.map(|it| bounds(it, Some(third), false))));
+    all.extend(
+        thirds.iter().flat_map(|&third| seconds.map(|it| bounds(it, Some(third), upsets_all))),
+    );
     all.push(bounds(seconds[0], Some(thirds[0]), true));
     all.into_iter()
 }
 
 #[test]
 fn no_order_of_events_misorders_the_feed() {
+    check_all(false);
+}
+
+#[test]
+#[ignore = "takes minutes; run it before a release"]
+fn nor_does_an_upset_among_any_three_transactions() {
+    check_all(true);
+}
+
+fn check_all(upsets_all: bool) {
     let mut states = 0;
-    for bounds in all_bounds(None) {
+    for bounds in all_bounds(None, upsets_all) {
         let checker = bounds.checker().spawn_dfs().join();
         checker.assert_properties();
         states += checker.unique_state_count();
@@ -317,7 +329,7 @@ fn no_order_of_events_misorders_the_feed() {
 #[test]
 fn every_rule_is_needed() {
     for &rule in Rule::VARIANTS {
-        let path = all_bounds(Some(rule)).find_map(|bounds| {
+        let path = all_bounds(Some(rule), false).find_map(|bounds| {
             let checker = bounds.checker().finish_when(HasDiscoveries::AnyFailures);
             checker.spawn_bfs().join().discovery(ORDERED)
         });

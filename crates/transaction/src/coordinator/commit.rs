@@ -243,6 +243,7 @@ impl Txn {
         let lacks_vote = |it: &Participant| it.wrote && !it.has_voted;
         if self.with_attempt(|attempt, _| attempt.participants.values().any(lacks_vote))? {
             self.shared.state().replication.count("vote_missing");
+            tracing::error!("a commit failed on a bug, and is tried again: a writer had not voted");
             return Err(Abort::Diverged);
         }
         // One that prepared may turn out to have written nothing. Its locks last until the

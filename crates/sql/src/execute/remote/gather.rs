@@ -101,11 +101,13 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let partitions = self.all_partitions()?;
+        let mut has_company = false;
         if self.txn.reads_snapshot() {
             let slot = match self.remote.report_slot.take() {
                 Some(slot) => slot,
                 None => Box::new(self.txn.admit_report().await?),
             };
+            has_company = slot.has_company();
             self.remote.report_slot.set(Some(slot));
         }
         if gather.top.is_none() {
@@ -113,6 +115,9 @@ impl Run {
         }
         if input.contains(&|it| matches!(it.as_repartition(), Some(Repartition::Unpack { .. }))) {
             return Box::pin(self.gather_repartitioned(frame, gather, input, sink)).await;
+        }
+        if has_company && gather.top.is_none() {
+            return Box::pin(self.gather_sparingly(frame, gather, input, &partitions, sink)).await;
         }
         // A piece that packs rows may hold many, and under locks a shard runs all that it is sent at once.
         let at_once = match input.as_repartition().is_some() && !self.is_on_snapshot() {
@@ -123,6 +128,28 @@ impl Run {
             if !self.gather_from(frame, gather, input, some, sink).await? {
                 return Ok(false);
             }
+        }
+        Ok(true)
+    }
+
+    /// Nobody is charged for replies that are on their way. So a report beside others asks for only so
+    /// many at once as are likely to fit its share, going by those so far.
+    async fn gather_sparingly(
+        &self,
+        frame: &Frame<'_>,
+        gather: &Gather,
+        input: &Plan,
+        mut rest: &[PartitionId],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let share = shardline_fiber::shard_share(shardline_fiber::memory_limit() / 128);
+        let mut at_once = rest.len().div_ceil(32).max(2);
+        while let Some(some @ [_, ..]) = rest.split_off(..at_once.min(rest.len())) {
+            self.remote.gathered_bytes.set(0);
+            if !self.gather_each(frame, gather, input, some, sink).await? {
+                return Ok(false);
+            }
+            at_once = (share / (1 + self.remote.gathered_bytes.get() / some.len())).max(2);
         }
         Ok(true)
     }
@@ -557,6 +584,7 @@ impl Run {
                 Ok(reply) => {
                     shardline_fiber::adopt(reply.len());
                     shardline_fiber::step(reply.len());
+                    self.remote.gathered_bytes.update(|bytes| bytes + reply.len());
                     replies.push(reply);
                 }
             }

@@ -24,6 +24,8 @@ pub struct RemoteState {
     latest_write: Cell<Option<Rc<Credit>>>,
     /// How many jobs it has sent that were not deferred.
     calls: Cell<u64>,
+    /// The size of the replies that it has lately gathered.
+    gathered_bytes: Cell<usize>,
     /// Held from its first read of every partition's snapshot, until it ends or sleeps.
     report_slot: Cell<Option<Box<ReportSlot>>>,
 }
@@ -31,8 +33,8 @@ pub struct RemoteState {
 impl RemoteState {
     pub(super) fn new(is_coordinator: bool) -> RemoteState {
         let deferrals_left = Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 });
-        let (latest_write, calls, report_slot) = Default::default();
-        RemoteState { deferrals_left, latest_write, calls, report_slot }
+        let (latest_write, calls, gathered_bytes, report_slot) = Default::default();
+        RemoteState { deferrals_left, latest_write, calls, gathered_bytes, report_slot }
     }
 
     pub(super) fn leave_report_slot(&self) {

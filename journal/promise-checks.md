@@ -744,3 +744,37 @@ An optimised build without LTO, on 16 cores of its own. The host as a whole was 
 A tester ran c15f16f2 twice for 55 s, on four nodes and on three, with 0.4 ms of delay: 68,000 requests and 24 faults. Its own checker noticed 4 of 4 planted lies in each record.
 It found no breach in procedures that `COMMIT`, a role that cannot write, queues by `SKIP LOCKED`, sequences or index builds. Neither record has an `08007` or a refused index build.
 Directed pauses showed [two](bugs/a-block-in-doubt-loses-its-settings.md) [bugs](bugs/a-half-run-procedure-is-called-committed.md) in what follows an `08007`.
+
+## Records at caaacd61
+
+A tester who wrote none of the code ran three loads on separate processes, with delay between them. A kill lost all unsynced writes. Waits were not judged, since the host was loaded.
+
+| | Load | Size | Planted lies |
+|---|---|---|---|
+| G | Payments and changes of schema, with overlapping faults | 5 nodes; 18,700 commits; 21 faults | None |
+| B | Functions with big joins, `MERGE`, composite values and triggers, beside PostgreSQL | 3 nodes; 257 commits; 39 faults and drains | None |
+| M | Transfers by triggers, a role that cannot write, a queue, sequences, index builds and procedures | 3 runs; 28,400 payments; 53 faults | 4 of 4 noticed |
+
+| Promises | Verdict | By what |
+|---|---|---|
+| 1, 4–7, 13, 14, 18 | Held | G, B, M |
+| 11, 26 | Held in part | B: drains, buckets and a reference table. No splits |
+| 10 | Held | M: 1,800 calls, and 590 that failed or lost their answer |
+| 16, 17, 23 | Held | G: 4,349 last-agent commits. No aggregator started |
+| 19–21, 27, 28 | Held | G. M: 6,300 reads of all accounts, mostly by a role that cannot write |
+| 22, 51, 53 | Held | B: every answer, and the final rows, were PostgreSQL's |
+| 25 | Held in part | M: 12,400 takes; each job had one taker, or stayed. What was skipped was not judged |
+| 34, 38 | Held | G, M: whole again after each run |
+| 46 | Held in part | M: a refused write saved nothing |
+| 47 | Unsure | M lost nothing with a full node, but that it shed was not confirmed |
+| 56 | Held in part | B, M: once for each change, deferred ones too. Not their order |
+| 58–60 | Held | M: global, local, unique, expression and GIN indexes; 96 builds failed or lost their answer |
+| 61 | **Broken**, minor | [A nested subquery](bugs/a-nested-subquery-runs-for-every-row.md). Other joins gave the right answers |
+| 63, 64 | Held | G. M: 13,800 requests for numbers |
+| 86 | Held in part | No crash or XX000. No bad input was sent |
+| 96–99 | Held in part | G: whole, once and in serial order |
+| 138, 139 | Unsure | One `cluster add` ran out of time |
+| All others | Not tried | Aggregators need 24 calling nodes and 14,000 packets a second, which was not attempted on four cores |
+
+Another sent about 260,000 payments through pgjdbc, pgx, node-postgres, psycopg and pgbouncer, over TLS, through 63 faults and moves. None was lost or doubled.
+A third made 69 loaded runs with faults that each ended in a promotion, 42 of them after an upgrade from 0.3. None lost a commit.

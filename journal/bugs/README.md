@@ -573,8 +573,6 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 
 ## Found in release 0.4
 
-Some others have [unfinished fixes](../unfinished-fixes.md).
-
 - [A block in doubt loses its `SET` and `LISTEN`](a-block-in-doubt-loses-its-settings.md)
 - [A function that is compiled again skips its rights](a-function-compiled-again-skips-its-rights.md)
 - [A half-run procedure is called committed](a-half-run-procedure-is-called-committed.md)

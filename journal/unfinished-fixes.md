@@ -1,3 +1,0 @@
-# Unfinished fixes
-
-There are none.

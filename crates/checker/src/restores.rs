@@ -14,6 +14,7 @@ use crate::cluster::{Cluster, run};
 use crate::history::{History, Micros, now};
 use crate::ports::Ports;
 use crate::record::Recorder;
+use crate::waits::Event;
 
 /// The manual promises an instant within this of the time that was asked.
 const PRECISION: Micros = 1_000_000;
@@ -27,7 +28,7 @@ pub struct Restores {
     /// Restore the cluster's archive to this many random instants of the run.
     #[arg(long, default_value_t = 0)]
     pub restores: usize,
-    /// Let as many again be refused, as the manual allows if every node was down after a fast clock.
+    /// Let a restore be refused if `events` in --dir has a fast clock before it, and several nodes out at it.
     #[arg(long)]
     pub may_refuse: bool,
 }
@@ -62,6 +63,20 @@ impl Archive<'_> {
     }
 }
 
+/// The times that the manual lets a restore refuse: once a clock has been fast, those at which several
+/// nodes were down, frozen or split off. The samples from just before may have died with those.
+fn outages(events: &str) -> Result<Vec<Range<Micros>>> {
+    let events: Vec<Event> = events.lines().map(str::parse).collect::<Result<_>>()?;
+    let is_fast = |it: &Event| it.what.split_once(" is +").is_some_and(|it| it.1 != "0 s");
+    let since = events.iter().position(is_fast).unwrap_or(events.len());
+    let faults = events[since..].split_inclusive(|it| it.what == "whole again");
+    let outages = faults.filter_map(|fault| {
+        let first = fault.iter().find(|it| it.nodes.len() > 1)?;
+        Some(first.at.saturating_sub(2 * PRECISION)..fault.last()?.at + PRECISION)
+    });
+    Ok(outages.collect())
+}
+
 impl Restores {
     /// The clusters are made in `directory`, where one that fails is left.
     pub fn check(
@@ -74,6 +89,9 @@ impl Restores {
         let starts = || history.transactions.iter().map(|it| it.start);
         let span = starts().min().zip(starts().max()).map(|(first, last)| first..last - MOST_LAG);
         let span = span.filter(|it| !it.is_empty()).context("the run is too short")?;
+        let events = self.may_refuse.then(|| fs::read_to_string(directory.join("events")));
+        let events = events.transpose().context("--may-refuse needs the run's events")?;
+        let outages = outages(&events.unwrap_or_default())?;
         let (mut rng, mut restored, mut refused) = (Rng::with_seed(seed), 0, 0);
         while restored < self.restores {
             let instant = rng.u64(span.clone());
@@ -93,7 +111,8 @@ impl Restores {
                 Err(error) => {
                     println!("{error}");
                     refused += 1;
-                    let is_allowed = self.may_refuse && error.to_string().contains(DOUBT);
+                    let is_allowed = outages.iter().any(|it| it.contains(&instant))
+                        && error.to_string().contains(DOUBT);
                     ensure!(is_allowed && refused <= self.restores, "{time} cannot be restored");
                 }
             }
@@ -111,7 +130,7 @@ impl Restores {
         let time = said.split_once("has the commits up to ").and_then(|it| it.1.split_once("+00"));
         let time = humantime::parse_rfc3339_weak(time.context("it names no time")?.0)?;
         let time = time.duration_since(UNIX_EPOCH)?.as_micros() as Micros;
-        ensure!(self.may_refuse || time + MOST_LAG > began, "the standby had stopped following");
+        ensure!(time + MOST_LAG > began, "the standby had stopped following");
         Ok(time)
     }
 }
@@ -144,5 +163,19 @@ impl Target {
         let verdict = restore::check(history, &span, restored);
         ensure!(verdict.passed(), "the rows are of no instant in {span:?}:\n{verdict}");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fault_of_several_nodes_after_a_fast_clock_excuses_a_refusal() {
+        let events = "5 - clock 1 is +0 s; 6 - clock 1 is -3 s; 10 0,1,2 kill all; 14 - whole again; \
+            20 - clock 1 is +20 s; 30 1 kill; 34 - whole again; \
+            40 1 kill; 45 1,2 kill a second; 50 - whole again; 60 2 cut off; 64 - whole again";
+        let expected = 43_000_000..51_000_000;
+        assert_eq!(outages(&events.replace("; ", "\n")).unwrap(), [expected]);
     }
 }

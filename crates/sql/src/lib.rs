@@ -54,7 +54,7 @@ pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest,
     MOST_SESSIONS, Notification, Registration, Roster, Seat, Sequences, Session, Sessions, State,
-    Subscriber,
+    Subscriber, first_change_after_restore,
 };
 pub use settings::{
     Assigned, Assignment, Identity, RESTORING, RESTRICTED, Scopes, Settings, TransactionModes,

@@ -63,6 +63,7 @@ pub async fn stream_changes(
     ])?;
     let start = async {
         let mut slot = backend.hold_slot(slot, false, settings).await?;
+        Box::pin(slot.check_start(wanted, &publications)).await.map_err(SqlError::from)?;
         let claimed = slot.claim(Some(&publications), Some(subscriber)).await;
         let position = claimed.map_err(SqlError::from)?.max(wanted);
         let now = take_snapshot(&mut client.begin(None)).await?;

@@ -78,11 +78,21 @@ impl Draft {
     }
 
     /// Makes it the log of a node of this cluster, whose clocks start from that reading.
-    pub fn finish(&mut self, genesis: &Genesis, node: NodeId, clock: u64, mut change: Batch) {
-        let mut last = Vec::new();
-        change.delete(MARK, &[]);
-        varint::push_field(&mut last, &[&clock_header(clock), change.as_bytes()].concat());
-        genesis.replicas_on(node).into_iter().for_each(|partition| self.append(partition, &last));
+    pub fn finish(
+        &mut self,
+        genesis: &Genesis,
+        node: NodeId,
+        clock: u64,
+        change: impl Fn(&Rows) -> Batch,
+    ) {
+        for partition in genesis.replicas_on(node) {
+            let history = self.history(partition);
+            let (_, rows) = history.pin(history.tip()).expect("a draft's replicas are complete");
+            let (mut change, mut last) = (change(&rows), Vec::new());
+            change.delete(MARK, &[]);
+            varint::push_field(&mut last, &[&clock_header(clock), change.as_bytes()].concat());
+            self.append(partition, &last);
+        }
         genesis.founding(node).into_iter().for_each(|write| self.push(write));
         for key in Vec::from_iter(self.replay.notes.keys().copied()) {
             self.push(Draft::note(key, &[]));

@@ -1,4 +1,4 @@
-//! Whether a slot that is being dropped leaves rows undelivered.
+//! Whether a slot that is being dropped, or read from a later position, leaves rows undelivered.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -23,16 +23,29 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether no row of these tables has been written since a position. In doubt it says no.
 pub async fn is_caught_up(client: &Client, position: Lsn, tables: &BTreeSet<Oid>) -> bool {
+    has_no_rows(client, position, None, tables).await
+}
+
+/// The same up to another position, if one is given. It says no if that is yet to come.
+pub async fn has_no_rows(
+    client: &Client,
+    position: Lsn,
+    until: Option<Lsn>,
+    tables: &BTreeSet<Oid>,
+) -> bool {
     let selection = &Selection(tables.iter().map(|&table| (table, None)).collect());
     let search = async {
-        let end = Position::after(Operation::now(client).await.ok()?);
+        let now = Operation::now(client).await.ok()?;
+        let end =
+            Position::after(Some(until.map_or(now, timestamp_before)).filter(|&it| it <= now)?);
+        let counts = |it: &Entry| it.writes_row() && (until.is_none() || it.key.0 <= end.timestamp);
         let has_none = async |partition| {
             let mut after = Position::after(timestamp_before(position));
             while after < end {
                 let read =
                     Operation::read(client, (partition, after), PAGE_BYTES, selection.clone());
                 let mut page = read.await.ok()???;
-                if page.take_all().ok()?.iter().any(Entry::writes_row) {
+                if page.take_all().ok()?.iter().any(counts) {
                     return None;
                 }
                 after = page.through;

@@ -33,7 +33,7 @@ pub use roster::{MOST_SESSIONS, Roster, Seat};
 pub(crate) use rows::Operation;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Result, SqlError};
-pub use slots::{HeldSlot, Subscriber};
+pub use slots::{HeldSlot, Subscriber, first_change_after_restore};
 pub(crate) use slots::{PLUGIN, Slot, Slots};
 pub use waits::Waits;
 

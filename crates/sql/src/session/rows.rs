@@ -28,7 +28,7 @@ use crate::job::{self, Job};
 use crate::{Reply, bail, error};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
-const SPACE: Space = FIRST_ENGINE_SPACE;
+pub(super) const SPACE: Space = FIRST_ENGINE_SPACE;
 const MOST_FETCHED_BYTES: usize = 1 << 20;
 /// A commit that notifies more locks all subscriptions as one range, since each range slows others.
 const MANY_CHANNELS: usize = 32;
@@ -105,6 +105,15 @@ pub struct Sync {
 
 /// The rows of a mailbox, each of one transaction.
 pub type Mail = Vec<(Vec<u8>, Vec<Notification>)>;
+
+/// Those among a partition's rows, with their keys.
+pub(super) fn slots_in(rows: &shardline_store::Rows) -> impl Iterator<Item = (Vec<u8>, Slot)> {
+    let start = job::encode(&Key::Slots);
+    let end = end_of(&start);
+    let all = rows.tree(SPACE).range(&start, Some(&end));
+    Vec::from_iter(all.filter_map(|(key, row)| Some((key.to_vec(), job::decode(row).ok()?))))
+        .into_iter()
+}
 
 impl Operation {
     pub fn into_job(self) -> Vec<u8> {

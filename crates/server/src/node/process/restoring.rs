@@ -18,8 +18,8 @@ use shardline_archive::{
     Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD, block_on,
 };
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
+use shardline_sql::first_change_after_restore;
 use shardline_store::{Rows, clock_header};
-use shardline_transaction::Node;
 use shardline_wal::{Log, Route};
 
 use super::directory::{NEXT_LOG, rename_durably};
@@ -186,7 +186,7 @@ impl Site {
         let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
         let write = |partition, mut rows: Rows| {
             if plan.purpose == Purpose::Restore {
-                let change = Node::first_change_after_restore();
+                let change = first_change_after_restore(&rows, plan.point.clock);
                 rows.apply(&[&clock_header(plan.point.clock_by_now()), change.as_bytes()].concat());
             }
             let mut writes = Genesis::replica(partition, rows).peekable();

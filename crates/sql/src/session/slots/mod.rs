@@ -4,11 +4,13 @@
 //! name, so it has one consumer at a time in the cluster, and is free again when that one's session
 //! or node is gone. The row names its latest holder, which fences off any earlier one.
 
+mod inherited;
 mod pauses;
 mod subscriber;
 
 use std::rc::Rc;
 
+pub use inherited::first_change_after_restore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Txn;

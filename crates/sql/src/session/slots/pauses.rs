@@ -207,7 +207,11 @@ async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     Ok(vec![PauseEdit::Add(pause)])
 }
 
-async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {
+pub(super) async fn pause_for(
+    slots: Slots<'_>,
+    slot: &Slot,
+    cause: fn(String) -> PauseCause,
+) -> Flow<Pause> {
     let schema = schema_of(slots, slot).await?;
     Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
 }

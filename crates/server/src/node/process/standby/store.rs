@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
 use shardline_replication::{Draft, NodeId, PartitionId, Replay};
-use shardline_transaction::Node;
+use shardline_sql::first_change_after_restore;
 use shardline_wal::{Log, OVERHEAD_BYTES};
 
 use super::Promotion;
@@ -169,7 +169,8 @@ impl Store {
         let Promotion { cluster, point, without, .. } = promotion;
         self.move_rows_to(*point)?;
         let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
-        self.draft.finish(&genesis, node, point.clock_by_now(), Node::first_change_after_restore());
+        let change = |rows: &_| first_change_after_restore(rows, point.clock);
+        self.draft.finish(&genesis, node, point.clock_by_now(), change);
         self.log.append_sealed(&self.draft.take_writes())?;
         Ok((self.draft.into_replay(), self.log))
     }

@@ -18,5 +18,21 @@ Resuming one partition likewise left its root counted as copied, and no longer d
 ## Tests
 `a_table_that_is_sent_under_another_name_waits_for_its_copy`, and `a_new_partition_waits_if_its_root_has_not_been_copied`.
 
+## A second round
+A tester of the fixes found ten more routes that lost rows (answers-1 to answers-3), and one that never expired (answers-5). Four came from that day's fixes:
+a root's copy had come to count for its partitions' own names, and a root that was given up held partitions that had been copied.
+
+Both a change of schema and a subscription's change of publications now compare one thing: the name, row filters and operations by which that subscription is sent the table.
+A change of schema compares with the start of its transaction, over all of the subscription's publications. Rows that are attached get a pause that no copy ends.
+A publication that is made again keeps its pause if a stream had followed its rename.
+
+The tests are `a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way`, `a_renamed_publication_that_is_made_again_pauses_its_tables`
+and `partitions_expire_once_a_subscription_that_had_their_root_has_copied_them`.
+
+## What is left
+One transaction takes a table out, writes to it and puts it back. Those rows are not sent, and expire. The coordinator does not know which tables its transaction has written,
+and to pause regardless would stop expiry after each migration that makes a publication again. No fix was tried. The case is `rows-written-while-out-of-a-publication-expire.py`.
+
 ## Cost
-Renaming an expiring table on both sides needs a resume, since no copy follows. Attaching one reads a row of it.
+Renaming an expiring table on both sides needs a resume, since no copy follows. So does changing a subscribed table's row filter, or whether its inserts or updates are published.
+Attaching one reads a row of it.

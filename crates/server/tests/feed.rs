@@ -1411,7 +1411,7 @@ fn a_table_that_is_sent_under_another_name_waits_for_its_copy() {
     follow_as_worker(&cluster, "q");
     client.batch_execute("SELECT shardline_resume_expiry('whole')").unwrap();
     client.batch_execute(&format!("INSERT INTO t VALUES (now()); {ATTACH}")).unwrap();
-    assert_paused(client, "has not copied it");
+    assert_paused(client, "out of publication");
     for change in [
         "ALTER TABLE whole RENAME TO entire",
         "ALTER PUBLICATION q SET (publish_via_partition_root = false)",
@@ -1429,6 +1429,40 @@ fn a_table_that_is_sent_under_another_name_waits_for_its_copy() {
         client.batch_execute(step).unwrap();
     }
     await_expiry(client);
+}
+
+#[test]
+fn a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
+        ALTER TABLE whole ATTACH PARTITION t DEFAULT;
+        CREATE PUBLICATION q WITH (publish_via_partition_root);
+        CREATE PUBLICATION share FOR TABLE t WHERE (at IS NULL)";
+    client.batch_execute(schema).unwrap();
+    create_slot(&mut client, "p");
+    follow_as_worker(&cluster, r#"p","q"#);
+    let resume = "SELECT shardline_resume_expiry('whole')";
+    for change in [
+        "ALTER PUBLICATION q ADD TABLE whole",
+        "DROP PUBLICATION p, q; CREATE PUBLICATION q; CREATE PUBLICATION p FOR TABLE whole",
+        "ALTER PUBLICATION p SET (publish = 'delete')",
+        "ALTER PUBLICATION p SET TABLE t WHERE (at IS NOT NULL)",
+    ] {
+        [resume, change].into_iter().for_each(|step| client.batch_execute(step).unwrap());
+        insert_and_acknowledge(&mut client);
+        assert_paused(&mut client, "has not copied it");
+    }
+}
+
+#[test]
+fn a_renamed_publication_that_is_made_again_pauses_its_tables() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
+    client.batch_execute("DROP PUBLICATION q; CREATE PUBLICATION q FOR TABLE t").unwrap();
+    sweep_twice(&mut client);
+    eventually("it is paused", || why_paused(&mut client, "t").contains("publication \"q\""));
 }
 
 #[test]

@@ -196,6 +196,17 @@ fn the_documented_recipe_catches_up_an_archive_whose_slot_was_lost() {
 #[test]
 #[ignore = "run by make test-applications"]
 fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
+    let old = r#"INSERT INTO whole VALUES (2, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
+    subscribe_without_workers(old, "4");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
+fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_empty_tables_with() {
+    subscribe_without_workers("", "2");
+}
+
+fn subscribe_without_workers(earlier_writes: &str, rows: &str) {
     const TABLES: &str = r#"CREATE SCHEMA "a.b";
         CREATE TABLE "a.b"."Odd" (id int PRIMARY KEY, "from" date);
         CREATE TABLE whole (id int PRIMARY KEY, at date) PARTITION BY RANGE (id);
@@ -207,6 +218,7 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         WITH (publish_expiry = false); ALTER USER reader SUPERUSER"#;
     ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
     let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
+    ours.batch_execute(earlier_writes).unwrap();
     let no_workers = "ALTER SYSTEM SET max_sync_workers_per_subscription = 0";
     for step in [TABLES, no_workers, "SELECT pg_reload_conf()", &subscribe] {
         theirs.batch_execute(step).unwrap();
@@ -221,13 +233,13 @@ fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
         await_acknowledgement(ours);
     }
     let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
-    assert_eq!([ask(ours, count), ask(theirs, count)], ["2", "0"]);
+    assert_eq!([ask(ours, count), ask(theirs, count)], [rows, "0"]);
     for step in ["ALTER SYSTEM RESET max_sync_workers_per_subscription", "SELECT pg_reload_conf()"]
     {
         theirs.batch_execute(step).unwrap();
     }
     eventually("expiry goes on by itself", || ask(ours, count) == "0");
-    assert_eq!(ask(theirs, count), "2");
+    assert_eq!(ask(theirs, count), rows);
 }
 
 #[test]
@@ -266,6 +278,11 @@ fn a_table_waits_for_a_resume_unless_its_own_subscription_is_seen_to_copy_it() {
     eventually("the new row expires", || after_sweep(ours, count) == "0");
     assert_eq!(ask(theirs, count), "1");
     assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
+
+    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
+    theirs.batch_execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION").unwrap();
+    eventually("that is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
+    eventually("the other is still paused", || after_sweep(ours, paused) == "1");
 
     let second = Reference::start().unwrap().unwrap();
     let mirror = &mut second.connect().unwrap();

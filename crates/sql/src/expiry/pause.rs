@@ -282,8 +282,16 @@ pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
     let mut edits = Vec::new();
     for (table, name) in returned {
         // One that leaves and comes back in a single transaction misses nothing.
-        let is_in =
-            |old| committed.schema.publications_of(old).any(|it| it.publication.name == *name);
+        // But a stream that has followed a rename does not go on to a publication that is made again.
+        let is_named_by_all = slots.iter().all(|it| {
+            !it.may_follow(&committed.schema, name)
+                || it.last_read().is_none_or(|it| it.contains(name))
+        });
+        let id = schema.publication_named(name)?.id;
+        let is_in = |old| {
+            let mut all = committed.schema.publications_of(old).map(|it| it.publication);
+            all.any(|it| it.name == *name && (it.id == id || is_named_by_all))
+        };
         let pause = |cause| Pause { database: schema.database, cause, tables: [table.id].into() };
         if committed.schema.tables.get(&table.id).is_none_or(is_in) {
             edits.push(PauseEdit::Remove(pause(PauseCause::Unpublished(name.clone()))));

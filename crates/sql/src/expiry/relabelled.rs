@@ -1,54 +1,87 @@
 //! A subscriber knows a table only by the name that its rows are sent under. It skips the changes of
 //! a name that it has not copied, and copies nothing for a name that it has.
 
+use std::collections::BTreeSet;
+
 use super::pause::sessions_with_pauses;
 use super::{Pause, PauseCause, PauseEdit};
-use crate::catalog::{Oid, Published, Schema, Table};
+use crate::catalog::{Oid, Operation, Published, Schema, Table};
 use crate::execute::{Flow, Run};
+use crate::job;
 use crate::session::Slots;
 
-/// For a change of schema. Pauses a table that is now sent under another name, or that brings rows
-/// of its own under a partitioned table's.
+/// How a subscription's publications send it a table. A copy holds only while this stays the same.
+#[derive(PartialEq)]
+struct Sending<'a> {
+    /// `None` for a partitioned table whose partitions go by their own names.
+    label: Option<(Oid, &'a str, &'a str)>,
+    /// Each publication's row filter, and whether it has inserts and updates.
+    rows: BTreeSet<(Vec<u8>, [bool; 2])>,
+}
+
+fn sending<'a>(
+    schema: &'a Schema,
+    table: &'a Table,
+    is_read: impl Fn(&String) -> bool,
+) -> Option<Sending<'a>> {
+    let all =
+        Vec::from_iter(schema.publications_of(table).filter(|it| is_read(&it.publication.name)));
+    let is_shown = |above: &&Table| all.iter().any(|it| it.shown_as.id == above.id);
+    let top = schema.ancestry(table).filter(is_shown).last()?;
+    let is_named = top.partitioning.is_none() || all.iter().any(|it| it.publication.is_via_root);
+    let rows = all.iter().map(|Published { publication, member, .. }| {
+        let filter = job::encode(&member.and_then(|it| it.filter.as_ref()));
+        (
+            filter,
+            [Operation::Insert, Operation::Update].map(|it| publication.operations.contains(&it)),
+        )
+    });
+    Some(Sending { label: is_named.then(|| label(schema, top)), rows: rows.collect() })
+}
+
+/// For a change of schema. Pauses a table that a subscription is sent otherwise than before the
+/// transaction, or that brings rows of its own under a partitioned table's name.
 pub async fn pause_relabelled(run: &Run, schema: &Schema) -> Flow<()> {
     let database = run.database();
-    let (before, mut changed) = (&database.schema, Vec::new());
+    let before = &database.schema;
     let is_same_feed = schema.feed.is_same_as(&before.feed);
-    for old in before.tables.values().take_while(|_| !before.feed.publications.is_empty()) {
-        let Some(table) = schema.tables.get(&old.id) else { continue };
+    let all = before.tables.values().take_while(|_| !schema.feed.publications.is_empty());
+    let changed = Vec::from_iter(all.filter_map(|old| {
+        let table = schema.tables.get(&old.id)?;
         let labels = before.ancestry(old).map(|it| label(before, it));
-        if is_same_feed && labels.eq(schema.ancestry(table).map(|it| label(schema, it))) {
-            continue;
-        }
-        for published @ Published { publication, .. } in schema.publications_of(table) {
-            let earlier = before.feed.publications.get(&publication.id);
-            let earlier = earlier.and_then(|it| before.published_by(it, old));
-            let then = earlier.as_ref().map_or(Some(label(before, old)), |it| sent_as(before, it));
-            if sent_as(schema, &published).is_some_and(|now| Some(now) != then) {
-                changed.push((old, publication, earlier.is_some()));
-            }
-        }
-    }
+        let is_same = is_same_feed && labels.eq(schema.ancestry(table).map(|it| label(schema, it)));
+        (!is_same && schema.is_published(table)).then_some((old, table))
+    }));
     let Some(sessions) = sessions_with_pauses(run).filter(|_| !changed.is_empty()) else {
         return Ok(());
     };
+    let committed = run.engine.database(&run.txn.committed_catalog(), schema.database)?;
     let (mut slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
     slots.retain(|it| it.may_be_subscribed(&pauses));
-    let mut edits = Vec::new();
-    for (table, publication, was_published) in changed {
-        for slot in slots.iter().filter(|it| it.may_follow(schema, &publication.name)) {
-            if was_published || has_rows(run, table).await? {
-                let (cause, tables) = (PauseCause::Uncopied(slot.name.clone()), [table.id].into());
-                edits.push(PauseEdit::Add(Pause { database: schema.database, cause, tables }));
-            }
+    let (committed, mut edits) = (&committed.schema, Vec::new());
+    for (slot, &(old, table)) in
+        slots.iter().flat_map(|it| changed.iter().map(move |pair| (it, pair)))
+    {
+        let is_read = |name: &String| slot.may_follow(schema, name);
+        let first = committed.tables.get(&table.id);
+        let then = first.and_then(|it| sending(committed, it, is_read));
+        let now = sending(schema, table, is_read).filter(|it| Some(it) != then.as_ref());
+        let Some((top, ..)) = now.and_then(|it| it.label) else { continue };
+        let pause = |cause| Pause { database: schema.database, cause, tables: [table.id].into() };
+        edits.push(match top == table.id {
+            true => PauseEdit::Add(pause(PauseCause::Uncopied(slot.name.clone()))),
+            false => PauseEdit::Remove(pause(PauseCause::Subscribed(slot.name.clone()))),
+        });
+        // No copy ends this, since one that is under way would lack those rows.
+        let is_under = |schema: &Schema, it: &Table| schema.ancestry(it).any(|it| it.id == top);
+        if !is_under(before, old) && has_rows(run, old).await? {
+            let names = schema.publications_of(table).map(|it| it.publication.name.clone());
+            edits.extend(
+                names.filter(is_read).map(PauseCause::Republished).map(pause).map(PauseEdit::Add),
+            );
         }
     }
     Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
-}
-
-/// `None` for a partitioned table whose partitions go by their own names.
-fn sent_as<'a>(schema: &'a Schema, published: &Published<'a>) -> Option<(Oid, &'a str, &'a str)> {
-    let Published { publication, shown_as, .. } = published;
-    (publication.is_via_root || shown_as.partitioning.is_none()).then(|| label(schema, shown_as))
 }
 
 fn label<'a>(schema: &'a Schema, table: &'a Table) -> (Oid, &'a str, &'a str) {

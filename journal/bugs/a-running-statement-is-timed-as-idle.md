@@ -8,6 +8,8 @@
 
 **Fix.** A session is idle only from ReadyForQuery to its next message. A wait for `COPY` data, or for the client to take a request's answers, counts as in a transaction. A wait between other messages of the extended protocol has neither limit outside a block, as in PostgreSQL: a driver may prepare with Flush and then rest.
 
-**Test.** The two tests of stalled clients in `server/tests/requests.rs`.
+A first version let that timeout cut off the rows of a committed write, as a review found. Those are now never timed out.
+
+**Test.** The three tests of stalled clients in `server/tests/requests.rs`.
 
 **Cost.** A client that reads nothing of its results for a minute is closed by default, as the manual says.

@@ -6,8 +6,12 @@
 
 **Cause.** A dropped object got the snapshot's own grants back, and what a view or a definer lends was not counted among the rights.
 
-**Fix.** An object that has been dropped, or that lends otherwise now, is granted to nobody in the snapshot and lends nothing (`planner/src/access/lending.rs`). The error is 40001, since a new snapshot may succeed. A dropped object's last grants cannot be had: a revoke and a drop can be one transaction.
+**Fix.** An object that has been dropped, or that lends otherwise now, is left only to its owner in the snapshot, and such a view needs its user's rights as well as its owner's (`planner/src/access/lending.rs`). The error is 40001, since a new snapshot may succeed. A dropped object's last grants cannot be had: a revoke and a drop can be one transaction.
+
+**A first attempt** edited the snapshot's schema: no grants, and every such function and view an invoker's. A tester of the new guards broke it three ways. An owner's `pg_dump` failed (guards-1) or printed the edits (guards-2), and a guest's function ran with the rights of the superuser's definer that called it (guards-3). Running as the invoker is not always less.
 
 **Test.** `server/tests/access/snapshots.rs`.
 
-**Cost.** A report by a role that is no superuser fails if it goes on to use such an object, even where no right was revoked.
+**Cost.** A report by a role that is neither a superuser nor the owner fails if it goes on to use such an object, even where no right was revoked.
+
+**What is left.** A role that owned an object as its snapshot began can still read it there, if it has been given away and then dropped.

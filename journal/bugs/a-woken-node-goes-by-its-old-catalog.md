@@ -6,7 +6,7 @@
 
 **Cause.** Both took the catalog of a partition that the node believed it led.
 
-**Fix.** `recent_catalog` is gone. A snapshot's rights, the feed's sender, a trusted login and every statement but an unnamed one that is bound at once get a confirmed catalog. That one is checked where it runs. That first fix left out its other uses: a Describe, a Bind to a named portal or with binary values, and a value that the old type refuses. Each of those now confirms its types first. A tester of drivers showed the last on a node that was cut off, and a portal that is described but not run (drivers-3).
+**Fix.** `recent_catalog` is gone. A snapshot's rights, the feed's sender, a trusted login and every statement but an unnamed one that is bound at once get a confirmed catalog. That one is checked where it runs. That first fix left out its other uses: a Describe, a Bind to a named portal or with binary values, and a value that the old type refuses. Each of those now confirms its types first. A tester of drivers showed the last on a node that was cut off, and a portal that is described but not run (drivers-3). Taking the new types after the statement had run was a mistake: a binary 5 was stored as 2.5e-323 (answers-4). That Bind now gets 40001.
 
 **Test.** The tests of `server/tests/access/woken.rs`.
 

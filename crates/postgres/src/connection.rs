@@ -229,6 +229,7 @@ impl<'a> Connection<'a> {
     fn end_request(&mut self) {
         self.pipeline.session.request = Request::Awaited;
         self.pipeline.session.backend.take_cancel();
+        self.pipeline.session.owes_written_rows = false;
         self.pipeline.link.end_request();
     }
 

@@ -114,8 +114,13 @@ impl<'a> Pipeline<'a> {
         }
         let statements = script.len();
         dispatch.end(statements, reply);
+        let accepted = self.accept_reply(then, statements);
+        if then == Then::Commit && accepted.as_ref().is_ok_and(|it| !it.is_slight()) {
+            let mut queries = self.batch.script.iter().flat_map(|it| it.queries(0));
+            self.session.owes_written_rows |= queries.any(|it| self.session.may_change_rows(it));
+        }
         self.batch.script = None;
-        let written = match self.accept_reply(then, statements) {
+        let written = match accepted {
             Ok(results) => {
                 let mut answers = Answers::new(&mut self.session, self.link);
                 match results.is_slight().then(|| answers.append_reply(&mut self.batch)).flatten() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use socket2::{SockFilter, SockRef};
 
 use crate::harness::{Cluster, ask, eventually};
-use crate::wire::{Wire, encode};
+use crate::wire::{Wire, encode, with_length};
 
 fn run(wire: &mut Wire, sql: &str) -> Vec<String> {
     wire.send(&encode(&format!("Query {sql}")));
@@ -151,4 +151,30 @@ fn an_unnamed_statement_is_described_by_the_schema_that_it_runs_in() {
         run(&mut wire, "COMMIT");
         assert_eq!(ask(&mut admin, "SELECT n FROM t"), count.to_string());
     }
+}
+
+#[test]
+fn no_timeout_cuts_off_the_rows_of_a_committed_write() {
+    let cluster = Cluster::start(1);
+    let mut wire = Wire::log_in(cluster.sql_port(0));
+    run(&mut wire, "CREATE TABLE t AS SELECT generate_series(1, 4000)");
+    run(&mut wire, "SET idle_in_transaction_session_timeout = 500");
+    wire.send(&encode("Query DELETE FROM t RETURNING repeat('x', 10000)"));
+    wire.receive().unwrap();
+    sleep(Duration::from_secs(2));
+    assert_eq!(wire.receive_until_ready().len(), 4002);
+}
+
+#[test]
+fn the_unnamed_statement_takes_no_new_type_once_it_has_run() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut wire) = (cluster.connect(0), Wire::log_in(cluster.sql_port(0)));
+    ask(&mut admin, "CREATE TABLE t (amount bigint)");
+    let first = ["Parse _ : INSERT INTO t VALUES ($1)", "Bind _ _ 5", "Execute _", "Sync"];
+    wire.send(&first.map(encode).concat());
+    wire.receive_until_ready();
+    ask(&mut admin, "ALTER TABLE t ALTER amount TYPE float8");
+    let binary_five = with_length(b"\0\0\0\x01\0\x01\0\x01\0\0\0\x08\0\0\0\0\0\0\0\x05\0\0");
+    wire.send(&[b"B".to_vec(), binary_five, encode("Execute _"), encode("Sync")].concat());
+    assert_eq!(wire.receive_until_ready(), ["ERROR 40001", "Ready I"]);
 }

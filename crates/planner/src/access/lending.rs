@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::{Need, Rights};
 use crate::catalog::{Oid, Routine, Schema, View};
 use crate::codec;
 
@@ -26,27 +27,49 @@ impl Schema {
             || routines.is_some_and(|(old, new)| routine_lends_otherwise(old, new))
     }
 
+    pub(crate) fn superseded_by(&self, later: &Schema) -> BTreeSet<Oid> {
+        let granted = self.access.grants.iter().map(|it| &it.object);
+        let all = self.views.keys().chain(self.routines.keys()).chain(granted);
+        all.copied().filter(|&id| self.is_superseded(id, later)).collect()
+    }
+
     /// The same objects with a later schema's roles and grants, unless that makes no difference.
-    /// What it has superseded is granted to nobody, and lends nothing.
-    pub(crate) fn with_rights_of(&self, later: &Schema) -> Option<Schema> {
-        let lenders = self.views.keys().chain(self.routines.keys()).copied();
-        let superseded = BTreeSet::from_iter(lenders.filter(|&id| self.is_superseded(id, later)));
+    /// What is superseded keeps its owner. What is dropped keeps its grants too, but only to be shown.
+    pub(crate) fn with_rights_of(
+        &self,
+        later: &Schema,
+        superseded: &BTreeSet<Oid>,
+    ) -> Option<Schema> {
         let (old, mut access) = (&self.access, later.access.clone());
         let is_dropped = |id| self.contains(id) && !later.contains(id);
-        access.grants.retain(|it| !superseded.contains(&it.object));
-        let owners = old.owners.iter().filter(|it| !later.access.owners.contains_key(it.0));
-        access.owners.extend(owners.filter(|it| is_dropped(*it.0)));
+        let grants = old.grants.difference(&later.access.grants);
+        access.grants.extend(grants.filter(|it| is_dropped(it.object)).cloned());
+        access.owners.retain(|id, _| !superseded.contains(id));
+        access
+            .owners
+            .extend(old.owners.iter().filter(|it| superseded.contains(it.0) || is_dropped(*it.0)));
         access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
-        if superseded.is_empty() && codec::encode(&access) == codec::encode(old) {
-            return None;
+        (!superseded.is_empty() || codec::encode(&access) != codec::encode(old)).then(|| {
+            let mut schema = self.clone();
+            schema.access = access;
+            schema
+        })
+    }
+
+    /// A superseded object is left only to its owner, who could undo any revoke, and to those who
+    /// can reach its rows through a table above it.
+    pub(crate) fn rights_without(&self, role: Oid, superseded: &BTreeSet<Oid>) -> Rights {
+        let mut rights = self.access.rights_of(role);
+        if let (Rights::Granted(held), false) = (&mut rights, superseded.is_empty()) {
+            let doubtful = Vec::from_iter(held.extract_if(.., |it| superseded.contains(&it.0)));
+            let stays = |&(id, privilege): &Need| {
+                let mut above = self.tables.get(&id).into_iter().flat_map(|it| self.ancestry(it));
+                self.access.has_rights_of(role, self.owner_of(id))
+                    || above.any(|it| held.contains(&(it.id, privilege)))
+            };
+            let kept = Vec::from_iter(doubtful.into_iter().filter(stays));
+            held.extend(kept);
         }
-        let mut schema = self.clone();
-        schema.access = access;
-        // They can still be reached through a superuser's own views and routines.
-        for id in &superseded {
-            schema.views.entry(*id).and_modify(|view| view.is_invoker = true);
-            schema.routines.entry(*id).and_modify(|routine| routine.is_definer = false);
-        }
-        Some(schema)
+        rights
     }
 }

@@ -259,6 +259,9 @@ impl Binder<'_> {
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
             self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
             self.needs.extend(self.database.audited_among(&needs));
+            if self.database.superseded.contains(&view.id) {
+                invokers = needs;
+            }
         }
         self.needs.extend(&invokers);
         self.invoker_needs.extend(invokers);

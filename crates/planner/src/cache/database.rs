@@ -4,6 +4,7 @@
 //! Sessions to which names mean something else each get a copy, with plans of its own.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -61,6 +62,8 @@ pub struct Database {
     writers: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
+    /// For a snapshot; see [`Schema::is_superseded`].
+    pub(crate) superseded: Rc<BTreeSet<Oid>>,
     with_later_rights: Following,
     with_later_audit: Following,
 }
@@ -90,6 +93,7 @@ impl Database {
             named_pieces: Cache::default(),
             rights,
             audited: Default::default(),
+            superseded: Rc::default(),
             row_users: RefCell::default(),
             writers: RefCell::default(),
             system_rows: Memo::default(),
@@ -177,6 +181,7 @@ impl Database {
             relations: self.relations.clone(),
             compiling: self.compiling.clone(),
             audited: self.audited.clone(),
+            superseded: self.superseded.clone(),
             ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
         self.other_scopes.shrink_to(MOST_SCOPES - 1);
@@ -186,19 +191,22 @@ impl Database {
 
     /// The same objects, with the roles and grants of a later schema.
     pub fn with_rights_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
-        self.following(later, &self.with_later_rights, || self.schema.with_rights_of(&later.schema))
+        self.following(later, &self.with_later_rights, || {
+            let superseded = self.schema.superseded_by(&later.schema);
+            (self.schema.with_rights_of(&later.schema, &superseded), superseded)
+        })
     }
 
     /// The same objects and grants, but what a later schema audits is audited too.
     pub fn with_audit_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
-        self.following(later, &self.with_later_audit, || None)
+        self.following(later, &self.with_later_audit, Default::default)
     }
 
     fn following(
         self: &Rc<Self>,
         later: &Database,
         known: &Following,
-        changed: impl FnOnce() -> Option<Schema>,
+        changed: impl FnOnce() -> (Option<Schema>, BTreeSet<Oid>),
     ) -> Rc<Database> {
         if known.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
             let mut audited = self.audited_uses();
@@ -211,9 +219,11 @@ impl Database {
                     dropped.flat_map(|&id| [(id, Privilege::Select), (id, Privilege::Nothing)]),
                 );
             }
-            let schema = changed().or_else(|| (audited.len() > own).then(|| self.schema.clone()));
+            let (schema, superseded) = changed();
+            let schema = schema.or_else(|| (audited.len() > own).then(|| self.schema.clone()));
             let database = schema.map(|schema| Database {
                 audited: Rc::new(audited.into()),
+                superseded: superseded.into(),
                 ..Database::new(self.stamp, schema, self.schema_bytes)
             });
             known.replace(Some((later.stamp, database.map(Rc::new))));
@@ -271,7 +281,10 @@ impl Database {
 
     pub fn rights(&self, role: Oid) -> Rc<Rights> {
         let mut known = self.rights.borrow_mut();
-        known.entry(role).or_insert_with(|| Rc::new(self.schema.access.rights_of(role))).clone()
+        known
+            .entry(role)
+            .or_insert_with(|| Rc::new(self.schema.rights_without(role, &self.superseded)))
+            .clone()
     }
 
     /// Whether a role may come at any rows besides those of catalogs and temporary tables.

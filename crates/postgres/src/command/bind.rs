@@ -32,7 +32,7 @@ fn bind_now<'p>(pipeline: &'p mut Pipeline<'_>, bind: Bind<'p>) -> Started<'p> {
     match open_portal(pipeline, &bind) {
         Ok(true) => Ok(None),
         Ok(false) => later(async move {
-            confirm_unnamed(pipeline).await?;
+            confirm_unnamed(pipeline, false).await?;
             finish!(self::bind(pipeline, bind))
         }),
         Err(error) => later(async move {

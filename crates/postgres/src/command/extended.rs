@@ -15,7 +15,7 @@ pub fn handle<'p>(pipeline: &'p mut Pipeline<'_>, frame: &'p Frame) -> Started<'
         Message::Parse { name, text, type_oids } => parse(pipeline, name, text, type_oids),
         Message::Bind(message) => bind(pipeline, message),
         Message::Describe(target) if may_describe_wrongly(pipeline, &target) => later(async move {
-            confirm_unnamed(pipeline).await?;
+            confirm_unnamed(pipeline, matches!(target, Target::Statement(_))).await?;
             Ok(describe(pipeline, target)?)
         }),
         Message::Describe(target) => Ok(describe(pipeline, target).map(|()| None)?),

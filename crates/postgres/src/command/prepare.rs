@@ -73,7 +73,8 @@ fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled 
 }
 
 /// Comes before the unnamed statement's types are shown, or decide what a value means.
-pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>) -> Handled {
+/// Once it has run, its client may count on them, so they change only if it is to be told.
+pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>, tells_types: bool) -> Handled {
     let old = pipeline.session.statements.get("")?.clone();
     let declared = old.type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
     let new = analyze(pipeline, old.statement.clone(), declared).await?;
@@ -82,6 +83,9 @@ pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>) -> Handled {
     } else if new.columns != old.columns {
         return Err(SqlError::result_type_changed().into());
     } else if new.parameters != old.parameters {
+        if !tells_types && !pipeline.session.statements.is_unnamed_fresh {
+            return Err(refusal::schema_changed().into());
+        }
         let (text, type_oids) = (old.text.clone(), old.type_oids.clone());
         let new = Rc::new(Parsed { text, length: old.length, type_oids, ..new });
         pipeline.session.statements.add("", new, &pipeline.session.retained)?;

@@ -42,6 +42,8 @@ pub struct Session<'a> {
     /// The age of the last block, if it was aborted. The next inherits it, so cannot starve.
     pub inherited_age: Option<Age>,
     pub request: Request,
+    /// Whether the request's answers have the rows of a committed write, which cannot be asked for again.
+    pub owes_written_rows: bool,
 }
 
 /// How far a session is with all that its client sends for one ReadyForQuery.
@@ -75,6 +77,7 @@ impl<'a> Session<'a> {
             transaction: Transaction::default(),
             inherited_age: None,
             request: Request::Awaited,
+            owes_written_rows: false,
         }
     }
 
@@ -255,7 +258,7 @@ impl<'a> Session<'a> {
     #[inline]
     pub fn idle_timeout(&self, is_in_statement: bool) -> Option<Duration> {
         let settings = &self.settings.current;
-        match is_in_statement || self.transaction.is_open() {
+        match is_in_statement && !self.owes_written_rows || self.transaction.is_open() {
             true => settings.idle_in_transaction_timeout,
             false => settings.idle_session_timeout.filter(|_| self.request == Request::Awaited),
         }

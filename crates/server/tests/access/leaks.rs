@@ -123,3 +123,10 @@ fn other_users_can_read_nothing_that_is_written_to_directories_which_existed() {
     find.args([vault, cluster.node_dir(0).join("log")]);
     assert_eq!(succeed(find.args(["-mindepth", "1", "-perm", "/o=rwx"])), "");
 }
+
+#[test]
+fn the_sizes_of_partitions_are_only_for_monitors() {
+    let (_cluster, mut admin, mut guest) = with_guest(1);
+    let sizes = "SELECT count(bytes) > 0 FROM shardline_partition_sizes";
+    assert_eq!([&mut admin, &mut guest].map(|it| ask(it, sizes)), ["t", "f"]);
+}

@@ -44,3 +44,23 @@ fn no_change_of_schema_leaves_a_snapshot_a_right_that_is_gone() {
     });
     assert_eq!(answers, cases.map(|(.., expected)| expected));
 }
+
+#[test]
+fn a_snapshot_shows_its_own_schema_and_an_owner_gains_and_loses_nothing_by_a_change() {
+    let cluster = Cluster::start(3);
+    let setup = format!(
+        "CREATE USER guest PASSWORD '{PASSWORD}';  GRANT CREATE ON SCHEMA public TO guest;
+         CREATE FUNCTION calls() RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN RETURN public.hook(); END'"
+    );
+    cluster.connect(0).batch_execute(&setup).unwrap();
+    let [mut reader, mut changer] = [(); 2].map(|()| log_in(&cluster, "guest", PASSWORD).unwrap());
+    let hook = "CREATE OR REPLACE FUNCTION hook() RETURNS text LANGUAGE sql SECURITY DEFINER AS";
+    let first = format!("{hook} 'SELECT current_user::text';  CREATE TABLE own AS SELECT 7");
+    changer.batch_execute(&first).unwrap();
+    reader.batch_execute("BEGIN READ ONLY;  TABLE own").unwrap();
+    changer.batch_execute(&format!("{hook} 'SELECT NULL::text';  DROP TABLE own")).unwrap();
+    let queries =
+        ["SELECT calls()", "SELECT prosecdef FROM pg_proc WHERE proname = 'hook'", "TABLE own"];
+    assert_eq!(queries.map(|it| ask(&mut reader, it)), ["guest", "t", "7"]);
+}

@@ -93,7 +93,7 @@ fn an_unnamed_statement_takes_no_type_from_before_a_migration() {
     cluster.signal(1, Signal::CONT);
     for (wire, lines) in pool.iter_mut().zip(uses.iter().cycle()) {
         for answer in [wire.receive_until_ready(), wire.receive_until_ready()].concat() {
-            let may_retry = lines[0] != parse && answer == "ERROR 40001";
+            let may_retry = (lines[0] != parse || lines[4] == named) && answer == "ERROR 40001";
             assert!(may_retry || !answer.starts_with("ERROR"), "{answer}");
             assert!(!answer.starts_with("Columns") || answer.ends_with(":20"), "{answer}");
             assert!(!answer.starts_with("Parameters") || answer.ends_with("1114 20"), "{answer}");

@@ -71,13 +71,15 @@ pub fn partitions(run: &Run) -> Vec<Record> {
 }
 
 pub async fn partition_sizes(run: &Run) -> Flow<Vec<Record>> {
+    run.follow_rights().await?;
+    let may_see = run.database().schema.access.may_monitor(run.current_role());
     let (sizes, silent) = run.sessions()?.partition_sizes().await;
     super::session::warn_of_silence(run, "partitions", silent)?;
     // One that is changing hands may be told of twice.
     let sizes = BTreeMap::from_iter(sizes.into_iter().map(|(_, size)| size));
     Ok(sizes
         .into_iter()
-        .map(|(partition, bytes)| record! { partition: partition.0, bytes: bytes })
+        .map(|(partition, bytes)| record! { partition: partition.0, bytes: may_see.then_some(bytes) })
         .collect())
 }
 

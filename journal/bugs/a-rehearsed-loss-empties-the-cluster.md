@@ -75,4 +75,13 @@ In 2,400 runs, and 600 with seven to twelve nodes, no node stopped and every par
 
 - The comparison needs some disk to show where the histories parted. One that took no part in that recovery, and heard only of a later epoch, shows it only by a shorter log. No seed has met that.
 - A node that joins or returns empty during the outage can still stop, mostly if it then restarts. It must be emptied.
-- Nodes that are given up while running, and regain contact just as the order is carried out, may drop their rows. Excusing only the promise, and not the chosen epoch, did not help.
+
+## Two more fixes
+
+A reviewer of the known issues listed these as listed-9 and listed-34. Both tests were seen to fail.
+
+- Nodes that were given up while running, and regained contact as the order was carried out, dropped their rows. Excusing only the promise had not helped. The cause was that peers passed them the order itself.
+  A node that did not begin empty now ignores a passed-on order that names it. If it holds the best rows of a refused partition, the operator must repeat the order.
+  The test is `running_nodes_that_return_as_their_loss_is_carried_out_keep_their_rows`.
+- An emptied node that missed the order stopped, since a primary had told it a position, which passed for a record. One that has no rows of a partition and no role in it now follows the loss.
+  The test is `an_emptied_node_that_misses_the_order_keeps_running`. One that restarts meanwhile can still stop: to remember that it began empty takes a new entry in the log.

@@ -15,7 +15,11 @@ No node accepts a proposal that inherits less than it knows to be durable.
 
 The primary may have written as many records again. So the follower also sends a checksum of its last one, and takes no more until the primary has opened the stream anew.
 
-**What is left.** Only that last record is compared. And a reverted backup that lacks less than the witness's second is not noticed if the primary is away: no node that answers has seen more, so it is like a pause.
+A reviewer of the known issues saw that a reverted backup has to connect again too (listed-7). It took over without a commit that its arbiter had yet to hear of.
+Now a backup that has connected anew to its arbiter does not take over until its primary has answered 0.4 s later. If the primary fails within that time, the partition waits for it.
+`a_backup_that_is_reverted_by_less_than_its_arbiter_has_seen_does_not_take_over` was seen to fail, and has the mutant `reconnected-backup-waits`.
+
+**What is left.** Only that last record is compared. A backup is not noticed if it is reverted to its epoch's first 0.6 s, or by so little that its connection to the arbiter survives.
 
 ## Test
 

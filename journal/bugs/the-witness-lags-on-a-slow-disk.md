@@ -12,6 +12,7 @@ A position is witnessed only when the arbiter has synced it.
 
 None. With a fourth machine, an arbiter whose oldest write has waited 0.6 s is replaced, and [onlookers](known-2-two-old-disks-and-a-paused-witness.md) now make the new epoch known to a recovery.
 On three machines there is no other disk. The lag could be bounded only by holding commits until the arbiter has synced, and then one slow machine would stop payments.
+An arbiter that counts as failed for its disk now gets both replicas' disks [marked](two-snapshots-from-after-a-failover-serve-old-rows.md).
 
 ## Test
 

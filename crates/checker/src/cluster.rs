@@ -168,6 +168,14 @@ impl Cluster {
         Ok(fs::rename(with, self.disk(node))?)
     }
 
+    /// Says that a disk is current, as an operator must if its node has stopped while an arbiter was away.
+    pub fn vouch_for(&self, node: usize) -> Result<()> {
+        match fs::remove_file(self.disk(node).join("log/unwitnessed")) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     pub fn empty_disk(&self, node: usize) -> Result<()> {
         fs::remove_dir_all(self.disk(node))?;
         Ok(fs::create_dir(self.disk(node))?)

@@ -358,6 +358,7 @@ impl Nemesis {
         self.note("calm", all)?;
         self.network().heal();
         paused.into_iter().try_for_each(|node| self.cluster.signal(node, Signal::CONT))?;
+        all[1..].iter().try_for_each(|&node| self.cluster.vouch_for(node))?;
         dead.into_iter().try_for_each(|node| self.cluster.restart(node))
     }
 

@@ -22,6 +22,8 @@ pub struct Config {
     pub is_copy: bool,
     /// Whether its files were copied, not just renamed or mounted elsewhere, and so may be old.
     pub is_put_back: bool,
+    /// Whether it was last written while no third machine knew how far it had got.
+    pub was_unwitnessed: bool,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
     /// How many bytes of records the node's replicas may keep for an archive that is behind.
@@ -63,6 +65,7 @@ impl Config {
             seeds: Vec::new(),
             is_copy: false,
             is_put_back: false,
+            was_unwitnessed: false,
             checkpoint_bytes: 64 << 20,
             backlog_bytes: 256 << 20,
             disk_queue: Duration::ZERO,

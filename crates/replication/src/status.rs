@@ -18,7 +18,7 @@ pub struct Status {
     /// Before a cluster is bootstrapped, this node and those that have contacted it.
     pub members: Vec<Member>,
     /// Equal on nodes that have fsynced the same directory; None while this one has not fsynced it,
-    /// or has yet to record that files which were put back are its own.
+    /// or has yet to record that files which were put back are its own, or that it has a witness again.
     pub directory_digest: Option<u64>,
     /// The partitions of which this node holds a replica.
     pub copies: Vec<CopyStatus>,

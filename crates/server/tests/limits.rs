@@ -236,9 +236,7 @@ fn very_many_rows_commit_in_one_partition_and_outlive_a_restart() {
 
 /// Returns what makes a command's nodes run with `limits/bad_disk.c`.
 pub fn bad_disks(cluster: &Cluster) -> impl Fn(Command) -> Command {
-    let library = cluster.dir().join("bad_disk.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/limits/bad_disk.c");
-    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let library = compile(cluster, "bad_disk");
     move |mut command: Command| {
         command.env("LD_PRELOAD", &library).env("BAD_DISK_MARKERS", cluster.dir());
         command
@@ -307,6 +305,48 @@ fn one_core_may_use_all_the_disks_room_for_transactions_that_the_others_leave() 
     });
     client.batch_execute("COMMIT").unwrap();
     assert_eq!(ask(&mut client, "SELECT count(*) FROM p"), "25000");
+}
+
+fn compile(cluster: &Cluster, name: &str) -> std::path::PathBuf {
+    let library = cluster.dir().join(name).with_extension("so");
+    let source = format!("{}/tests/limits/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
+    library
+}
+
+#[test]
+fn a_node_joins_by_a_name_that_takes_longer_to_find_than_a_dial_may() {
+    let (cluster, ports) = (Cluster::start(1), crate::harness::free_ports());
+    let seed = format!("localhost:{}", cluster.sql_port(0) + 2000);
+    let mut node = shardline();
+    node.env("LD_PRELOAD", compile(&cluster, "slow_names"));
+    node.args(["node", "--name", "joiner", "--join", &seed, "--port", &ports.base.to_string()]);
+    let mut node = node.arg("--dir").arg(cluster.dir().join("joiner")).spawn().unwrap();
+    let joined = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        eventually("it has joined", || {
+            let status = cluster.command(&["status"]).output().unwrap();
+            String::from_utf8_lossy(&status.stdout).contains("joiner")
+        })
+    }));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(joined.is_ok());
+}
+
+#[test]
+fn a_damaged_log_that_takes_the_disks_room_is_deleted_once_its_partitions_are_rebuilt() {
+    let cluster = Cluster::start(3);
+    let insert = "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 60000) n";
+    let mut client = create_table(&cluster);
+    [insert, "DELETE FROM t"].iter().for_each(|it| client.batch_execute(it).unwrap());
+    cluster.kill(2);
+    let log = cluster.node_dir(2).join("log");
+    fs::write(log.join("manifest"), "damaged").unwrap();
+    fs::write(cluster.dir().join("size"), (160 << 20).to_string()).unwrap();
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["restart", "--node", "2"])));
+    assert!(cluster.messages(2).contains("set-aside-1"));
+    eventually("it is deleted", || !log.join("set-aside-1").exists());
+    cluster.wait();
 }
 
 /// Under load, one node's writes or syncs begin to fail.

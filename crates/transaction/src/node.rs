@@ -142,6 +142,26 @@ impl Node {
         self.shared.state().replication.lacks_witness()
     }
 
+    /// See [`Replication::is_unwitnessed`].
+    pub fn is_unwitnessed(&self) -> bool {
+        self.shared.state().replication.is_unwitnessed()
+    }
+
+    /// See [`Replication::was_unwitnessed`].
+    pub fn was_unwitnessed(&self) -> bool {
+        self.shared.state().replication.was_unwitnessed()
+    }
+
+    /// See [`Replication::set_marked_unwitnessed`].
+    pub fn set_marked_unwitnessed(&self, is_marked: bool) {
+        self.shared.state().replication.set_marked_unwitnessed(is_marked)
+    }
+
+    /// See [`Replication::has_outlived_earlier_logs`].
+    pub fn has_outlived_earlier_logs(&self) -> bool {
+        self.shared.state().replication.has_outlived_earlier_logs()
+    }
+
     /// See [`Replication::is_put_back`].
     pub fn is_put_back(&self) -> bool {
         self.shared.state().replication.is_put_back()

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use crate::error::{Context, Error, Result};
 
 pub const MANIFEST: &str = "manifest";
+const ASIDE_PREFIX: &str = "set-aside-";
 const SEGMENT_PREFIX: &str = "segment-";
 
 /// Holds the lock until it is dropped, or the process ends.
@@ -20,7 +21,7 @@ pub struct Directory {
 /// empty log. If a crash interrupts it, the log is still refused as damaged.
 pub fn set_aside(directory: &Path) -> Result<PathBuf> {
     let directory = Directory::lock(directory)?;
-    let mut names = (1..).map(|number| directory.path.join(format!("set-aside-{number}")));
+    let mut names = (1..).map(|number| directory.path.join(format!("{ASIDE_PREFIX}{number}")));
     let aside = names.find(|path| !path.exists()).expect("the names never end");
     fs::create_dir(&aside).context("create", &aside)?;
     let segments = directory.segments()?.into_iter().map(|number| directory.segment(number));
@@ -32,6 +33,20 @@ pub fn set_aside(directory: &Path) -> Result<PathBuf> {
     sync_directory(&aside)?;
     directory.sync()?;
     Ok(aside)
+}
+
+/// The subdirectories that [`set_aside`] has made, each with the size of its files.
+pub fn set_aside_logs(directory: &Path) -> std::io::Result<Vec<(PathBuf, u64)>> {
+    let mut logs = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let number = path.file_name().and_then(|name| name.to_str()?.strip_prefix(ASIDE_PREFIX));
+        if number.is_some_and(|it| it.parse::<u64>().is_ok()) {
+            let sizes = fs::read_dir(&path)?.map(|file| Ok(file?.metadata()?.len()));
+            logs.push((path, sizes.sum::<std::io::Result<u64>>()?));
+        }
+    }
+    Ok(logs)
 }
 
 impl Directory {

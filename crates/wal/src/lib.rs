@@ -25,7 +25,7 @@ mod recycler;
 mod seal;
 mod segment;
 
-pub use directory::set_aside;
+pub use directory::{set_aside, set_aside_logs};
 pub use error::Error;
 pub use log::{Log, Position};
 pub use manifest::{check_format, is_copied};

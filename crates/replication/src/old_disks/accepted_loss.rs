@@ -40,6 +40,13 @@ impl Context<'_> {
         }
     }
 
+    /// A node that was given up has the rows that the order went without. Only an operator may tell it.
+    pub fn take_loss_order(&mut self, nodes: BTreeSet<NodeId>) {
+        if self.loss.has_joined || !nodes.contains(&self.me.node) {
+            self.loss.ordered.extend(nodes);
+        }
+    }
+
     /// For a node that was down when the order was given.
     pub fn pass_on_loss_order(&mut self, to: NodeId, partition: PartitionId) {
         if !self.loss.ordered.is_empty() && self.outbox.version >= ClusterVersion::RELEASE_0_4 {
@@ -63,9 +70,13 @@ impl Control<'_> {
         // One that joined before the epoch was fully replicated was given an earlier one, and may
         // not have been asked. It has nothing to lose there, whatever else it has taken on since.
         let is_blank = |it: ReplicaSummary| it.known_durable == RecordId::default();
+        // A primary reports its position to an emptied node as it did to the earlier one.
+        let has_only_heard = |it: &ReplicaSummary| {
+            it.row_bytes.is_none() && route.peers().all(|peer| peer != self.cx.me)
+        };
         let is_newcomer = || {
             self.cx.loss.has_joined
-                && self.summary_of(partition).is_none_or(is_blank)
+                && self.summary_of(partition).is_none_or(|it| has_only_heard(&it) || is_blank(it))
                 && !self.cx.directory.has_seen_change(partition)
                 || self.cx.quarantine.is_none() && self.all_summaries().all(is_blank)
         };

@@ -14,10 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
+use crate::epoch::recovery::spans_a_loss;
 use crate::log::Entry;
 use crate::message::Message;
 use crate::shard::notices::Notice;
-use crate::{ClusterId, NodeId, Replication, Time};
+use crate::{ClusterId, Epoch, EpochNumber, NodeId, Replication, Time};
 
 #[derive(Default)]
 pub(crate) struct Forks {
@@ -54,6 +55,19 @@ impl Replication {
             && own.any(|epoch| epoch.backup.is_some() && epoch.arbiter.is_none_or(is_failed))
     }
 
+    /// Whether every partition has gone on from this node's earlier logs, with two complete replicas and no loss.
+    pub fn has_outlived_earlier_logs(&self) -> bool {
+        let (node, me) = (self.node(), self.local.me);
+        let epochs = node.common.directory.replicated();
+        let mut roles =
+            epochs.iter().flat_map(Epoch::peers).filter(|it| it.node == me.node).peekable();
+        roles.peek().is_some()
+            && roles.all(|peer| peer == me)
+            && epochs
+                .iter()
+                .all(|it| it.backup.is_some() && !spans_a_loss(EpochNumber(0), it.number))
+    }
+
     /// Says that the disk is marked as this node's own, so that it will not start as a copy again.
     pub fn on_place_recorded(&mut self) {
         self.node().common.stale_disk.is_unmarked = false;
@@ -62,8 +76,12 @@ impl Replication {
 
 impl<L: LocalRef> Context<'_, L> {
     pub fn is_put_back(&self) -> bool {
+        self.stale_disk.is_put_back && self.is_named_as_earlier_start()
+    }
+
+    pub fn is_named_as_earlier_start(&self) -> bool {
         let (me, mut named) = (self.me, self.routes.iter().flat_map(|epoch| epoch.peers()));
-        self.stale_disk.is_put_back && named.any(|peer| peer.node == me.node && peer != me)
+        named.any(|peer| peer.node == me.node && peer != me)
     }
 
     /// Whether every epoch has recovered from its being put back, but a restart would count it as
@@ -139,6 +157,7 @@ impl Control<'_> {
             self.cx.count("cluster_forked");
             // In the new cluster these are the originals.
             self.cx.stale_disk.is_put_back = false;
+            self.cx.stale_disk.unwitnessed.is_in_doubt = false;
             self.take_id(cluster);
         }
     }

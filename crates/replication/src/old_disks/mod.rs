@@ -6,6 +6,7 @@
 //! | Is from when the whole cluster was on this machine | [`stale_disk`] |
 //! | Is one of a whole set of copies, and knows it | [`copies`] |
 //! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`ancestry`] |
+//! | May be a snapshot from a time without an arbiter | [`unwitnessed`] |
 //! | Has been through a loss of data that was accepted elsewhere | [`accepted_loss`] |
 //!
 //! These judge a whole node. Those for one partition are with its code: `replica::witness` for two
@@ -17,3 +18,4 @@ pub(crate) mod ancestry;
 pub(crate) mod copies;
 pub(crate) mod quarantine;
 pub(crate) mod stale_disk;
+pub(crate) mod unwitnessed;

@@ -7,6 +7,7 @@
 //! directory. A new member is no witness, since it may have joined through this very disk.
 
 use crate::cluster::directory::Directory;
+use crate::old_disks::unwitnessed::Unwitnessed;
 use crate::timeouts::FAILURE;
 use crate::{Config, NodeId, Time};
 
@@ -22,6 +23,7 @@ pub(crate) struct StaleDiskGuard {
     pub is_unmarked: bool,
     /// See [`Config::is_put_back`].
     pub is_put_back: bool,
+    pub unwitnessed: Unwitnessed,
     until: Time,
     /// The addresses to join that are not known to be members'.
     unknown_seeds: Vec<String>,
@@ -41,6 +43,10 @@ impl StaleDiskGuard {
             is_copy,
             is_unmarked: config.is_copy,
             is_put_back: config.is_put_back,
+            unwitnessed: Unwitnessed {
+                is_in_doubt: config.was_unwitnessed,
+                is_marked: config.was_unwitnessed,
+            },
             until,
             unknown_seeds,
         };

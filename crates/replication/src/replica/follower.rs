@@ -134,6 +134,7 @@ impl Replica {
     /// A machine that is put back to a snapshot has to connect again. It then hears how far its
     /// followers are, before they confirm any read. An epoch that has just begun is too young for that.
     pub fn on_connection(&mut self, cx: &mut Context, peer: Peer) {
+        self.suspect_revert(cx, peer);
         if let Some(Following { epoch, matched, latest, is_paused, .. }) = &mut self.following
             && epoch.primary == peer
             && cx.now - self.entered_at > FAILURE

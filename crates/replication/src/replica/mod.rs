@@ -60,6 +60,8 @@ pub(crate) struct Replica {
     pub entered_at: Time,
     /// Since when its partner has been suspected.
     suspected_at: Option<Time>,
+    /// As a backup: when it last connected anew to the arbiter, unless the primary has answered well after that.
+    reconnected_at: Option<Time>,
     /// When its replica was last of use, and when it last got or asked for rows.
     needed_at: Time,
     rows_at: Time,
@@ -88,6 +90,7 @@ impl Replica {
             recovery: None,
             entered_at: now,
             suspected_at: None,
+            reconnected_at: None,
             needed_at: now,
             rows_at: Time::default(),
             rows_from: None,
@@ -145,7 +148,7 @@ impl Replica {
                 serving,
             ),
             Topic::Holds { record_id, checksum } => self.on_holds(cx, record_id, checksum),
-            Topic::LossOrdered(nodes) => cx.loss.ordered.extend(nodes),
+            Topic::LossOrdered(nodes) => cx.take_loss_order(nodes),
             Topic::StartRecovery => self.on_start_recovery(cx, from),
             Topic::RecoveryPropose { proposal, answer } => {
                 self.on_recovery_propose(cx, from, *proposal, &answer)
@@ -173,6 +176,7 @@ impl Replica {
             }
         }
         self.reannounce(cx);
+        self.rule_out_revert(cx);
         self.consider_failover(cx);
         self.repeat_proposal(cx);
         self.flush(&mut cx.outlet());

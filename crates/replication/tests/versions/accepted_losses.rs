@@ -168,3 +168,37 @@ fn a_rehearsal_that_ends_within_a_recovery_overwrites_nothing() {
         }
     }
 }
+
+#[test]
+fn running_nodes_that_return_as_their_loss_is_carried_out_keep_their_rows() {
+    for steps in (0..200).step_by(5) {
+        let mut cluster = Cluster::of(&[RELEASE; 5]);
+        cluster.write(b"real", 1);
+        let lost = cluster.primary_and_backup();
+        cluster.give_up(&lost, &cluster.others(&lost));
+        cluster.run_without_all(&lost, steps);
+        for _ in 0..4 * STEPS {
+            cluster.run_without_all(&cluster.outvoted(), 1);
+        }
+        assert!((0..5).any(|rank| cluster.value_at(rank) == Some(b"real")), "after {steps} steps");
+        assert!(cluster.outvoted().iter().all(|rank| lost.contains(rank)), "after {steps} steps");
+    }
+}
+
+#[test]
+fn an_emptied_node_that_misses_the_order_keeps_running() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    let [primary, emptied] = cluster.primary_and_backup();
+    let lost = [emptied, 3 - primary - emptied];
+    // The primary goes on telling the others of a record that its arbiter has not witnessed.
+    cluster.processes[primary].node.append(PARTITION, shardline_store::Batch::new());
+    cluster.run_without(lost[1], 5);
+    cluster.processes[emptied].log.clear();
+    cluster.start(emptied, RELEASE).unwrap();
+    cluster.run_without(lost[1], 400);
+    cluster.give_up(&lost, &[primary]);
+    cluster.run_without_all(&lost, STEPS);
+    cluster.run_without(lost[1], STEPS);
+    assert_eq!(cluster.outvoted(), []);
+    assert!(cluster.is_served_by(&[primary]));
+}

@@ -112,3 +112,30 @@ fn a_reverted_primary_confirms_no_read_that_arrives_before_the_backups_next_turn
         }
     }
 }
+
+#[test]
+fn a_backup_that_is_reverted_by_less_than_its_arbiter_has_seen_does_not_take_over() {
+    let [mut cluster, mut earlier] = [(); 2].map(|()| Cluster::of(&[USUAL; 3]));
+    let [primary, backup] = cluster.primary_and_backup();
+    // The arbiter is told of this record, and so not of the next for a while.
+    cluster.processes[primary].node.append(PARTITION, Batch::new());
+    cluster.run(Duration::from_millis(130));
+    let mut batch = Batch::new();
+    batch.put(SPACE, b"key", b"row");
+    let write = cluster.processes[primary].node.append(PARTITION, batch);
+    cluster.run(Duration::from_millis(20));
+    assert!(cluster.processes[primary].node.has_passed(PARTITION, write));
+    earlier.processes[primary].node.append(PARTITION, Batch::new());
+    earlier.run(Duration::from_millis(130));
+    std::mem::swap(&mut cluster.processes[backup], &mut earlier.processes[backup]);
+
+    let hello = cluster.processes[3 - primary - backup].node.hello();
+    cluster.processes[backup].node.on_hello(hello).unwrap();
+    cluster.run_without(primary, 400);
+    cluster.settle();
+    // The next write shows the primary what its backup lacks.
+    let [primary, _] = cluster.primary_and_backup();
+    cluster.processes[primary].node.append(PARTITION, Batch::new());
+    cluster.settle();
+    assert!(cluster.has_the_row_twice());
+}

@@ -4,19 +4,18 @@
 //! if it has the asker's random token, and whoever can read that off the wire can change only when a
 //! failover happens.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shardline_replication::{Echo, NodeId, Time};
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::UdpSocket;
 use tokio::task::spawn_local;
 
+use super::names;
 use crate::node::Shard;
 
 /// Its kind, the asker's token, the node that is asked, and the asker's time.
@@ -66,7 +65,7 @@ fn respond(socket: &std::net::UdpSocket, me: NodeId) {
 }
 
 async fn ask(shard: Rc<Shard>, socket: UdpSocket, token: Token) {
-    let (node, mut resolver) = (shard.node(), Resolver::default());
+    let node = shard.node();
     let mut buffer = [0; size_of::<Datagram>() + 1];
     loop {
         let requests = poll_fn(|context| match node.poll_echoes(context.waker()) {
@@ -80,40 +79,11 @@ async fn ask(shard: Rc<Shard>, socket: UdpSocket, token: Token) {
                 }
             }
             requests = requests => for echo in requests {
-                for to in node.address_of(echo.node).into_iter().flat_map(|it| resolver.get(it)) {
+                for to in node.address_of(echo.node).into_iter().flat_map(|it| names::last_known(&it, RESOLVE_EVERY)) {
                     _ = socket.try_send_to(encode(REQUEST, token, echo).as_flattened(), to);
                 }
             },
         }
-    }
-}
-
-/// Looks names up in the background, since a slow name server must not pass for a silent peer.
-#[derive(Default)]
-struct Resolver(HashMap<String, Resolved>);
-
-#[derive(Default)]
-struct Resolved {
-    asked_at: Option<Instant>,
-    sockets: Rc<RefCell<Vec<SocketAddr>>>,
-}
-
-impl Resolver {
-    fn get(&mut self, address: String) -> Vec<SocketAddr> {
-        if let Ok(socket) = address.parse() {
-            return vec![socket];
-        }
-        let known = self.0.entry(address.clone()).or_default();
-        if known.asked_at.is_none_or(|at| at.elapsed() > RESOLVE_EVERY) {
-            known.asked_at = Some(Instant::now());
-            let sockets = known.sockets.clone();
-            spawn_local(async move {
-                if let Ok(found) = lookup_host(address).await {
-                    sockets.replace(found.collect());
-                }
-            });
-        }
-        known.sockets.borrow().clone()
     }
 }
 

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::{self, Kind};
+use super::names;
 use super::wire::Wire;
 use crate::certs::{Credentials, PEER_NAME};
 
@@ -79,6 +80,7 @@ pub fn opening(hello: &Hello) -> Vec<u8> {
 
 /// Fails with `TimedOut` if nothing answered, and otherwise as the first attempt to end did.
 pub async fn dial(address: &str, tls: &Tls) -> io::Result<Opened> {
+    names::until_known(address).await?;
     let mut attempts = JoinSet::new();
     let first_to_end = async {
         loop {
@@ -96,7 +98,7 @@ pub async fn dial(address: &str, tls: &Tls) -> io::Result<Opened> {
 
 async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
     let mut connected = Err(io::Error::other("the name has no address"));
-    for address in tokio::net::lookup_host(address).await? {
+    for address in names::last_known(&address, ATTEMPT_EVERY) {
         connected = connect(address).await;
         if connected.is_ok() {
             break;

@@ -15,6 +15,7 @@ mod frame;
 mod handshake;
 mod join;
 mod link;
+mod names;
 mod network;
 mod rivals;
 #[cfg(test)]

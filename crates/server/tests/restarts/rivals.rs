@@ -115,8 +115,12 @@ fn a_disk_snapshot_from_a_rehearsal_is_refused() {
     assert!(refusal.contains("has run by itself"), "{refusal}");
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
 
+    let marks = [0, 1].map(|node| log(node).join("unwitnessed"));
+    eventually("the others know that they have no witness", || marks.iter().all(|it| it.exists()));
+
     // In an outage there is nobody to ask at first.
     cluster.run(&["stop"]);
+    marks.iter().for_each(|it| fs::remove_file(it).unwrap());
     [2, 0, 1].into_iter().for_each(|node| cluster.restart(node));
     eventually("it stops", || cluster.messages(2).contains("members have another history"));
     cluster.run(&["stop", "--node", "2"]);
@@ -341,6 +345,7 @@ fn assert_old_rows_are_refused_after(script: &str) {
     }
 
     cluster.run(&["stop"]);
+    on_two("rm -f log/unwitnessed");
     on_two(script);
     (0..3).for_each(|node| cluster.restart(node));
     fail(&mut cluster.command(&["wait", "--timeout", "3"]));

@@ -190,7 +190,10 @@ impl Survey {
             }
         }
         if !without_copy.is_empty() {
-            needs.push(format!("{} partitions have found no good replica", without_copy.len()));
+            needs.push(format!(
+                "{} partitions have found no good replica: see their nodes' messages",
+                without_copy.len()
+            ));
         }
         needs
     }

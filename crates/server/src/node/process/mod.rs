@@ -17,8 +17,10 @@ mod memory;
 mod raise;
 mod replay;
 pub mod restoring;
+mod set_aside;
 mod setup;
 pub mod standby;
+mod unwitnessed;
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -179,6 +181,9 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         spawn_local(crate::certs::follow_agreed_time(shard.engine.clone()));
     }
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
+    spawn_local(unwitnessed::keep_mark(server.clone(), directory.log()));
+    let damaged = shardline_wal::set_aside_logs(&directory.log())?;
+    spawn_local(set_aside::free_when_needless(server.clone(), damaged));
     spawn_local(clients::accept(sql_listener, server.clone(), remotes));
 
     announce(profile, shard.node(), count, args.insecure);

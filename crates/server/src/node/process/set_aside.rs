@@ -1,0 +1,27 @@
+//! Deletes damaged logs once no partition can need them, if they take a good part of the disk's room.
+
+use std::fs;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use shardline_replication::timeouts::FAILOVER;
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
+
+use super::Server;
+
+/// Takes each log with its size.
+pub async fn free_when_needless(server: Rc<Server>, logs: Vec<(PathBuf, u64)>) {
+    let bytes: u64 = logs.iter().map(|(_, bytes)| bytes).sum();
+    let is_in_the_way =
+        || server.common.memory.room().is_some_and(|it| bytes > it.disk.for_log / 8);
+    while bytes > 0 && !(is_in_the_way() && server.shard.node().has_outlived_earlier_logs()) {
+        tokio::time::sleep(FAILOVER).await;
+    }
+    for (path, _) in logs {
+        spawn_blocking(move || match fs::remove_dir_all(&path) {
+            Ok(()) => info!(?path, "deleted a damaged log, whose partitions have been rebuilt"),
+            Err(error) => warn!(?path, %error, "could not delete a damaged log"),
+        });
+    }
+}

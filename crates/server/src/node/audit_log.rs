@@ -1,7 +1,7 @@
 //! The audit log's files: one for each day, with one JSON object on each line.
 //!
 //! A line is with the operating system before what it tells of may go ahead. Its file is opened anew
-//! each time, so an operator may ship and delete any of them.
+//! each time, so an operator may ship and delete any of them, or their folder.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
@@ -15,14 +15,14 @@ use serde_json::{Map, json};
 use shardline_value::Value;
 
 pub fn start(folder: PathBuf) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-    created.with_context(|| format!("could not open the audit log in {}", folder.display()))?;
+    create(&folder)
+        .with_context(|| format!("could not open the audit log in {}", folder.display()))?;
     let is_failing = Mutex::new(false);
     shardline_sql::turn_on_audit(Box::new(move |fields| {
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
         let (path, line) = (folder.join(format!("{now:.10}.jsonl")), line_of(&now, fields));
         let mut is_failing = is_failing.lock().unwrap_or_else(PoisonError::into_inner);
-        let written = append(&path, &line);
+        let written = create(&folder).and_then(|()| append(&path, &line));
         match (&written, std::mem::replace(&mut *is_failing, written.is_err())) {
             (Err(error), false) => {
                 tracing::error!(%error, "could not write the audit log, so what it records is refused")
@@ -33,6 +33,10 @@ pub fn start(folder: PathBuf) -> Result<()> {
         written
     }));
     Ok(())
+}
+
+fn create(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
 fn line_of(now: &str, fields: &[(&str, Value)]) -> String {

@@ -32,6 +32,7 @@ fn has_line(cluster: &Cluster, parts: &[&str]) -> bool {
 fn what_cannot_be_logged_is_refused() {
     let (cluster, mut admin) = audited_cluster();
     fs::remove_dir_all(folder(&cluster)).unwrap();
+    fs::write(folder(&cluster), "not a folder").unwrap();
     let catches = "DO 'BEGIN
         BEGIN PERFORM FROM cards; EXCEPTION WHEN OTHERS THEN NULL; END; PERFORM FROM cards; END'";
     let user = format!("CREATE USER clerk PASSWORD '{PASSWORD}'");
@@ -43,7 +44,7 @@ fn what_cannot_be_logged_is_refused() {
     assert_eq!(code(postgres::Client::connect(&config, postgres::NoTls)), "58030");
     assert!(cluster.messages(0).contains("could not write the audit log"));
 
-    fs::create_dir(folder(&cluster)).unwrap();
+    fs::remove_file(folder(&cluster)).unwrap();
     assert_eq!(ask(&mut admin, "TABLE cards"), "1");
     assert!(has_line(&cluster, &["select", "public.cards"]));
 }

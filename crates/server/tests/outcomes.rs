@@ -90,7 +90,7 @@ struct InDoubt {
 /// has said for each pair of texts that it saw what it was looking for.
 fn put_in_doubt(setup: &str, texts: &[(&str, &str)], check: impl Fn(usize, InDoubt) -> bool) {
     let mut unseen = BTreeSet::from_iter(0..texts.len());
-    eventually("each has been in doubt", || {
+    let has_seen_all = (0..20).any(|_| {
         let cluster = Cluster::start_with(3, &["--partitions", "3", "--", "--cores", "1"]);
         let mut admin = cluster.connect(0);
         admin.batch_execute("CREATE TABLE paid (id int, n serial, PRIMARY KEY (id, n))").unwrap();
@@ -135,6 +135,7 @@ fn put_in_doubt(setup: &str, texts: &[(&str, &str)], check: impl Fn(usize, InDou
         }
         unseen.is_empty()
     });
+    assert!(has_seen_all, "no pause met a commit of {unseen:?}");
 }
 
 #[test]

@@ -13,3 +13,5 @@ A query that could take writes gets aliases in its own list (`catalog/view_names
 
 ## Test
 `a_dumped_view_with_named_columns_takes_writes_and_a_check_follows_its_table` in `server/tests/catalog.rs`.
+
+The first fix also rewrote queries of several relations, or with `WITH`, and misnamed their columns (a tester of the fixes, vault-5). Those take no writes, and are wrapped as before.

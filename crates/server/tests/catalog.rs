@@ -326,10 +326,13 @@ fn a_dumped_view_with_named_columns_takes_writes_and_a_check_follows_its_table()
     ours.ask(
         "CREATE TABLE old (a int, b int, CHECK (old IS NOT NULL)); ALTER TABLE old RENAME TO t;
         CREATE VIEW positive (x, y) AS SELECT * FROM t WHERE a > 0 WITH CHECK OPTION;
+        CREATE TABLE u (x int); CREATE VIEW joined (x) AS SELECT b FROM t, u ORDER BY x;
+        CREATE VIEW common (x) AS WITH w AS (SELECT a FROM t WHERE a IN (SELECT x FROM u)) TABLE w;
         CREATE VIEW swapped (b, a) AS SELECT a AS first, b, a + b sum FROM t ORDER BY b, a",
     );
     for copy in [ours.create("copy"), Database::of_postgres(&postgres)] {
         ours.copy_to(&copy, "plain");
+        copy.ask("SELECT x FROM joined JOIN common USING (x)");
         copy.ask("INSERT INTO positive (x, y) VALUES (1, 9); INSERT INTO swapped VALUES (2, 3)");
         assert_eq!(copy.ask("SELECT b, a, sum FROM swapped"), "2|3|5\n1|9|10\n");
     }

@@ -45,10 +45,10 @@ fn about(name: &str, query: &str) -> String {
 impl Past {
     /// The columns for `CREATE TABLE`. Each that gets another type is reported.
     pub(super) async fn definitions(&self, today: &mut RetryingConnection) -> Result<String> {
-        let mut definitions = Vec::new();
+        let (mut definitions, mut safe) = (Vec::new(), ["text", "text[]"].map(String::from).into());
         for (column, declared) in self.columns()? {
             let mut chosen = declared.clone();
-            while !self.takes_values(today, &column, &chosen).await? {
+            while !self.takes_values(today, &mut safe, &column, &chosen).await? {
                 chosen = self.text(&about(&chosen, WIDER))?;
             }
             if chosen != declared {
@@ -61,13 +61,15 @@ impl Past {
         Ok(definitions.join(", "))
     }
 
+    /// `safe` has the types that are known to take any column's.
     async fn takes_values(
         &self,
         today: &mut RetryingConnection,
+        safe: &mut BTreeSet<String>,
         column: &str,
         name: &str,
     ) -> Result<bool> {
-        if matches!(name, "text" | "text[]") {
+        if safe.contains(name) {
             return Ok(true);
         }
         let facts = about(name, FACTS);
@@ -80,9 +82,12 @@ impl Past {
         }
         // Even the same domain can refuse an old value, as with a check that is `NOT VALID`.
         let domains = "SELECT 1 FROM parts JOIN pg_type t ON t.oid = id WHERE typtype = 'd'";
+        if self.rows(&about(name, domains))?.is_empty() {
+            safe.insert(name.into());
+            return Ok(true);
+        }
         let (value, table) = (output(column), self.name_of(self.id)?);
-        Ok(self.rows(&about(name, domains))?.is_empty()
-            || self.rows(&format!("SELECT count(({value})::{name}) FROM {table}")).is_ok())
+        Ok(self.rows(&format!("SELECT count(({value})::{name}) FROM {table}")).is_ok())
     }
 }
 

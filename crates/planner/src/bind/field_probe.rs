@@ -3,13 +3,17 @@
 //! A definition does not record that, and the parser gives a field no place. So the name is blanked
 //! out, which moves no binding, and the definition is bound again to see what then lacks a field.
 
+use std::ops::Range;
+
+use pg_raw_parse::Node;
 use shardline_value::{Result, SqlError, Type};
 
+use super::expression::column_name;
 use super::{Binder, TRIGGER_CONDITION};
 use crate::cache::Database;
-use crate::catalog::{Definition, Oid, Routine, Schema};
+use crate::catalog::{Definition, EXPRESSION_PREFIX, Oid, Routine, Schema, Table};
 use crate::error;
-use crate::parse::lexer::Token;
+use crate::parse::lexer::{Lexer, Token};
 use crate::parse::tree::Tree;
 
 pub(super) fn missing_field(schema: &Schema, name: &str, row: Type) -> SqlError {
@@ -21,12 +25,38 @@ pub(super) fn is_blank(name: &str) -> bool {
 }
 
 impl Definition {
-    /// The relation that `name`, a token of the source, takes a field of.
-    pub(crate) fn relation_of_field(&self, schema: &Schema, name: Token) -> Option<Oid> {
+    /// A copy with a token blanked out, and the name that it then has.
+    fn blanked(&self, name: Token) -> Option<(Definition, String)> {
         let (mut probe, blank) = (self.clone(), "_".repeat(name.text.len()));
         probe.source.replace_range(name.start..name.end(), &blank);
-        let blank =
-            Token { text: &blank, kind: crate::parse::lexer::Kind::Word, start: 0 }.name()?;
+        Some((probe, Lexer::new(&blank).next()?.name()?))
+    }
+
+    /// Whether this item of a select list has no alias, and takes its name from that token.
+    pub(crate) fn is_named_after(&self, item: Range<usize>, name: Token) -> bool {
+        let Some((probe, blank)) = self.blanked(name) else { return false };
+        Tree::parse(&format!("{EXPRESSION_PREFIX}{}", &probe.source[item])).is_ok_and(|tree| {
+            let Node::SelectStmt(select) = tree.root() else { return false };
+            let target = select.target_list().first().filter(|it| it.name().is_none());
+            target.and_then(|it| column_name(it.val())) == Some(&blank)
+        })
+    }
+
+    /// Whether a token of an expression stands for the whole row of its table.
+    pub(crate) fn is_row_of(&self, schema: &Schema, table: &Table, name: Token) -> bool {
+        let Some((probe, blank)) = self.blanked(name) else { return false };
+        let database = Database::draft(schema);
+        let bound =
+            Binder::new(&database, Vec::new()).stored(&probe, Some(table), "check constraints");
+        bound.is_err_and(|error| {
+            error.message == format!("column \"{blank}\" does not exist")
+                || error.message == format!("missing FROM-clause entry for table \"{blank}\"")
+        })
+    }
+
+    /// The relation that `name`, a token of the source, takes a field of.
+    pub(crate) fn relation_of_field(&self, schema: &Schema, name: Token) -> Option<Oid> {
+        let (probe, blank) = self.blanked(name)?;
         let (database, tree) = (Database::draft(schema), Tree::parse(&probe.source).ok()?);
         let blamed = |outcome: Result<()>| {
             let message = &outcome.err()?.message;

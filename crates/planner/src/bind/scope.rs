@@ -300,6 +300,10 @@ impl Binder<'_> {
         };
         let item = self.item_named(table, reference.location)?;
         let variable = match self.composite_variable(&parts) {
+            // A column of the name that has been blanked out would have come first.
+            _ if item.is_some() && self.is_replaying() && super::field_probe::is_blank(name) => {
+                None
+            }
             Some(row) => Some(self.field_of(row, name)),
             None => self.variable(&parts),
         };

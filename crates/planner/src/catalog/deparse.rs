@@ -267,21 +267,39 @@ impl Printer<'_> {
             let new = if is_field { self.field_now(token, &old) } else { self.row_now(at, &old) };
             let Some(new) = new.map(|it| quote_identifier(it).into_owned()) else { continue };
             self.edits.push((token.start..token.end(), new));
-            if self.is(at + 1, "(") {
-                self.name_item(at, self.closing(at + 1), &old);
-            } else if let Some(first) =
-                (1..at).find(|&it| self.starts_item(it) && self.ends_in(it, at))
+            if let Some(item) = self.item_around(at).filter(|_| self.form != Form::Expression)
+                && self.definition.is_named_after(item.clone(), token)
             {
-                self.name_item(first, at, &old);
+                self.edits.push((item.end..item.end, format!(" AS {}", quote_identifier(&old))));
             }
         }
     }
 
-    /// Whether the value that starts at `first` has nothing but casts after `last`.
-    fn ends_in(&self, first: usize, last: usize) -> bool {
-        let end = self.operand_at(first).end;
-        let depth: i32 = self.tokens[first..last].iter().map(Token::nesting).sum();
-        depth == 0 && (end == last + 1 || end > last && self.is(last + 1, "::"))
+    /// The text of the innermost item of a select list that has this token.
+    fn item_around(&self, at: usize) -> Option<Range<usize>> {
+        (1..=at).rev().find_map(|first| {
+            let follows_distinct_on = self.is(first - 1, ")")
+                && (2..first).any(|it| {
+                    self.is(it - 2, "distinct")
+                        && self.is(it - 1, "on")
+                        && self.closing(it) == first - 1
+                });
+            let starts = ["select", "distinct", "all", "returning", ","];
+            (follows_distinct_on || self.tokens[first - 1].is_any(&starts)).then_some(())?;
+            // A list after `ON` is that of a `SELECT DISTINCT`.
+            self.clause_before(first).filter(|it| it.is_any(&["select", "returning", "on"]))?;
+            let mut end = first;
+            while let Some(next) = self.tokens.get(end)
+                && !next.is_any(&[",", ")"])
+                && (end <= at
+                    || next.kind != Kind::Word
+                    || self.is_alias(end)
+                    || self.is(end - 1, "."))
+            {
+                end = self.closing(end) + 1;
+            }
+            (end > at).then(|| self.tokens[first].start..self.tokens[end - 1].end())
+        })
     }
 
     fn field_now(&self, token: Token, old: &str) -> Option<&str> {
@@ -291,9 +309,9 @@ impl Printer<'_> {
 
     fn row_now(&self, at: usize, old: &str) -> Option<&str> {
         let (&id, _) = self.definition.layouts.iter().find(|(_, layout)| layout.name == old)?;
-        let is_row = !self.edits.iter().any(|(span, _)| span.contains(&self.tokens[at].start))
-            && !self.tokens[at - 1].is_any(&["::", "as"]);
-        self.schema.relation_name(id).filter(|new| is_row && *new != old)
+        let (table, token) = (self.schema.tables.get(&id)?, self.tokens[at]);
+        let is_due = table.name != old && !self.edits.iter().any(|it| it.0.contains(&token.start));
+        (is_due && self.definition.is_row_of(self.schema, table, token)).then_some(&table.name)
     }
 
     fn is(&self, position: usize, text: &str) -> bool {
@@ -425,19 +443,7 @@ impl Printer<'_> {
         let Some(old) = self.tokens[last].name().filter(|old| *old != routine.name) else { return };
         let is_used = (0..self.tokens.len())
             .any(|at| self.tokens[at].name().as_ref() == Some(&old) && !self.is(at + 1, "("));
-        if is_used {
-            self.name_item(first, self.closing(last + 1), &old);
-        }
-    }
-
-    fn starts_item(&self, first: usize) -> bool {
-        const BEFORE: &[&str] =
-            &["select", "distinct", "returning", "from", "join", "lateral", ","];
-        self.tokens[first - 1].is_any(BEFORE)
-    }
-
-    /// Gives these tokens an alias, if they are all of an item of a list and it has none.
-    fn name_item(&mut self, first: usize, mut end: usize, name: &str) {
+        let mut end = self.closing(last + 1);
         loop {
             end = match self.tokens.get(end + 1) {
                 Some(next) if next.is("with") && self.is(end + 2, "ordinality") => end + 2,
@@ -446,6 +452,15 @@ impl Printer<'_> {
                 _ => break,
             }
         }
+        let starts_item = self.tokens[first - 1].is_any(&[
+            "select",
+            "distinct",
+            "returning",
+            "from",
+            "join",
+            "lateral",
+            ",",
+        ]);
         let is_in_list = (self.clause_before(first))
             .is_some_and(|it| it.is_any(&["select", "returning", "from", "join"]));
         let ends_item = self.tokens.get(end + 1).is_none_or(|next| {
@@ -453,9 +468,14 @@ impl Printer<'_> {
         });
         let at = self.tokens[end.min(self.tokens.len() - 1)].end();
         let has_own_alias = matches!(self.definition.bindings.get(&at), Some(Binding::Alias(_)));
-        let is_item = self.starts_item(first) && is_in_list && ends_item;
-        if is_item && !has_own_alias && self.form != Form::Expression {
-            self.edits.push((at..at, format!(" AS {}", quote_identifier(name))));
+        if is_used
+            && starts_item
+            && is_in_list
+            && ends_item
+            && !has_own_alias
+            && self.form != Form::Expression
+        {
+            self.edits.push((at..at, format!(" AS {}", quote_identifier(&old))));
         }
     }
 

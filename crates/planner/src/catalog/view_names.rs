@@ -13,6 +13,8 @@ pub(super) fn with_names(query: &str, old: &[String], new: &[&str]) -> Option<St
     let Node::RangeVar(relation) = select.from_clause().first()? else { return None };
     let targets = Vec::from_iter(select.target_list().iter());
     if targets.len() != new.len()
+        || select.from_clause().len() > 1
+        || select.with_clause().is_some()
         || !select.group_clause().is_empty()
         || !select.distinct_clause().is_empty()
     {

@@ -316,3 +316,16 @@ ALTER TABLE fares RENAME amount TO gross; ALTER TABLE fares ADD amount int DEFAU
 ?SELECT price(prices, ROW(1)::fee) FROM prices -- 751
 ?SELECT latest.amount + opened.amount FROM latest, opened -- 500
 ?INSERT INTO prices VALUES (2, 0, 1) -- 23514
+
+CREATE TABLE t (a int PRIMARY KEY, b int); INSERT INTO t VALUES (1, 10), (2, 30)
+CREATE FUNCTION f(t t) RETURNS int RETURN t.b + (SELECT max(t.b) FROM t)
+CREATE VIEW one AS SELECT b FROM (SELECT DISTINCT ON (a) (t).b FROM t) s
+CREATE VIEW two AS SELECT b FROM (SELECT 1 + (t).b, CAST((t).b AS bigint), abs((t).b), (t).b own FROM t) s
+ALTER TABLE t RENAME b TO g
+?SELECT min(f(t)) FROM t -- 40
+?SELECT sum(one.b + two.b) FROM one JOIN two USING (b) -- 80
+
+CREATE TABLE day (at date CHECK (extract(day FROM at) < 20 AND day IS NOT NULL)); ALTER TABLE day RENAME TO month
+CREATE TABLE zone (at timestamptz CHECK (at AT TIME ZONE 'UTC' > '2020-01-01')); ALTER TABLE zone RENAME TO zones
+?INSERT INTO month VALUES ('2027-01-25') -- 23514
+?INSERT INTO zones VALUES ('2019-01-25') -- 23514

@@ -26,6 +26,7 @@ mod expiry;
 mod feed;
 mod fuzz;
 mod growth;
+mod hot_rows;
 mod kept;
 mod kestrel;
 mod limits;

@@ -418,7 +418,7 @@ impl Run {
                 (Some(&digest[..]), piece)
             }
         };
-        let (mut job, registers) = (self.header(true), frame.registers());
+        let (mut job, registers) = (self.header(&self.context().fork(), true), frame.registers());
         job::write_piece(&mut job, name, parcel.values(&registers), must_find_one);
         self.defer_encoded(partition, Some(hash), job);
         gather.credit.record(true);
@@ -608,14 +608,18 @@ impl Run {
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {
-        let mut bytes = self.header(is_assumed);
+        let mut bytes = match job {
+            // Another run may send these as edits, or in other batches, and must draw the same numbers.
+            Job::Accesses { .. } => self.header(&self.context(), is_assumed),
+            _ => self.header(&self.context().fork(), is_assumed),
+        };
         job.write(&mut bytes);
         bytes
     }
 
-    fn header(&self, is_assumed: bool) -> Vec<u8> {
+    fn header(&self, context: &shardline_value::Context, is_assumed: bool) -> Vec<u8> {
         self.remote.calls.update(|count| count + u64::from(!is_assumed));
-        let (context, settings) = (self.context().fork(), self.settings());
+        let settings = self.settings();
         let header = Header {
             acting: self.view.acting(),
             command: self.txn.command(),
@@ -623,7 +627,7 @@ impl Run {
             order: self.order_for_job(),
             open_statement: self.script.open_statement(),
             is_nowait: self.txn.lock_timeout() == Some(Duration::ZERO),
-            ..Header::new(&context, &settings, self.modes)
+            ..Header::new(context, &settings, self.modes)
         };
         header.encode()
     }

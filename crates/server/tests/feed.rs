@@ -1452,6 +1452,9 @@ fn a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way() {
         insert_and_acknowledge(&mut client);
         assert_paused(&mut client, "has not copied it");
     }
+    follow_as_worker(&cluster, r#"p","share"#);
+    insert_and_acknowledge(&mut client);
+    assert_paused(&mut client, "has not copied it");
 }
 
 #[test]

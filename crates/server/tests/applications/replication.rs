@@ -335,6 +335,37 @@ fn a_table_that_joins_a_publication_is_paused_until_the_subscriber_has_copied_it
 
 #[test]
 #[ignore = "run by make test-applications"]
+fn partitions_expire_once_a_subscription_that_had_their_root_has_copied_them() {
+    const TABLES: &str = "CREATE TABLE whole (at date) PARTITION BY RANGE (at);
+        CREATE TABLE part PARTITION OF whole DEFAULT";
+    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
+    let publish = "CREATE PUBLICATION archive FOR TABLE whole WITH (publish_via_partition_root);
+        CREATE PUBLICATION leaves FOR TABLE whole WITH (publish_expiry = false);
+        ALTER TABLE part REPLICA IDENTITY FULL";
+    ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
+    for step in [
+        TABLES,
+        &recipe_step(3).replace('…', &publisher(&cluster, &[0])),
+        "ALTER SUBSCRIPTION archive SET PUBLICATION leaves",
+    ] {
+        theirs.batch_execute(step).unwrap();
+        eventually("all is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
+    }
+    ours.batch_execute("INSERT INTO whole VALUES ('2020-01-01')").unwrap();
+    let count = "SELECT count(*)::text FROM whole";
+    eventually("expiry goes on by itself", || {
+        let sweep =
+            "ALTER TABLE part SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)";
+        ours.batch_execute(sweep).unwrap();
+        ask(ours, count) == "0"
+    });
+    assert_eq!(ask(theirs, count), "1");
+}
+
+#[test]
+#[ignore = "run by make test-applications"]
 fn pg_recvlogical_receives() {
     let cluster = Cluster::start(3);
     let client = &mut cluster.connect(0);

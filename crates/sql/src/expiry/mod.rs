@@ -23,7 +23,7 @@ pub(crate) use pause::{
     Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_republished,
     pause_restored, pause_unpublished, set_paused, why_paused,
 };
-pub(crate) use relabelled::pause_relabelled;
+pub(crate) use relabelled::{pause_relabelled, pause_switched};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

@@ -8,7 +8,7 @@ use super::{Pause, PauseCause, PauseEdit};
 use crate::catalog::{Oid, Operation, Published, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::job;
-use crate::session::Slots;
+use crate::session::{Slot, Slots};
 
 /// How a subscription's publications send it a table. A copy holds only while this stays the same.
 #[derive(PartialEq)]
@@ -37,6 +37,16 @@ fn sending<'a>(
         )
     });
     Some(Sending { label: is_named.then(|| label(schema, top)), rows: rows.collect() })
+}
+
+/// The tables that a subscription loses, or is sent otherwise, by naming other publications.
+pub fn pause_switched(schema: &Schema, slot: &Slot, publications: &[String]) -> Pause {
+    let earlier = slot.last_read().unwrap_or(publications);
+    Pause::of(schema, PauseCause::Uncopied(slot.name.clone()), |table| {
+        let [then, now] =
+            [earlier, publications].map(|names| sending(schema, table, |it| names.contains(it)));
+        then != now && now.is_none_or(|it| it.label.is_some())
+    })
 }
 
 /// For a change of schema. Pauses a table that a subscription is sent otherwise than before the

@@ -12,7 +12,7 @@ use shardline_value::SqlError;
 use super::{Slot, Slots, Subscriber};
 use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
-use crate::expiry::{Pause, PauseCause, PauseEdit, check_no_pause_needed};
+use crate::expiry::{Pause, PauseCause, PauseEdit, check_no_pause_needed, pause_switched};
 use crate::{error, feed};
 
 impl Slot {
@@ -75,7 +75,7 @@ pub async fn on_read(
     if !slot.is_tablesync() {
         let tables = awaited_tables(&schema, |name| publications.contains(name));
         edits.extend(on_main_read(slot, subscriber, tables, &pauses));
-        edits.push(PauseEdit::Add(given_up(&schema, slot, publications)));
+        edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications)));
     } else if let Some(table) = subscriber.copied(&schema).filter(|_| slot.last_read().is_none()) {
         // A worker does not name its main slot. If it may be one of several, its copy ends no pause.
         let mut mains = slots.list().await?;
@@ -94,15 +94,6 @@ pub async fn on_read(
         edits.push(PauseEdit::Add(copied(PauseCause::Subscribed)));
     }
     Ok(edits)
-}
-
-/// The tables that a subscription loses by naming other publications. It gets none of their rows until
-/// it names them again and copies them.
-fn given_up(schema: &Schema, slot: &Slot, publications: &[String]) -> Pause {
-    let was_read = |name: &String| slot.last_read().is_some_and(|it| it.contains(name));
-    let kept = awaited_tables(schema, |name| publications.contains(name));
-    let tables = &awaited_tables(schema, was_read) - &kept;
-    Pause { database: slot.database, cause: PauseCause::Uncopied(slot.name.clone()), tables }
 }
 
 /// A resume lists tables for a slot too, but only a worker leaves a [`Pause::marker`].

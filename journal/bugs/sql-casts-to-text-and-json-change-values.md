@@ -16,6 +16,10 @@ Timestamps and `"char"` make the round trip. A string must begin with its source
 
 `return_query_casts_only_what_it_keeps_whole`.
 
+## A mistake in the first fix
+
+A tester of the guards, guards-7: `text[]` returned as `char(3)[]` got 42804 if an element needed padding, which falls in the middle of the array's text. Such an array is now checked against `varchar(n)[]`, which cuts the same spaces and adds none. The same test has the cases.
+
 ## Cost
 
 A function that returns a padded `char(n)` as `text`, or changes the zone of a time in the hour in which clocks change, needs a cast, as it always does in PostgreSQL.

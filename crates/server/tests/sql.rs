@@ -1087,6 +1087,24 @@ fn numbers_drawn_under_a_rolled_back_alter_are_not_given_again() {
 }
 
 #[test]
+fn a_rolled_back_alter_does_not_use_up_a_sequence() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    for (options, change, draws, next) in [
+        ("MAXVALUE 1000", "INCREMENT 1000 NO MAXVALUE", 2, "2"),
+        ("MAXVALUE 1000", "INCREMENT 600 NO MAXVALUE", 3, "602"),
+        ("INCREMENT -1 MINVALUE -1000", "INCREMENT -1000 NO MINVALUE", 2, "-2"),
+        ("START 500 MAXVALUE 1000", "INCREMENT -500", 0, "500"),
+    ] {
+        let trial = format!("BEGIN; ALTER SEQUENCE s {change};");
+        assert_eq!(ask(client, &format!("CREATE SEQUENCE s {options}")), "");
+        client.batch_execute(&(trial + &"SELECT nextval('s');".repeat(draws))).unwrap();
+        assert_eq!(ask(client, "ROLLBACK; SELECT nextval('s')"), next, "{change}");
+        assert_eq!(ask(client, "DROP SEQUENCE s"), "");
+    }
+}
+
+#[test]
 fn repeated_notifications_do_not_count_towards_the_limit() {
     let cluster = Cluster::start(1);
     let client = &mut cluster.connect(0);

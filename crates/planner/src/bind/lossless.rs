@@ -160,9 +160,17 @@ impl Binder<'_> {
     }
 
     /// A string may gain padding, but not lose its trailing spaces.
-    fn are_spaces_kept_by(&mut self, given: Typed, to: Type) -> Result<Option<Expr>> {
+    fn are_spaces_kept_by(&mut self, mut given: Typed, mut to: Type) -> Result<Option<Expr>> {
         if given.ty.element().is_some() != to.element().is_some() {
             return Ok(None);
+        }
+        if to.base() == Type::BPCHAR.array() {
+            // Padding would fall inside the array's text. `varchar(n)` cuts alike, and adds none.
+            to = Type::VARCHAR.array().with_modifier(to.modifier());
+            // By way of its text, so that the source keeps any padding of its own.
+            for ty in [Type::TEXT, Type::TEXT.array()] {
+                given = Typed::new(self.cast(given, ty, Coercion::Explicit)?, ty);
+            }
         }
         let converted = Typed::new(self.convert(given.clone(), to)?, to);
         let [after, before] = [converted, given].map(|it| self.scalar_function("concat", vec![it]));

@@ -179,7 +179,10 @@ impl Run {
         replaced.push(old.clone());
         let replaces = Some((self.txn.id(), replaced));
         self.engine.sequence_blocks().with(new, |block| block.replaces = replaces);
-        if let Ok(last) = i64::try_from(new.first - i128::from(new.increment)) {
+        // New rules skip nothing until a number is drawn.
+        if new.counts_like(old)
+            && let Ok(last) = i64::try_from(new.first - i128::from(new.increment))
+        {
             self.owe(new, last);
         }
     }
@@ -192,7 +195,8 @@ impl Run {
     }
 
     fn owe(&self, sequence: &Sequence, number: i64) {
-        for old in self.replaced_by(sequence) {
+        let could_repeat = |old: &Sequence| (old.min..=old.max).contains(&number);
+        for old in self.replaced_by(sequence).into_iter().filter(could_repeat) {
             let mut owed = self.draws.owed.borrow_mut();
             match owed.iter_mut().rfind(|(it, _)| it.counter == old.counter) {
                 Some((_, last)) if old.is_before(*last, number) => *last = number,

@@ -18,4 +18,4 @@ The limit is the node's, and applies only in an outage or to a backlog that has 
 
 ## Writers that outrun the store
 
-From an eighth of the memory, a commit of over 8 kB waits, with its locks, until the store has caught up or is away. Payments do not, so a store that is slower than they are still gets a gap. The test is `bulk_writers_wait_for_a_store_that_they_outrun`.
+From an eighth of the memory, the answer to a commit of over about 256 kB waits until the store has caught up or is away. Payments do not, so a store that is slower than they are still gets a gap. The test is `bulk_writers_wait_for_a_store_that_they_outrun`.

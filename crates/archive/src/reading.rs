@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shardline_replication::PartitionId;
@@ -16,6 +17,7 @@ use crate::format::segment::{self, Part, Segment};
 use crate::index::Route;
 use crate::{Archive, Bookmark, Index, Records, Source};
 
+const CALLED_OFF: &str = "the restore has been called off";
 const SEGMENTS_AT_ONCE: usize = 8;
 /// A piece of a base counts for as much progress as so many of a partition's parts.
 const PIECE_STEPS: u64 = 100;
@@ -44,6 +46,21 @@ impl Progress {
     pub(crate) fn middle_clock(&self) -> u64 {
         let (bytes, clocks) = *self.weights.lock();
         clocks.checked_div(bytes).unwrap_or(0) as u64
+    }
+
+    /// As [`crate::block_on`], but it ends at a cancel, even while a request is being tried again.
+    pub fn block_on<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let canceled = async {
+            while !self.is_canceled.load(Relaxed) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        crate::block_on(async {
+            tokio::select! {
+                outcome = work => outcome,
+                () = canceled => bail!(CALLED_OFF),
+            }
+        })
     }
 
     pub fn cancel(&self) {
@@ -99,8 +116,8 @@ impl Reading<'_> {
         // Those that one node has shipped go to one thread, which then fetches its segments once.
         routes.sort_by_key(|it| it.spans.iter().max_by_key(|span| length(span)).map(|span| span.0));
         let work = |routes| {
-            let all =
-                crate::block_on(async { self.read(&Archive::open(source).await?, routes).await });
+            let read = async { self.read(&Archive::open(source).await?, routes).await };
+            let all = self.progress.block_on(read);
             let taken = all.and_then(|all| all.into_iter().try_for_each(take));
             if let Err(error) = taken {
                 failure.lock().get_or_insert(error);
@@ -214,7 +231,7 @@ impl Reading<'_> {
         *counted_bytes += growth;
         let held = (row_bytes.fetch_add(growth, Relaxed) + growth) as u64;
         ensure!(held <= self.memory_limit, "the rows would not fit within the memory limit");
-        ensure!(!is_canceled.load(Relaxed), "the restore has been called off");
+        ensure!(!is_canceled.load(Relaxed), CALLED_OFF);
         Ok(())
     }
 }
@@ -246,5 +263,21 @@ impl Replay {
         }
         self.spans[0].1.segments.start += 1;
         Some(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancel_ends_a_reading_that_waits_for_its_store() {
+        let progress = Progress::default();
+        let outcome = progress.block_on(async {
+            progress.cancel();
+            tokio::time::sleep(Duration::from_mins(1)).await;
+            Ok(())
+        });
+        assert_eq!(outcome.unwrap_err().to_string(), CALLED_OFF);
     }
 }

@@ -25,6 +25,9 @@ const SHORTAGE: Duration = Duration::from_secs(20);
 /// And may be so many times their limit. Bulk writers wait from the lesser multiple on.
 const BURST: u64 = 8;
 const CONGESTION: u64 = 2;
+/// A store that has taken nothing for so long may not use up the last memory, of so many times that limit.
+const LATE: Duration = Duration::from_secs(3);
+const RESERVE: u64 = 4;
 
 /// What decides whether a shard drops records.
 #[derive(Default)]
@@ -65,8 +68,14 @@ impl Replication {
         self.node().common.directory.members().values().map(|it| it.incarnation).collect()
     }
 
-    pub fn set_archive_outage(&mut self, is_away: bool) {
-        self.local.backlogs.is_outage = is_away;
+    /// A store that is only late counts as away once the node has little `memory_room` left, since a gap
+    /// is better than refused payments. That room is this shard's share.
+    pub fn set_archive_outage(&mut self, is_away: bool, memory_room: u64) {
+        let node_room = memory_room.saturating_mul(self.local.shard_count.into());
+        let is_tight = node_room / RESERVE < self.local.config.backlog_bytes;
+        let since = self.local.backlogs.unvisited_since;
+        let is_late = since.is_some_and(|since| self.local.now - since > LATE);
+        self.local.backlogs.is_outage = is_away || is_tight && is_late;
     }
 
     /// Whether the store is well, but takes records more slowly than the node makes them.

@@ -2,6 +2,8 @@
 
 #[path = "versions/accepted_losses.rs"]
 mod accepted_losses;
+#[path = "versions/backlogs.rs"]
+mod backlogs;
 #[path = "versions/clocks.rs"]
 mod clocks;
 #[path = "versions/direct.rs"]

@@ -15,8 +15,8 @@ use crate::locks::Target;
 use crate::message::{Body, Bytes, encode};
 use crate::split::copy::SHADOWS;
 use crate::state::State;
-use crate::timeouts::{FAILOVER, POLL, TICK};
-use crate::{Abort, CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
+use crate::timeouts::{FAILOVER, TICK};
+use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
 
 /// For some partitions, the last record that is archived, and the shipper's notes for its successor.
 pub type ArchiveMarks = BTreeMap<PartitionId, (RecordId, Vec<u8>)>;
@@ -143,7 +143,8 @@ impl Client {
     }
 
     pub fn set_archive_outage(&self, is_away: bool) {
-        self.0.state().replication.set_archive_outage(is_away);
+        let state = &mut *self.0.state();
+        state.replication.set_archive_outage(is_away, state.memory.room() as u64);
     }
 
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
@@ -206,27 +207,19 @@ impl State {
 }
 
 impl Txn {
-    /// Whether it writes more than a payment does, on a node that has too much for the archive already.
+    /// Whether it writes far more than payments do, on a node that has too much for the archive already.
     #[inline]
     pub(crate) fn outruns_archive(&self) -> bool {
-        const PAYMENT_BYTES: usize = 8 << 10;
+        const BULK_BYTES: usize = 256 << 10;
         let (here, state) = (self.here(), self.shared.state());
         state.replication.is_archive_congested() && {
             let branch = here.and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
-            let others = state.attempts.get(&self.attempt).map(|it| &it.participants);
-            let writers = others.filter(|all| all.values().any(|it| it.wrote));
-            branch.map_or(0, |it| it.writes.bytes_with_slices(state.replication.config()))
-                + writers.map_or(0, |it| it.called_bytes)
-                > PAYMENT_BYTES
+            let Some(attempt) = state.attempts.get(&self.attempt) else { return false };
+            // The other writers are taken to have written as much as this one, or as they were sent.
+            let others = attempt.participants.values().filter(|it| it.wrote).count();
+            let sent = if others > 0 { attempt.participants.called_bytes } else { 0 };
+            branch.map_or(0, |it| it.writes.bytes()) * (others + 1) + sent > BULK_BYTES
         }
-    }
-
-    pub(crate) async fn wait_for_archive(&self) -> Result<(), Abort> {
-        while self.outruns_archive() {
-            self.shared.state().replication.count("waited_for_archive");
-            self.take_turn(POLL).await?;
-        }
-        Ok(())
     }
 
     pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {

@@ -100,16 +100,20 @@ fn a_clone_that_cannot_read_one_manifest_does_not_take_the_archive_over() {
     await_success(&mut check(&bucket, &source, lull()));
     source.run(&["stop"]);
     let manifests = bucket.names("manifests");
-    // If it is lost, nothing contradicts one node. Its volume alone does not count.
+    // If it is lost, nothing contradicts one node. Its volumes alone do not count.
     for (status, error, nodes) in [(503, "could not read", 3), (404, "has another history", 2)] {
         let lost = manifests.iter().find(|it| !earlier.contains(it)).unwrap().clone();
         bucket.set_faults(move |_, name, _| (name == lost).then_some(Fault::Refuse(status)));
         put_snapshot_back(&source, "snapshot");
         start();
         eventually("they refuse", || source.run(&["status"]).matches(error).count() >= nodes);
-        assert!(bucket.names("manifests").len() <= manifests.len() + 3 - nodes);
+        assert!(nodes < 3 || bucket.names("manifests") == manifests);
         source.run(&["stop"]);
     }
+    bucket.heal();
+    let target = bucket.cluster(1, &[]);
+    succeed(&mut bucket.tool("restore", &target, &[]));
+    assert_eq!(ask(&mut target.connect(0), COUNT), "400");
 }
 
 #[test]
@@ -144,7 +148,7 @@ fn bulk_writers_wait_for_a_store_that_they_outrun() {
     run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
     bucket.set_faults(|method, name, _| {
         let is_segment = method == Method::PUT && name.starts_with("segments");
-        is_segment.then_some(Fault::Delay(Duration::from_secs(8)))
+        is_segment.then_some(Fault::Delay(Duration::from_secs(15)))
     });
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
@@ -155,7 +159,7 @@ fn bulk_writers_wait_for_a_store_that_they_outrun() {
         eventually("it waits or ends", || {
             writer.is_finished() || source.metrics(0).contains("waited_for_archive")
         });
-        run(&source, "INSERT INTO cards DEFAULT VALUES");
+        run(&source, "SET lock_timeout = 3000; UPDATE t SET padding = '' WHERE n = 7");
         assert!(!writer.is_finished());
         bucket.heal();
     });

@@ -181,10 +181,8 @@ impl Txn {
     /// Whether `wait_to_decide` surely has nothing to do.
     fn may_decide_at_once(&self) -> Result<bool, Abort> {
         let is_paused = self.shared.state().cuts.member.is_paused();
-        let outruns_archive = self.outruns_archive();
         self.with_context(|Attempt { participants: others, .. }, own, replication| {
             !(is_paused
-                || outruns_archive
                 || own.publishes()
                 || own.writes.are_bulky(replication.config())
                 || others.have_published

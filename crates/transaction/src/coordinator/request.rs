@@ -27,7 +27,7 @@ use crate::message::{
 use crate::participant::primary::{Primary, Then};
 use crate::pool::boxed;
 use crate::state::{Shared, State};
-use crate::timeouts::{GIVE_UP, TICK};
+use crate::timeouts::{GIVE_UP, POLL, TICK};
 use crate::{Abort, Failure, Halt, Task, Txn, wire};
 
 /// One request, for as long as this term works on it.
@@ -425,7 +425,27 @@ impl RequestContext {
             }
             Err(Halt::Error(error)) => Err(error),
         };
-        txn.complete(result, if let Job::Engine(job) = job { job } else { &[] }, self.id).await
+        let (is_engine, job) =
+            if let Job::Engine(job) = job { (true, job) } else { (false, &[][..]) };
+        let outruns_archive = is_engine && txn.outruns_archive();
+        let ending = txn.complete(result, job, self.id).await?;
+        if outruns_archive {
+            Box::pin(self.wait_for_archive()).await;
+        }
+        Ok(ending)
+    }
+
+    /// Holds back the answer to a bulk writer. It has committed, so nobody waits for its locks meanwhile.
+    async fn wait_for_archive(&self) {
+        let must_wait = |primary: &mut Primary, replication: &mut Replication| {
+            replication.is_archive_congested()
+                && replication.accepts_work(self.here)
+                && primary.slots.running(self.id).is_some_and(|it| !it.canceled)
+        };
+        while self.with_primary(must_wait) == Some(true) {
+            self.shared.state().replication.count("waited_for_archive");
+            self.shared.sleep(POLL).await;
+        }
     }
 
     /// Coordinates the commit of a transaction that its gateway has run.
@@ -461,8 +481,14 @@ impl RequestContext {
             return self.ending(Err(Failure::Aborted(Abort::Lost(self.here))), false);
         }
         self.shared.state().attempts.insert(id, Box::new(attempt));
+        let outruns_archive = txn.outruns_archive();
         match txn.complete(Ok(Vec::new()), &[], self.id).await {
-            Ok(ending) => Some(ending),
+            Ok(ending) => {
+                if outruns_archive {
+                    self.wait_for_archive().await;
+                }
+                Some(ending)
+            }
             Err(why) => {
                 self.shared.state().discard(id);
                 self.ending(Err(Failure::Aborted(why)), false)

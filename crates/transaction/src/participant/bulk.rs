@@ -156,16 +156,12 @@ impl Txn {
 
     /// Saves a bulky branch's rows as slices, at the pace of the disks. No work may follow.
     pub(crate) async fn save_slices(&self) -> Result<(), Abort> {
-        if self.outruns_archive() {
-            Box::pin(self.wait_for_archive()).await?;
-        }
         if self.is_bulky()? {
             self.with_primary(|primary, replication| {
                 let rows = primary.rows(replication);
                 primary.branch(self.attempt).writes.settle_replaced_additions(rows);
             })?;
             loop {
-                Box::pin(self.wait_for_archive()).await?;
                 let pass = Box::pin(self.shared.turn_for_slice()).await;
                 let saved = self.with_primary(|p, node| p.save_slice(node, self.attempt))?;
                 let Some(barrier) = saved else { break };

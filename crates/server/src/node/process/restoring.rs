@@ -14,9 +14,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardline_archive::{
-    Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD, block_on,
-};
+use shardline_archive::{Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD};
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
 use shardline_sql::first_change_after_restore;
 use shardline_store::{Rows, clock_header};
@@ -176,7 +174,7 @@ impl Site {
     }
 
     fn write_log(&self, plan: Plan, progress: &Progress) -> Result<()> {
-        let index = &block_on(async {
+        let index = &progress.block_on(async {
             let archive = Archive::open(&plan.source).await?;
             archive.require_id(plan.point.archive)?;
             ensure!(archive.founded_with() == plan.founded_with, "the plan has no such partitions");

@@ -14,8 +14,10 @@ Only samples were asked. A split needed two volumes that were out of step, but a
 The records decide, in `timeline/commits.rs`.
 
 - One volume that is out of step refuses the time, if it has a commit between its own reading and the chosen one. A node that was cut off alone has none.
+  The first try also counted a paused node's last commits before its pause, and others' records that it shipped again. The checker's archive then had times refused in a mere pause.
 - A node's time of day counts as wrong only if it is off by the same at most probes, or has been set since it agreed. So a life spent in a split no longer passes for a wrong clock.
-- Where no samples are within 2 s of each other, a later commit in that gap refuses the time. Those of a process that is starting are spared: they are within 2 s of its first sample, in the epoch that ships them.
+- Where no samples are within 2 s of each other, a later commit in that gap refuses the time. Those that a power cut explains are spared: within 2 s of its start, or of its end and in a new epoch.
+  The first try spared only those in the epoch that shipped them. The checker then had a power cut refused with right clocks: commits begin up to half a second before the shippers do, while epochs still change.
 
 A hole in the records' clocks does not tell an idle cluster from a clock that jumped, and a clock that stands still while nothing commits leaves no trace. So such a gap is refused with right clocks too.
 

@@ -5,6 +5,7 @@ mod bad_stores;
 mod bucket;
 mod clones;
 mod faults;
+mod inheritance;
 mod promotions;
 mod rescues;
 mod retention;

@@ -1,9 +1,11 @@
 //! Where the samples leave a time in doubt, the records tell whether that matters.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use shardline_replication::{PartitionId, RecordId};
 use shardline_store::clock_of;
 use shardline_transaction::may_commit;
 
@@ -14,8 +16,15 @@ use crate::format::segment::{self, Part, Segment};
 /// A record that may change what a restore gives.
 pub(super) struct Commit {
     clock: u64,
-    /// Whether its partition has had a new epoch between that and its shipping.
-    is_inherited: bool,
+    partition: PartitionId,
+    id: RecordId,
+}
+
+impl Commit {
+    pub fn is_in(&self, volume: &Manifest) -> bool {
+        let mut spans = volume.spans.iter().filter(|it| it.partition == self.partition);
+        spans.any(|it| it.after < self.id && self.id <= it.through)
+    }
 }
 
 impl Timeline<'_> {
@@ -27,14 +36,26 @@ impl Timeline<'_> {
     /// Whether a commit above this reading may have been made before its time, unseen by any sample.
     ///
     /// A clock may have run ahead and come right between two distant samples. That spares only the
-    /// commits which a process makes as it starts or wakes, just before its next sample.
+    /// commits which a process makes as it dies, starts or wakes, within moments of those samples.
     pub async fn has_undated_commit(&self, clock: u64) -> Result<bool> {
         let witnesses = self.intervals_at(clock).await?;
         let end = witnesses.iter().map(|it| it.0[1].clock).min();
         let Some(end) = end.filter(|_| witnesses.iter().copied().all(Interval::is_long)) else {
             return Ok(false);
         };
-        let is_undated = |it: Commit| it.is_inherited || end - it.clock > NEAR;
+        let start = witnesses.iter().map(|it| it.0[0].clock).max().unwrap_or(clock);
+        // If no process has outlived the gap, those that ended it were in new epochs.
+        let spans = self.volumes.iter().flat_map(|it| &it.spans);
+        let marks = spans.flat_map(|span| span.landmarks.0.iter().map(|it| (span.partition, it)));
+        let earlier = marks.filter(|(_, (_, clock))| clock.is_some_and(|it| it <= start));
+        let ended = match self.witnesses(clock).is_empty() {
+            true => earlier.map(|(partition, (id, _))| (partition, id.epoch)).collect(),
+            false => BTreeSet::new(),
+        };
+        let is_undated = |it: Commit| {
+            it.clock - start > NEAR
+                && (end - it.clock > NEAR || ended.contains(&(it.partition, it.id.epoch)))
+        };
         self.has_commit(&self.volumes, clock + 1..=end, is_undated).await
     }
 
@@ -75,11 +96,10 @@ impl Timeline<'_> {
             let segment = Segment::read(self.archive, &name, &wanted).await?;
             for partition in wanted {
                 let part = segment.part(partition).ok_or_else(|| self.archive.damaged(&name))?;
-                let Some((_, last, newest)) = Part::records(&part).last() else { continue };
+                let Some((.., newest)) = Part::records(&part).last() else { continue };
                 let mut commits = Part::records(&part).filter_map(|(_, id, record)| {
                     let clock = clock_of(record).filter(|it| clocks.contains(it))?;
-                    may_commit(record)
-                        .then_some(Commit { clock, is_inherited: id.epoch < last.epoch })
+                    may_commit(record).then_some(Commit { clock, partition, id })
                 });
                 if commits.any(counts) {
                     return Ok(true);

@@ -11,6 +11,7 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use super::commits::Commit;
 use super::{PRECISION, SKEW, Timeline, VOTERS};
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Sample, Segment};
@@ -34,7 +35,12 @@ impl Timeline<'_> {
             // A node that was alone has committed nothing, and one from a spool has shipped nothing.
             let has_all = writers.len() == 1 && !volume.spans.is_empty();
             let shippers = if has_all { &[volume][..] } else { &self.volumes };
-            if self.has_commit(shippers, misplaced, |_| true).await? {
+            // Once it is back, it may ship again what others have logged meanwhile.
+            let is_own = |commit: Commit| {
+                let mut others = self.volumes.iter().filter(|it| it.volume != volume.volume);
+                !has_all || !others.any(|it| commit.is_in(it))
+            };
+            if self.has_commit(shippers, misplaced, is_own).await? {
                 return Ok(true);
             }
         }
@@ -88,9 +94,10 @@ impl Timeline<'_> {
             return Ok(None);
         }
         let around = |time| self.bisect(volume, move |it| time_of(it, offset) <= time);
+        // Only beyond a sample that is itself astray: a node may commit, and then be paused before its next.
         Ok(Some(match was_behind(offset) {
-            true => around(latest).await?.0[0].clock + 1..=clock,
-            false => clock + 1..=around(earliest).await?.0[1].clock,
+            true => around(latest).await?.0[1].clock + 1..=clock,
+            false => clock + 1..=around(earliest).await?.0[0].clock,
         }))
     }
 

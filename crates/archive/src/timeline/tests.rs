@@ -47,6 +47,8 @@ struct Process {
     closed: u64,
     /// Those of its records that write a row.
     commits: Vec<u64>,
+    /// The epochs and clocks of commits that others have logged.
+    backlog: Vec<(u32, u64)>,
 }
 
 /// `read` gives the time of day and the clock, both in milliseconds, at each true second.
@@ -63,7 +65,14 @@ fn process(
     };
     let samples = Vec::from_iter(seconds.clone().map(sample));
     let commits = samples.iter().map(|it| it.clock).collect();
-    Process { incarnation, knows, commits, closed: samples[samples.len() - 1].clock, samples }
+    Process {
+        incarnation,
+        knows,
+        commits,
+        backlog: Vec::new(),
+        closed: samples[samples.len() - 1].clock,
+        samples,
+    }
 }
 
 fn reading(millis: i64) -> u64 {
@@ -76,21 +85,33 @@ fn with_timeline(processes: impl IntoIterator<Item = Process>, check: impl Async
     let run = async {
         let (archive, mut index) =
             (Archive::create(&source, ClusterId(1), 1).await?, Index::default());
-        for Process { incarnation, knows, samples, closed, commits } in processes {
+        for Process { incarnation, knows, samples, closed, commits, mut backlog } in processes {
             let mut manifest = Manifest::new(samples[0]);
             let peers = knows.map(Incarnation).collect();
             manifest.writer = Writer { incarnation: Incarnation(incarnation), peers };
+            let mut after = RecordId { epoch: EpochNumber(incarnation), lsn: Lsn(0) };
             for pair in samples.windows(2) {
-                let mut part = Part::new(PartitionId::SYSTEM, RecordId::default());
-                let id = RecordId { epoch: EpochNumber::default(), lsn: Lsn(1) };
-                let mut batch = Batch::new();
-                if commits.contains(&pair[1].clock) {
-                    batch.put(FIRST_ENGINE_SPACE, b"key", b"row");
-                }
-                part.push(
-                    id,
-                    &[&clock_header(pair[1].clock.min(closed)), batch.as_bytes()].concat(),
+                let mut part = Part::new(PartitionId::SYSTEM, after);
+                let mut push = |epoch: u32, clock, is_commit| {
+                    let mut batch = Batch::new();
+                    if is_commit {
+                        batch.put(FIRST_ENGINE_SPACE, b"key", b"row");
+                    }
+                    let id = RecordId {
+                        epoch: EpochNumber(epoch.into()),
+                        lsn: Lsn(part.through.lsn.0 + 1),
+                    };
+                    part.push(id, &[&clock_header(clock), batch.as_bytes()].concat());
+                };
+                backlog
+                    .extract_if(.., |it| it.1 <= pair[1].clock)
+                    .for_each(|(epoch, clock)| push(epoch, clock, true));
+                push(
+                    incarnation as u32,
+                    pair[1].clock.min(closed),
+                    commits.contains(&pair[1].clock),
                 );
+                after = part.through;
                 let (name, parts) = (segment::name(manifest.volume, manifest.segments), [part]);
                 let path = directory.path().join(&name);
                 // Not through the archive, which would sync each.
@@ -125,6 +146,26 @@ fn readings_that_a_power_cut_has_lost_do_not_date_the_commits_after_it() {
             assert_eq!(timeline.clock_at(at(second)).await.unwrap().unwrap().clock, reading(clock));
         }
     });
+}
+
+/// There are no samples from 11 s to 100 s, and the epochs go from 0 to 3.
+#[test]
+fn only_commits_that_no_power_cut_explains_are_undated() {
+    for (commits, is_undated) in [
+        ([(0, 11_900), (1, 99_700)], false),
+        ([(0, 11_900), (1, 60_000)], true),
+        ([(0, 11_900), (0, 99_700)], true),
+    ] {
+        let right = |second| (second * 1000, second * 1000);
+        let backlog = commits.map(|(epoch, millis)| (epoch, reading(millis))).into();
+        let after = Process { backlog, ..process(3, 0..4, 100..110, right) };
+        with_timeline([process(0, 0..1, 0..12, right), after], async |timeline| {
+            for millis in [11_500, 50_000] {
+                let found = timeline.has_undated_commit(reading(millis)).await.unwrap();
+                assert_eq!(found, is_undated, "{commits:?} at {millis} ms");
+            }
+        });
+    }
 }
 
 const SPLIT: Range<i64> = 40..70;
@@ -198,6 +239,23 @@ fn a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast() {
             assert_eq!(timeline.clock_in_power_cut(at(7250)).is_some(), expected);
         });
     }
+}
+
+#[test]
+fn a_node_that_was_paused_just_after_a_commit_is_no_split() {
+    let mut paused = process(4, 0..5, 0..100, standing_apart(1));
+    paused.samples.drain(41..68);
+    paused.commits.drain(41..70);
+    // Its record has the clock of the sample that it takes as it wakes.
+    paused.commits.push(paused.samples[41].clock);
+    expect_beside_three(standing, [process(3, 0..5, 0..100, standing_apart(100)), paused], false);
+}
+
+#[test]
+fn a_node_that_was_cut_off_and_ships_anothers_commit_again_is_no_split() {
+    let mut alone = process(4, 0..5, 42..100, standing_apart(1));
+    (alone.commits, alone.backlog) = (Vec::new(), vec![(0, reading(standing(45)))]);
+    expect_beside_three(standing, [process(3, 0..5, 0..100, standing_apart(100)), alone], false);
 }
 
 #[test]

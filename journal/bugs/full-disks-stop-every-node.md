@@ -26,4 +26,9 @@ The same four nodes refused rows with 53100 at 90 MB each, and restarted in 1.4 
 
 ## Cost
 
-Five system calls a second. A node refuses rows while half of its disk may still be free. A stalled feed's events are bounded only by `--max-feed-bytes`, and a disk that others fill to the last block still stops its node.
+Five system calls a second. A node refuses rows while half of its disk may still be free. A disk that others fill to the last block still stops its node.
+
+## A stalled feed
+
+A reviewer of the known issues noted that its events were bounded only by `--max-feed-bytes` (listed-36). They are now also held to an eighth of the log's room, so on a small disk a stalled consumer loses its slot sooner.
+`a_stalled_consumer_loses_its_slot_before_its_events_fill_the_disk` was seen to fail.

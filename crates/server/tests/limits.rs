@@ -386,3 +386,21 @@ fn a_full_disk_takes_its_node_out_of_service_and_costs_no_payment() {
 fn a_failed_sync_takes_its_node_out_of_service_and_costs_no_payment() {
     a_disk_goes_bad("failing", "could not sync");
 }
+
+#[test]
+fn a_stalled_consumer_loses_its_slot_before_its_events_fill_the_disk() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "1GiB"]);
+    let setup = "CREATE PUBLICATION p FOR TABLE t; INSERT INTO t SELECT generate_series(1, 1000)";
+    create_table(&cluster).batch_execute(setup).unwrap();
+    fs::write(cluster.dir().join("size"), (160 << 20).to_string()).unwrap();
+    cluster.kill(0);
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
+    let client = &mut cluster.connect(0);
+    client.batch_execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").unwrap();
+    for _ in 0..25 {
+        client.batch_execute("UPDATE t SET filler = repeat(md5(random()::text), 30)").unwrap();
+    }
+    eventually("the slot is lost", || {
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+}

@@ -71,6 +71,11 @@ impl Memory {
         self.is_short.then_some(Shortage::Memory).or(self.disk.is_short.then_some(Shortage::Disk))
     }
 
+    /// Events are checkpointed as rows are, and may take half of what the disk holds of those.
+    pub fn disk_room_for_events(&self) -> usize {
+        (self.disk.for_log / 8) as usize
+    }
+
     pub fn room(&self) -> usize {
         self.room
     }

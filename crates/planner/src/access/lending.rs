@@ -1,6 +1,6 @@
 //! The rights that an old schema has once a later one is in force.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Need, Rights};
 use crate::catalog::{Oid, Routine, Schema, View};
@@ -16,6 +16,11 @@ fn routine_lends_otherwise(old: &Routine, new: &Routine) -> bool {
     old.is_definer && (!new.is_definer || (&old.body, &old.settings) != (&new.body, &new.settings))
 }
 
+fn words(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words.filter(|it| !it.is_empty()).map(str::to_lowercase)
+}
+
 impl Schema {
     /// Whether a later schema's grants say nothing about an object as it is here. It has been dropped,
     /// and its last grants with it, or it no longer lends its owner's rights in the same way.
@@ -27,10 +32,39 @@ impl Schema {
             || routines.is_some_and(|(old, new)| routine_lends_otherwise(old, new))
     }
 
-    pub(crate) fn superseded_by(&self, later: &Schema) -> BTreeSet<Oid> {
+    /// The views and definers that may call a routine which has been replaced, however indirectly.
+    /// A body is bound only as it runs, so this goes by the words in it.
+    fn lenders_through_replaced(&self, later: &Schema) -> BTreeSet<Oid> {
+        let is_replaced =
+            |old: &&Routine| later.routines.get(&old.id).is_some_and(|new| new.body != old.body);
+        let mut queue = Vec::from_iter(self.routines.values().filter(is_replaced));
+        if queue.is_empty() {
+            return BTreeSet::new();
+        }
+        let views = self.views.values().map(|it| (it.id, &it.query.source));
+        let mut users = BTreeMap::<String, Vec<Oid>>::new();
+        for (id, text) in views.chain(self.routines.values().map(|it| (it.id, &it.body))) {
+            words(text).for_each(|word| users.entry(word).or_default().push(id));
+        }
+        let mut reached = BTreeSet::new();
+        while let Some(routine) = queue.pop() {
+            let callers = words(&routine.name).next().and_then(|word| users.remove(&word));
+            for id in callers.into_iter().flatten().filter(|&id| reached.insert(id)) {
+                queue.extend(self.routines.get(&id));
+            }
+        }
+        reached.retain(|id| match self.routines.get(id) {
+            Some(routine) => routine.is_definer,
+            None => !self.views[id].is_invoker,
+        });
+        reached
+    }
+
+    pub fn superseded_by(&self, later: &Schema) -> BTreeSet<Oid> {
         let granted = self.access.grants.iter().map(|it| &it.object);
         let all = self.views.keys().chain(self.routines.keys()).chain(granted);
-        all.copied().filter(|&id| self.is_superseded(id, later)).collect()
+        let own = all.copied().filter(|&id| self.is_superseded(id, later));
+        own.chain(self.lenders_through_replaced(later)).collect()
     }
 
     /// The same objects with a later schema's roles and grants, unless that makes no difference.

@@ -8,7 +8,10 @@ const SCHEMA: &str = "DROP SCHEMA IF EXISTS s CASCADE;  CREATE SCHEMA s;  SET se
     CREATE TABLE granted AS TABLE cards;  CREATE VIEW lent AS TABLE cards;  CREATE VIEW above AS TABLE lent;
     CREATE FUNCTION lends() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'TABLE s.cards';
     CREATE FUNCTION plain() RETURNS text LANGUAGE sql AS 'TABLE s.cards';
-    GRANT USAGE ON SCHEMA s TO guest;  GRANT SELECT ON granted, lent, above TO guest";
+    CREATE FUNCTION mask(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+    CREATE FUNCTION shown(text) RETURNS text LANGUAGE sql AS 'SELECT s.MASK($1)';
+    CREATE VIEW masked AS SELECT shown(number) FROM cards;
+    GRANT USAGE ON SCHEMA s TO guest;  GRANT SELECT ON masked, granted, lent, above TO guest";
 
 #[test]
 fn no_change_of_schema_leaves_a_snapshot_a_right_that_is_gone() {
@@ -20,12 +23,15 @@ fn no_change_of_schema_leaves_a_snapshot_a_right_that_is_gone() {
     admin.batch_execute(&setup).unwrap();
     let mut guest = log_in(&cluster, "guest", PASSWORD).unwrap();
     let masked = "RETURNS text LANGUAGE sql SECURITY DEFINER AS $$ SELECT '****' $$";
+    let new_mask = "CREATE OR REPLACE FUNCTION mask(text) RETURNS text RETURN '****'";
     let cases = [
         ("CREATE TABLE other ()", "SELECT s.lends() FROM s.granted, s.above", "4111"),
         ("ALTER TABLE cards RENAME TO old;  ALTER TABLE old ADD pin int", "TABLE s.above", "4111"),
         ("REVOKE ALL ON granted FROM guest", "TABLE s.granted", "42501"),
         ("REVOKE ALL ON granted FROM guest;  DROP TABLE granted", "TABLE s.granted", "40001"),
         ("REVOKE ALL ON above FROM guest;  DROP VIEW above", "TABLE s.above", "40001"),
+        (new_mask, "TABLE s.masked", "40001"),
+        (new_mask, "SELECT s.lends() FROM s.lent", "4111"),
         ("DROP FUNCTION lends", "SELECT s.lends()", "40001"),
         ("ALTER FUNCTION lends SECURITY INVOKER", "SELECT s.lends()", "40001"),
         (&format!("CREATE OR REPLACE FUNCTION lends() {masked}"), "SELECT s.lends()", "40001"),
@@ -50,8 +56,8 @@ fn a_snapshot_shows_its_own_schema_and_an_owner_gains_and_loses_nothing_by_a_cha
     let cluster = Cluster::start(3);
     let setup = format!(
         "CREATE USER guest PASSWORD '{PASSWORD}';  GRANT CREATE ON SCHEMA public TO guest;
-         CREATE FUNCTION calls() RETURNS text LANGUAGE plpgsql SECURITY DEFINER
-            AS 'BEGIN RETURN public.hook(); END'"
+         CREATE FUNCTION calls(text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+            AS $$ DECLARE who text; BEGIN EXECUTE 'SELECT ' || $1 INTO who; RETURN who; END $$"
     );
     cluster.connect(0).batch_execute(&setup).unwrap();
     let [mut reader, mut changer] = [(); 2].map(|()| log_in(&cluster, "guest", PASSWORD).unwrap());
@@ -60,7 +66,10 @@ fn a_snapshot_shows_its_own_schema_and_an_owner_gains_and_loses_nothing_by_a_cha
     changer.batch_execute(&first).unwrap();
     reader.batch_execute("BEGIN READ ONLY;  TABLE own").unwrap();
     changer.batch_execute(&format!("{hook} 'SELECT NULL::text';  DROP TABLE own")).unwrap();
-    let queries =
-        ["SELECT calls()", "SELECT prosecdef FROM pg_proc WHERE proname = 'hook'", "TABLE own"];
+    let queries = [
+        "SELECT calls('public.hook()')",
+        "SELECT prosecdef FROM pg_proc WHERE proname = 'hook'",
+        "TABLE own",
+    ];
     assert_eq!(queries.map(|it| ask(&mut reader, it)), ["guest", "t", "7"]);
 }

@@ -272,7 +272,8 @@ impl Run {
     fn check_not_superseded(&self, needs: &[Need]) -> Result<()> {
         let Some(latest) = self.view.latest.borrow().clone() else { return Ok(()) };
         let own = self.engine.database(&self.txn.catalog(), self.settings().database)?;
-        if let Some(need) = needs.iter().find(|it| own.schema.is_superseded(it.0, &latest.schema)) {
+        let superseded = own.schema.superseded_by(&latest.schema);
+        if let Some(need) = needs.iter().find(|it| superseded.contains(&it.0)) {
             let (kind, name) = own.schema.kind_and_name(need.0);
             bail!(
                 SERIALIZATION_FAILURE,

@@ -335,6 +335,20 @@ mod tests {
     }
 
     #[test]
+    fn an_originals_tombstone_covers_no_request_of_a_restored_cluster() {
+        let (mut rows, mut batch) = (Rows::default(), Batch::new());
+        let tombstone = encode(&Tombstone { epoch: EpochNumber(20), number: 0 });
+        batch.put(FORGOTTEN_REPLIES, MERGED_TOMBSTONE, &tombstone);
+        rows.apply(batch.as_bytes());
+        let gateway = Peer { node: NodeId(1), incarnation: Incarnation(1) };
+        let request = RequestId { gateway, slot: 0, number: 1 };
+        let saved = |rows: &Rows| request.saved_in(&Slots::new(rows), rows, EpochNumber(3));
+        assert!(matches!(saved(&rows), Saved::Forgotten));
+        rows.apply(crate::Node::first_change_after_restore().as_bytes());
+        assert!(matches!(saved(&rows), Saved::Nothing));
+    }
+
+    #[test]
     fn a_merged_tombstone_still_covers_the_requests_of_those_that_it_replaces() {
         let gateway = |id| Peer { node: NodeId(id), incarnation: Incarnation(id) };
         let is_forgotten = |rows: &Rows, id, number, first_epoch| {

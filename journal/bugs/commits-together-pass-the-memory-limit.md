@@ -13,6 +13,8 @@ and they stayed there. A node grows by four to six times what is written in its 
 Small branches count too. Only big writers are refused, and a coordinator knows one that is spread thinly by what it has sent.
 A sixth was tried first, and let 250 small loads reach 270 MiB of 256.
 
+At first this also refused an update of 150 MB in one partition of a node with 1,200 MiB, which had worked. Such a branch is committed in slices, so what it has beyond 16 MiB counts by a third.
+
 **Tests.** `budget::together::commits_of_a_few_big_loads` and `commits_of_many_small_loads` failed before the fix.
 
 **Cost.** The largest transaction is smaller. Those that it now refuses were near to passing the limit, or passed it.

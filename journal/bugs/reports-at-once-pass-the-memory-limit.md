@@ -27,4 +27,4 @@ Their replies stood in queues between threads and nodes, where nobody is charged
 - Refusing a reply at a sender without headroom did not help: 7 of 20 failed. It was undone.
 - A report beside others on its shard now asks a 32nd of the partitions, and then as many at once as should fit its share (`gather_sparingly`). None of 20 failed. That costs a small report one more round trip.
 
-Reports under locks still ask all partitions at once. They reached 247 MiB at a load of over 300.
+Reports under locks were left out at first, and then reached 257 MiB once. They follow the same rule.

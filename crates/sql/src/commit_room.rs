@@ -45,7 +45,7 @@ pub(crate) fn check(txn: &Txn) -> Result<()> {
     }
     Err(error!(OUT_OF_MEMORY, "out of memory")
         .with_detail(format!(
-            "Open transactions have written {} MiB on one node, which has no room to commit that.",
+            "Open transactions have written over {} MiB on one node, which has no room to commit that.",
             bytes >> 20
         ))
         .with_hint("Work in smaller transactions, or in fewer at once."))

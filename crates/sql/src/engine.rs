@@ -74,6 +74,7 @@ struct Caches {
     term_counts: TermCounts,
     turns: Turns,
     sweeps: Sweeps,
+    wide_reads: Rc<()>,
     statistics: Statistics,
     feed_metrics: Cell<FeedMetrics>,
     settings: Cache<Rc<Settings>>,
@@ -622,6 +623,11 @@ impl SqlEngine {
 
     pub fn sweeps(&self) -> &Sweeps {
         &self.0.sweeps
+    }
+
+    /// To be held while every partition is read. Also says whether this shard has another such read.
+    pub(crate) fn begin_wide_read(&self) -> (Rc<()>, bool) {
+        (self.0.wide_reads.clone(), Rc::strong_count(&self.0.wide_reads) > 2)
     }
 
     pub fn feed_metrics(&self) -> &Cell<FeedMetrics> {

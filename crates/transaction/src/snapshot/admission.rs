@@ -66,13 +66,6 @@ impl ReportQueue {
 /// The right to run a report, until it is dropped.
 pub struct ReportSlot(Txn, u64);
 
-impl ReportSlot {
-    /// Whether its shard is running other reports.
-    pub fn has_company(&self) -> bool {
-        self.0.shared.state().cuts.reports.running > 1
-    }
-}
-
 impl Drop for ReportSlot {
     fn drop(&mut self) {
         let state = &mut *self.0.shared.state();

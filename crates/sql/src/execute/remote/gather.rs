@@ -101,13 +101,12 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let partitions = self.all_partitions()?;
-        let mut has_company = false;
+        let (_read, has_company) = self.engine.begin_wide_read();
         if self.txn.reads_snapshot() {
             let slot = match self.remote.report_slot.take() {
                 Some(slot) => slot,
                 None => Box::new(self.txn.admit_report().await?),
             };
-            has_company = slot.has_company();
             self.remote.report_slot.set(Some(slot));
         }
         if gather.top.is_none() {
@@ -116,11 +115,12 @@ impl Run {
         if input.contains(&|it| matches!(it.as_repartition(), Some(Repartition::Unpack { .. }))) {
             return Box::pin(self.gather_repartitioned(frame, gather, input, sink)).await;
         }
-        if has_company && gather.top.is_none() {
+        let packs_under_locks = input.as_repartition().is_some() && !self.is_on_snapshot();
+        if has_company && gather.top.is_none() && !input.writes() && !packs_under_locks {
             return Box::pin(self.gather_sparingly(frame, gather, input, &partitions, sink)).await;
         }
         // A piece that packs rows may hold many, and under locks a shard runs all that it is sent at once.
-        let at_once = match input.as_repartition().is_some() && !self.is_on_snapshot() {
+        let at_once = match packs_under_locks {
             true => PARTITIONS_AT_ONCE.max(partitions.len() / 8),
             false => usize::MAX,
         };

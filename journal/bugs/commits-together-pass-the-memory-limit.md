@@ -9,11 +9,11 @@ Found by a tester of overload, overload-2, in 0.4.
 A first guess was that only the overlap mattered, so that big commits could take turns. But one transaction of 240 MB also took the nodes from about 200 MiB to 568,
 and they stayed there. A node grows by four to six times what is written in its primaries: it logs those rows twice, and is the backup of as many again.
 
-**Fix.** `sql/src/commit_room.rs`, after every job. The rows that a node's open transactions have written may be an eighth of its free memory, or a 32nd of its limit.
+**Fix.** `sql/src/commit_room.rs`, after every job. The rows that a node's open transactions have written may be a tenth of its free memory, or a 32nd of its limit.
 Small branches count too. Only big writers are refused, and a coordinator knows one that is spread thinly by what it has sent.
-A sixth was tried first, and let 250 small loads reach 270 MiB of 256.
+A sixth was tried first, and let 250 small loads reach 270 MiB of 256. An eighth let them reach 258 once, on a starved host.
 
-At first this also refused an update of 150 MB in one partition of a node with 1,200 MiB, which had worked. Such a branch is committed in slices, so what it has beyond 16 MiB counts by a third.
+At first this also refused an update of 150 MB in one partition of a node with 1,200 MiB, which had worked. Such a branch is committed in slices, so what it has beyond 8 MiB counts by a quarter.
 
 **Tests.** `budget::together::commits_of_a_few_big_loads` and `commits_of_many_small_loads` failed before the fix.
 

@@ -178,3 +178,13 @@ fn the_unnamed_statement_takes_no_new_type_once_it_has_run() {
     wire.send(&[b"B".to_vec(), binary_five, encode("Execute _"), encode("Sync")].concat());
     assert_eq!(wire.receive_until_ready(), ["ERROR 40001", "Ready I"]);
 }
+
+#[test]
+fn a_portal_is_described_after_its_unnamed_statement_is_closed() {
+    let cluster = Cluster::start(1);
+    let mut wire = Wire::log_in(cluster.sql_port(0));
+    let lines = ["Parse _ : SELECT 1 AS n", "Bind _ _", "Close S _", "Describe P _", "Sync"];
+    wire.send(&lines.map(encode).concat());
+    let answers = wire.receive_until_ready().join(", ");
+    assert!(answers.ends_with("Columns n:23, Ready I"), "{answers}");
+}

@@ -240,3 +240,22 @@ fn two_nodes_that_stop_while_the_third_is_away_wait_until_the_operator_vouches_f
     assert!(!mark(1).exists());
     assert_eq!(cluster.connect(2).execute("SELECT FROM t", &[]).unwrap(), 1);
 }
+
+#[test]
+fn with_one_machine_lost_another_restarts_without_an_operator() {
+    let cluster = Cluster::start_with(3, &["--partitions", "12"]);
+    cluster
+        .connect(0)
+        .batch_execute("CREATE TABLE t AS SELECT generate_series(1, 500) id")
+        .unwrap();
+    cluster.kill(2);
+    let serves = || harness::ask(&mut cluster.connect(0), "SELECT count(*) FROM t") == "500";
+    eventually("it is marked", || cluster.node_dir(1).join("log/unwitnessed").exists());
+    eventually("both have every row", || {
+        let whole = "SELECT sum(primaries + backups) FROM shardline_nodes WHERE name <> 'node-2'";
+        harness::ask(&mut cluster.connect(0), whole) == "24"
+    });
+    cluster.kill(1);
+    cluster.restart(1);
+    eventually("it serves again", serves);
+}

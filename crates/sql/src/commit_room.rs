@@ -10,7 +10,7 @@ use crate::error;
 
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
-const COMMIT_FACTOR: usize = 8;
+const COMMIT_FACTOR: usize = 10;
 /// This part of the limit may always be written, so that the rows of a full node can be changed.
 const ALWAYS_ALLOWED: usize = 32;
 

@@ -98,14 +98,14 @@ impl State {
     }
 
     /// Of the rows that open transactions have written on this shard. It may be a tick old.
-    /// Most of a huge branch counts by a third, since only a few of its slices are copied at a time.
+    /// Most of a huge branch counts by a quarter, since only a few of its slices are copied at a time.
     #[inline]
     pub fn written_bytes(&mut self) -> usize {
         if self.now() >= self.memory.written.1 {
             let branches = self.primaries.values().flat_map(|primary| primary.branches.values());
             let bytes = branches.map(|it| it.writes.bytes_with_slices(self.replication.config()));
-            const AT_A_TIME: usize = 16 << 20;
-            let bytes = bytes.map(|it| it.min(AT_A_TIME) + it.saturating_sub(AT_A_TIME) / 3);
+            const AT_A_TIME: usize = 8 << 20;
+            let bytes = bytes.map(|it| it.min(AT_A_TIME) + it.saturating_sub(AT_A_TIME) / 4);
             self.memory.written = (bytes.sum(), self.now() + TICK);
         }
         self.memory.written.0

@@ -155,6 +155,7 @@ impl Statements {
     }
 
     pub fn remove(&mut self, name: &str) {
+        self.is_unnamed_fresh &= !name.is_empty();
         self.changes.extend(self.by_name.remove_entry(name).map(|(name, old)| (name, Some(old))));
     }
 

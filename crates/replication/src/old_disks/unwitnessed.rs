@@ -5,7 +5,7 @@
 //! back, so two such nodes of one epoch are refused until an operator vouches for either.
 
 use crate::context::{Context, LocalRef};
-use crate::{Replication, active_machines};
+use crate::{PartitionId, Replication, Time, active_machines};
 
 pub(crate) struct Unwitnessed {
     /// Whether the node started with the mark, and nobody has vouched for its disk.
@@ -35,7 +35,13 @@ impl Replication {
 
 impl<L: LocalRef> Context<'_, L> {
     /// Whether recoveries must allow for this node having forgotten what it did before it started.
-    pub fn may_have_old_log(&self) -> bool {
-        self.stale_disk.is_put_back || self.stale_disk.unwitnessed.is_in_doubt
+    /// The mark does not count beside a replica that has run all along, and so is its witness.
+    pub fn may_have_old_log(&self, partition: PartitionId) -> bool {
+        let epoch = self.route(partition);
+        let mut replicas = [epoch.primary].into_iter().chain(epoch.backup);
+        let is_unwitnessed = self.stale_disk.unwitnessed.is_in_doubt
+            && !replicas
+                .any(|it| self.detector.answered_since(it.node, Time::default()) == Some(it));
+        self.stale_disk.is_put_back || is_unwitnessed
     }
 }

@@ -81,7 +81,7 @@ impl Replica {
             replicated: cx.replicated(self.partition),
             tip: self.history.as_ref().map(History::tip),
             complete: self.history.as_ref().is_some_and(History::is_complete),
-            is_put_back: cx.may_have_old_log(),
+            is_put_back: cx.may_have_old_log(self.partition),
         }
     }
 

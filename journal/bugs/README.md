@@ -592,3 +592,66 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A repeated parameter got another type than in PostgreSQL](sql-a-repeated-parameter-gets-another-type.md)
 - [An inlined trigger read other columns](sql-an-inlined-trigger-reads-another-column.md)
 - [Setting only the style of dates swapped day and month](sql-datestyle-iso-swaps-day-and-month.md)
+- [A big answer is lost in a failover](a-big-answer-is-lost-in-a-failover.md)
+- [One dead name server kept a restarted cluster from forming](a-dead-name-server-keeps-nodes-apart.md)
+- [A drill promotes the real standby](a-drill-promotes-the-real-standby.md)
+- [`pg_dump` leaves out a revoke on an extension's functions](a-dump-gives-back-an-extensions-functions.md)
+- [`pg_dump` spoiled a view with named columns](a-dump-spoils-a-view-with-named-columns.md)
+- [A full disk ends a standby](a-full-disk-ends-a-standby.md)
+- [A full store is never pruned](a-full-store-is-never-pruned.md)
+- [A table that is partitioned by a hash of OIDs was restored without half of its rows](a-hash-of-oids-loses-rows.md)
+- [A late PUT cuts the archive](a-late-put-cuts-the-archive.md)
+- [A ledger with a loop or a deferred trigger numbered its entries out of order](a-ledger-in-a-loop-is-out-of-order.md)
+- [A block gave way though it had used a locking clause](a-locking-clause-that-finds-nothing-gives-way.md)
+- [A log that was set aside made the cluster refuse new rows](a-log-that-is-set-aside-stops-all-inserts.md)
+- [A login's options and parameters were combined wrongly](a-logins-options-beat-its-parameters.md)
+- [An uncorrelated subquery inside `EXISTS` runs for every row](a-nested-subquery-runs-for-every-row.md)
+- [A new column fails statements that nobody has prepared](a-new-column-fails-unnamed-statements.md)
+- [A new start forgets how long to keep](a-new-start-forgets-how-long-to-keep.md)
+- [A promotion or a reload loses commits that the standby has](a-promotion-loses-what-most-nodes-have.md)
+- [A promotion waits for an absent node](a-promotion-waits-for-an-absent-node.md)
+- [A request of many transactions is not stopped](a-request-of-many-transactions-is-not-stopped.md)
+- [A restore ends nodes whose binary was replaced, and a standby is silent about its certificate](a-restore-ends-nodes-whose-binary-was-replaced.md)
+- [A restore misdates commits that no sample agrees with](a-restore-misdates-commits-without-samples.md)
+- [A backup saved a row's field under its old name](a-restore-reads-another-field-after-a-rename.md)
+- [A restored cluster inherits epochs and positions](a-restored-cluster-inherits-epochs-and-positions.md)
+- [A restored table was granted to roles that could not read the original](a-restored-table-is-granted-to-others.md)
+- [A restored table lost trailing spaces](a-restored-table-loses-trailing-spaces.md)
+- [Numbers drawn under a rolled-back ALTER SEQUENCE were given again](a-rolled-back-alter-sequence-repeats-numbers.md)
+- [A running statement is timed as an idle session](a-running-statement-is-timed-as-idle.md)
+- [A short segment kills the standby](a-short-segment-kills-the-standby.md)
+- [A silent store holds up payments, and a promotion](a-silent-store-holds-up-payments.md)
+- [A slow or busy store is given up](a-slow-or-busy-store-is-given-up.md)
+- [A snapshot keeps a right that is gone](a-snapshot-keeps-a-right-that-is-gone.md)
+- [A standby stops at a gap](a-standby-stops-at-a-gap.md)
+- [A standby that catches up passes its memory limit](a-standby-that-catches-up-passes-its-memory-limit.md)
+- [`restore --table` failed once the table's type or schema had changed](a-table-whose-type-changed-is-not-restored.md)
+- [A vanished client keeps its locks](a-vanished-client-keeps-its-locks.md)
+- [A backup from before 0.1 was restored with no word of what it lacks](an-early-backup-is-silently-incomplete.md)
+- [A node of 0.3 could not show lock waits beside a newer one](an-old-node-cannot-show-lock-waits.md)
+- [An original's position skips a restored cluster's commits](an-originals-position-skips-a-restored-clusters-commits.md)
+- [An upsert whose index has a month-first date stopped working](an-upsert-with-a-month-first-date-fails.md)
+- [Any role sees the sizes of partitions](any-role-sees-the-sizes-of-partitions.md)
+- [`cluster stop` succeeded with nodes still running](cluster-stop-succeeds-with-nodes-running.md)
+- [`cluster wait` succeeded with both replicas on one machine](cluster-wait-passes-two-replicas-on-one-machine.md)
+- [Expiry went on where nothing was known of a consumer](expiry-goes-on-where-nothing-is-known.md)
+- [Expiry trusted a copy that was made under another name](expiry-trusts-the-copy-of-another-name.md)
+- [FOR KEY SHARE on a reference table excluded nobody](for-key-share-does-not-keep-a-reference-row.md)
+- [Local users can read the archive's key and rows](local-users-can-read-keys-and-rows.md)
+- [Open: LSNs go back in a big transaction from before finalizing](lsns-go-back-before-finalizing.md)
+- [What 0.3 cannot use was stored before the upgrade was finalized](new-things-are-stored-before-finalizing.md)
+- [One large update leaves a gap](one-large-update-leaves-a-gap.md)
+- [Random ids made payments queue for a hot row](random-ids-make-a-hot-row-queue.md)
+- [Release 0.3 can commit without a writer's vote](release-0.3-commits-without-a-vote.md)
+- [Two notifications in turn failed a big insert](repeated-notifications-fail-a-transaction.md)
+- [`restore --table` stopped a subscriber of all tables](restoring-a-table-stops-a-subscriber.md)
+- [A big COPY acted as several statements](sql-a-big-copy-is-several-statements.md)
+- [A check rounded differently after a float became another type](sql-a-check-rounds-otherwise-after-a-float.md)
+- [An assignment to a record's field went by a shape that the record did not have](sql-a-field-is-assigned-by-another-shape.md)
+- [PL/pgSQL still changed values in casts](sql-casts-to-text-and-json-change-values.md)
+- [The audit log misses things in silence](the-audit-log-misses-things-in-silence.md)
+- [The checker excuses any refused restore](the-checker-excuses-any-refused-restore.md)
+- [The statistics count scripts, and not statements](the-statistics-count-scripts-and-not-statements.md)
+- [Two snapshots from after a failover served old rows](two-snapshots-from-after-a-failover-serve-old-rows.md)
+- [Updates got XX000 while an index on an expression was built](updates-fail-while-an-index-on-an-expression-is-built.md)
+- [Updates outran checkpoints and rebuilds, and filled the disks](updates-outrun-checkpoints-and-rebuilds.md)

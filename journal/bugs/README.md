@@ -655,3 +655,6 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Two snapshots from after a failover served old rows](two-snapshots-from-after-a-failover-serve-old-rows.md)
 - [Updates got XX000 while an index on an expression was built](updates-fail-while-an-index-on-an-expression-is-built.md)
 - [Updates outran checkpoints and rebuilds, and filled the disks](updates-outrun-checkpoints-and-rebuilds.md)
+- [An old snapshot reads a replaced view through its owner's function](a-definer-lends-a-replaced-view.md)
+- [An original's position skips a restored cluster's deletes](an-originals-position-skips-a-delete.md)
+- [The mark of a missing witness refuses current disks](nodes-stopped-in-turn-wait-for-an-operator.md)

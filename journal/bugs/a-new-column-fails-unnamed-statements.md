@@ -11,3 +11,5 @@
 **Test.** `an_unnamed_statement_is_described_by_the_schema_that_it_runs_in`, in `server/tests/requests.rs`.
 
 **Cost.** None, unless the columns change.
+
+The fix at first gave `26000` for a portal whose unnamed statement had been closed (a tester of the fixes, again-3). `a_portal_is_described_after_its_unnamed_statement_is_closed` guards that.

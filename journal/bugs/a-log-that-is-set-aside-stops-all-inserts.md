@@ -26,3 +26,7 @@ A large damaged log must be copied elsewhere at once if it is to be examined.
 ## What is left
 
 `log-before-restore-N` is not deleted. It is sound, and holds rows that the restored cluster lacks.
+
+## What the fix broke
+A tester of the fixes (witness-4) emptied two nodes but for their damaged logs, and founded a new cluster. That deleted both. Now only the log that this very start has set aside is deleted. No test guards that.
+A cluster that is founded within that same start would still delete it.

@@ -28,3 +28,7 @@ Now a backup that has connected anew to its arbiter does not take over until its
 ## Cost
 
 Two messages for each followed partition at each new connection, one of them since cluster version 3. The first write after it takes two more round trips. A follower hashes the last record of each run; not measured.
+
+## What the fix costs
+A tester of the fixes (witness-3) reset the survivors' connection 0.2 s before a crash. There was no failover until `cluster forget`, where 0.4 took 0.5 s. The backup cannot tell that from a revert, so the rule was kept.
+`tests/known-issues/cases/witness/a-reset-beside-a-crash-stops-the-failover.py` is expected to fail.

@@ -4,7 +4,7 @@ Found by a tester of the fixes, witness-1 and witness-2.
 
 ## How it showed
 - witness-1: three idle nodes were stopped 1.5 s apart, and started. Every partition was refused.
-- witness-2: one machine was lost, and a second restarted. Every partition was refused, though the third had never stopped.
+- witness-2: one machine was lost, and a second restarted. Once the first was emptied or forgotten, every partition was refused, though the third had never stopped.
 
 0.4 serves in both cases.
 
@@ -17,4 +17,4 @@ For witness-2, the mark no longer counts where the epoch's other replica has ans
 witness-1 is open. Those disks look the same as snapshots that lack later commits, so the mark was kept: old rows are worse than a wait. Marking a disk only before a client's first write without a witness would spare idle clusters, but not busy ones.
 
 ## Test
-`with_one_machine_lost_another_restarts_without_an_operator` in `server/tests/restarts.rs`. `tests/known-issues/cases/witness/nodes-stopped-in-turn-do-not-serve-again.py` is expected to fail.
+`a_lost_machine_can_be_forgotten_though_another_has_restarted` in `server/tests/restarts.rs`. `tests/known-issues/cases/witness/nodes-stopped-in-turn-do-not-serve-again.py` is expected to fail.

@@ -35,3 +35,7 @@ A second outage within the first needs an operator, even if every disk is intact
   The mark comes within about a second of the failure, so that stopping a cluster does not set it.
 - **Plain `cluster forget`** of the only node that could have shown two such disks to be old is the same: the remaining bytes are those of a harmless run. Nor can any node tell a dead peer from one that is out of reach.
 - A cluster of two machines never has a witness, and is not marked.
+
+## A drained third machine
+Open, and found by a tester of the fixes (witness-5). Only active machines are counted, so while the third is drained and stopped no disk is marked. No fix has been tried.
+`tests/known-issues/cases/witness/snapshots-from-a-drained-nodes-absence-serve-old-rows.py` is expected to fail.

@@ -37,3 +37,7 @@ A rebuild or a move under heavy writes may pass `--rebuild-rate`, and writes may
 
 Writers do not wait for a learner on a narrow network.
 A disk that an earlier release has filled to its last block needs more room before its node can start. Only the head of the log can be freed, and only once a checkpoint has been written after it; freeing segments in its middle would take a new manifest.
+
+## Very large updates in a rebuild
+Open, and found by a tester of the fixes (guards-4). Four clients that updated 50 MB at a time during a rebuild filled a survivor's disk of 1 GiB. Probably `judge_room` leaves out a primary that cannot be checkpointed, which pins the log.
+`tests/known-issues/cases/guards/a-rebuild-under-bulk-updates-fills-a-survivors-disk.py` is expected to fail.

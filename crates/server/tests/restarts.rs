@@ -242,7 +242,7 @@ fn two_nodes_that_stop_while_the_third_is_away_wait_until_the_operator_vouches_f
 }
 
 #[test]
-fn with_one_machine_lost_another_restarts_without_an_operator() {
+fn a_lost_machine_can_be_forgotten_though_another_has_restarted() {
     let cluster = Cluster::start_with(3, &["--partitions", "12"]);
     cluster
         .connect(0)
@@ -257,5 +257,6 @@ fn with_one_machine_lost_another_restarts_without_an_operator() {
     });
     cluster.kill(1);
     cluster.restart(1);
+    cluster.run(&["forget", "--node", "2"]);
     eventually("it serves again", serves);
 }

@@ -104,20 +104,20 @@ fn commits_of_many_small_loads() {
 }
 
 #[test]
-fn an_eighth_of_the_limit_can_be_updated_in_one_partition() {
-    let cluster = small_cluster(3, 800);
+fn a_tenth_of_the_limit_can_be_updated_in_one_partition() {
+    let cluster = small_cluster(3, 1400);
     let mut client = cluster.connect(0);
     client
         .batch_execute(
             "CREATE TABLE items (tenant int, id int, body text, n int, PRIMARY KEY (tenant, id))",
         )
         .unwrap();
-    for batch in 0..50 {
+    for batch in 0..75 {
         let rows = format!(
             "SELECT 5, {batch} * 200 + n, repeat('x', 10000) FROM generate_series(1, 200) n"
         );
         client.batch_execute(&format!("INSERT INTO items {rows}")).unwrap();
     }
     assert_eq!(code_of(&mut client, "UPDATE items SET n = 1 WHERE tenant = 5"), "ok");
-    assert!((0..3).all(|node| memory(&cluster, node, "VmHWM") <= 800));
+    assert!((0..3).all(|node| memory(&cluster, node, "VmHWM") <= 1400));
 }

@@ -81,6 +81,7 @@ pub fn recover(
         );
     }
     let kept_in = shardline_wal::set_aside(directory)?;
+    _ = super::set_aside::BY_THIS_START.set(kept_in.clone());
     tracing::error!(
         %damage, kept_in = %kept_in.display(),
         "the log is damaged; starting empty, to catch up from the other replicas"

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::OnceLock;
 
 use shardline_replication::timeouts::FAILOVER;
 use tokio::task::spawn_blocking;
@@ -10,8 +11,12 @@ use tracing::{info, warn};
 
 use super::Server;
 
+/// An earlier one may be all that is left of another cluster, so only an operator deletes it.
+pub static BY_THIS_START: OnceLock<PathBuf> = OnceLock::new();
+
 /// Takes each log with its size.
-pub async fn free_when_needless(server: Rc<Server>, logs: Vec<(PathBuf, u64)>) {
+pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)>) {
+    logs.retain(|(path, _)| Some(path) == BY_THIS_START.get());
     let bytes: u64 = logs.iter().map(|(_, bytes)| bytes).sum();
     let is_in_the_way =
         || server.common.memory.room().is_some_and(|it| bytes > it.disk.for_log / 8);

@@ -778,3 +778,17 @@ A tester who wrote none of the code ran three loads on separate processes, with 
 
 Another sent about 260,000 payments through pgjdbc, pgx, node-postgres, psycopg and pgbouncer, over TLS, through 63 faults and moves. None was lost or doubled.
 A third made 69 loaded runs with faults that each ended in a promotion, 42 of them after an upgrade from 0.3. None lost a commit.
+
+### The tests that were changed since c15f16f2
+
+Testers who had not written the changes read them.
+
+| Change | Judgement |
+|---|---|
+| The checker's `storm` deletes the mark `log/unwitnessed` on untouched disks | **Weaker:** it would hide a needless refusal such as witness-2. |
+| `types.rs` and the test of a rehearsal delete that mark | The same checks of rows, but they do not show an unaided restart. |
+| The test of a clone that cannot read a manifest | Stricter for a 503. **Weaker** for a 404, where stray manifests are not counted. |
+| The cases of listed-5, recovery-4 and outside-5 became tests | **Narrower:** those put no snapshots back, insert nothing afterwards, and restart nothing with slow names. |
+| Expiry's tests of empty tables and of dumps, and the test of old triggers in `kept/flaws.rs` | Reversed on purpose, since they asserted the bugs. Two steps that were lost have been put back. |
+| The refused power cut in `archive/faults.rs`, and the timeline's lone node | Narrower and looser, as the new rule needs. They were changed again after that reading. |
+| The tests of repeated parameters, `DateStyle`, kept releases and the standby | As strict, or stricter. |

@@ -573,6 +573,8 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 
 ## Found in release 0.4
 
+[What their fixes cost](../what-the-fixes-of-0.4-cost.md) is within the noise.
+
 - [A block in doubt loses its `SET` and `LISTEN`](a-block-in-doubt-loses-its-settings.md)
 - [A function that is compiled again skips its rights](a-function-compiled-again-skips-its-rights.md)
 - [A half-run procedure is called committed](a-half-run-procedure-is-called-committed.md)

@@ -11,6 +11,8 @@ use super::{Cluster, STEP};
 fn a_late_store_costs_records_only_if_memory_is_tight() {
     const LIMIT: u64 = 1 << 20;
     let mut cluster = Cluster::of(&[4]);
+    // The calls below go to the first shard.
+    cluster.shards = Some(1);
     cluster.start_with(0, 4, |config| Config { backlog_bytes: LIMIT, ..config });
     cluster.settle();
     cluster.processes[0].node.begin_archiving(PartitionId(1));

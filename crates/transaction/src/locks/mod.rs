@@ -105,6 +105,8 @@ enum Held {
 struct Holdings {
     /// The owner of a barrier has been found to wait for it.
     passes_barriers: bool,
+    /// It is interactive. This is noted only while there are barriers.
+    is_block: bool,
     held: SmallVec<[Held; 4]>,
     /// How many of those are ranges.
     ranges: usize,
@@ -119,7 +121,8 @@ pub(crate) struct LockTable {
     ranges: Ranges,
     /// Those that are waited for, in the order asked.
     wanted_ranges: Vec<RangeLock>,
-    /// Each holds up younger requests as a waiter does, but is never granted.
+    /// Each holds up younger requests as a waiter does, but is never granted. One that yields holds up
+    /// only blocks.
     barriers: Vec<(Rc<[Target]>, Request)>,
     owners: Table<AttemptId, Holdings>,
     /// How many owners are queued.
@@ -517,7 +520,10 @@ impl LockTable {
     }
 
     fn is_barred(&self, target: &Target, request: &Request) -> bool {
-        let older = self.barriers.iter().filter(|(_, barrier)| barrier.holds_up(request));
+        let is_block = || self.owners.get(&request.owner.attempt).is_some_and(|it| it.is_block);
+        let older = self.barriers.iter().filter(|(_, barrier)| {
+            Request { yields: barrier.yields && !is_block(), ..*barrier }.holds_up(request)
+        });
         older.flat_map(|(targets, _)| targets.iter()).any(|barred| {
             let has_passed = |it: &Holdings| {
                 it.passes_barriers
@@ -540,6 +546,15 @@ impl LockTable {
         self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
         let request = Request { owner, mode, yields: false };
         self.barriers.extend((!targets.is_empty()).then_some((targets, request)));
+    }
+
+    #[inline]
+    pub fn has_barriers(&self) -> bool {
+        !self.barriers.is_empty()
+    }
+
+    pub fn note_block(&mut self, attempt: AttemptId) {
+        self.owners.get_or_default(attempt).is_block = true;
     }
 
     fn wanted(&self, attempt: AttemptId) -> Option<&(Target, Request)> {

@@ -100,6 +100,17 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// Has an owner's barriers let whole transactions by.
+    pub fn bar_only_blocks(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
+        let mut hopeful = Vec::new();
+        if let Some(own) = self.barriers.iter_mut().find(|(_, it)| it.owner.attempt == attempt) {
+            let (targets, request) = own.clone();
+            own.1.yields = true;
+            targets.iter().for_each(|target| self.collect_waiters(target, &request, &mut hopeful));
+        }
+        self.grant_all(hopeful)
+    }
+
     pub fn pass_barriers(&mut self, waiter: Owner) -> Vec<AttemptId> {
         if let Some(it) = self.owners.get_mut(&waiter.attempt) {
             it.passes_barriers = true;

@@ -17,7 +17,7 @@ use crate::feed::floor::Floor;
 use crate::ids::Age;
 use crate::last_agent::handover::AgentRole;
 use crate::last_agent::speculation::Speculation;
-use crate::message::Policy;
+use crate::message::{HotRows, Policy};
 use crate::share::offer::InShare;
 use crate::snapshot::idle_readers::Asking;
 use crate::snapshot::pin::SharedPin;
@@ -180,6 +180,11 @@ impl Branch {
 
     pub fn publishes(&self) -> bool {
         self.writes.published.is_some() || self.events_in_shares() > 0
+    }
+
+    /// Whether it may be an interactive transaction's, and so stay for as long as a client likes.
+    pub fn is_block(&self) -> bool {
+        self.sender.is_some() && self.policy.hot_rows == HotRows::Lock && !self.is_deciding()
     }
 
     pub fn is_speculative(&self) -> bool {

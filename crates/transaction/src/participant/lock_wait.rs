@@ -53,6 +53,8 @@ pub(crate) struct TentativeLocks {
     /// How many locks it has, while it waits for one that it will not keep.
     instant_mark: Option<usize>,
     gives_way: bool,
+    /// In this try, the blocks behind its barriers have gone; see `txn::everywhere`.
+    pub has_outlasted_blocks: bool,
 }
 
 impl Branch {
@@ -94,6 +96,9 @@ impl Primary {
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
         if matches!(branch.state, BranchState::Snapshot(_)) {
             return Err(Abort::Mispredicted);
+        }
+        if self.locks.has_barriers() && branch.is_block() {
+            self.locks.note_block(attempt);
         }
         let (owner, key) = (Owner { age: branch.age, attempt }, target.start());
         let space = key.space();
@@ -433,10 +438,19 @@ impl Txn {
         result
     }
 
-    /// Waits for the holders of what it has raised barriers around.
-    pub(crate) async fn wait_at_barriers(&self, timeout: Duration) -> Result<(), Abort> {
+    /// Waits for some of the holders of what it has raised barriers around.
+    pub(crate) async fn wait_at_barriers(
+        &self,
+        timeout: Duration,
+        is_awaited: impl Fn(&Branch) -> bool,
+    ) -> Result<(), Abort> {
         let deadline = self.begin_wait(Some(timeout))?;
-        let is_drained = |it: &Primary| it.locks.holders_blocking(self.attempt).next().is_none();
+        let is_drained = |primary: &Primary| {
+            !primary
+                .locks
+                .holders_blocking(self.attempt)
+                .any(|it| is_awaited(&primary.branches[&it]))
+        };
         let is_victim =
             |it: &Primary| it.branches[&self.attempt].wait.as_ref().is_some_and(|it| it.is_victim);
         let result = loop {

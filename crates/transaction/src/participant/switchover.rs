@@ -113,7 +113,7 @@ impl State {
         waiting.tried_at = now;
 
         let would_show = |id: &AttemptId, branch: &Branch| match branch.sender {
-            Some(_) => branch.policy.hot_rows == HotRows::Lock && !branch.is_deciding(),
+            Some(_) => branch.is_block(),
             None => self.attempts.get(id).is_some_and(|it| it.tries.is_none()),
         };
         let open = || primary.branches.iter().filter(|(_, it)| now - it.began_at < ENDLESS);

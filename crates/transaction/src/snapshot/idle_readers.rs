@@ -90,12 +90,14 @@ impl Attempt {
 
 impl Primary {
     /// Tells the readers that a writer waits for them. As in PostgreSQL, a change of a table's
-    /// definition just waits.
+    /// definition just waits. So does a split, which changes no row.
     pub fn ask_readers_to_give_way(&mut self, node: &mut Replication, waiter: AttemptId) {
         let Some((target, mode)) = self.locks.wanted_by(waiter) else { return };
-        let redefines = self.branches[&waiter].rare().is_some_and(|it| it.asking.is_for_catalog)
-            && *target == Target::space(target.start().space());
-        if mode.access().is_read() || redefines || node.version() < ClusterVersion::RELEASE_0_4 {
+        let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
+            it.split.has_shadows
+                || it.asking.is_for_catalog && *target == Target::space(target.start().space())
+        });
+        if mode.access().is_read() || just_waits || node.version() < ClusterVersion::RELEASE_0_4 {
             return;
         }
         let now = node.now();

@@ -11,9 +11,8 @@ use shardline_replication::PartitionId;
 
 use super::copy::{Split, all_rows};
 use crate::message::Op;
-use crate::timeouts::GIVE_UP;
 use crate::txn::everywhere::LockSet;
-use crate::{Abort, Halt, Mode, Txn};
+use crate::{Abort, Halt, Txn};
 
 /// A branch's part.
 #[derive(Default)]
@@ -90,14 +89,9 @@ impl Txn {
     }
 
     async fn lock_parents(&self, wave: &Wave) -> Result<(), Abort> {
-        self.check_all_reachable()?;
-        if wave.len() == 1 {
-            return self.lock(all_rows(), Mode::Exclusive, Some(3 * GIVE_UP)).await;
-        }
         let set = LockSet { targets: Rc::new([all_rows()]), mode: None };
         let sets = Vec::from_iter(wave.iter().map(|&(parent, _)| (parent, set.clone())));
-        let locked = self.shared.timeout(3 * GIVE_UP, self.lock_together(&sets, &[])).await;
-        locked.unwrap_or(Err(Abort::Canceled)).map(drop)
+        self.lock_together(&sets, &[]).await.map(drop)
     }
 
     /// At another parent. Returns when it has nearly caught up, and goes on doing so.

@@ -19,4 +19,5 @@ mod overload;
 mod requests;
 mod splits;
 mod tickets;
+mod turns;
 mod waits;

@@ -32,7 +32,7 @@ fn fill(cluster: &mut Cluster, partition: PartitionId) -> usize {
 }
 
 /// Adds the empty children, which the cluster then fills.
-fn double(cluster: &Cluster) {
+pub(super) fn double(cluster: &Cluster) {
     let system = cluster.client(cluster.primary_of(PartitionId::SYSTEM));
     let node = &mut system.0.state().replication;
     let (placements, founders) = (node.placements_for_doubling(), node.founders_for_doubling());

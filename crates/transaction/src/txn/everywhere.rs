@@ -10,6 +10,9 @@
 //! A straggler may itself need one of the locks that it has. That deadlock needs no victim, since
 //! nothing has been read yet. It swaps its locks for *barriers*, which hold up younger transactions
 //! but for those that it waits for, and locks again when the holders have drained.
+//!
+//! Blocks take their clients' time to drain, so a long try bars only other blocks until then. It bars
+//! whole transactions too only if those are what is left in its way.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -25,6 +28,7 @@ use crate::catalog::CatalogVersion;
 use crate::ids::Key;
 use crate::locks::{Owner, Target};
 use crate::message::{Finish, Op};
+use crate::participant::branch::Branch;
 use crate::participant::bulk::RANGES_A_TURN;
 use crate::participant::primary::Primary;
 use crate::timeouts::{FAILOVER, POLL, commit_time, fan_out, turn_times};
@@ -45,6 +49,15 @@ pub(crate) struct LockSet {
 }
 
 type LockSets = [(PartitionId, LockSet)];
+
+/// How long the parts of one try may take.
+struct Spans {
+    /// Its first wait in the queues.
+    queues_for: Duration,
+    /// Each later one. Meanwhile the partitions that it has already hold up everybody.
+    brief: Duration,
+    limit: Duration,
+}
 
 impl Txn {
     /// For a job that is about to scan these in every partition. Left to itself, each scan would keep
@@ -148,14 +161,18 @@ impl Txn {
         })?;
         // A try that is too short even to take the locks would be made in vain.
         limit += turn_times(turns);
-        let mut queues_for = limit;
+        let (brief, mut queues_for, mut longest) = (limit, limit, FAILOVER * 3 / 4);
         loop {
             if excludes {
                 self.check_all_reachable()?;
             }
-            if let Some(latest) = self.lock_or_drain(sets, altered, queues_for, limit).await? {
+            let spans = Spans { queues_for, brief, limit };
+            if let Some(latest) = self.lock_or_drain(sets, altered, spans).await? {
                 return Ok(latest);
             }
+            let began = self.shared.state().now();
+            self.wait_for_holders(sets).await?;
+            let enough = (self.shared.state().now() - began + brief) * 3 / 2;
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
@@ -163,19 +180,22 @@ impl Txn {
             if queues_for.is_zero() {
                 limit *= 3;
             }
-            queues_for = Duration::ZERO;
+            // One that is shorter than the stragglers' stay is in vain, unless they overlapped by chance.
+            if enough <= longest {
+                limit = limit.max(enough);
+            }
+            (queues_for, longest) = (Duration::ZERO, longest.saturating_mul(4));
             self.wait_for_holders_of(altered, self.lock_timeout.get()).await?;
         }
     }
 
-    /// One try. If that fails, it returns when the stragglers have gone. It first waits in the
-    /// queues, where it soon yields to newcomers, and then at barriers, where it does not.
+    /// One try. It first waits in the queues, where it soon yields to newcomers, and then at barriers,
+    /// where it does not.
     async fn lock_or_drain(
         &self,
         sets: &LockSets,
         altered: &[Space],
-        queues_for: Duration,
-        limit: Duration,
+        Spans { queues_for, brief, limit }: Spans,
     ) -> Result<Option<Latest>, Abort> {
         let now = || self.shared.state().now();
         let deadline = now() + limit;
@@ -203,7 +223,7 @@ impl Txn {
                 Ok(true) => lock_by = deadline + limit / 2,
                 ended => break ended.map(drop),
             }
-            queues_until = lock_by;
+            queues_until = lock_by.min(now() + brief);
         };
         if let Err(why) = outcome {
             self.unlock(sets).await?;
@@ -211,8 +231,7 @@ impl Txn {
                 return Err(why);
             }
         }
-        self.admit_holders_of(altered).await?;
-        self.wait_for_holders(sets).await.map(|()| None)
+        self.admit_holders_of(altered).await.map(|()| None)
     }
 
     /// Returns false if it is late, and has unlocked.
@@ -259,8 +278,12 @@ impl Txn {
     async fn wait_for_holders(&self, sets: &LockSets) -> Result<(), Abort> {
         let timeout = self.lock_timeout.get();
         let wait = |set: &LockSet| Op::Await(Box::new((set.clone(), set.mode.and(timeout))));
-        self.do_here(sets, wait).await?;
-        latest_of(self.send_in_turns(sets, wait).await?).await.map(drop)
+        let calls = self.send_in_turns(sets, wait).await?;
+        let own = self.do_here(sets, wait).await;
+        if own.is_err_and(|why| why != Abort::LockTimeout) {
+            return own.map(drop);
+        }
+        latest_of(calls).await.and(own).map(drop)
     }
 
     /// Locking what can be reached, only to wait for the rest, would stall everybody.
@@ -337,6 +360,7 @@ impl Txn {
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
         let mode = self.mode_for(mode)?;
+        self.with_branch(|branch| branch.make_rare().tentative.has_outlasted_blocks = false)?;
         let holders_of = |target: &Target| {
             self.with_primary(|primary, _| {
                 let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
@@ -374,7 +398,26 @@ impl Txn {
             primary.locks.raise_barriers(owner, targets, mode);
             primary.undo_lock_op(self.attempt);
         })?;
-        self.wait_at_barriers(timeout).await
+        let (brief, has_outlasted_blocks) = self.with_primary(|primary, replication| {
+            let own = &primary.branch(self.attempt).make_rare().tentative;
+            (2 * (POLL + commit_time(replication)), own.has_outlasted_blocks)
+        })?;
+        if timeout <= brief {
+            return self.wait_at_barriers(timeout, |_| true).await;
+        } else if has_outlasted_blocks {
+            // An older block passes the barriers, and then this try is lost.
+            self.wait_at_barriers(brief / 2, Branch::is_block).await?;
+            return self.wait_at_barriers(timeout, |_| true).await;
+        }
+        self.with_primary(|primary, _| {
+            for (&attempt, _) in primary.branches.iter().filter(|(_, it)| it.is_block()) {
+                primary.locks.note_block(attempt);
+            }
+            let granted = primary.locks.bar_only_blocks(self.attempt);
+            primary.wake_all(granted);
+        })?;
+        self.wait_at_barriers(timeout, Branch::is_block).await?;
+        self.with_branch(|branch| branch.make_rare().tentative.has_outlasted_blocks = true)
     }
 }
 

@@ -1,0 +1,161 @@
+//! Work that needs all the rows of a table or a partition takes turns with blocks, and lets payments by.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::cluster::{Cluster, Job, PARTITIONS, Pending, SPACE, millis, put};
+use super::splits::double;
+use crate::{Failure, Mode, PartitionId};
+
+/// Keys that are in every partition, now and after a doubling.
+fn keys_of(client: u8) -> impl Iterator<Item = [u8; 2]> {
+    (0..2 * u64::from(PARTITIONS)).map(move |rest| {
+        let mut keys = (0..=255).map(|it| [client, it]);
+        keys.find(|key| xxh3_64(key) % (2 * u64::from(PARTITIONS)) == rest).unwrap()
+    })
+}
+
+/// Uses each key wherever it is by then.
+fn user_of(cluster: &Cluster, keys: impl Iterator<Item = [u8; 2]>, mode: Mode) -> Job {
+    let pieces = Vec::from_iter(keys.map(|key| {
+        let piece = cluster.job(async move |txn| {
+            match mode {
+                Mode::Shared => drop(txn.get(SPACE, &key, mode).await?),
+                _ => put(txn, &key, b"row").await?,
+            }
+            Ok(Vec::new())
+        });
+        (xxh3_64(&key), piece)
+    }));
+    cluster.job(async move |txn| {
+        let map = txn.partition_map();
+        let calls = pieces.iter().map(|(hash, it)| txn.call(map.partition_of(*hash), it.clone()));
+        futures_util::future::try_join_all(Vec::from_iter(calls)).await.map(|_| Vec::new())
+    })
+}
+
+/// Four clients whose blocks always overlap, in every partition. One ends only if it fails.
+fn start_blocks(cluster: &mut Cluster, length: Duration) -> [Pending<Result<(), Failure>>; 4] {
+    [0, 1, 2, 3].map(|rank| {
+        let (client, job) = (cluster.client(0), user_of(cluster, keys_of(rank), Mode::Exclusive));
+        cluster.spawn(async move {
+            client.rest(length * u32::from(rank) / 4).await;
+            loop {
+                let mut block = client.begin(None);
+                block.step(job.clone()).await?;
+                client.rest(length).await;
+                block.commit().await?;
+            }
+        })
+    })
+}
+
+/// Whole transactions on rows of their own, in every partition. Returns the longest wait so far.
+fn start_payments(cluster: &mut Cluster) -> Rc<Cell<Duration>> {
+    let longest = Rc::new(Cell::new(Duration::ZERO));
+    for key in keys_of(9).take(PARTITIONS as usize) {
+        let job = user_of(cluster, [key].into_iter(), Mode::Exclusive);
+        let (client, longest) = (cluster.client(1), longest.clone());
+        cluster.spawn(async move {
+            loop {
+                let began = client.0.state().now();
+                client.submit(PartitionId(1), job.clone()).await.unwrap();
+                longest.set(longest.get().max(client.0.state().now() - began));
+                client.rest(millis(50)).await;
+            }
+        });
+    }
+    longest
+}
+
+fn mapped(cluster: &Cluster) -> u32 {
+    cluster.client(0).0.state().map().count()
+}
+
+fn lock_the_table(cluster: &mut Cluster, within: Duration) {
+    let job = cluster.job(async |txn| {
+        txn.lock_before_scans(&[(SPACE, Vec::new(), None)], Mode::Exclusive).await?;
+        Ok(Vec::new())
+    });
+    let update = cluster.submit(PartitionId(2), job);
+    cluster.wait(within, update).unwrap();
+}
+
+#[test]
+fn a_split_waits_for_a_block_that_has_only_read_and_copies_its_rows_once() {
+    let cluster = &mut Cluster::start();
+    let [read, write] = [Mode::Shared, Mode::Exclusive].map(|it| user_of(cluster, keys_of(0), it));
+    let client = cluster.client(0);
+    let block = cluster.spawn(async move {
+        let mut block = client.begin(None);
+        block.step(read).await?;
+        client.rest(millis(45_000)).await;
+        block.step(write).await?;
+        block.commit().await
+    });
+    cluster.run(millis(100));
+    double(cluster);
+    cluster.until(millis(10_000), |it| it.count("split_begun") > 0);
+    cluster.run(millis(1000));
+    let begun = cluster.count("split_begun");
+    assert_eq!(cluster.wait(millis(45_000), block), Ok(()));
+    assert_eq!(cluster.count("split_begun"), begun);
+    cluster.until(millis(10_000), |it| mapped(it) == 2 * PARTITIONS);
+}
+
+#[test]
+fn partitions_split_among_blocks_that_always_overlap() {
+    for length in [300, 6000].map(millis) {
+        let cluster = &mut Cluster::start();
+        let (blocks, longest) = (start_blocks(cluster, length), start_payments(cluster));
+        cluster.run(length);
+        double(cluster);
+        cluster.until(millis(10_000), |it| it.count("split_begun") > 0);
+        while let before = mapped(cluster)
+            && before < 2 * PARTITIONS
+        {
+            cluster.until(millis(2000) + 4 * length, |it| mapped(it) > before);
+        }
+        assert!(!blocks.iter().any(|it| it.is_done()), "a block of {length:?} failed");
+        assert!(longest.get() < millis(250), "a payment waited {:?}", longest.get());
+    }
+}
+
+#[test]
+fn a_lock_on_a_table_holds_up_no_payment_while_it_waits_for_blocks() {
+    for (length, turns) in [(300, 3), (2000, 4), (30_000, 8)] {
+        let (cluster, length) = (&mut Cluster::start(), millis(length));
+        let (blocks, longest) = (start_blocks(cluster, length), start_payments(cluster));
+        cluster.run(length);
+        lock_the_table(cluster, millis(200) + turns * length);
+        assert!(!blocks.iter().any(|it| it.is_done()), "a block of {length:?} failed");
+        assert!(longest.get() < millis(250), "a payment waited {:?}", longest.get());
+    }
+}
+
+#[test]
+fn a_lock_on_a_table_gets_its_turn_among_long_whole_transactions() {
+    let (cluster, length) = (&mut Cluster::start(), millis(2000));
+    for rank in 0..4_u8 {
+        let write = cluster.putter([b"a", b"b", b"c", b"d"][usize::from(rank)], b"");
+        let job = cluster.job(async move |txn| {
+            for partition in (0..PARTITIONS).map(PartitionId) {
+                txn.call(partition, write.clone()).await?;
+            }
+            txn.sleep(length).await?;
+            Ok(Vec::new())
+        });
+        let client = cluster.client(0);
+        cluster.spawn(async move {
+            client.rest(length * u32::from(rank) / 4).await;
+            loop {
+                client.submit(PartitionId(1), job.clone()).await.unwrap();
+            }
+        });
+    }
+    cluster.run(length);
+    lock_the_table(cluster, 10 * length);
+}

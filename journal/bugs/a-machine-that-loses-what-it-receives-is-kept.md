@@ -38,10 +38,6 @@ The known issue's case, `slow-a-machine-loses-what-it-receives.py`, was rightly 
 The new test has the same loss and the same 5 s, and asks more: every rank, all replicas gone, and no failover for one bad link. But it is given its counts of segments, as are all tests of this rule,
 and the simulators count none. Only `tests/faults/run slow-machine --acts lossy-in` takes them from TCP, and it judges waits, not failovers.
 
-## What is left
+## What was left
 
-Nobody complains until `cluster finalize`, nor while all lose over 2%. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows both.
-A cluster that sends nothing but heartbeats has few packets to count, and took up to 7 s in that world.
-In a large, quiet cluster the machine is kept. It probes others for RTTs, too briefly for them to complain, and they then outnumber its partners. The same case shows that among 16 machines.
-
-If two of three machines lose what they receive, the third finds all its paths lossy and is the one that is failed over, as it was before this fix. That is in the case too.
+A cluster that sends nothing but heartbeats has few packets to count, and took up to 7 s in that world. [Three other gaps](bad-machines-are-misjudged-beside-loss.md) have been closed.

@@ -31,7 +31,14 @@ the checker's `queued` load waited 1.06 and 1.47 s, against a control of 0.68 s.
 
 One more small message with each question about such work. No format changed. A block that comes to a node which has been silent for 0.6 s gets its 40001 at once, though the node might have woken in the next 0.6 s.
 
+## In a large cluster
+
+A node knows how long another has been silent only if it has been watching it. A report's node that first heard of the failure when its own work was late waited 0.6 s from there, which made 1.4 s among twelve nodes.
+A reader of the journal listed that, in listed-55.
+
+A report that can be run again unseen, and is under 2 s old, now gives up after 120 ms on a node that has lost the partition and is late with a pong. That needs no new message, as sending the time of silence would.
+At worst it costs such a report a needless second run. `a_report_in_a_large_cluster_waits_once_for_one_failure` was seen to fail.
+
 ## What is left
 
-A node knows how long another has been silent only if it has been watching it, as it does its partners and any that it waits for. In a large cluster a report's node may first hear of the failure
-when its own work is late, and then waits 0.6 s from there. Among twelve nodes that made 1.4 s, which `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows.
+A later statement of a block would get `40001`, so it still waits until the node is sure.

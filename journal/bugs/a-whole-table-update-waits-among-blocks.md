@@ -38,14 +38,14 @@ One more round trip to every partition for a statement that locks several whole 
 
 Doubling from the first try on held up other rows for too long when a second block was idle: `a_change_that_waits_for_long_transactions_lets_others_by` failed.
 
-## What is left
+## What was left
+
+Both of these have [since been fixed](overlapping-blocks-starve-a-split.md), but for payments that are blocks.
 
 A scan in 0.2 kept each partition that it got, so it waited less and held up other rows from the start. No length of try avoids both: one that is shorter than the blocks fails, and one that is as long holds up newcomers.
 
 - Beside four blocks of 0.1 to 0.4 s, `UPDATE … WHERE id < 5` takes 1.2 to 1.9 s, and took 0.2 to 0.3 s in 0.2. A list of keys, or a short range with both bounds, is as quick as it was.
-  `tests/known-issues/cases/slow-a-range-update-waits-among-blocks.py` shows it.
 - Blocks that each idle for 2 s began a second apart. The table has the longest wait of a payment on another row, in seconds, with the statement behind the first block.
-  `tests/known-issues/cases/slow-overlapping-idle-blocks-hold-up-other-rows.py` shows it.
 
 | Blocks | 1 | 3 | 6 | 12 |
 |---|---|---|---|---|

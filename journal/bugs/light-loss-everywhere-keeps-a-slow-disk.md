@@ -24,9 +24,7 @@ At 2% to 5% the slow node was failed over within 2.8 s in ten runs of ten. With 
 
 None was seen. No format or message changed.
 
-## What is left
+## What was left
 
-Where all lose over 6%, all are degraded, so a slow disk is failed over late or not at all. Before, such loss had nodes depose one another at random, and transactions were no quicker.
-`tests/known-issues/cases/slow-failures-that-are-met-late.py` shows it.
-
+Where all lost over 6%, a slow disk was [still kept](bad-machines-are-misjudged-beside-loss.md).
 A machine that loses only what it receives [was kept too](a-machine-that-loses-what-it-receives-is-kept.md).

@@ -23,7 +23,7 @@ For the first. A driver that finds the cluster crowded also counts as unhealthy 
 |---|---|
 | Count those always | Unrelated faults of disks or links, on half of a small cluster within a minute, would end the hold-down |
 | No hold-down at all while crowded | One noisy host under the driver would end it for a whole large cluster |
-| For the third cause, [take three unhealthy peers for crowding](../patches/a-new-node-learns-of-crowding.patch) | Pongs do not say why a peer is unhealthy, so it would also act where all lose packets. Not tried there |
+| For the third cause, take three unhealthy peers for crowding | Pongs do not say why a peer is unhealthy, so it would also act where all lose packets. Not tried there |
 
 Runs of `everything --acts drain-zone --seconds 70`, on three cores each of a busy host. They are few and noisy.
 
@@ -41,6 +41,13 @@ Runs of `everything --acts drain-zone --seconds 70`, on three cores each of a bu
 
 For a minute after half of the machines were starved, one that is really slow may be offered roles as soon as it looks healthy.
 
+## The third cause
+
+A reader of the journal listed it, in listed-56. A node now takes the cluster to be crowded while most of its peers, and at least three, are unwell for no cause that it can see: their disks are quick, and its paths to them lose nothing.
+With only two such partners it probes a few more nodes. To go by two was tried, and kept a backup with slow links from being failed over among three machines.
+
+`a_node_that_is_not_starved_yet_fails_none_over_while_all_the_others_are` was seen to fail. The cost is that such a node fails nobody over for lack of CPU until 8 s after the others are well.
+
 ## What is left
 
-The second and third causes. Blocks still waited for 4 to 5 s in every one of those runs.
+The second cause. Blocks still waited for 4 to 5 s in every one of those runs.

@@ -5,11 +5,6 @@ Each of these ignored tests forces an order of events in which that does not hol
 from harness import *
 
 TESTS = [
-    "transaction --lib a_report_in_a_large_cluster_waits_once_for_one_failure",
-    "replication --test versions a_slow_disk_is_done_without_though_all_lose_many_packets",
-    "replication --test versions a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluster",
-    "replication --test versions a_machine_that_loses_what_it_receives_is_done_without_though_all_lose_a_little",
-    "replication --test versions a_sound_machine_is_kept_beside_two_that_lose_what_they_receive",
     "replication --test versions a_needless_failover_and_one_failure_leave_a_partition_serving",
 ]
 

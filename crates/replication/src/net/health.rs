@@ -9,10 +9,11 @@
 //! Where all are short of CPU, nobody is healthy. So such a node compares for itself, and acts on a
 //! peer whose disk or network *lags* far behind its own. RTTs cannot tell lost packets from a wait
 //! for a processor, so it also goes by what TCP has had to send again. Nor is anybody healthy where
-//! all lose some packets, so there too a node acts on a degraded peer that lags.
+//! all lose some packets, so there too a node acts on a degraded peer that lags, or that loses far more.
+//! A peer's disk is judged apart from the network, however bad that is.
 //!
 //! A node cannot see what is lost on its way in. So a peer *complains* to it if the path there is
-//! lossy while its own other paths are clean. A node is degraded if most of its peers do.
+//! far lossier than its other paths. A node is degraded if most of its peers do, and not healthy if any does.
 
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ const STARVATION_MEMORY: Duration = Duration::from_secs(20);
 /// can account for. It is clean below that share by the factor `HYSTERESIS`.
 const LOSSY: f32 = 0.06;
 const FEW_SPELLS: f32 = 3.0;
+/// With fewer retransmissions, a path may lose several times as much as the others by chance.
+const MANY_RESENT: f32 = 20.0;
 const LOSS_MEMORY: Duration = FAILOVER.saturating_mul(2);
 /// A complaint is repeated well within this time, for as long as it is true.
 const COMPLAINT_TTL: Duration = Duration::from_millis(500);
@@ -70,6 +73,8 @@ pub(crate) struct HealthMonitor {
     health: Health,
     /// Whether it is marginal, and would be healthy but for lost packets.
     is_only_lossy: bool,
+    /// Whether it is not healthy, though its disk and its CPU are.
+    has_only_bad_network: bool,
     degraded_at: Option<Time>,
     /// Whether it has had a part in any transaction since the latest fsync.
     has_worked: bool,
@@ -104,6 +109,9 @@ struct Path {
     /// How long the oldest write there has waited, by its pongs.
     stalls: Average,
     lags_until: Time,
+    /// What the other end last said of itself, and when it was last unwell for a cause not seen from here.
+    health: Health,
+    starved_at: Option<Time>,
     loss: Loss,
     /// When it last carried a snapshot that may have congested it.
     loaded_at: Option<Time>,
@@ -148,6 +156,12 @@ impl Loss {
     /// A quiet path that loses a few percent is often low by chance, but seldom for so long.
     fn has_stayed_low(&self) -> bool {
         self.unclean_at.is_none_or(|at| self.at - at > LAG_HOLD_DOWN)
+    }
+
+    fn is_far_below(&self, (sent, resent): (f32, f32)) -> bool {
+        resent > MANY_RESENT
+            && self.sent * resent / sent > MANY_RESENT
+            && HYSTERESIS as f32 * self.resent / self.sent < resent / sent
     }
 
     fn has_complaint(&self, span: Duration, now: Time) -> bool {
@@ -224,16 +238,16 @@ impl HealthMonitor {
         LAG_FACTOR * (self.rtts.value + self.syncs.value)
     }
 
-    /// Whether this node, being short of CPU or a little lossy, has lately found a machine far slower than itself.
+    /// Whether this node, being unhealthy itself, has lately found a machine far slower than itself.
     pub fn lags(&self, machine: &str, now: Time) -> bool {
         self.paths.get(machine).is_some_and(|path| now < path.lags_until)
     }
 
-    /// Whether this node is short of CPU or a little lossy, and a machine is about as quick as it is.
+    /// Whether this node is short of CPU or has a bad network, and a machine is about as quick as it is.
     pub fn keeps_pace(&self, machine: &str, now: Time) -> bool {
         let is_quick =
             |path: &Path| path.lags_until <= now && path.delay() < SLOW_RTT + self.usual_delay();
-        (self.is_short_of_cpu() || self.is_only_lossy)
+        (self.is_short_of_cpu() || self.has_only_bad_network)
             && self.paths.get(machine).is_some_and(is_quick)
     }
 
@@ -252,7 +266,10 @@ impl HealthMonitor {
         // The peer may be degraded only by the loss that all have, so its delay must show too.
         let is_suspect = self.is_only_lossy && health == Health::Degraded;
         // With no recent fsync it may share a slow disk without knowing.
-        let may_judge = (self.is_short_of_cpu() || is_suspect) && now - self.last_sync.0 < FAILOVER;
+        let has_synced = now - self.last_sync.0 < FAILOVER;
+        let may_judge = (self.is_short_of_cpu() || is_suspect) && has_synced;
+        let judges_disk = self.has_only_bad_network && health == Health::Degraded && has_synced;
+        let usual_stall = LAG_FACTOR * (self.syncs.value + own_stall);
         let usual = self.usual_delay() + LAG_FACTOR * own_stall;
         let Some(path) = self.paths.get_mut(machine) else { return };
         path.stalls.add_over(
@@ -261,8 +278,34 @@ impl HealthMonitor {
             now,
         );
         let limit = if is_suspect || now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
-        if may_judge && path.loaded_at.is_none() && path.delay() > limit + usual {
+        let lags = may_judge && path.delay() > limit + usual
+            || judges_disk && path.stalls.value > SLOW_RTT + usual_stall;
+        if lags && path.loaded_at.is_none() {
             path.lags_until = now + LAG_HOLD_DOWN;
+        }
+        path.health = health;
+        // A pong does not say why its node is unwell, but a slow disk or lost packets would show here.
+        if health != Health::Healthy
+            && stall.max(path.stalls.value) < SLOW_RTT / HYSTERESIS
+            && (path.loss.resent == 0.0 || path.loss.is_low())
+        {
+            path.starved_at = Some(now);
+            self.look_for_crowding(now);
+        }
+    }
+
+    /// How many of its peers seem to have been short of CPU of late, if most have.
+    fn starved_majority(&self, now: Time) -> usize {
+        let used = self.paths.values().filter(|path| now - path.excess.at < FAILOVER);
+        let is_starved = |path: &&Path| path.starved_at.is_some_and(|at| now - at < LAG_HOLD_DOWN);
+        let starved = used.clone().filter(is_starved).count();
+        if 2 * starved > used.count() { starved } else { 0 }
+    }
+
+    /// A node that has not been starved yet, as after a restart, learns of it from most of its peers.
+    fn look_for_crowding(&mut self, now: Time) {
+        if self.starved_majority(now) > 2 {
+            self.crowded_until = self.crowded_until.max(now + LAG_HOLD_DOWN);
         }
     }
 
@@ -274,14 +317,17 @@ impl HealthMonitor {
         if !path.loss.is_high() {
             return false;
         }
+        let (own, is_unloaded) = ((path.loss.sent, path.loss.resent), path.loaded_at.is_none());
+        let is_suspect = self.is_only_lossy && path.health == Health::Degraded;
         // If most other paths lose packets too, the fault is at this end, or everywhere.
-        if path.loaded_at.is_none()
-            && self.is_short_of_cpu()
-            && self.are_half_of_paths(Loss::is_low, now)
+        let stands_out = self.are_half_of_paths(|it| it.is_far_below(own), now);
+        if is_unloaded
+            && (is_suspect && stands_out
+                || self.is_short_of_cpu() && self.are_half_of_paths(Loss::is_low, now))
         {
             self.paths.get_mut(machine).expect("it was there").lags_until = now + LAG_HOLD_DOWN;
         }
-        self.are_half_of_paths(Loss::has_stayed_low, now)
+        stands_out || self.are_half_of_paths(Loss::has_stayed_low, now)
     }
 
     pub fn on_snapshot_load(&mut self, machine: &str, now: Time) {
@@ -314,12 +360,24 @@ impl HealthMonitor {
         count > 1 && 2 * count > used
     }
 
+    /// A peer that has been probed only briefly has had no time to complain.
+    fn do_most_complain(&self, now: Time) -> bool {
+        let complains = |path: &&Path| path.loss.has_complaint(COMPLAINT_TTL, now);
+        let could =
+            |path: &&Path| now - path.excess.at < FAILOVER && now - path.since > LAG_HOLD_DOWN;
+        let judges = self.paths.values().filter(|path| complains(path) || could(path));
+        let count = judges.clone().filter(complains).count();
+        count > 1 && 2 * count > judges.count()
+    }
+
     /// Whether to ping a few machines just to get RTT samples.
     pub fn wants_rtts(&self, now: Time) -> bool {
         let lags = |path: &Path| {
             now - path.excess.at < 3 * FAILOVER && path.excess.value >= SLOW_RTT / HYSTERESIS
         };
-        self.was_recently_degraded(now) || self.paths.values().any(lags)
+        self.was_recently_degraded(now)
+            || self.paths.values().any(lags)
+            || self.starved_majority(now) == 2
     }
 
     /// Whether every path is slower than this node's load explains. The threshold is twice the
@@ -341,7 +399,7 @@ impl HealthMonitor {
     /// depends on the result or the node serves only reads.
     pub fn wants_sync(&self, has_slow_peer: bool, now: Time) -> bool {
         let (at, took) = self.last_sync;
-        let may_act = self.health == Health::Healthy || self.is_only_lossy;
+        let may_act = self.health == Health::Healthy || self.has_only_bad_network;
         let matters = self.was_recently_degraded(now) || has_slow_peer && may_act;
         took > SLOW_SYNC && self.syncs.value <= SLOW_SYNC
             || matters && now - at >= REFRESH
@@ -374,6 +432,8 @@ impl HealthMonitor {
             excess,
             stalls: Average { value: Duration::ZERO, at: now },
             lags_until: Time::default(),
+            health: Health::Healthy,
+            starved_at: None,
             loss: Loss::default(),
             loaded_at: None,
         });
@@ -446,10 +506,9 @@ impl HealthMonitor {
         let [syncs, rtts, stolen, late] =
             [self.syncs, self.rtts, self.stolen, self.lateness].map(|average| average.value);
         let busy = BUSY * late;
-        let most_complain = |span| self.are_most_paths(|loss| loss.has_complaint(span, now), now);
-        let is_lossy = self.are_most_paths(Loss::is_high, now) || most_complain(COMPLAINT_TTL);
-        let is_clean =
-            !self.are_most_paths(|loss| !loss.is_low(), now) && !most_complain(LOSS_MEMORY);
+        let is_lossy = self.are_most_paths(Loss::is_high, now) || self.do_most_complain(now);
+        let is_clean = !self.are_most_paths(|loss| !loss.is_low(), now)
+            && !self.paths.values().any(|path| path.loss.has_complaint(LOSS_MEMORY, now));
         let is_quick = syncs < SLOW_SYNC / HYSTERESIS
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS;
@@ -476,6 +535,9 @@ impl HealthMonitor {
         } else {
             Health::Marginal
         };
+        self.has_only_bad_network = self.health != Health::Healthy
+            && syncs < SLOW_SYNC / HYSTERESIS
+            && stolen < SLOW_STEAL / HYSTERESIS;
     }
 }
 

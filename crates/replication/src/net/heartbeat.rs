@@ -64,6 +64,8 @@ impl Control<'_> {
     pub fn on_lossy(&mut self, from: NodeId) {
         if let Some(member) = self.cx.directory.members().get(&from) {
             self.cx.monitor.on_complaint(&member.profile.machine, self.cx.now);
+            // Only a path that is in use counts.
+            self.cx.detector.watch(from, self.cx.now);
         }
     }
 

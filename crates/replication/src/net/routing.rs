@@ -215,7 +215,8 @@ impl Replication {
         self.is_late(self.route(partition).primary.node)
     }
 
-    fn is_late(&self, node: NodeId) -> bool {
+    /// The same, for a node.
+    pub fn is_late(&self, node: NodeId) -> bool {
         self.trouble(node, |it| it.overdue(node, self.local.now)).is_some()
             && !self.local.relays.contains_key(&node)
     }

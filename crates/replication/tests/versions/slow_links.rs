@@ -342,10 +342,12 @@ fn a_machine_that_loses_only_what_it_receives_is_done_without() {
 }
 
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_slow_disk_is_done_without_though_all_lose_many_packets() {
+    let before = replicas_among_lossy([0; 4], &[]);
+    assert_eq!(replicas_among_lossy([8; 4], &[]), before);
+    assert_eq!(replicas_among_lossy([8; 4], &[0, 1, 2, 3]), before);
     let kept = replicas_among_lossy([8; 4], &[1])[1];
-    assert!(kept == 0, "known issue: the slow disk has {kept} replicas after 5 s");
+    assert!(kept == 0, "the slow disk has {kept} replicas after 5 s");
 }
 
 /// Returns a node's replicas after it has lost 15% on the way in for 5 s, while other paths lose `percent`.
@@ -364,21 +366,16 @@ fn replicas_beside_loss_of(percent: u32) -> usize {
 }
 
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_machine_that_loses_what_it_receives_is_done_without_though_all_lose_a_little() {
     assert_eq!(replicas_beside_loss_of(1), 0);
     let kept = replicas_beside_loss_of(3);
-    assert!(
-        kept == 0,
-        "known issue: beside 3% loss the lossy machine has {kept} replicas after 5 s"
-    );
+    assert!(kept == 0, "beside 3% loss the lossy machine has {kept} replicas after 5 s");
 }
 
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_sound_machine_is_kept_beside_two_that_lose_what_they_receive() {
     let kept = replicas_after_loss(&[3; 3], |_, to| to != 0)[0];
-    assert!(kept > 0, "known issue: the only sound machine of three was failed over");
+    assert!(kept > 0, "the only sound machine of three was failed over");
 }
 
 /// Counts only the packets that do go. For 10 s, every sixth to a primary is resent. Returns whether it stays.
@@ -410,13 +407,9 @@ fn is_kept_among_quiet(machines: usize) -> bool {
 }
 
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluster() {
     assert!(!is_kept_among_quiet(4));
-    assert!(
-        !is_kept_among_quiet(16),
-        "known issue: one lossy machine of 16 is a primary after 10 s"
-    );
+    assert!(!is_kept_among_quiet(16), "one lossy machine of 16 is a primary after 10 s");
 }
 
 #[test]
@@ -446,6 +439,22 @@ fn nodes_that_are_starved_in_turn_do_not_fail_each_other_over_in_a_ring() {
     };
     let totals = [(); 8].map(|()| failovers_after_a_round());
     assert!(totals[0] > 0 && totals[7] == totals[0], "{totals:?}");
+}
+
+#[test]
+fn a_node_that_is_not_starved_yet_fails_none_over_while_all_the_others_are() {
+    let mut cluster = Cluster::of(&[USUAL; 5]);
+    cluster.processes.iter_mut().for_each(|it| it.node.set_cpu_steal(0.5));
+    cluster.run(Duration::from_secs(5));
+    cluster.start(0, USUAL).unwrap();
+    cluster.settle();
+    let before = cluster.count("failover");
+    for rested in (1..5).cycle().take(12) {
+        cluster.processes[rested].node.set_cpu_steal(0.0);
+        cluster.run(Duration::from_secs(4));
+        cluster.processes[rested].node.set_cpu_steal(0.5);
+    }
+    assert_eq!(cluster.count("failover"), before);
 }
 
 #[test]

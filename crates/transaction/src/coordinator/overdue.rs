@@ -31,6 +31,8 @@ impl Attempt {
     fn poll(&mut self, replication: &mut Replication) -> Option<PartitionId> {
         let (now, slack) = (replication.now(), fan_out(self.participants.len()));
         let answered_at = self.participants.answered_at;
+        let has_little_to_lose =
+            self.policy.is_cheap_to_retry && now - self.started_at < 2 * FAILOVER;
         let due =
             self.participants.iter_mut().filter(|(_, it)| it.is_awaited() && it.poll_at <= now);
         for (&partition, participant) in due {
@@ -59,6 +61,7 @@ impl Attempt {
             };
             if silence > timeout + 2 * slack + 4 * replication.extra_delay(partition)
                 || participant.has_lost_snapshot(replication, partition, self.started_at)
+                || has_little_to_lose && participant.may_have_lost_snapshot(replication, partition)
             {
                 return Some(partition);
             }
@@ -111,6 +114,15 @@ impl Participant {
                 if replication.is_unreachable(peer.node) { started_at } else { self.heard_at };
             replication.is_failed(peer, since)
         })
+    }
+
+    /// The first sign of that. A node that was not watching it would take as long again to be sure as
+    /// those did that have failed it over.
+    fn may_have_lost_snapshot(&self, replication: &Replication, partition: PartitionId) -> bool {
+        replication.now() - self.heard_at > 3 * POLL
+            && self
+                .former_holder(replication, partition)
+                .is_some_and(|it| replication.is_late(it.node))
     }
 
     /// The node that was sent its work, if the partition has left that and it may yet return the work.

@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
     Address, ClusterVersion, Destination, EpochNumber, Incarnation, NodeId, PartitionId,
@@ -149,6 +149,13 @@ impl Topology {
         let mut relays = Vec::from_iter(replication.present_nodes());
         let (nodes, shards) = (relays.len(), usize::from(replication.shard_count()));
         relays.retain(|&it| !oracle.has_copy_on(it));
+        if nodes > most {
+            // A machine that has been failed over as slow has no replica, and would be slow to answer.
+            let routes =
+                (0..replication.partition_count()).map(|it| replication.route(PartitionId(it)));
+            let trusted = FxHashSet::from_iter(routes.flat_map(|it| it.copies()).map(|it| it.node));
+            relays.sort_by_key(|it| !trusted.contains(it));
+        }
         relays.truncate(if nodes > most { nodes.isqrt() } else { 0 });
         Topology {
             expires_at: replication.now() + FAILOVER,

@@ -107,6 +107,23 @@ fn a_relay_does_not_pass_on_a_ticket_that_was_already_under_way() {
     assert_eq!(cluster.count("commit_ticketed"), before + 2);
 }
 
+#[test]
+fn a_machine_that_has_been_failed_over_as_slow_relays_no_tickets() {
+    let cluster = &mut Cluster::of_size(24, 48);
+    let relayed_by_each = |cluster: &mut Cluster| {
+        for partition in (0..48).map(PartitionId) {
+            cluster.transact(partition, publisher(cluster, b"row"));
+        }
+        Vec::from_iter(cluster.nodes.iter().map(|it| it.counts().get("ticket_relayed").copied()))
+    };
+    let slow = relayed_by_each(cluster).iter().rposition(Option::is_some).unwrap();
+    cluster.client(slow).0.state().replication.set_cpu_steal(0.7);
+    cluster.run(millis(5000));
+    let (before, after) = (relayed_by_each(cluster), relayed_by_each(cluster));
+    assert_ne!(after, before);
+    assert_eq!(after[slow], before[slow]);
+}
+
 /// A writer has its ticket, and locks a row of another node only after something has happened there.
 fn needs_another_after(happen: impl FnOnce(&mut Cluster, PartitionId)) -> bool {
     let (mut cluster, [_, _, own, other]) = start();

@@ -1,4 +1,4 @@
-"""While a whole table's UPDATE waits for idle blocks that always overlap, its tries hold up rows that no block has."""
+"""While a whole table's UPDATE waits for idle blocks that always overlap, its tries hold up short blocks on other rows."""
 import threading, time
 
 from harness import Cluster, must, verdict
@@ -23,7 +23,7 @@ with Cluster(3, start=["--partitions", 8]) as cluster:
     longest = 0
     while update.is_alive():
         began = time.time()
-        must(client, "UPDATE t SET n = n * 1 + 1 WHERE id = 100")
+        must(client, "BEGIN", "UPDATE t SET n = n * 1 + 1 WHERE id = 100", "COMMIT")
         longest = max(longest, time.time() - began)
         time.sleep(0.01)
     for thread in threads:

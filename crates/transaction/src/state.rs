@@ -56,6 +56,7 @@ pub(crate) struct State {
     /// Partitions that wait for their transactions to finish before they move, and since when.
     pub quiescing: Vec<(PartitionId, Time)>,
     pub handovers: crate::shards::Handovers,
+    pub spent_graces: crate::coordinator::moves::SpentGraces,
     pub is_driving_splits: bool,
     pub scheduler: Scheduler,
     pub ages: Ages,
@@ -83,6 +84,7 @@ impl State {
             forecast: Forecast::default(),
             quiescing: Vec::new(),
             handovers: Default::default(),
+            spent_graces: Default::default(),
             is_driving_splits: false,
             scheduler: Scheduler::default(),
             ages: Ages::default(),

@@ -257,7 +257,8 @@ impl Run {
         if !job.sequences.0.is_empty() {
             self.draws.last_numbers().0.extend(&job.sequences.0);
         }
-        self.txn.note_rights(self.view.unscoped().may_use_rows(self.session_role()));
+        let role = self.session_role();
+        self.txn.note_rights(role.0, self.view.unscoped().may_use_rows(role));
         if let Some(Step::Statement { key, .. }) = job.steps.first().filter(|_| script.is_whole) {
             script.first = self.database().plan(key).ok();
         }

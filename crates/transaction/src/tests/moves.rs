@@ -441,6 +441,35 @@ fn a_drain_does_not_end_a_report_whose_steps_call_no_partition() {
     cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
 }
 
+#[test]
+fn a_role_without_rights_has_one_grace_for_all_the_moves() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    let write = cluster.putter(b"a", b"");
+    let job = cluster.job(async move |txn| {
+        txn.note_rights(7, false);
+        txn.call(moving, write.clone()).await
+    });
+    let client = cluster.client(0);
+    cluster.spawn(async move {
+        loop {
+            let mut block = client.begin(None);
+            while block.step(job.clone()).await.is_ok() {
+                client.rest(millis(100)).await;
+            }
+        }
+    });
+    for within in [7500, 3000] {
+        cluster.run(millis(200));
+        let (from, leader) = (cluster.primary_of(moving), cluster.primary_of(PartitionId::SYSTEM));
+        let node = cluster.client(from).node();
+        cluster.nodes[leader].set_member_state(node, MemberState::Draining).unwrap();
+        cluster.until(millis(within), |it| it.primary_of(moving) != from);
+        let leader = cluster.primary_of(PartitionId::SYSTEM);
+        cluster.nodes[leader].set_member_state(node, MemberState::Active).unwrap();
+    }
+}
+
 /// A node that was drained and has come back sleeps through a cut. It then commits a writer that is
 /// prepared in two of the pins, of which the report has read one.
 #[test]

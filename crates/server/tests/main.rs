@@ -34,6 +34,7 @@ mod lock_waits;
 mod locking_clauses;
 mod membership;
 mod metrics;
+mod old_rows;
 mod outcomes;
 mod protocol;
 mod requests;

@@ -69,3 +69,5 @@ SELECT tap($1, $1);
 SELECT generate_series($1, $1::date + 1, '1 hour');
 UPDATE names SET short = $1, long = $1;
 UPDATE names SET padded = $1, long = $1;
+SELECT id FROM t WHERE $1 BETWEEN n AND $2
+SELECT id FROM t WHERE $1 NOT BETWEEN SYMMETRIC at AND $2

@@ -151,6 +151,7 @@ impl Binder<'_> {
                     self.deduce(&low, above.right);
                 }
                 let high = self.expression(nodes[1])?;
+                self.deduce_alike(&high, &value);
                 let value = self.with_deduced_type(value)?;
                 let bounds = vec![self.with_deduced_type(low)?, high];
                 self.record_comparison(operation.location, bounds.iter().chain([&value]));

@@ -100,6 +100,16 @@ impl Binder<'_> {
         }
     }
 
+    /// Gives a parameter the type that `other` has got since it was named. If they are lifted
+    /// literals, this has no effect on how they are read.
+    pub(super) fn deduce_alike(&mut self, value: &Typed, other: &Typed) {
+        if let (Some(slot), Some((_, ty))) =
+            (self.untyped_parameter(value), self.typed_since(other))
+        {
+            self.parameters[slot.0] = ty;
+        }
+    }
+
     pub(super) fn untyped_parameter(&self, value: &Typed) -> Option<Slot> {
         let (&Expr::Variable(slot), Type::UNKNOWN) = (&value.expr, value.ty) else { return None };
         (self.parameters.get(slot.0) == Some(&Type::UNKNOWN)).then_some(slot)

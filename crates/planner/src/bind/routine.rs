@@ -11,7 +11,7 @@ use shardline_value::{
 use super::call::{Arguments, Callee, Set};
 use super::row::unpack_row;
 use super::{Binder, Rows, Typed};
-use crate::catalog::{Binding, Parameter, Returns, Routine};
+use crate::catalog::{Binding, Definition, Parameter, Returns, Routine};
 use crate::parse::tree;
 use crate::plan::{Expr, Generator, Op, Plan, calls_change_rows};
 use crate::system::Builtin;
@@ -272,6 +272,17 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
+    /// A `ROW` is cast as a part of the definition, since its type may have got more fields.
+    fn default_argument(&mut self, default: &Definition, ty: Type) -> Result<Typed> {
+        self.apart(default, |binder, root| {
+            let value = binder.lone_expression(root, None, "DEFAULT expressions")?;
+            Ok(match value.ty.base() == Type::RECORD {
+                true => Typed::new(binder.cast(value, ty.base(), Coercion::Assignment)?, ty.base()),
+                false => Typed { location: None, ..value },
+            })
+        })
+    }
+
     pub(super) fn routine_call(
         &mut self,
         routine: &Routine,
@@ -289,7 +300,7 @@ impl<'a> Binder<'a> {
                 }
                 Some(first) => values[first].clone(),
                 None => match &parameter.default {
-                    Some(default) => self.stored(default, None, "DEFAULT expressions")?,
+                    Some(default) => self.default_argument(default, parameter.ty)?,
                     None => Typed::new(Expr::NULL, Type::UNKNOWN),
                 },
             };

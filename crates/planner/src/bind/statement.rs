@@ -565,10 +565,7 @@ impl Binder<'_> {
         }
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
         self.needs.push((table.id, Privilege::Select));
-        let overriding = OverridingKind::OVERRIDING_NOT_SET;
-        let positions = self
-            .filler(&Target::of_table(table), copied_columns(table, copy, &[])?, overriding)?
-            .columns;
+        let positions = copied_columns(table, copy, &[])?;
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
             columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();

@@ -205,6 +205,33 @@ impl Relation {
         self.derive_except(frame, values, |_| false)
     }
 
+    /// The indexes whose hidden columns may not have been filled in for every row.
+    pub fn unfinished_indexes(&self) -> impl Iterator<Item = &Index> {
+        let is_hidden = |&column: &usize| self.table.columns[column].is_derived();
+        self.table.indexes.iter().filter(move |it| !it.is_valid && it.columns.iter().any(is_hidden))
+    }
+
+    /// Their hidden columns, for those whose entry an update gives no reason to move. To fill these
+    /// in would be to do the build's work, and to get its errors.
+    pub fn left_to_builds(&self, old: &[Value], new: &[Value]) -> Vec<usize> {
+        let stays = |index: &&Index| {
+            index
+                .columns
+                .iter()
+                .chain(&self.table.key)
+                .all(|&it| self.has_same_inputs(it, old, new))
+        };
+        let columns = self.unfinished_indexes().filter(stays).flat_map(|it| &it.columns);
+        columns.copied().filter(|&it| self.table.columns[it].is_derived()).collect()
+    }
+
+    fn has_same_inputs(&self, column: usize, old: &[Value], new: &[Value]) -> bool {
+        match self.derived.iter().find(|it| it.0 == column) {
+            Some((_, expr)) => expr.uses_only(|it| self.has_same_inputs(it, old, new)),
+            None => old[column].is_identical(&new[column]),
+        }
+    }
+
     pub fn derive_except(
         &self,
         frame: &Evaluator,

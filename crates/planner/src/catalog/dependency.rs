@@ -39,9 +39,9 @@ impl Object {
     }
 }
 
-struct Edges<'a>(Vec<Dependency>, &'a Schema);
+struct Edges<'a>(Vec<Dependency>, &'a Schema, Vec<(Object, &'a Definition)>);
 
-impl Edges<'_> {
+impl<'a> Edges<'a> {
     fn uses(&mut self, dependent: Object, on: Object) {
         self.0.push(Dependency { dependent, on, is_automatic: false });
     }
@@ -57,7 +57,7 @@ impl Edges<'_> {
             .for_each(|id| self.uses(dependent, Object::Whole(id)));
     }
 
-    fn add_type(&mut self, ty: &UserType) {
+    fn add_type(&mut self, ty: &'a UserType) {
         let object = Object::Whole(ty.id);
         self.uses(object, Object::Whole(ty.namespace));
         match &ty.body {
@@ -73,7 +73,8 @@ impl Edges<'_> {
         }
     }
 
-    fn is_defined_by(&mut self, dependent: Object, definition: &Definition) {
+    fn is_defined_by(&mut self, dependent: Object, definition: &'a Definition) {
+        self.2.push((dependent, definition));
         definition.dependencies.iter().for_each(|&on| self.uses(dependent, on));
     }
 
@@ -85,7 +86,7 @@ impl Edges<'_> {
         }
     }
 
-    fn add_table(&mut self, table: &Table) {
+    fn add_table(&mut self, table: &'a Table) {
         use Object::{Column, Whole};
         self.uses(Whole(table.id), Whole(table.namespace));
         table.materialized.iter().for_each(|it| self.is_defined_by(Whole(table.id), &it.query));
@@ -138,10 +139,19 @@ impl Edges<'_> {
 }
 
 impl Schema {
-    /// Every edge. Each kind of object lists its own here.
     pub fn dependencies(&self) -> Vec<Dependency> {
+        self.edges().0
+    }
+
+    /// Every definition, after the object that it belongs to.
+    pub fn definitions(&self) -> Vec<(Object, &Definition)> {
+        self.edges().2
+    }
+
+    /// Each kind of object lists its own here.
+    fn edges(&self) -> Edges<'_> {
         use Object::{Column, Whole};
-        let mut edges = Edges(Vec::new(), self);
+        let mut edges = Edges(Vec::new(), self, Vec::new());
         self.extensions.iter().for_each(|(&id, it)| edges.uses(Whole(id), Whole(it.namespace)));
         for table in self.tables.values() {
             edges.add_table(table);
@@ -205,7 +215,7 @@ impl Schema {
             columns.for_each(|&it| edges.uses(Whole(id), Column(member.object, it)));
             member.filter.iter().for_each(|filter| edges.is_defined_by(Whole(id), filter));
         }
-        edges.0
+        edges
     }
 
     /// All that goes if the `targets` do, themselves first. With each that goes only by `CASCADE`

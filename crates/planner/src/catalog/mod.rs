@@ -28,6 +28,7 @@ mod tables;
 mod trigger;
 mod types;
 mod view_names;
+mod written_rows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;

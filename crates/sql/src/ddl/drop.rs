@@ -129,8 +129,10 @@ impl Editor<'_> {
         for &(object, needed) in &doomed {
             needed.map_or(Ok(()), |needed| self.check_goes_whole(object, needed))?;
         }
-        doomed.into_iter().for_each(|(object, _)| self.remove(object));
-        Ok(())
+        doomed.iter().for_each(|&(object, _)| self.remove(object));
+        let columns = doomed.iter().filter(|it| matches!(it.0, Object::Column(..)));
+        let tables = columns.map(|it| it.0.oid()).filter(|&id| self.schema.contains(id));
+        self.schema.check_may_lose_fields(&tables.collect())
     }
 
     /// PostgreSQL would drop only a field or a check of a type. All of it would take columns along.

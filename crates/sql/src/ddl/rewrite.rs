@@ -276,6 +276,11 @@ impl Editor<'_> {
         self.mark_derivations(id)?;
         // The rows that a row refers to may not have been copied yet.
         let foreign_keys = std::mem::take(&mut self.table(id).foreign_keys);
+        // An index whose build has failed would fail again. It is left empty, as if just begun.
+        let table = self.table(id);
+        let failed = table.indexes.extract_if(.., |it| !it.is_valid && work.computed.is_empty());
+        let failed = Vec::from_iter(failed);
+        table.unused_indexes.extend(failed.iter().cloned());
         self.schema.being_rewritten.insert(id);
         self.install().await?;
 
@@ -323,7 +328,10 @@ impl Editor<'_> {
         self.schema.being_rewritten.remove(&id);
         self.schema.tables.remove(&old.id);
         self.dropped.extend(old_spaces);
-        self.table(id).foreign_keys = foreign_keys;
+        let table = self.table(id);
+        table.foreign_keys = foreign_keys;
+        let has_failed = |id| failed.iter().any(|it| it.id == id);
+        table.indexes.extend(table.unused_indexes.extract_if(.., |it| has_failed(it.id)));
         self.install().await
     }
 

@@ -198,6 +198,7 @@ impl Editor<'_> {
                     fields[position].ty = self.field(&[], new)?.ty
                 }
                 (_, _, Ok(position)) => {
+                    self.schema.check_may_lose_fields(&[id].into())?;
                     fields.remove(position);
                     let comments = &mut self.schema.comments;
                     comments.remove(&(id, Some(position)));

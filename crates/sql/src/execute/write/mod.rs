@@ -207,8 +207,15 @@ impl Run {
         relation: &Relation,
         batch: &mut Batch,
     ) -> Flow<()> {
-        let mut new_rows = batch.iter_mut().filter_map(|[_, new]| new.as_mut());
-        new_rows.try_for_each(|row| relation.derive_except(frame, row, |it| write.keeps(it)))?;
+        for [old, new] in batch.iter_mut() {
+            let Some(new) = new else { continue };
+            let mut left = Vec::new();
+            if let Some(old) = old {
+                left = relation.left_to_builds(old, new);
+                left.iter().for_each(|&column| new[column] = old[column].clone());
+            }
+            relation.derive_except(frame, new, |it| write.keeps(it) || left.contains(&it))?;
+        }
         if !relation.calling_checks.is_empty() {
             for row in batch.iter().filter_map(|[_, new]| new.as_ref()) {
                 self.check_calls(frame, relation, row).await?;

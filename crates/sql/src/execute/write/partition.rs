@@ -214,12 +214,14 @@ impl Run {
             leaf.columns.iter().for_each(|&(own, its)| row[its] = given[own].clone());
             if !write.inserts() {
                 // The parent's row lacks the hidden columns that the old index entries are found by.
-                // What release 0.2 may have stored in them cannot be worked out, so it is read.
-                let stored = match relation.outdated.is_empty() {
+                // What release 0.2 or an unfinished build has left there cannot be worked out.
+                let is_known =
+                    relation.outdated.is_empty() && relation.unfinished_indexes().next().is_none();
+                let stored = match is_known {
                     true => None,
                     false => Box::pin(self.as_stored(relation, &row)).await?,
                 };
-                relation.derive(frame, &mut row)?;
+                relation.derive_except(frame, &mut row, |_| stored.is_some())?;
                 if let Some(stored) = stored {
                     relation.derived.iter().for_each(|&(at, _)| row[at] = stored[at].clone());
                 }

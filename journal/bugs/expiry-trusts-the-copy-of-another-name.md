@@ -10,7 +10,7 @@ So did the rows that were written after that option was switched, or the table r
 A subscription's record has OIDs, and a table counted as copied if it or its root was there.
 
 ## Fix
-A change of schema pauses each table that its subscriptions are now sent under another name (`expiry/relabelled.rs`). An empty table that is attached needs no copy, and is not paused.
+A change of schema pauses each table that its subscriptions are now sent under another name (`expiry/sending.rs`). An empty table that is attached needs no copy, and is not paused.
 
 The first fix paused only the partitions that there were. Seed 8 of `no_row_is_ever_in_neither_database` then lost a later partition's row, so the root is paused too.
 Resuming one partition likewise left its root counted as copied, and no longer does.
@@ -29,9 +29,7 @@ A publication that is made again keeps its pause if a stream had followed its re
 The tests are `a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way`, `a_renamed_publication_that_is_made_again_pauses_its_tables`
 and `partitions_expire_once_a_subscription_that_had_their_root_has_copied_them`.
 
-## What is left
-One transaction takes a table out, writes to it and puts it back. Those rows are not sent, and expire. The coordinator does not know which tables its transaction has written,
-and to pause regardless would stop expiry after each migration that makes a publication again. No fix was tried. The case is `rows-written-while-out-of-a-publication-expire.py`.
+What this left is in [the next round](expiry-deletes-what-was-written-while-unpublished.md).
 
 ## Cost
 Renaming an expiring table on both sides needs a resume, since no copy follows. So does changing a subscribed table's row filter, or whether its inserts or updates are published.

@@ -71,6 +71,10 @@ pub fn copied_table(text: &str) -> Option<[String; 2]> {
     Some([namespace, parser.name().ok()?])
 }
 
+pub fn strings_in(text: &str) -> Vec<String> {
+    Lexer::new(text).filter_map(|token| token.plain_string()).collect()
+}
+
 fn physical() -> SqlError {
     SqlError::unsupported("physical replication")
 }

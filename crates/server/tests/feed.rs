@@ -689,7 +689,7 @@ fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
     drop(reader);
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
     sweep_twice(client);
-    assert_eq!(ask(client, "SELECT count(*) FROM t"), "0");
+    eventually("both rows have expired", || ask(client, "SELECT count(*) FROM t") == "0");
 }
 
 #[test]
@@ -1345,6 +1345,10 @@ fn dropping_a_slot_that_has_been_read_pauses_expiry() {
 /// Adds a row to `t`, and has the slot `p` acknowledge it after a sweep has found it.
 fn insert_and_acknowledge(client: &mut postgres::Client) {
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    acknowledge_after_a_sweep(client);
+}
+
+fn acknowledge_after_a_sweep(client: &mut postgres::Client) {
     sweep_twice(client);
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
@@ -1454,6 +1458,82 @@ fn a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way() {
     }
     follow_as_worker(&cluster, r#"p","share"#);
     insert_and_acknowledge(&mut client);
+    assert_paused(&mut client, "has not copied it");
+}
+
+#[test]
+fn rows_that_a_transaction_writes_while_their_table_is_unpublished_do_not_expire() {
+    const OUT: &str = "ALTER PUBLICATION p DROP TABLE t";
+    const BACK: &str = "ALTER PUBLICATION p ADD TABLE t";
+    const WRITE: &str = "INSERT INTO t VALUES (now())";
+    let (cluster, mut client) = expiring_cluster(2);
+    let client = &mut client;
+    let function =
+        "CREATE FUNCTION f(timestamptz) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES ($1)'";
+    client.batch_execute(function).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    for steps in [
+        &["BEGIN", OUT, WRITE, BACK, "COMMIT"][..],
+        &["BEGIN", OUT, "SELECT f('2020-01-01')", BACK, OUT, BACK, "COMMIT"],
+        &["BEGIN", OUT, WRITE, "SAVEPOINT a", BACK, "ROLLBACK TO a", BACK, "COMMIT"],
+        &[&format!("DROP PUBLICATION p; {WRITE}; CREATE PUBLICATION p FOR TABLE t")],
+        &[&format!("DO 'BEGIN {OUT}; {WRITE}; {BACK}; END'")],
+    ] {
+        steps.iter().for_each(|step| client.batch_execute(step).unwrap());
+        acknowledge_after_a_sweep(client);
+        assert_paused(client, "out of publication \"p\"");
+    }
+    for step in ["BEGIN", WRITE, OUT, "ALTER TABLE t ADD n int", BACK, "COMMIT"] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(client);
+}
+
+#[test]
+fn any_consumers_table_is_paused_when_it_is_sent_in_another_way() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
+        ALTER PUBLICATION p SET (publish_via_partition_root)";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    let anew = "DROP TABLE t; CREATE TABLE t (LIKE whole INCLUDING ALL)
+        WITH (ttl_expiration_expression = 'at')";
+    for [before, after] in [
+        ["ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "ALTER PUBLICATION p SET TABLE t"],
+        ["ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"],
+        [anew, "ALTER PUBLICATION p ADD TABLE t, whole"],
+        [anew, "ALTER TABLE whole ATTACH PARTITION t DEFAULT"],
+    ] {
+        let name = if before.contains("RENAME") { "u" } else { "t" };
+        client.batch_execute(before).unwrap();
+        client.batch_execute(&format!("INSERT INTO {name} VALUES (now()); {after}")).unwrap();
+        acknowledge_after_a_sweep(client);
+        assert_paused(client, "sent in another way");
+    }
+    // An empty table has nothing that a consumer could lack.
+    for step in [anew, "ALTER PUBLICATION p ADD TABLE t", "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry(client);
+}
+
+#[test]
+fn a_subscription_that_lists_other_publications_has_forgotten_its_tables() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    start_as_worker(&cluster);
+    client.batch_execute("CREATE PUBLICATION other; SELECT shardline_resume_expiry('t')").unwrap();
+    let refresh = |client: &mut postgres::Client, name| {
+        let list = "SELECT t.tablename FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN";
+        Reader::connect(&cluster, 0).query(&format!("{list} ('{name}')")).unwrap();
+        insert_and_acknowledge(client);
+    };
+    refresh(&mut client, "p");
+    await_expiry(&mut client);
+    refresh(&mut client, "other");
     assert_paused(&mut client, "has not copied it");
 }
 

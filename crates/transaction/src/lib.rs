@@ -76,4 +76,4 @@ pub use txn::commands::{CommandId, Overwritten};
 pub use txn::engine_locks::{EngineWaiter, TxnName};
 pub use txn::everywhere::Stretch;
 pub use txn::handle::RowHandle;
-pub use txn::savepoint::Savepoint;
+pub use txn::savepoint::{Savepoint, WorkMark};

@@ -6,7 +6,7 @@
 
 use shardline_value::Lsn;
 
-use super::{Oid, Schema};
+use super::{Oid, Publication, Schema};
 
 fn entry(name: &str, publication: Oid) -> String {
     format!("{name}\0{}", publication.0)
@@ -20,11 +20,25 @@ impl Schema {
         entries.filter_map(|((_, entry), _)| entry.rsplit_once('\0')?.1.parse().ok().map(Oid))
     }
 
+    /// Whether a publication has this name, or is known to have had it.
+    pub fn knows_publication(&self, name: &str) -> bool {
+        self.find_publication(name).is_some()
+            || self.feed.departures.contains_key(&(self.database, name.into()))
+            || self.formerly_named(name).next().is_some()
+    }
+
+    /// Whether a stream that was given these names reads a publication.
+    pub fn is_followed_as(&self, publication: &Publication, names: &[String]) -> bool {
+        names.iter().any(|name| match self.find_publication(name) {
+            Some(named) => named.id == publication.id,
+            None => self.formerly_named(name).any(|id| id == publication.id),
+        })
+    }
+
     /// For a name that no publication has: whether some have had it, and all of those are dropped.
     pub fn has_dropped_publication(&self, name: &str) -> bool {
-        let was_used = self.feed.departures.contains_key(&(self.database, name.into()))
-            || self.formerly_named(name).next().is_some();
-        was_used && self.formerly_named(name).all(|id| !self.feed.publications.contains_key(&id))
+        self.knows_publication(name)
+            && self.formerly_named(name).all(|id| !self.feed.publications.contains_key(&id))
     }
 
     /// Records the renames since `old`. Returns the tables that streams lose because another

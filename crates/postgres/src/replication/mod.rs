@@ -30,10 +30,14 @@ impl Replication {
     pub async fn command(&mut self, pipeline: &mut Pipeline<'_>, text: &str) -> Handled<bool> {
         self.unexport_snapshot(pipeline);
         self.subscriber.note_query(text);
-        if Subscriber::lists_tables(text) {
+        if let Some(publications) = Subscriber::lists_tables(text) {
             let (backend, settings) =
                 (&pipeline.session.backend, &pipeline.session.settings.current);
-            wait(&mut watch(pipeline.link, backend, settings), backend.offer_slots()).await?;
+            wait(
+                &mut watch(pipeline.link, backend, settings),
+                backend.offer_slots(&self.subscriber, &publications),
+            )
+            .await?;
         }
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) =

@@ -16,6 +16,7 @@ use crate::previous_release;
 
 const STEPS: usize = 24;
 const STEPS_BETWEEN_REPAIRS: usize = 8;
+const DETOURS: usize = 3;
 const COLUMNS: &str = "(id int, part int, due date DEFAULT '2020-01-01')";
 const EXPIRY: &str = "(ttl_expiration_expression = 'due')";
 
@@ -45,7 +46,11 @@ impl History {
         ours.batch_execute(&own).unwrap();
         let tuning = ["wal_retrieve_retry_interval = 100", "wal_receiver_status_interval = 1"];
         let tuning = tuning.map(|it| format!("ALTER SYSTEM SET {it}"));
-        let setup = tuning.into_iter().chain(["SELECT pg_reload_conf()".into(), tables]);
+        let setup = tuning.into_iter().chain([
+            "SELECT pg_reload_conf()".into(),
+            tables,
+            format!("CREATE TABLE fees {COLUMNS}"),
+        ]);
         for sql in setup.chain((0..=STEPS).map(create_partition)) {
             theirs.batch_execute(&sql).unwrap();
         }
@@ -137,6 +142,59 @@ impl History {
         }
     }
 
+    /// Leaves things as they were, but for rows that the subscriber may have missed.
+    fn make_detour(&mut self, dice: &mut StdRng) {
+        const OUT: &str = "ALTER PUBLICATION archive SET TABLE ledger";
+        const BACK: &str = "ALTER PUBLICATION archive SET TABLE fares, ledger";
+        const RENAME: &str = "ALTER TABLE fares RENAME TO fees";
+        const RENAME_BACK: &str = "ALTER TABLE fees RENAME TO fares";
+        let [fare, fee] = ["fares", "fees"]
+            .map(|it| format!("INSERT INTO {it} VALUES ({}, 0)", self.written + 1));
+        let steps = match dice.random_range(0..6) {
+            0 => vec![OUT, &fare, BACK],
+            1 => vec![
+                "ALTER PUBLICATION archive SET TABLE fares WHERE (id < 0), ledger",
+                &fare,
+                BACK,
+            ],
+            2 => vec![RENAME, &fee, RENAME_BACK],
+            3 => vec![OUT, RENAME, "ALTER PUBLICATION archive ADD TABLE fees", &fee, RENAME_BACK],
+            4 => vec![
+                OUT,
+                "ALTER PUBLICATION archive RENAME TO other",
+                &fare,
+                "ALTER PUBLICATION other ADD TABLE fares",
+                "ALTER PUBLICATION other RENAME TO archive",
+            ],
+            _ => return self.switch_unseen(),
+        };
+        match dice.random_bool(0.7) {
+            true => self.try_here(&steps.join("; ")),
+            false => steps.iter().for_each(|sql| self.try_here(sql)),
+        }
+        self.written += 1;
+    }
+
+    /// With no worker to be had, the publisher never sees the other publication read.
+    fn switch_unseen(&mut self) {
+        let alter = |change| format!("ALTER SUBSCRIPTION s {change}");
+        let stop = "SELECT pg_terminate_backend(pid) FROM pg_stat_subscription";
+        let retry = |millis| format!("ALTER SYSTEM SET wal_retrieve_retry_interval = {millis}");
+        for sql in [
+            &retry(600_000),
+            "SELECT pg_reload_conf(), pg_sleep(0.2)",
+            stop,
+            &alter("SET PUBLICATION nothing"),
+            &alter("DISABLE"),
+            &alter("SET PUBLICATION archive WITH (refresh = false)"),
+            &alter("ENABLE"),
+            &retry(100),
+            "SELECT pg_reload_conf()",
+        ] {
+            self.try_there(sql);
+        }
+    }
+
     /// Goes on in a new database. Sweeps run between the dump's rows and its publications.
     fn move_by_dump(&mut self) {
         self.unsubscribe();
@@ -188,6 +246,10 @@ impl History {
         let copying = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel";
         eventually("all is copied", || ask(&mut self.theirs, copying) == "t");
         self.try_here("SELECT shardline_resume_expiry('fares'), shardline_resume_expiry('ledger')");
+        self.await_expiry();
+    }
+
+    fn await_expiry(&mut self) {
         eventually("all has expired", || {
             self.sweep();
             ids(&mut self.ours).is_empty()
@@ -221,6 +283,16 @@ fn run(seed: u64) {
         if step % STEPS_BETWEEN_REPAIRS == 0 {
             history.repair();
         }
+    }
+    // Each begins with no table paused.
+    for _ in 0..DETOURS {
+        history.write();
+        history.await_expiry();
+        history.make_detour(dice);
+        history.write();
+        (0..5).for_each(|_| history.sweep());
+        history.check();
+        history.repair();
     }
 }
 

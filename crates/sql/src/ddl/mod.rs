@@ -73,6 +73,7 @@ use crate::bind::{Binder, Environment, Typed};
 use crate::cache::Database;
 use crate::catalog::{Definition, Locks, Oid, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
+use crate::expiry::Baseline;
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, bail, error, refuse};
 
@@ -313,10 +314,12 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
-        self.note_departures().await?;
+        let baseline = Baseline::find(self.run)?;
+        self.note_departures(&baseline.schema).await?;
 
         let dropped = std::mem::take(&mut self.dropped);
-        self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await
+        self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await?;
+        Baseline::keep(self.run, baseline)
     }
 
     fn priority(&self) -> SchemaPriority {

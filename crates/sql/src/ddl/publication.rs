@@ -21,7 +21,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::{pause_relabelled, pause_republished, pause_restored, pause_unpublished};
+use crate::expiry::{pause_changed, pause_restored};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -83,18 +83,16 @@ impl Editor<'_> {
 
     /// Others go on publishing a table until this transaction commits. So the position that is
     /// recorded for its departure must be after that commit.
-    pub(super) async fn note_departures(&mut self) -> Flow<()> {
+    pub(super) async fn note_departures(&mut self, baseline: &crate::catalog::Schema) -> Flow<()> {
         let mut left = self.schema.departures_since(&self.run.database().schema);
         left.extend(self.schema.note_former_names(&self.run.database().schema));
         let end = match left.is_empty() {
             true => Lsn::default(),
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
-        Box::pin(pause_unpublished(self.run, &self.schema, &left)).await?;
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
-        Box::pin(pause_relabelled(self.run, &self.schema)).await?;
-        Box::pin(pause_restored(self.run, &self.schema)).await?;
-        Box::pin(pause_republished(self.run, &self.schema)).await
+        Box::pin(pause_changed(self.run, baseline, &self.schema)).await?;
+        Box::pin(pause_restored(self.run, &self.schema)).await
     }
 
     /// Takes the note off a comment, and does what it says.

@@ -13,17 +13,17 @@
 mod clock;
 mod pace;
 mod pause;
-mod relabelled;
+mod sending;
 mod sweeper;
 
 use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{
-    Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_republished,
-    pause_restored, pause_unpublished, set_paused, why_paused,
+    Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_restored, set_paused,
+    why_paused,
 };
-pub(crate) use relabelled::{pause_relabelled, pause_switched};
+pub(crate) use sending::{Baseline, pause_changed, pause_switched};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

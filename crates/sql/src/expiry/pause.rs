@@ -4,7 +4,7 @@
 //! what is written while a table has no slot, and what a first copy has yet to read. Pauses are rows
 //! beside the slots, so one transaction can drop a slot and leave a pause in its place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -34,9 +34,9 @@ pub enum PauseCause {
     Undelivered(String),
     /// This slot was made with a snapshot to copy from. It ends when a slot of that name is read.
     Copying(String),
-    /// The subscription with this main slot has yet to copy the tables.
+    /// The consumer of this slot, which is a subscription's main one or a plain one, has yet to copy the tables.
     Uncopied(String),
-    /// The tables have come back into this publication.
+    /// This publication may not have sent some of the tables' rows, and no copy is seen to mend that.
     Republished(String),
     /// By `shardline_pause_expiry`.
     Requested,
@@ -83,11 +83,22 @@ impl Pause {
         Pause::marker(slot.database, PauseCause::Offered(format!("{} (plain)", slot.name)))
     }
 
+    /// Says, in the same way, that a subscription of this name has read it.
+    pub fn read_by(slot: &Slot, name: &str) -> Pause {
+        Pause::marker(slot.database, PauseCause::Offered(format!("{} (for {name})", slot.name)))
+    }
+
+    /// Whether it is one of those two.
+    pub fn describes(&self, slot: &Slot) -> bool {
+        let PauseCause::Offered(text) = &self.cause else { return false };
+        self.database == slot.database && text.split_once(' ').is_some_and(|it| it.0 == slot.name)
+    }
+
     pub fn find<'a>(all: &'a [Pause], database: Oid, cause: &PauseCause) -> Option<&'a Pause> {
         all.iter().find(|it| it.database == database && it.cause == *cause)
     }
 
-    fn covers(&self, schema: &Schema, table: &Table) -> bool {
+    pub(super) fn covers(&self, schema: &Schema, table: &Table) -> bool {
         self.applies_in(schema) && schema.ancestry(table).any(|it| self.tables.contains(&it.id))
     }
 
@@ -184,7 +195,7 @@ impl PauseCause {
             | PauseCause::Deferred(slot)
             | PauseCause::Subscribed(slot)
             | PauseCause::Offered(slot) => format!(
-                "the subscription of replication slot \"{slot}\" has not copied it; \
+                "the consumer of replication slot \"{slot}\" has not copied it; \
                  if it needs no copy, call shardline_resume_expiry"
             ),
             PauseCause::Unpublished(name) => {
@@ -194,7 +205,7 @@ impl PauseCause {
             }
             PauseCause::Republished(name) => {
                 format!(
-                    "slots were sent nothing while it was out of publication \"{name}\"; {RESUME}"
+                    "it was out of publication \"{name}\" for a time, or is now sent in another way; {RESUME}"
                 )
             }
             PauseCause::Requested => {
@@ -263,74 +274,6 @@ fn without_uncopied_root(
     })
 }
 
-/// For a change of schema. A slot goes on through the time that a table was out of its publication,
-/// so its position would pass for the delivery of the rows that were written then.
-pub async fn pause_republished(run: &Run, schema: &Schema) -> Flow<()> {
-    let before = run.database();
-    let returned = Vec::from_iter(before.schema.feed.departures.keys().filter_map(|(id, name)| {
-        let (table, publication) = (schema.tables.get(id)?, schema.find_publication(name)?);
-        schema.published_by(publication, table)?;
-        let was_in =
-            |old| before.schema.publications_of(old).any(|it| it.publication.id == publication.id);
-        (!before.schema.tables.get(id).is_some_and(was_in)).then_some((table, name))
-    }));
-    let Some(sessions) = sessions_with_pauses(run).filter(|_| !returned.is_empty()) else {
-        return Ok(());
-    };
-    let committed = run.engine.database(&run.txn.committed_catalog(), schema.database)?;
-    let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
-    let mut edits = Vec::new();
-    for (table, name) in returned {
-        // One that leaves and comes back in a single transaction misses nothing.
-        // But a stream that has followed a rename does not go on to a publication that is made again.
-        let is_named_by_all = slots.iter().all(|it| {
-            !it.may_follow(&committed.schema, name)
-                || it.last_read().is_none_or(|it| it.contains(name))
-        });
-        let id = schema.publication_named(name)?.id;
-        let is_in = |old| {
-            let mut all = committed.schema.publications_of(old).map(|it| it.publication);
-            all.any(|it| it.name == *name && (it.id == id || is_named_by_all))
-        };
-        let pause = |cause| Pause { database: schema.database, cause, tables: [table.id].into() };
-        if committed.schema.tables.get(&table.id).is_none_or(is_in) {
-            edits.push(PauseEdit::Remove(pause(PauseCause::Unpublished(name.clone()))));
-        } else if slots.iter().any(|slot| !slot.is_transient() && slot.may_read(schema, table))
-            || pauses.iter().any(|it| {
-                it.cause == PauseCause::Unpublished(name.clone()) && it.covers(schema, table)
-            })
-        {
-            edits.push(PauseEdit::Add(pause(PauseCause::Republished(name.clone()))));
-        }
-    }
-    Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
-}
-
-/// For a change of schema. The slots of a publication go on when it is dropped or loses a table, and
-/// acknowledge what they are not sent.
-pub async fn pause_unpublished(run: &Run, schema: &Schema, left: &[(Oid, String)]) -> Flow<()> {
-    let Some(sessions) = run.engine.sessions().filter(|_| !left.is_empty()) else {
-        return Ok(());
-    };
-    let (database, slots) = (run.database(), Slots::new(&sessions, None).list().await?);
-    let before = &database.schema;
-    let is_renamed = |id: &Oid, name: &String| {
-        let old = before.find_publication(name);
-        let new = old.and_then(|it| schema.feed.publications.get(&it.id));
-        new.is_some_and(|it| schema.published_by(it, &schema.tables[id]).is_some())
-    };
-    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
-    for (id, name) in left.iter().filter(|it| schema.tables.contains_key(&it.0)) {
-        let is_read = slots.iter().any(|it| !it.is_transient() && it.may_follow(before, name));
-        if is_read && !is_renamed(id, name) {
-            by_name.entry(PauseCause::Unpublished(name.clone())).or_default().insert(*id);
-        }
-    }
-    let add = |(cause, tables)| PauseEdit::Add(Pause { database: schema.database, cause, tables });
-    let edits = by_name.into_iter().map(add).collect();
-    store_or_refuse(run, schema, edits, "take a table out of a slot's publication").await
-}
-
 /// For an expiry that a restore sets. A backup from before version 4 does not say which tables had slots.
 pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
     if !run.is_restoring() {
@@ -346,14 +289,19 @@ pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
     store_or_refuse(run, schema, Vec::from_iter(edit), "restore a published table's expiry").await
 }
 
-async fn store_or_refuse(run: &Run, schema: &Schema, edits: Vec<PauseEdit>, act: &str) -> Flow<()> {
+pub(super) async fn store_or_refuse(
+    run: &Run,
+    schema: &Schema,
+    edits: Vec<PauseEdit>,
+    act: &str,
+) -> Flow<()> {
     match sessions_with_pauses(run) {
         Some(sessions) => Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await,
         None => Ok(check_no_pause_needed(schema, &edits, act)?),
     }
 }
 
-pub(super) fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
+fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
     run.engine.sessions().filter(|_| run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4)
 }
 

@@ -26,6 +26,10 @@ impl Deferred {
         self.count > 0
     }
 
+    pub fn count(&self) -> usize {
+        self.count as usize
+    }
+
     pub fn push_here(&mut self, op: Op) {
         self.here.push(op);
     }

@@ -12,6 +12,7 @@ use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema, Table};
 use crate::execute::validate::uses::Uses;
 use crate::execute::{Flow, Run, breathe};
+use crate::expiry::Baseline;
 use crate::{ddl, job};
 
 /// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
@@ -28,6 +29,7 @@ pub(crate) struct Deferred {
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,
     pub uses: Option<Uses>,
+    pub baseline: Option<Baseline>,
 }
 
 #[derive(Clone, Default)]

@@ -233,8 +233,13 @@ impl Backend {
     }
 
     /// A new subscription does not name its slot until it reads it, and may be given any.
-    pub async fn offer_slots(&self) -> Result<()> {
-        Ok(pauses::on_listing(Slots::new(&self.sessions, None), self.database).await?)
+    pub async fn offer_slots(
+        &self,
+        subscriber: &Subscriber,
+        publications: &[String],
+    ) -> Result<()> {
+        let slots = Slots::new(&self.sessions, None);
+        Ok(pauses::on_listing(slots, self.database, subscriber, publications).await?)
     }
 
     pub async fn hold_slot(

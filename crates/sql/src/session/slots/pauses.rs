@@ -17,7 +17,7 @@ use crate::{error, feed};
 
 impl Slot {
     /// Their names have `_sync_` between the OIDs of the subscription and the table.
-    fn is_tablesync(&self) -> bool {
+    pub(crate) fn is_tablesync(&self) -> bool {
         let is_number = |word: &str| word.parse::<u64>().is_ok();
         match Vec::from_iter(self.name.split('_'))[..] {
             ["pg", owner, "sync", table, system] => {
@@ -64,18 +64,23 @@ pub async fn on_read(
     let own = pauses.iter().find(|it| it.cause == PauseCause::Copying(slot.name.clone()));
     let mut edits = Vec::from_iter(own.cloned().map(PauseEdit::Remove));
     let Some(subscriber) = subscriber else { return Ok(edits) };
+    let schema = schema_of(slots, slot).await?;
     if !subscriber.is_worker {
+        let mut earlier = slot.last_read().into_iter().flatten();
+        if slot.may_pause() && earlier.all(|it| schema.knows_publication(it)) {
+            edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, false)));
+        }
         if !has_had_worker(&pauses, slot) {
             edits.extend(own_pause(&pauses, slot, PauseCause::Subscribed).map(PauseEdit::Remove));
             edits.extend(slot.may_pause().then(|| PauseEdit::Add(Pause::plain_reader(slot))));
         }
         return Ok(edits);
     }
-    let schema = schema_of(slots, slot).await?;
     if !slot.is_tablesync() {
         let tables = awaited_tables(&schema, |name| publications.contains(name));
         edits.extend(on_main_read(slot, subscriber, tables, &pauses));
-        edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications)));
+        edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, true)));
+        edits.push(PauseEdit::Add(Pause::read_by(slot, &subscriber.name)));
     } else if let Some(table) = subscriber.copied(&schema).filter(|_| slot.last_read().is_none()) {
         // A worker does not name its main slot. If it may be one of several, its copy ends no pause.
         let mut mains = slots.list().await?;
@@ -134,11 +139,31 @@ fn on_main_read(
     edits
 }
 
-pub async fn on_listing(slots: Slots<'_>, database: Oid) -> Flow<()> {
-    let mut all = slots.list().await?;
+/// A subscription lists some publications' tables as it is made or refreshed. It then forgets all others,
+/// even if its worker never reads those publications.
+pub async fn on_listing(
+    slots: Slots<'_>,
+    database: Oid,
+    subscriber: &Subscriber,
+    publications: &[String],
+) -> Flow<()> {
+    let (mut all, pauses) = slots.list_with_pauses().await?;
     all.retain(|it| it.database == database && it.last_read().is_some() && !it.is_transient());
-    let offer = |it: Slot| PauseEdit::Add(Pause::marker(database, PauseCause::Offered(it.name)));
-    slots.edit_pauses(all.into_iter().filter(|_| slots.has_pauses()).map(offer).collect()).await
+    let mut edits = Vec::new();
+    for slot in all.iter().filter(|_| slots.has_pauses()) {
+        edits.push(PauseEdit::Add(Pause::marker(database, PauseCause::Offered(slot.name.clone()))));
+    }
+    // Subscriptions in different databases may share a name.
+    all.retain(|it| {
+        Pause::find(&pauses, database, &Pause::read_by(it, &subscriber.name).cause).is_some()
+    });
+    if all.iter().all(|it| it.last_read() != Some(publications)) {
+        for slot in &all {
+            let schema = schema_of(slots, slot).await?;
+            edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, true)));
+        }
+    }
+    slots.edit_pauses(edits).await
 }
 
 fn own_pause(pauses: &[Pause], slot: &Slot, cause: fn(String) -> PauseCause) -> Option<Pause> {
@@ -170,7 +195,7 @@ pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     for cause in [PauseCause::Deferred, PauseCause::Subscribed, PauseCause::Offered] {
         edits.extend(own_pause(&pauses, slot, cause).map(PauseEdit::Remove));
     }
-    edits.push(PauseEdit::Remove(Pause::plain_reader(slot)));
+    edits.extend(pauses.into_iter().filter(|it| it.describes(slot)).map(PauseEdit::Remove));
     Ok(edits)
 }
 

@@ -1,7 +1,7 @@
 //! What a worker of a PostgreSQL subscription shows of itself. The protocol does not say who is one.
 
 use crate::catalog::{Schema, Table};
-use crate::parse::copied_table;
+use crate::parse::{copied_table, strings_in};
 
 /// Every worker of PostgreSQL 15 or later asks for these at login, after any of the user's.
 const SETTINGS: [(&str, &str); 3] =
@@ -13,6 +13,8 @@ const OPTIONS: [&str; 2] = [" (proto_version '", ", publication_names '\""];
 
 /// What any replication connection has shown so far.
 pub struct Subscriber {
+    /// Its `application_name`, which by default is the subscription's.
+    pub(super) name: String,
     pub is_worker: bool,
     /// Whether it has named a position to start from, as a worker does once it has applied a change.
     pub is_resuming: bool,
@@ -24,7 +26,9 @@ impl Subscriber {
         let mut runs = parameters.windows(SETTINGS.len());
         let is_worker =
             runs.any(|run| run.iter().map(|(name, value)| (&**name, &**value)).eq(SETTINGS));
-        Subscriber { is_worker, is_resuming: false, copied: None }
+        let name = parameters.iter().rfind(|it| it.0 == "application_name");
+        let name = name.map(|it| it.1.clone()).unwrap_or_default();
+        Subscriber { name, is_worker, is_resuming: false, copied: None }
     }
 
     pub fn note_query(&mut self, text: &str) {
@@ -32,9 +36,9 @@ impl Subscriber {
         self.is_worker |= OPTIONS.iter().all(|it| text.contains(it));
     }
 
-    /// Whether this may be `CREATE SUBSCRIPTION`, asking which tables it is to copy.
-    pub fn lists_tables(text: &str) -> bool {
-        text.contains("FROM pg_catalog.pg_publication_tables t")
+    /// The publications, if this may be a subscription that asks which tables it is to copy.
+    pub fn lists_tables(text: &str) -> Option<Vec<String>> {
+        Some(strings_in(text.split_once("FROM pg_catalog.pg_publication_tables t")?.1))
     }
 
     /// The table that it has last asked to copy.

@@ -29,4 +29,7 @@ and `a_subscription_that_lists_other_publications_has_forgotten_its_tables`. `no
 
 ## Cost
 A resume is needed after a transaction reads or writes any table while this one is out; after a rename, a new filter or a table that joins with rows, for any consumer;
-and where a second subscription of the same name lists other publications. Before `cluster finalize`, such a change to an expiring table gets `55000`.
+and where a second subscription of the same name lists other publications. Before `cluster finalize`, a change of an expiring table's filter or `publish` gets `55000`.
+
+## What is left
+Before `cluster finalize` no pause can be stored, so a rename or an attach at that time pauses only a PostgreSQL subscriber's table.

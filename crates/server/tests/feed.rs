@@ -1538,6 +1538,78 @@ fn a_subscription_that_lists_other_publications_has_forgotten_its_tables() {
 }
 
 #[test]
+fn a_consumer_that_switches_publications_is_sent_its_backlog() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE given_up (id int);
+        CREATE PUBLICATION p FOR TABLE t, given_up";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    for step in [
+        "INSERT INTO t VALUES (1); INSERT INTO given_up VALUES (1); DELETE FROM t",
+        "CREATE PUBLICATION q FOR TABLE t WHERE (id < 0) WITH (publish = 'insert, update')",
+        "INSERT INTO t VALUES (2)",
+        "ALTER PUBLICATION q SET TABLE t",
+        "INSERT INTO t VALUES (3)",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    for step in ["SELECT", "DROP PUBLICATION p"] {
+        client.batch_execute(step).unwrap();
+        let mut reader = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "q", 0)).is_ok());
+        (1..=3).for_each(|id| assert_eq!(reader.next_text(), format!("t(id={id})")));
+    }
+}
+
+#[test]
+fn the_end_of_a_copy_lifts_no_pause_from_after_its_snapshot() {
+    const SLOT: &str = "pg_16400_sync_16384_7000000000000000000";
+    for (change, why) in [
+        ("ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "sent in another way"),
+        (
+            "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)
+            WITH (ttl_expiration_expression = 'at'); ALTER PUBLICATION p ADD TABLE t",
+            "has not copied it",
+        ),
+    ] {
+        let (cluster, mut client) = expiring_cluster(1);
+        create_slot(&mut client, "p");
+        start_as_worker(&cluster);
+        let mut copier = Reader::connect(&cluster, 0);
+        copier.query(&format!("CREATE_REPLICATION_SLOT {SLOT} LOGICAL pgoutput")).unwrap();
+        _ = copier.query("COPY public.t (no_such_column) TO STDOUT");
+        client.batch_execute(change).unwrap();
+        copier.0.block_on(copier.1.start(SLOT, "\"p\"", 0)).unwrap();
+        drop(copier);
+        let drop = format!("SELECT pg_drop_replication_slot('{SLOT}')");
+        eventually("the slot is free", || client.batch_execute(&drop).is_ok());
+        insert_and_acknowledge(&mut client);
+        assert_paused(&mut client, why);
+    }
+}
+
+#[test]
+fn a_change_that_sends_the_same_rows_leaves_no_pause() {
+    let (cluster, mut client) = expiring_cluster(1);
+    client.batch_execute("ALTER PUBLICATION p SET TABLE t WHERE (at IS NOT NULL)").unwrap();
+    create_slot(&mut client, "p");
+    start_as_worker(&cluster);
+    for step in [
+        "SELECT shardline_resume_expiry('t')",
+        "ALTER PUBLICATION p SET TABLE t WHERE (AT  is not null)",
+        "ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
+        "ALTER PUBLICATION p RENAME TO q",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    follow_as_worker(&cluster, "q");
+    insert_and_acknowledge(&mut client);
+    await_expiry(&mut client);
+}
+
+#[test]
 fn a_renamed_publication_that_is_made_again_pauses_its_tables() {
     let (cluster, mut client) = expiring_cluster(1);
     create_slot(&mut client, "p");

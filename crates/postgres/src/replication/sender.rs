@@ -63,9 +63,13 @@ pub async fn stream_changes(
     ])?;
     let start = async {
         let mut slot = backend.hold_slot(slot, false, settings).await?;
-        Box::pin(slot.check_start(wanted, &publications)).await.map_err(SqlError::from)?;
+        Box::pin(slot.check_start(wanted, Some(&publications), settings))
+            .await
+            .map_err(SqlError::from)?;
         let claimed = slot.claim(Some(&publications), Some(subscriber)).await;
-        let position = claimed.map_err(SqlError::from)?.max(wanted);
+        let claimed = claimed.map_err(SqlError::from)?;
+        let position = claimed.position.unwrap_or_default().max(wanted);
+        let earlier = claimed.publications_besides(&publications);
         let now = take_snapshot(&mut client.begin(None)).await?;
         slot.read_since = Some(now);
         // It could only be another cluster's, and reading from there would set the clocks forward.
@@ -74,7 +78,8 @@ pub async fn stream_changes(
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-        let feed = FeedStart::new(client, &catalog, settings, publications, position).await?;
+        let feed =
+            FeedStart::new(client, &catalog, settings, [publications, earlier], position).await?;
         Ok((slot, position, feed))
     };
     let (slot, position, start) = wait(&mut watch(pipeline.link, backend, settings), start).await?;
@@ -88,6 +93,7 @@ pub async fn stream_changes(
         if !chunk.messages.bytes().is_empty() {
             let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
             engine.require_replication(&catalog, settings)?;
+            Box::pin(slot.end_inheritance()).await?;
         }
         Ok(chunk)
     });

@@ -131,7 +131,13 @@ async fn follow(Shared { client, fed, .. }: &Shared, publication: &str) -> Resul
     let snapshot = client.begin(None).step(sql::snapshot_job()).await.map_err(failed)?;
     let position = sql::snapshot_position(&snapshot).map_err(rejected)?;
     let (catalog, settings) = (client.fresh_catalog().await.map_err(failed)?, Default::default());
-    let feed = sql::FeedStart::new(client, &catalog, &settings, vec![publication.into()], position);
+    let feed = sql::FeedStart::new(
+        client,
+        &catalog,
+        &settings,
+        [vec![publication.into()], Vec::new()],
+        position,
+    );
     let mut feed = feed.await.and_then(sql::FeedStream::new).map_err(rejected)?;
     loop {
         let sql::FeedBatch { messages, is_last, .. } = feed.next_batch().map_err(rejected)?;

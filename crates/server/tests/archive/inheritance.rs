@@ -38,6 +38,59 @@ fn first_id(cluster: &Cluster, slot: &str, position: u64) -> String {
     answer
 }
 
+fn position(cluster: &Cluster) -> u64 {
+    ask(&mut cluster.connect(0), "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap()
+}
+
+#[test]
+fn a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot() {
+    let source = start(1);
+    let changes = [
+        ("deleted", "DELETE FROM deleted"),
+        ("emptied", "TRUNCATE emptied"),
+        ("dropped", "INSERT INTO dropped VALUES (2); DROP TABLE dropped_0"),
+        ("probed", "INSERT INTO probed VALUES (2)"),
+    ];
+    for (name, _) in changes {
+        let create = format!(
+            "CREATE TABLE {name} (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE {name}_0 PARTITION OF {name} FOR VALUES IN (1, 2);
+            CREATE TABLE {name}_1 PARTITION OF {name} DEFAULT;
+            INSERT INTO {name} VALUES (1); CREATE PUBLICATION {name} FOR TABLE {name}"
+        );
+        run(&source, &create);
+        run(&source, &format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')"));
+    }
+    for heir in heirs_of(&source) {
+        let probe = async {
+            let mut consumer =
+                Consumer::connect(&heir.sql_address(0), "shardline", "shardline").await?;
+            consumer.start("probed", "probed", 0).await
+        };
+        shardline_archive::block_on(probe).unwrap();
+        changes.iter().for_each(|(_, change)| run(&heir, change));
+        let changed = position(&heir);
+        eventually("the original has passed that", || position(&source) > changed);
+        let foreign = position(&source);
+        eventually("the heir has passed that", || position(&heir) > foreign);
+        for (name, _) in changes {
+            run(&heir, &format!("INSERT INTO {name} VALUES (3)"));
+            let advance = |to: &str| {
+                let call =
+                    format!("SELECT slot_name FROM pg_replication_slot_advance('{name}', {to})");
+                ask(&mut heir.connect(0), &call)
+            };
+            assert_eq!(advance("'0/1'"), name);
+            let answer = first_id(&heir, name, foreign);
+            assert!(answer.contains("requested starting point"), "{name}: {answer}");
+            let free = "SELECT bool_or(active) FROM pg_replication_slots";
+            eventually("the slot is free", || ask(&mut heir.connect(0), free) == "f");
+            assert_eq!(advance(&format!("'{:X}/{:X}'", foreign >> 32, foreign as u32)), "22023");
+            eventually("it skips on purpose", || advance("pg_current_wal_lsn()") == name);
+        }
+    }
+}
+
 #[test]
 fn a_position_of_an_original_that_ran_on_skips_no_commit() {
     let source = start(1);
@@ -46,9 +99,6 @@ fn a_position_of_an_original_that_ran_on_skips_no_commit() {
         run(&source, &format!("CREATE PUBLICATION {name} FOR TABLE {name}"));
         run(&source, &format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')"));
     }
-    let position = |cluster: &Cluster| -> u64 {
-        ask(&mut cluster.connect(0), "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap()
-    };
     for heir in heirs_of(&source) {
         run(&heir, "INSERT INTO t VALUES (1)");
         let inserted = position(&heir);

@@ -314,12 +314,12 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
-        let baseline = Baseline::find(self.run)?;
-        self.note_departures(&baseline.schema).await?;
+        let mut baseline = Baseline::take(self.run)?;
+        self.note_departures(&mut baseline).await?;
 
         let dropped = std::mem::take(&mut self.dropped);
         self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await?;
-        Baseline::keep(self.run, baseline)
+        baseline.keep(self.run)
     }
 
     fn priority(&self) -> SchemaPriority {

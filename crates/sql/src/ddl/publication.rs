@@ -21,7 +21,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::{pause_changed, pause_restored};
+use crate::expiry::{Baseline, pause_changed, pause_restored};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -83,7 +83,7 @@ impl Editor<'_> {
 
     /// Others go on publishing a table until this transaction commits. So the position that is
     /// recorded for its departure must be after that commit.
-    pub(super) async fn note_departures(&mut self, baseline: &crate::catalog::Schema) -> Flow<()> {
+    pub(super) async fn note_departures(&mut self, baseline: &mut Baseline) -> Flow<()> {
         let mut left = self.schema.departures_since(&self.run.database().schema);
         left.extend(self.schema.note_former_names(&self.run.database().schema));
         let end = match left.is_empty() {

@@ -2,17 +2,19 @@
 //! slot's position vouches for a table's rows only while the table is sent in one and the same way.
 //! Whatever changes that way pauses the table, for every kind of consumer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_transaction::WorkMark;
+use shardline_transaction::replication::ClusterVersion;
 
 use super::pause::store_or_refuse;
 use super::{Pause, PauseCause, PauseEdit};
 use crate::cache::Database;
-use crate::catalog::{Oid, Operation, Publication, Published, Schema, Table};
+use crate::catalog::{Definition, Oid, Operation, Publication, Published, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::job;
+use crate::parse::lexer::Lexer;
 use crate::session::{Slot, Slots};
 
 /// How a consumer's publications send it a table.
@@ -35,13 +37,27 @@ fn sending<'a>(
     let top = schema.ancestry(table).filter(is_shown).last()?;
     let is_named = top.partitioning.is_none() || all.iter().any(|it| it.publication.is_via_root);
     let rows = all.iter().map(|Published { publication, member, .. }| {
-        let filter = job::encode(&member.and_then(|it| it.filter.as_ref()));
+        let filter = member.and_then(|it| it.filter.as_ref()).map(meaning).unwrap_or_default();
         (
             filter,
             [Operation::Insert, Operation::Update].map(|it| publication.operations.contains(&it)),
         )
     });
     Some(Sending { label: is_named.then(|| label(schema, top)), rows: rows.collect() })
+}
+
+/// It does not depend on spaces, comments or the case of names.
+fn meaning(filter: &Definition) -> Vec<u8> {
+    let words = Lexer::new(&filter.source).map(|it| it.name().ok_or(it.text));
+    let bindings = Vec::from_iter(filter.bindings.values());
+    job::encode(&(Vec::from_iter(words), bindings, &filter.dependencies, &filter.inlined))
+}
+
+/// Whether two lists of publications send the same rows of a table, under the same name.
+pub fn is_sent_alike(schema: &Schema, table: Oid, lists: [&[String]; 2]) -> bool {
+    let [one, other] =
+        lists.map(|names| sending(schema, table, |it| schema.is_followed_as(it, names)));
+    one == other
 }
 
 /// The tables that a consumer is sent otherwise by naming other publications. A subscription also
@@ -62,20 +78,39 @@ pub struct Baseline {
     database: Rc<Database>,
     /// As the last of those changes left it.
     work: WorkMark,
+    /// By table, each cause that the transaction has edited. If that was first since the baseline,
+    /// also whether it listed the table before.
+    edited: BTreeMap<Oid, BTreeMap<PauseCause, Option<bool>>>,
 }
 
 impl Baseline {
     /// For a change of schema that is about to be saved.
-    pub fn find(run: &Run) -> Flow<Rc<Database>> {
-        let (work, last) = (run.txn.work_mark()?, run.with_deferred(|it| it.baseline.clone()));
-        Ok(last.filter(|it| it.work == work).map_or_else(|| run.database(), |it| it.database))
+    pub fn take(run: &Run) -> Flow<Baseline> {
+        let (work, database) = (run.txn.work_mark()?, run.database());
+        let Some(mut last) = run.with_deferred(|it| it.baseline.take()) else {
+            return Ok(Baseline { database, work, edited: BTreeMap::new() });
+        };
+        if last.work != work {
+            last.database = database;
+            last.edited.values_mut().flatten().for_each(|(_, earlier)| *earlier = None);
+        }
+        Ok(last)
     }
 
     /// Once it has been saved, which writes no row of a table.
-    pub fn keep(run: &Run, database: Rc<Database>) -> Flow<()> {
+    pub fn keep(self, run: &Run) -> Flow<()> {
         let work = run.txn.work_mark()?;
-        run.with_deferred(|it| it.baseline = Some(Baseline { database, work }));
+        run.with_deferred(|it| it.baseline = Some(Baseline { work, ..self }));
         Ok(())
+    }
+
+    /// What takes back a table's edits since the baseline.
+    fn undo(&self, table: Oid) -> impl Iterator<Item = PauseEdit> {
+        let database = self.database.schema.database;
+        self.edited.get(&table).into_iter().flatten().filter_map(move |(cause, was_listed)| {
+            let edit = if (*was_listed)? { PauseEdit::Add } else { PauseEdit::Remove };
+            Some(edit(Pause { database, cause: cause.clone(), tables: [table].into() }))
+        })
     }
 }
 
@@ -118,7 +153,8 @@ struct Change<'a> {
 }
 
 /// For a change of schema.
-pub async fn pause_changed(run: &Run, baseline: &Schema, after: &Schema) -> Flow<()> {
+pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
+    let baseline = &record.database.clone().schema;
     let before = &run.database().schema;
     let all = [baseline, before, after].into_iter().flat_map(|it| it.feed.publications.values());
     let names = Vec::from_iter(BTreeSet::from_iter(all.map(|it| it.name.clone())));
@@ -140,12 +176,29 @@ pub async fn pause_changed(run: &Run, baseline: &Schema, after: &Schema) -> Flow
         Vec::from_iter(slots.iter().flat_map(|it| Consumer::all_of(it, before, &names)));
     let mut change = Change { run, baseline, before, after, pauses, edits: Vec::new() };
     for table in changed {
-        change.take_back_departure(table.id);
+        change.edits.extend(record.undo(table.id));
         for consumer in &consumers {
             change.compare(consumer, table).await?;
         }
     }
-    store_or_refuse(run, after, change.edits, "change how a slot is sent a table").await
+    let edited = change.edits.iter().map(|(PauseEdit::Add(it) | PauseEdit::Remove(it))| it.clone());
+    let edited = Vec::from_iter(edited);
+    store_or_refuse(run, after, change.edits, "change how a slot is sent a table").await?;
+    // Those rows are locked now, so nobody else can be adding the same.
+    let committed = Slots::new(&sessions, None).pauses().await?;
+    for Pause { database, cause, tables } in edited {
+        let stored = Pause::find(&committed, database, &cause);
+        for table in tables {
+            let was_listed = stored.is_some_and(|it| it.tables.contains(&table));
+            record
+                .edited
+                .entry(table)
+                .or_default()
+                .entry(cause.clone())
+                .or_insert(Some(was_listed));
+        }
+    }
+    Ok(())
 }
 
 impl Change<'_> {
@@ -157,20 +210,9 @@ impl Change<'_> {
         }));
     }
 
-    fn is_paused(&self, table: &Table, by: impl Fn(&PauseCause) -> bool) -> bool {
-        self.pauses.iter().any(|it| by(&it.cause) && it.covers(self.before, table))
-    }
-
-    /// For a table that has left a publication since the baseline, and is now back.
-    fn take_back_departure(&mut self, table: Oid) {
-        let [then, lately, now] = [self.baseline, self.before, self.after].map(|schema| {
-            let all =
-                schema.tables.get(&table).into_iter().flat_map(|it| schema.publications_of(it));
-            BTreeSet::from_iter(all.map(|it| &it.publication.name))
-        });
-        for name in &(&then & &now) - &lately {
-            self.edit(PauseEdit::Remove, PauseCause::Unpublished(name.clone()), table);
-        }
+    fn is_being_copied(&self, table: &Table) -> bool {
+        let mut copies = self.pauses.iter().filter(|it| matches!(it.cause, PauseCause::Copying(_)));
+        copies.any(|it| it.covers(self.before, table))
     }
 
     async fn compare(&mut self, consumer: &Consumer<'_>, table: &Table) -> Flow<()> {
@@ -178,18 +220,18 @@ impl Change<'_> {
         let [then, now] = [self.baseline, self.after].map(|it| consumer.sending(it, id));
         let Some(now) = now else {
             for name in then.map_or(Vec::new(), |_| consumer.senders(self.baseline, id)) {
-                let cause = PauseCause::Unpublished(name.clone());
-                // An earlier pause must outlast the taking back of this one.
-                if self.is_paused(table, |it| *it == cause) {
-                    self.edit(PauseEdit::Add, PauseCause::Republished(name), id);
-                }
-                self.edit(PauseEdit::Add, cause, id);
+                self.edit(PauseEdit::Add, PauseCause::Unpublished(name), id);
             }
             return Ok(());
         };
         let Some((top, ..)) = now.label.filter(|_| then.as_ref() != Some(&now)) else {
             return Ok(());
         };
+        // Until the upgrade is finalized, no subscription counts as having copied any name.
+        let is_same_name = then.as_ref().is_some_and(|it| it.label == now.label);
+        if !is_same_name && self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
+            return Ok(());
+        }
         let senders = consumer.senders(self.after, id);
         let is_subscribed = slot.may_be_subscribed(&self.pauses);
         if is_subscribed && top == id {
@@ -199,11 +241,12 @@ impl Change<'_> {
         }
         // Only a subscription is seen to copy, and a copy that is under way would lack rows.
         let needs_resume = match then {
-            Some(then) if !is_subscribed || then.label == now.label => true,
-            Some(_) if self.is_paused(table, |it| matches!(it, PauseCause::Copying(_))) => true,
+            Some(_) if !is_subscribed || is_same_name => true,
+            Some(_) if self.is_being_copied(table) => true,
             None if self.before.departures_of(id).any(|it| senders.contains(it.0)) => true,
             Some(_) | None if is_subscribed => {
-                self.before.ancestry(table).all(|it| it.id != top)
+                let first = self.baseline.tables.get(&id);
+                first.is_none_or(|it| self.baseline.ancestry(it).all(|it| it.id != top))
                     && has_rows(self.run, table).await?
             }
             Some(_) | None => !consumer.is_guess && has_rows(self.run, table).await?,

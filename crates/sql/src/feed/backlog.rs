@@ -9,10 +9,10 @@ use futures_util::future::{Either, select};
 use futures_util::{StreamExt, stream};
 use shardline_transaction::feed::Position;
 use shardline_transaction::{Client, PartitionId};
-use shardline_value::Lsn;
+use shardline_value::{Lsn, Result};
 
 use super::page::{Entry, Selection};
-use super::{Operation, timestamp_before};
+use super::{FeedMessage, FeedStart, FeedStream, Operation, timestamp_before};
 use crate::catalog::Oid;
 
 /// Together they are little enough for a node at its memory limit.
@@ -23,29 +23,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether no row of these tables has been written since a position. In doubt it says no.
 pub async fn is_caught_up(client: &Client, position: Lsn, tables: &BTreeSet<Oid>) -> bool {
-    has_no_rows(client, position, None, tables).await
-}
-
-/// The same up to another position, if one is given. It says no if that is yet to come.
-pub async fn has_no_rows(
-    client: &Client,
-    position: Lsn,
-    until: Option<Lsn>,
-    tables: &BTreeSet<Oid>,
-) -> bool {
     let selection = &Selection(tables.iter().map(|&table| (table, None)).collect());
     let search = async {
-        let now = Operation::now(client).await.ok()?;
-        let end =
-            Position::after(Some(until.map_or(now, timestamp_before)).filter(|&it| it <= now)?);
-        let counts = |it: &Entry| it.writes_row() && (until.is_none() || it.key.0 <= end.timestamp);
+        let end = Position::after(Operation::now(client).await.ok()?);
         let has_none = async |partition| {
             let mut after = Position::after(timestamp_before(position));
             while after < end {
                 let read =
                     Operation::read(client, (partition, after), PAGE_BYTES, selection.clone());
                 let mut page = read.await.ok()???;
-                if page.take_all().ok()?.iter().any(counts) {
+                if page.take_all().ok()?.iter().any(Entry::writes_row) {
                     return None;
                 }
                 after = page.through;
@@ -60,4 +47,23 @@ pub async fn has_no_rows(
         Some(answers.all(|it| ready(it.is_some())).await)
     };
     matches!(select(pin!(search), pin!(client.rest(PATIENCE))).await, Either::Left((Some(true), _)))
+}
+
+/// Whether a stream would send any transaction before `end`, which must have come.
+pub async fn sends_before(client: &Client, start: FeedStart, end: Lsn) -> Result<bool> {
+    let mut stream = FeedStream::new(start)?;
+    stream.takes_messages = true;
+    loop {
+        let batch = stream.next_batch()?;
+        if let Some((_, FeedMessage::Begin(commit))) = batch.messages.first() {
+            return Ok(*commit < end);
+        } else if batch.position >= end {
+            return Ok(false);
+        } else if batch.is_last {
+            let pages = stream.round().fetch(client).await?;
+            stream.take(pages)?;
+        } else {
+            client.rest(Duration::ZERO).await;
+        }
+    }
 }

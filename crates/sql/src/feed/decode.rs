@@ -8,7 +8,7 @@ use shardline_value::{Context, Lsn, Result, SqlError, Type};
 
 use super::page::{Selection, Share};
 use crate::cache::{Database, Relation};
-use crate::catalog::{Oid, Operation, Published, Table};
+use crate::catalog::{Oid, Operation, Publication, Published, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
@@ -86,13 +86,28 @@ struct Rule {
 }
 
 impl Decoder {
-    /// A publication that does not exist in this version of the schema has no tables.
-    pub fn new(database: Rc<Database>, publications: &[Oid]) -> Result<Decoder> {
+    /// A publication that does not exist in this version of the schema has no tables. Any other
+    /// may send a table as `stand_in` says.
+    pub fn new(
+        database: Rc<Database>,
+        publications: &[Oid],
+        stand_in: impl Fn(&Publication, Oid) -> Option<Publication>,
+    ) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
-            let all = schema.publications_of(table);
-            let mut all =
-                Vec::from_iter(all.filter(|it| publications.contains(&it.publication.id)));
+            let (mut all, others): (Vec<_>, Vec<_>) = schema
+                .publications_of(table)
+                .partition(|it| publications.contains(&it.publication.id));
+            let others =
+                others.iter().filter_map(|it| Some((stand_in(it.publication, table.id)?, it)));
+            let others = Vec::from_iter(others);
+            for (publication, other) in &others {
+                let shape =
+                    |it: &Published| (it.shown_as.id, it.shown_as.published_columns(it.member));
+                if all.iter().all(|it| shape(it) == shape(other)) {
+                    all.push(Published { publication, ..**other });
+                }
+            }
             all.retain(|it| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table decide.
             let depth = |it: &Published| schema.ancestry(it.shown_as).count();

@@ -19,7 +19,7 @@ mod page;
 mod retention;
 mod stream;
 
-pub(crate) use backlog::{has_no_rows, is_caught_up};
+pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
 pub use lsn::{feed_clock, time_of};

@@ -1,5 +1,6 @@
 //! One consumer's stream of messages.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_fiber::guard;
@@ -14,7 +15,8 @@ use super::page::Entry;
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
 use crate::cache::Database;
-use crate::catalog::{Oid, Operation, Schema};
+use crate::catalog::{Oid, Operation, Publication, Schema};
+use crate::expiry::is_sent_alike;
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 16 << 10;
@@ -43,14 +45,62 @@ pub struct FeedStream {
 
 /// Each name that the consumer gave, with the publication that last had it. So a rename does not
 /// leave the stream silently skipping changes.
-struct Publications(Vec<(String, Oid)>);
+struct Followed(Vec<(String, Oid)>);
+
+impl Followed {
+    fn ids_in(&mut self, schema: &Schema) -> Vec<Oid> {
+        for (name, id) in &mut self.0 {
+            *id = schema.publication_named(name).map_or(*id, |it| it.id);
+        }
+        self.0.iter().map(|it| it.1).collect()
+    }
+}
+
+struct Publications {
+    named: Followed,
+    /// Those that its slot was read with before, while it has changes left from that time.
+    earlier: Followed,
+    /// The tables that those had the same rows of, each with the named publications that now have it.
+    carried: BTreeMap<Oid, Vec<Publication>>,
+}
 
 impl Publications {
+    /// Takes the schema at the stream's position, and the present one.
+    fn new([names, earlier]: [Vec<String>; 2], then: &Schema, now: &Schema) -> Result<Self> {
+        let find = |name: &String| {
+            let id = then.publication_named(name).or(now.publication_named(name))?.id;
+            Ok((name.clone(), id))
+        };
+        let find_earlier = |name: &[String]| {
+            let mut all = then.feed.publications.values();
+            let found = all.find(|it| then.is_followed_as(it, name));
+            (name[0].clone(), found.map_or(Oid::default(), |it| it.id))
+        };
+        let both = [&names[..], &earlier].concat();
+        let tables = now.tables.values().take_while(|_| !earlier.is_empty());
+        let carried = tables.filter(|it| is_sent_alike(now, it.id, [&names, &both])).map(|table| {
+            let all = now.publications_of(table).map(|it| it.publication);
+            (table.id, all.filter(|it| now.is_followed_as(it, &names)).cloned().collect())
+        });
+        Ok(Publications {
+            named: Followed(names.iter().map(find).collect::<Result<_>>()?),
+            earlier: Followed(earlier.chunks(1).map(find_earlier).collect()),
+            carried: carried.collect(),
+        })
+    }
+
     fn decoder(&mut self, database: Rc<Database>) -> Result<Decoder> {
-        for (name, id) in &mut self.0 {
-            *id = database.schema.publication_named(name).map_or(*id, |it| it.id);
-        }
-        Decoder::new(database, &Vec::from_iter(self.0.iter().map(|it| it.1)))
+        let (named, earlier) =
+            (self.named.ids_in(&database.schema), self.earlier.ids_in(&database.schema));
+        // An earlier publication stands in for the named ones, which may not yet have had the table.
+        let stand_in = |publication: &Publication, table: Oid| {
+            let heirs = self.carried.get(&table).filter(|it| !it.is_empty())?;
+            let mut own = earlier.contains(&publication.id).then(|| publication.clone())?;
+            own.operations.retain(|one| heirs.iter().any(|it| it.operations.contains(one)));
+            own.has_expiry &= heirs.iter().any(|it| it.has_expiry);
+            Some(own)
+        };
+        Decoder::new(database, &named, stand_in)
     }
 }
 
@@ -69,12 +119,13 @@ struct Open {
 }
 
 impl FeedStart {
-    /// `catalog` must have been current after the start was.
+    /// `catalog` must have been current after the start was. The publications are those that the
+    /// consumer names, and its slot's earlier ones.
     pub async fn new(
         client: &Client,
         catalog: &Catalog,
         settings: &Settings,
-        publications: Vec<String>,
+        publications: [Vec<String>; 2],
         position: Lsn,
     ) -> Result<FeedStart> {
         let start = lsn::timestamp_before(position);
@@ -82,12 +133,7 @@ impl FeedStart {
         let publications = guard(|| {
             let (then, now) =
                 (history.database()?, Schema::load(&catalog.rows, settings.database)?);
-            let find = |name: String| {
-                let id = then.schema.publication_named(&name).or(now.publication_named(&name))?.id;
-                Ok((name, id))
-            };
-            let found = publications.into_iter().map(find).collect::<Result<_>>()?;
-            let mut publications = Publications(found);
+            let mut publications = Publications::new(publications, &then.schema, &now)?;
             publications.decoder(then).map(|_| publications)
         })??;
         let partition_count = client.partition_count() as usize;

@@ -48,6 +48,8 @@ pub struct Backend {
     pub(crate) rechecks: Rc<()>,
     /// For its connection, when one of the script's statements has changed `statement_timeout`.
     pub new_limit: Cell<Option<NewLimit>>,
+    /// What `pg_current_wal_lsn` last gave it, which is surely a position of this cluster.
+    pub(crate) known_position: Cell<shardline_value::Lsn>,
 }
 
 /// The time that the rest of a script has, from now.
@@ -233,6 +235,7 @@ impl Backend {
             reply: RefCell::default(),
             reads_ahead: RefCell::default(),
             rechecks: Rc::default(),
+            known_position: Cell::default(),
             new_limit: Cell::default(),
             pid,
             secret,

@@ -24,7 +24,9 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
     };
     let row = |lsn: Lsn| Value::Array([Value::Array([text(0).into(), lsn.into()].into())].into());
     Ok(match function {
-        Function::CurrentPosition => now().await?.into(),
+        Function::CurrentPosition => {
+            now().await.inspect(|&it| backend.known_position.set(it))?.into()
+        }
         Function::TimeOfPosition => Value::TimestampTz(feed::time_of(text(0).parse()?)),
         Function::EmitMessage => {
             let content =
@@ -42,7 +44,11 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::DropSlot => hold().await?.remove().await.map(|()| "".into())?,
         Function::AdvanceSlot => {
             let (slot, wanted) = (hold().await?, text(1).parse::<Lsn>()?);
-            let position = slot.claim(None, None).await?.max(wanted.min(now().await?));
+            if wanted != backend.known_position.get() {
+                Box::pin(slot.check_start(wanted, None, &settings)).await?;
+            }
+            let saved = slot.claim(None, None).await?.position.unwrap_or_default();
+            let position = saved.max(wanted.min(now().await?));
             slot.advance(position).await.map(|()| row(position))?
         }
     })

@@ -1,8 +1,8 @@
 //! The slots that a restored or promoted cluster has from its original.
 //!
 //! Beyond the restored instant, one LSN means different commits in the two clusters. So the first
-//! consumer of such a slot, whose position is the original's, must not pass over any row from here.
-//! Until it is first claimed, the slot's holder is no session, and is numbered by the instant.
+//! consumer of such a slot, whose position is the original's, must not pass over any change from here.
+//! Until a stream sends a change, the slot's holder is no session, and is numbered by the instant.
 
 use shardline_store::{Batch, Rows};
 use shardline_transaction::Node;
@@ -11,15 +11,15 @@ use shardline_value::Lsn;
 
 use super::{HeldSlot, Slot, pauses};
 use crate::execute::Flow;
-use crate::expiry::PauseCause;
+use crate::feed::{FeedStart, Operation};
 use crate::session::rows::{SPACE, slots_in};
-use crate::{error, feed, job};
+use crate::{Settings, error, feed, job};
 
 /// Those of sessions are positive as 32-bit integers.
 const NO_PID: u32 = u32::MAX;
 
 impl Slot {
-    fn inherited_at(&self) -> Option<Lsn> {
+    pub(super) fn inherited_at(&self) -> Option<Lsn> {
         (self.holder.pid == NO_PID).then_some(Lsn(self.holder.number))
     }
 }
@@ -35,16 +35,30 @@ pub fn first_change_after_restore(rows: &Rows, clock: u64) -> Batch {
 }
 
 impl HeldSlot<'_> {
-    /// Before it is claimed for a consumer that wants to start at a position.
-    pub async fn check_start(&self, wanted: Lsn, publications: &[String]) -> Flow<()> {
-        let Some(mut slot) = self.slots.find(&self.name).await? else { return Ok(()) };
-        let Some(instant) = slot.inherited_at().filter(|&it| it < wanted && !slot.is_lost) else {
+    /// Before its consumer is sent a change, and so may come back with a position of this cluster.
+    pub async fn end_inheritance(&self) -> Flow<()> {
+        if self.is_inherited.take() {
+            self.edit(|slot| Ok(Some(Slot { holder: self.holder, ..slot.clone() }))).await?;
+        }
+        Ok(())
+    }
+
+    /// Before it is read from a position, or without `publications` is advanced to one.
+    pub async fn check_start(
+        &self,
+        wanted: Lsn,
+        publications: Option<&[String]>,
+        settings: &Settings,
+    ) -> Flow<()> {
+        let slot = self.slots.find(&self.name).await?;
+        let Some(slot) = slot.filter(|it| !it.is_lost && it.database == settings.database) else {
             return Ok(());
         };
-        slot.publications = Some(publications.into());
-        let tables = pauses::pause_for(self.slots, &slot, PauseCause::Undelivered).await?.tables;
+        let Some(instant) = slot.inherited_at() else { return Ok(()) };
         let start = slot.position.map_or(instant, |it| it.max(instant));
-        if feed::has_no_rows(&self.slots.sessions.client, start, Some(wanted), &tables).await {
+        if wanted <= start
+            || !self.would_skip(&slot, [start, wanted], publications, settings).await?
+        {
             return Ok(());
         }
         let error = error!(
@@ -59,5 +73,37 @@ impl HeldSlot<'_> {
                 "Start from {instant}. A subscription is set there by pg_replication_origin_advance."
             ))
             .into())
+    }
+
+    async fn would_skip(
+        &self,
+        slot: &Slot,
+        [start, wanted]: [Lsn; 2],
+        publications: Option<&[String]>,
+        settings: &Settings,
+    ) -> Flow<bool> {
+        let client = &self.slots.sessions.client;
+        if wanted > feed::position_after(Operation::now(client).await?) {
+            return Ok(true);
+        }
+        let streams = match publications.or(slot.last_read()) {
+            Some(names) => vec![names.to_vec()],
+            None => {
+                let all = pauses::schema_of(self.slots, slot).await?.feed.publications;
+                all.values().map(|it| vec![it.name.clone()]).collect()
+            }
+        };
+        for names in streams {
+            let catalog = client.fresh_catalog().await;
+            let catalog =
+                catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
+            let earlier = slot.publications_besides(&names);
+            let stream =
+                FeedStart::new(client, &catalog, settings, [names, earlier], start).await?;
+            if feed::sends_before(client, stream, wanted).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -8,6 +8,7 @@ mod inherited;
 mod pauses;
 mod subscriber;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 pub use inherited::first_change_after_restore;
@@ -86,11 +87,16 @@ impl Slot {
         self.database == schema.database && now.chain(earlier.map(|it| it.0)).any(is_read)
     }
 
-    fn read_with(&self, names: &[String]) -> Vec<String> {
+    /// Those of its earlier readers that are not among these.
+    pub fn publications_besides(&self, names: &[String]) -> Vec<String> {
         let earlier = self.publications.iter().flatten();
-        let earlier = Vec::from_iter(earlier.filter(|it| !it.is_empty() && !names.contains(it)));
+        earlier.filter(|it| !it.is_empty() && !names.contains(it)).cloned().collect()
+    }
+
+    fn read_with(&self, names: &[String]) -> Vec<String> {
+        let earlier = self.publications_besides(names);
         let gap = (!earlier.is_empty()).then(String::new);
-        names.iter().cloned().chain(gap).chain(earlier.into_iter().cloned()).collect()
+        names.iter().cloned().chain(gap).chain(earlier).collect()
     }
 }
 
@@ -195,6 +201,7 @@ pub struct HeldSlot<'a> {
     holder: Entry,
     /// A position after the start of its reader.
     pub read_since: Option<Lsn>,
+    is_inherited: Cell<bool>,
 }
 
 impl Drop for HeldSlot<'_> {
@@ -229,7 +236,14 @@ impl Backend {
         if txn.is_some() {
             slots.run::<Option<()>>(Operation::MarkSlots).await?;
         }
-        Ok(HeldSlot { slots, backend: self, name: name.into(), holder, read_since: None })
+        Ok(HeldSlot {
+            slots,
+            backend: self,
+            name: name.into(),
+            holder,
+            read_since: None,
+            is_inherited: Cell::default(),
+        })
     }
 
     /// A new subscription does not name its slot until it reads it, and may be given any.
@@ -313,12 +327,12 @@ impl HeldSlot<'_> {
         Ok(())
     }
 
-    /// Takes it over for reading. Returns its position.
+    /// Takes it over for reading. Returns it as it was.
     pub async fn claim(
         &self,
         publications: Option<&[String]>,
         subscriber: Option<&Subscriber>,
-    ) -> Flow<Lsn> {
+    ) -> Flow<Slot> {
         let claim = |slot: &Slot| {
             if slot.database != self.backend.database {
                 bail!(
@@ -327,13 +341,15 @@ impl HeldSlot<'_> {
                     slot.name
                 );
             }
+            self.is_inherited.set(slot.inherited_at().is_some());
+            let holder = if self.is_inherited.get() { slot.holder } else { self.holder };
             let publications =
                 publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
-            Ok(Some(Slot { holder: self.holder, publications, ..usable(slot)? }))
+            Ok(Some(Slot { holder, publications, ..usable(slot)? }))
         };
         let names = publications.unwrap_or_default();
         let pauses = async |slot: &Slot| pauses::on_read(self.slots, slot, names, subscriber).await;
-        Ok(self.edit_with(claim, pauses).await?.position.unwrap_or_default())
+        self.edit_with(claim, pauses).await
     }
 
     /// For one that it has made or claimed. A position never goes back.
@@ -348,7 +364,7 @@ impl HeldSlot<'_> {
     }
 
     fn advanced(&self, slot: &Slot, position: Lsn) -> Result<Option<Slot>> {
-        if slot.holder != self.holder {
+        if slot.holder != self.holder && slot.inherited_at().is_none() {
             bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
         }
         let mut slot = Slot { position: slot.position.max(Some(position)), ..usable(slot)? };

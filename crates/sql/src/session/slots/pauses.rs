@@ -87,6 +87,12 @@ pub async fn on_read(
         mains.retain(|it| it.database == slot.database);
         mains.retain(|it| it.last_read() == Some(publications) && it.may_be_subscribed(&pauses));
         let [main] = &mains[..] else { return Ok(edits) };
+        // The name may have come to mean something else since its snapshot.
+        let is_sent =
+            awaited_tables(&schema, |name| publications.contains(name)).contains(&table.id);
+        if !is_sent || !own.is_some_and(|it| it.tables.contains(&table.id)) {
+            return Ok(edits);
+        }
         let tables = BTreeSet::from_iter(schema.family(table.id));
         let copied = |cause: fn(String) -> PauseCause| Pause {
             database: main.database,
@@ -223,16 +229,12 @@ async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     Ok(vec![PauseEdit::Add(pause)])
 }
 
-pub(super) async fn pause_for(
-    slots: Slots<'_>,
-    slot: &Slot,
-    cause: fn(String) -> PauseCause,
-) -> Flow<Pause> {
+async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {
     let schema = schema_of(slots, slot).await?;
     Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
 }
 
-async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
+pub(super) async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
     let catalog = slots.sessions.client.fresh_catalog().await;
     let catalog =
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;

@@ -16,7 +16,7 @@ SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
 .PHONY: build build-quick package demo stop test prepare-tests build-tests nextest clients applications previous-release \
     test-checker test-s3 test-applications test-upgrade test-known-issues test-training test-faults test-promises \
-    simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
+    soak simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
 build: packages
@@ -131,6 +131,10 @@ test-faults: build-checker
 test-promises: build-checker
 	@scripts/install-packages faults
 	tests/faults/run --seed $(SEED) $(ARGS)
+
+# Payments, bulk writes, reports and kills for 30 minutes, within limits of memory and disk. Needs root.
+soak: build-quick
+	tests/soak $(ARGS)
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: applications

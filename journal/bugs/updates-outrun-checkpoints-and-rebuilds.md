@@ -33,11 +33,11 @@ Without the fix the first two's logs grow to 300 and 237 MB, where 136 are allow
 
 A rebuild or a move under heavy writes may pass `--rebuild-rate`, and writes may wait for a rebuild.
 
-## What is left
-
-Writers do not wait for a learner on a narrow network.
-A disk that an earlier release has filled to its last block needs more room before its node can start. Only the head of the log can be freed, and only once a checkpoint has been written after it; freeing segments in its middle would take a new manifest.
-
 ## Very large updates in a rebuild
-Open, and found by a tester of the fixes (guards-4). Four clients that updated 50 MB at a time during a rebuild filled a survivor's disk of 1 GiB. Probably `judge_room` leaves out a primary that cannot be checkpointed, which pins the log.
-`tests/known-issues/cases/guards/a-rebuild-under-bulk-updates-fills-a-survivors-disk.py` is expected to fail.
+
+Found by a tester of the fixes, guards-4. Four clients that updated 50 MB at a time during a rebuild filled a survivor's disk of 1 GiB.
+`judge_room` left out the replicas that cannot be checkpointed, and those of other shards, though any of them holds back the whole log. It now goes by the node's oldest redo point.
+`other_partitions_wait_while_a_rebuild_pins_a_full_log` was seen to fail, with a log of 133 MB where 67 are allowed.
+The cost is that all of a node's writers may wait for a rebuild, once the log has taken over half of its disk.
+
+A disk that fills all the same [no longer stops its node](a-full-disk-stops-its-node-for-good.md).

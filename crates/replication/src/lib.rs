@@ -64,6 +64,7 @@ pub use log::genesis::Genesis;
 pub use log::history::History;
 pub use log::queue::LogQueue;
 pub use log::replay::Replay;
+pub use log::sieve::Sieve;
 pub use net::direct::MOST_DIRECT_BYTES;
 pub use net::echo::Echo;
 pub use net::packet::{Frame, encode as encode_into, frames};

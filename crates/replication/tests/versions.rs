@@ -24,6 +24,8 @@ mod rebuilds;
 mod rehearsals;
 #[path = "versions/reverts.rs"]
 mod reverts;
+#[path = "versions/room.rs"]
+mod room;
 #[path = "versions/shards.rs"]
 mod shards;
 #[path = "versions/slow_links.rs"]

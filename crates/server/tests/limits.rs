@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -268,8 +269,7 @@ fn disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else() {
                       WHERE id BETWEEN $1::bigint AND $1::bigint + 999";
         assert_eq!(client.execute(update, &[&first]).unwrap(), 1000);
         for node in 0..3 {
-            let files = fs::read_dir(cluster.node_dir(node).join("log")).unwrap();
-            let used: u64 = files.filter_map(|it| Some(it.ok()?.metadata().ok()?.len())).sum();
+            let used = log_bytes(&cluster, node);
             assert!(used <= SIZE, "node {node} has taken {used} bytes");
         }
     }
@@ -349,42 +349,82 @@ fn a_damaged_log_that_takes_the_disks_room_is_deleted_once_its_partitions_are_re
     cluster.wait();
 }
 
-/// Under load, one node's writes or syncs begin to fail.
-fn a_disk_goes_bad(fault: &str, message: &str) {
+/// Under load, one node's writes or syncs begin to fail. `meanwhile` ends with a disk that works again.
+fn a_disk_goes_bad(fault: &str, message: &str, meanwhile: impl Fn(&Cluster, &Path)) {
     let cluster = Cluster::start(4);
-    let (on_bad_disk, marker) = (bad_disks(&cluster), cluster.dir().join(fault));
+    let marker = cluster.dir().join(fault);
     cluster.kill(3);
-    succeed(&mut on_bad_disk(cluster.command(&["restart", "--node", "3"])));
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["restart", "--node", "3"])));
     cluster.wait();
     Payments::create_tables(&cluster);
     let payments = Payments::start(&cluster, &[0, 1, 2]);
 
     fs::write(&marker, "").unwrap();
-    let port = ("127.0.0.1", cluster.sql_port(3));
-    eventually("the node stops", || TcpStream::connect(port).is_err());
-    assert!(cluster.messages(3).contains(message));
+    eventually("the node says why", || cluster.messages(3).contains(message));
     payments.await_more();
-
-    // A supervisor is told not to try again.
-    let mut again = on_bad_disk(shardline());
-    again.args(["node", "--port", &port.1.to_string(), "--dir"]).arg(cluster.node_dir(3));
-    assert_eq!(again.output().unwrap().status.code(), Some(74));
-
-    fs::remove_file(&marker).unwrap();
-    cluster.restart(3);
+    meanwhile(&cluster, &marker);
     cluster.wait();
     payments.await_more();
     payments.finish().check_none_failed(&cluster, 3);
 }
 
+/// A supervisor is told not to try again.
+fn starts_only_once_repaired(cluster: &Cluster, marker: &Path) {
+    let mut again = bad_disks(cluster)(shardline());
+    again.args(["node", "--port", &cluster.sql_port(3).to_string(), "--dir"]);
+    assert_eq!(again.arg(cluster.node_dir(3)).output().unwrap().status.code(), Some(74));
+    fs::remove_file(marker).unwrap();
+    cluster.restart(3);
+}
+
 #[test]
 fn a_full_disk_takes_its_node_out_of_service_and_costs_no_payment() {
-    a_disk_goes_bad("full", "the disk is full");
+    a_disk_goes_bad("full", "the disk is full", |cluster, marker| {
+        cluster.kill(3);
+        starts_only_once_repaired(cluster, marker);
+    });
+}
+
+#[test]
+fn a_node_outlasts_a_full_disk() {
+    a_disk_goes_bad("full", "the disk is full", |cluster, marker| {
+        fs::remove_file(marker).unwrap();
+        assert_eq!(ask(&mut cluster.connect(3), "SELECT 1"), "1");
+    });
 }
 
 #[test]
 fn a_failed_sync_takes_its_node_out_of_service_and_costs_no_payment() {
-    a_disk_goes_bad("failing", "could not sync");
+    a_disk_goes_bad("failing", "could not sync", |cluster, marker| {
+        let port = ("127.0.0.1", cluster.sql_port(3));
+        eventually("the node stops", || TcpStream::connect(port).is_err());
+        starts_only_once_repaired(cluster, marker);
+    });
+}
+
+fn log_bytes(cluster: &Cluster, node: u16) -> u64 {
+    let files = fs::read_dir(cluster.node_dir(node).join("log")).unwrap();
+    files.filter_map(|it| Some(it.ok()?.metadata().ok()?.len())).sum()
+}
+
+#[test]
+fn a_node_whose_log_has_filled_its_disk_makes_room_as_it_starts() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "8", "--", "--checkpoint-bytes", "80MiB"]);
+    let mut client = create_table(&cluster);
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 4000)").unwrap();
+    let update = "UPDATE t SET filler = repeat(md5(random()::text), 30)";
+    (0..20).for_each(|_| client.batch_execute(update).unwrap());
+    let digest = "SELECT md5(string_agg(md5(filler), '' ORDER BY id)) FROM t";
+    let before = ask(&mut client, digest);
+    cluster.kill(0);
+    let size = log_bytes(&cluster, 0);
+    fs::write(cluster.dir().join("size"), size.to_string()).unwrap();
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
+    assert!(cluster.messages(0).contains("compacted the log"));
+    let mut client = cluster.connect(0);
+    assert_eq!(ask(&mut client, digest), before);
+    client.batch_execute("DELETE FROM t").unwrap();
 }
 
 #[test]

@@ -24,10 +24,12 @@ mod recovery;
 mod recycler;
 mod seal;
 mod segment;
+mod thinning;
 
 pub use directory::{set_aside, set_aside_logs};
 pub use error::Error;
 pub use log::{Log, Position};
 pub use manifest::{check_format, is_copied};
-pub use recycler::OVERHEAD_BYTES;
+pub use recycler::{FULL_LENGTH as SEGMENT_BYTES, OVERHEAD_BYTES};
 pub use segment::Route;
+pub use thinning::Thinning;

@@ -109,6 +109,24 @@ impl Log {
         self.seal().map(|()| position)
     }
 
+    /// For a log that has been opened again after a failure to append this group, at this position.
+    /// Appends it, unless it got there after all.
+    pub fn resume(
+        &mut self,
+        position: Position,
+        batches: &[impl AsRef<[u8]>],
+        is_sealed: bool,
+    ) -> Result<()> {
+        match (self.next_position.0.checked_sub(position.0), is_sealed) {
+            (Some(0), true) => self.append_sealed(batches).map(drop),
+            (Some(0), false) => self.append(batches).map(drop),
+            (Some(1), true) => self.seal(),
+            (Some(1), false) => Ok(()),
+            // Somebody has deleted or replaced the files.
+            _ => Err(Error::Stopped),
+        }
+    }
+
     /// From now on, damage to any group so far is reported, and never taken for a torn write.
     pub fn seal(&mut self) -> Result<()> {
         let existed = self.seal.exists();
@@ -165,7 +183,8 @@ impl Log {
         let header = Header::new(self.next_position, batches);
         self.make_room(header.frame_len())?;
         let extent = self.extents.back_mut().expect("the current segment has one");
-        self.current.commit(extent.length, &header, batches, &mut self.buffer)?;
+        self.current.write_frame(extent.length, &header, batches, &mut self.buffer)?;
+        self.current.sync()?;
         extent.length += header.frame_len();
         extent.batches += batches.len() as u64;
         self.next_position.0 += 1;

@@ -68,7 +68,7 @@ fn stamp_of(times: impl Iterator<Item = Option<SystemTime>>) -> Option<Stamp> {
 /// the log has been [stamped](crate::Log::stamp) since the copy was made.
 pub fn is_copied(directory: &Path) -> bool {
     let read = || Manifest::read(&Directory::lock(directory)?);
-    matches!(read(), Ok(Some(Manifest { stamps: [Some(then), Some(now)], .. })) if then != now)
+    matches!(read(), Ok(Some(manifest)) if manifest.is_copied())
 }
 
 /// Fails if the directory holds a log of another format. It takes no lock and writes nothing, and
@@ -103,7 +103,7 @@ impl Manifest {
         Manifest::read(directory)?.map_or_else(|| Manifest::create(directory), Ok)
     }
 
-    fn read(directory: &Directory) -> Result<Option<Manifest>> {
+    pub fn read(directory: &Directory) -> Result<Option<Manifest>> {
         let path = directory.manifest();
         let Some(body) = read_body(directory.path())? else { return Ok(None) };
         // The last process may have died between replacing the manifest and syncing its name.
@@ -123,6 +123,16 @@ impl Manifest {
     fn stamp(&self, directory: &Directory, own: &Metadata) -> Option<Stamp> {
         let births = self.segments().map(|it| fs::metadata(directory.segment(it))?.created());
         stamp_of(births.chain([own.created(), own.modified()]).map(|time| time.ok()))
+    }
+
+    pub fn is_copied(&self) -> bool {
+        matches!(self.stamps, [Some(then), Some(now)] if then != now)
+    }
+
+    /// Until it is saved again, the segments may be shortened or replaced.
+    pub fn save_without_details(&mut self, directory: &Directory) -> Result<()> {
+        self.lengths.fill(0);
+        Manifest { lengths: self.lengths.clone(), is_stamped: false, ..*self }.save(directory)
     }
 
     /// Makes these files the originals, if they are not.

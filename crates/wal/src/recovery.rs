@@ -52,31 +52,45 @@ pub fn replay(
 ) -> Result<(Vec<Extent>, Position)> {
     check_unlisted(directory, manifest)?;
     let mut next = manifest.first_position;
-    let mut extents = Vec::new();
-    let mut body = Vec::new();
-    for (segment, &listed_length) in manifest.segments().zip(&manifest.lengths) {
-        let mut reader = Reader::open(directory.segment(segment), manifest.salt(segment))?;
-        if reader.length < listed_length {
-            let problem = format!("is cut from {listed_length} bytes to {}", reader.length);
+    let read = |segment| {
+        read_segment(directory, manifest, segment, next, |_, body| {
+            frame::batches(body).for_each(&mut *replay);
+            next.0 += 1;
+        })
+    };
+    Ok((manifest.segments().map(read).collect::<Result<_>>()?, next))
+}
+
+/// Gives `take` the header and the body of each group, of which the first is to be at `next`.
+pub fn read_segment(
+    directory: &Directory,
+    manifest: &Manifest,
+    segment: u64,
+    mut next: Position,
+    mut take: impl FnMut(&Header, &[u8]),
+) -> Result<Extent> {
+    let mut reader = Reader::open(directory.segment(segment), manifest.salt(segment))?;
+    let listed_length = manifest.lengths[(segment - manifest.segments().start) as usize];
+    if reader.length < listed_length {
+        let problem = format!("is cut from {listed_length} bytes to {}", reader.length);
+        return Err(Error::damaged(&reader.path, problem));
+    }
+    let (mut extent, mut body) = (Extent::empty(segment, next), Vec::new());
+    while let Some((offset, header)) = reader.next_header()? {
+        if offset != extent.length || header.position != next {
+            let (found, lost) = (header.position.0, next.0);
+            let problem = format!("has group {found} at byte {offset}, after bad group {lost}");
             return Err(Error::damaged(&reader.path, problem));
         }
-        let mut extent = Extent::empty(segment, next);
-        while let Some((offset, header)) = reader.next_header()? {
-            if offset != extent.length || header.position != next {
-                let (found, lost) = (header.position.0, next.0);
-                let problem = format!("has group {found} at byte {offset}, after bad group {lost}");
-                return Err(Error::damaged(&reader.path, problem));
-            }
-            if reader.read_body(&header, &mut body)? {
-                extent.batches += frame::batches(&body).map(&mut *replay).count() as u64;
-                extent.length += header.frame_len();
-                next.0 += 1;
-            }
+        if reader.read_body(&header, &mut body)? {
+            take(&header, &body);
+            extent.batches += frame::batches(&body).count() as u64;
+            extent.length += header.frame_len();
+            next.0 += 1;
         }
-        reader.drop_cache();
-        extents.push(extent);
     }
-    Ok((extents, next))
+    reader.drop_cache();
+    Ok(extent)
 }
 
 /// A segment beyond the listed ones was still being made, so it cannot hold a frame.

@@ -24,7 +24,7 @@ use crate::manifest::Manifest;
 use crate::segment::{Route, Segment};
 
 /// Small, so that a thousand idle nodes start quickly on one disk. Each next one is twice as long.
-const FIRST_LENGTH: u64 = 256 << 10;
+pub const FIRST_LENGTH: u64 = 256 << 10;
 pub const FULL_LENGTH: u64 = 16 << 20;
 /// What a log needs besides its contents: a segment that is partly trimmed, one partly filled, and the next.
 pub const OVERHEAD_BYTES: u64 = 3 * FULL_LENGTH;
@@ -96,7 +96,7 @@ impl Recycler {
             fs::rename(&spare, &path).context("rename", &spare)?;
         }
         let mut segment = Segment::open(path, number, self.manifest.salt(number), self.route)?;
-        let length = self.manifest.lengths.last().map_or(FIRST_LENGTH, |last| last * 2);
+        let length = self.manifest.lengths.last().map_or(0, |last| last * 2).max(FIRST_LENGTH);
         while let Some(lacking @ 1..) = length.min(FULL_LENGTH).checked_sub(segment.length) {
             let began = Instant::now();
             segment.zero(segment.length, lacking.min(ZEROED_AT_ONCE))?;

@@ -48,8 +48,8 @@ impl Segment {
         Ok(Segment { number, length, salt, path, file })
     }
 
-    /// Writes a frame and syncs it. It may run past the end of the file, which is only slower.
-    pub fn commit(
+    /// It may run past the end of the file, which is only slower.
+    pub fn write_frame(
         &self,
         mut offset: u64,
         header: &Header,
@@ -77,8 +77,7 @@ impl Segment {
         }
         let padded = &mut buffer[..filled.next_multiple_of(BLOCK)];
         padded[filled..].fill(0);
-        self.write(offset, padded)?;
-        self.sync()
+        self.write(offset, padded)
     }
 
     /// Writes zeros over whole blocks and syncs them.
@@ -93,7 +92,7 @@ impl Segment {
         self.file.write_all_at(blocks, offset).context("write", &self.path)
     }
 
-    fn sync(&self) -> Result<()> {
+    pub fn sync(&self) -> Result<()> {
         self.file.sync_data().context("sync", &self.path)
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardline_wal::{Error, Log, Route, set_aside};
+use shardline_wal::{Error, Log, Route, Thinning, set_aside};
 use tempfile::TempDir;
 
 const BLOCK: usize = 4096;
@@ -535,5 +535,49 @@ proptest! {
             Ok((_, replayed)) => assert!(replayed.len() >= last && batches.starts_with(&replayed)),
             Err(error) => assert!(matches!(error, Error::Damaged { .. }), "{error}"),
         }
+    }
+}
+
+/// A panic stands for a crash.
+#[test]
+fn thinning_that_stops_anywhere_leaves_the_later_batches_whole() {
+    for stop in 0..=10 {
+        let directory = directory();
+        let (path, mut seen) = (directory.path(), 0);
+        let batches = long_log(path);
+        let (mut log, _) = open(path).unwrap();
+        log.begin_stamping();
+        log.seal().unwrap();
+        drop(log);
+        let thinning = Thinning::read(path, |_| {}).unwrap().unwrap();
+        _ = std::panic::catch_unwind(move || {
+            let thin = |batch: &[u8]| {
+                assert!(seen < stop);
+                seen += 1;
+                batch[..10].to_vec()
+            };
+            thinning.rewrite(thin).unwrap();
+        });
+        assert!(!shardline_wal::is_copied(path));
+        append(path, &[batch(0, 5000)]);
+        let found = replayed(path);
+        let thinned = found.iter().take_while(|it| it.len() == 10).count();
+        assert!(found.iter().zip(&batches).all(|(found, whole)| whole.starts_with(found)));
+        assert_eq!(found[thinned..], [&batches[thinned..], &[batch(0, 5000)]].concat());
+        let bytes: u64 = segments(path).iter().map(|it| it.metadata().unwrap().len()).sum();
+        assert!(stop < 10 || thinned == 10 && bytes < 600_000, "{thinned} in {bytes} bytes");
+    }
+}
+
+#[test]
+fn a_group_that_is_resumed_is_there_once() {
+    for has_arrived in [false, true] {
+        let (directory, group) = (directory(), [batch(0, 100)]);
+        let position = open(directory.path()).unwrap().0.next_position();
+        if has_arrived {
+            append(directory.path(), &group);
+        }
+        open(directory.path()).unwrap().0.resume(position, &group, true).unwrap();
+        assert_eq!(replayed(directory.path()), group);
     }
 }

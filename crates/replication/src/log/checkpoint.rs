@@ -99,24 +99,26 @@ impl Checkpointer {
             (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
         }
         self.debt = self.debt.max(overdue);
-        self.judge_room(cx, replicas, rows);
-        cx.rebuild_pressure = RebuildPressure::of(replicas, own, overdue > 0);
+        self.judge_room(cx, rows);
+        cx.rebuild_pressure = match cx.log_is_full {
+            true => RebuildPressure::Full,
+            false => RebuildPressure::of(replicas, own, overdue > 0),
+        };
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
         self.due = due.filter(|&subject| Some(subject) != under_way).collect();
     }
 
     /// Makes writers wait while checkpoints are so far behind that the disk might not hold them.
-    fn judge_room(&mut self, cx: &mut Local, replicas: &Replicas, rows: u64) {
+    /// One replica of any shard holds back the whole log, as it does while its rows are being copied.
+    fn judge_room(&mut self, cx: &mut Local, rows: u64) {
         let (end, written) = (cx.log.redo_point(), cx.log.foreground_bytes());
         if written > self.last_growth.0 + LEAST_BYTES_BETWEEN {
             self.last_growth = (written, end);
         }
         let most = rows + self.room_beside(rows) / 4 * 5 + LEAST_BYTES_BETWEEN;
-        let oldest =
-            replicas.values().filter(|it| it.can_checkpoint()).map(|it| it.redo_point).min();
-        let is_full =
-            oldest.is_some_and(|it| it < self.last_growth.1 && end.bytes - it.bytes > most);
+        let oldest = cx.log.needed_by_node();
+        let is_full = oldest < self.last_growth.1 && end.bytes.saturating_sub(oldest.bytes) > most;
         if is_full && !cx.log_is_full {
             cx.count("log_full");
         }

@@ -104,7 +104,7 @@ impl Draft {
         let notes = self.replay.notes.iter();
         let notes = notes.map(|(&key, (at, note))| (*at, Item::Note(key), note.len() as u64));
         notes.chain(self.replay.partitions.iter().filter_map(|(&partition, replica)| {
-            let (at, history) = replica.as_ref().map(|it| (it.history_redo, &it.history))?;
+            let (at, history) = replica.as_ref().map(|it| (it.snapshots.whole, &it.history))?;
             Some((at, Item::Replica(partition), history.as_ref()?.bytes()))
         }))
     }

@@ -9,6 +9,7 @@ pub(crate) mod history;
 pub(crate) mod queue;
 pub(crate) mod replay;
 pub(crate) mod run;
+pub(crate) mod sieve;
 pub(crate) mod snapshot;
 mod tail;
 
@@ -25,8 +26,8 @@ use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::packet::encode;
 use crate::{
-    Ancestor, ClusterId, ClusterVersion, EpochState, LogQueue, PartitionId, RecordId, ShardId,
-    Time, WriteNumber,
+    Ancestor, ClusterId, ClusterVersion, EpochState, LogQueue, Malformed, PartitionId, RecordId,
+    ShardId, Time, WriteNumber,
 };
 
 /// An offset in the log, counted from the first write that the node found there.
@@ -68,6 +69,36 @@ pub(crate) enum Entry<'a> {
 impl Entry<'_> {
     /// Its position among the variants.
     const RUN: u8 = 9;
+
+    /// Those of a write, each with its bytes. Nothing follows an error.
+    pub fn all_in(write: &[u8]) -> impl Iterator<Item = Result<(Entry<'_>, &[u8]), Malformed>> {
+        let mut rest = write.get(size_of::<ClusterVersion>()..);
+        std::iter::from_fn(move || {
+            let bytes = rest.take().filter(|it| !it.is_empty())?;
+            Some(postcard::take_from_bytes(bytes).map_err(|_| Malformed).map(|(entry, after)| {
+                rest = Some(after);
+                (entry, &bytes[..bytes.len() - after.len()])
+            }))
+        })
+    }
+
+    /// The partition whose rows or records it is about.
+    pub fn history_of(&self) -> Option<PartitionId> {
+        match *self {
+            Entry::Open(partition, _)
+            | Entry::Reopen(partition, _)
+            | Entry::Records(partition, _)
+            | Entry::Run(partition, _)
+            | Entry::Backlog(partition, ..)
+            | Entry::Chunk(partition, _)
+            | Entry::Drop(partition) => Some(partition),
+            Entry::Directory(_)
+            | Entry::EpochState(..)
+            | Entry::Fork(_)
+            | Entry::Ancestors(_)
+            | Entry::Note(..) => None,
+        }
+    }
 
     /// Gives the bytes that postcard would for an [`Entry::Run`].
     #[inline(always)]
@@ -164,6 +195,13 @@ impl Log {
 
     pub fn keep_also_from(&mut self, needed: RedoPoint) {
         self.needed = self.needed.min(needed);
+    }
+
+    /// Where the log is needed from, by this shard or by any other.
+    pub fn needed_by_node(&self) -> RedoPoint {
+        let queue = self.queue.lock();
+        let others = queue.needed.iter().enumerate().filter(|it| it.0 != self.shard.index());
+        others.map(|it| *it.1).fold(self.needed, Ord::min)
     }
 
     /// The write that must be fsynced for everything appended so far to be on the disk.

@@ -55,9 +55,25 @@ pub(crate) struct Recovered {
     pub first_without_lost: Vec<Epoch>,
     receiver: SnapshotReceiver,
     epoch_state_redo: RedoPoint,
-    /// Where the latest snapshot began, and where the latest whole one did.
-    snapshot_began: RedoPoint,
-    pub history_redo: RedoPoint,
+    pub snapshots: Snapshots,
+}
+
+/// Where a replica's latest snapshot began in the log, and where the latest whole one did.
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    latest: RedoPoint,
+    pub whole: RedoPoint,
+}
+
+impl Snapshots {
+    pub fn note(&mut self, entry: &Entry, at: RedoPoint) {
+        match entry {
+            Entry::Open(..) | Entry::Drop(_) => *self = Snapshots { latest: at, whole: at },
+            Entry::Reopen(..) => self.latest = at,
+            Entry::Chunk(_, chunk) if chunk.last => self.whole = self.latest,
+            _ => {}
+        }
+    }
 }
 
 impl Default for Replay {
@@ -118,10 +134,8 @@ impl Replay {
     /// Takes each write that the log still holds, in order.
     pub fn replay(&mut self, write: &[u8]) -> Result<(), Malformed> {
         self.version = Some(Replay::version_of(write).ok_or(Malformed)?);
-        let mut rest = &write[size_of::<ClusterVersion>()..];
-        while !rest.is_empty() {
-            let entry;
-            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        for entry in Entry::all_in(write) {
+            let (entry, _) = entry?;
             if self.version < Some(ClusterVersion::RELEASE_0_3) {
                 self.note_unlinked(&entry);
             }
@@ -205,18 +219,19 @@ impl Replay {
 
 impl Recovered {
     fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
+        self.snapshots.note(&entry, at);
         match entry {
             Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) | Entry::Note(..) => {}
             Entry::EpochState(_, epoch_state) => {
                 self.note_chosen(epoch_state.established);
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
             }
-            Entry::Open(_, base) => self.replace(Some(History::new(base, None)), at),
-            Entry::Drop(_) => self.replace(None, at),
+            Entry::Open(_, base) => self.replace(Some(History::new(base, None))),
+            Entry::Drop(_) => self.replace(None),
             Entry::Reopen(_, base) if self.history.is_none() => {
-                self.replace(Some(History::new(base, None)), at);
+                self.replace(Some(History::new(base, None)));
             }
-            Entry::Reopen(..) => self.snapshot_began = at,
+            Entry::Reopen(..) => {}
             Entry::Records(_, runs) => {
                 runs.try_for_each_run(|run| self.follow(run)).ok_or(Malformed)?
             }
@@ -230,9 +245,6 @@ impl Recovered {
                 if let Some(history) = &mut self.history {
                     self.receiver.take(&chunk, history);
                     self.receiver.catch_up(history, usize::MAX);
-                }
-                if chunk.last {
-                    self.history_redo = self.snapshot_began;
                 }
             }
         }
@@ -253,15 +265,14 @@ impl Recovered {
         }
     }
 
-    fn replace(&mut self, history: Option<History>, at: RedoPoint) {
+    fn replace(&mut self, history: Option<History>) {
         (self.history, self.receiver) = (history, SnapshotReceiver::default());
-        (self.snapshot_began, self.history_redo) = (at, at);
     }
 
     /// The offset from which the log fully describes it.
     pub fn redo_point(&self) -> RedoPoint {
         match self.history {
-            Some(_) => self.epoch_state_redo.min(self.history_redo),
+            Some(_) => self.epoch_state_redo.min(self.snapshots.whole),
             None => self.epoch_state_redo,
         }
     }

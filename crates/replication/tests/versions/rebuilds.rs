@@ -11,7 +11,7 @@ const RATE: u64 = 2_000_000;
 
 impl Cluster {
     /// Each of the four partitions has 4 MB.
-    fn with_rows(nodes: usize) -> Cluster {
+    pub fn with_rows(nodes: usize) -> Cluster {
         let mut cluster = Cluster::of(&vec![4; nodes]);
         for key in 0..100 {
             cluster.put_everywhere(key, 40_000);
@@ -21,7 +21,7 @@ impl Cluster {
         cluster
     }
 
-    fn put_everywhere(&mut self, key: u8, bytes: usize) {
+    pub fn put_everywhere(&mut self, key: u8, bytes: usize) {
         for process in &mut self.processes {
             for partition in (0..4).map(PartitionId) {
                 if process.node.term(partition).is_some() {
@@ -226,7 +226,7 @@ impl Cluster {
     }
 
     /// Rewrites so many rows of each partition at once, again and again. Returns the longest that a log got.
-    fn longest_log_under_updates(&mut self, rows: u8, rounds: u32, steps: u32) -> usize {
+    pub fn longest_log_under_updates(&mut self, rows: u8, rounds: u32, steps: u32) -> usize {
         let round = |_| {
             (0..rows).for_each(|key| self.put_everywhere(key, 40_000));
             self.run(steps * STEP);

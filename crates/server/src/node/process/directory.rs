@@ -52,6 +52,7 @@ impl Directory {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
+        super::full_disk::make_room_to_start(&path.join(LOG));
         pid.set_len(0)?;
         pid.write_all(format!("{}\n", std::process::id()).as_bytes())
             .with_context(|| format!("could not write to {}", path.display()))?;

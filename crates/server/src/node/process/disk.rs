@@ -8,7 +8,7 @@ use std::io::{
     self,
     ErrorKind::{QuotaExceeded, StorageFull},
 };
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -23,10 +23,11 @@ use shardline_sql::SqlEngine;
 use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::{Error, Log, Route};
 
+use super::full_disk::append_when_there_is_room;
 use super::replay::{self, Opened};
 use crate::tuning::affinity;
 
-/// The exit status for a disk that is full or failing, `EX_IOERR`. Starting again would not help: the
+/// The exit status for a disk that is failing, or too full to start on, `EX_IOERR`. Starting again would not help: the
 /// node would take back its partitions, only to make them fail over once more.
 pub const DISK_FAILED: u8 = 74;
 
@@ -112,6 +113,7 @@ impl Disk {
     /// Each shard's waker is woken after a sync that had a write of its own.
     pub fn start(
         log: Log,
+        (directory, route): (PathBuf, Route),
         queue: Arc<LogQueue>,
         cpus: Option<CpuSet>,
         wakers: Vec<Waker>,
@@ -123,7 +125,8 @@ impl Disk {
             affinity::pin_to(cpus);
             affinity::ask_for_short_slices();
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
-            if let Err(error) = write_groups(log, &queued, &reported, &wakers) {
+            if let Err(error) = write_groups(log, (&directory, route), &queued, &reported, &wakers)
+            {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
                 std::process::exit(DISK_FAILED.into());
             }
@@ -165,6 +168,7 @@ pub fn longest_queue(sharers: u32) -> Duration {
 
 fn write_groups(
     mut log: Log,
+    place: (&Path, Route),
     queue: &LogQueue,
     progress: &Progress,
     wakers: &[Waker],
@@ -188,10 +192,20 @@ fn write_groups(
             is_stamped = true;
         }
         let began = Instant::now();
-        match group.iter().any(|write| write.is_only_copy) {
-            true => log.append_sealed(&batches)?,
-            false => log.append(&batches)?,
-        };
+        let is_sealed = group.iter().any(|write| write.is_only_copy);
+        let position = log.next_position();
+        match if is_sealed { log.append_sealed(&batches) } else { log.append(&batches) } {
+            Err(cause @ Error::DiskFull { .. }) => {
+                log = append_when_there_is_room(
+                    log,
+                    place,
+                    (&batches, is_sealed),
+                    (position, cause),
+                )?;
+                log.begin_stamping();
+            }
+            result => _ = result?,
+        }
         progress.synced.store(last.number.0, Ordering::Release);
         group.iter().for_each(|write| wakers[write.shard.index()].wake_by_ref());
 

@@ -10,6 +10,7 @@ pub mod cores;
 mod directory;
 pub mod disk;
 mod disk_space;
+mod full_disk;
 mod guards;
 mod handle;
 mod host;
@@ -146,7 +147,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     }
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
     let common = Arc::new(Common {
-        disk: Disk::start(log, queue, cpus.disk, wakers)?,
+        disk: Disk::start(log, (directory.log(), route), queue, cpus.disk, wakers)?,
         network: peers.network.clone(),
         memory: Ledger::new(count),
         starvation: vec![0.0; count].into(),

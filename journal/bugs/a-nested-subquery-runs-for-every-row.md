@@ -1,15 +1,19 @@
-# An uncorrelated subquery inside `EXISTS` runs for every row
+# An uncorrelated subquery inside `EXISTS` ran for every row
 
-Found by a tester of the core, record-1. Open.
+Found by a tester of the core, record-1.
 
 ## How it showed
 Over 80,000 rows the statement passed a timeout of 12 s, against 0.07 s with a constant in the subquery's place.
 
 ## Cause
-Its `Evaluate Once` is inside the correlated subquery, so it scans all shards for each outer row.
+Its `Evaluate Once` was inside the correlated subquery, so it scanned all shards for each outer row. It also kept the `EXISTS` from becoming a join.
 
 ## Fix
-None has been tried.
+`keep_reads`, in `planner/src/plan/repeats.rs`, keeps the value of such a subquery as far out as its variables allow: in any correlated subquery, a `LATERAL` or a recursive term. It runs when a row first needs it.
+One that an `EXISTS` would run before its rows runs before the whole query, so that there can be a join. Its errors still wait for a row that needs it.
 
 ## Test
-`tests/known-issues/cases/record/a-nested-subquery-runs-for-every-row.py` is expected to fail.
+`sql/tests/engine/nested_subqueries.rs`.
+
+## Cost
+Such a subquery of an `EXISTS` is read, and locked, even if the outer query has no rows.

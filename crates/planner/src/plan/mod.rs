@@ -595,6 +595,7 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
     simplify::order_conditions(database, &mut plan);
     conditions::test_before_effects(database, slots, &mut plan)?;
     repeats::keep_once(database, slots, &mut plan, Kept::Subqueries);
+    repeats::keep_reads(database, slots, &mut plan);
     let mut plan = optimize_query(database, slots, plan)?;
     footprint::wait_for_clocks(database, &mut plan);
     Ok(if needs_command { plan.then(Operator::Command) } else { plan })

@@ -1,7 +1,7 @@
 //! Subqueries that are run again, or written again.
 
 use super::slots::visit_slots;
-use super::{Expr, Op, Operator, Plan, Slot, Slots, only_reads};
+use super::{Expr, Op, Operator, Plan, Slot, Slots, SubqueryKind, only_reads};
 use crate::cache::Database;
 
 /// What runs once although its query is run for each outer row, if it takes nothing from those rows.
@@ -11,6 +11,8 @@ pub enum Kept {
     Subqueries,
     /// Volatile ones, which the binder has fenced.
     CallsInFrom,
+    /// Other subqueries, if they read tables.
+    Reads,
 }
 
 pub fn keep_once(database: &Database, slots: &mut Slots, plan: &mut Plan, what: Kept) {
@@ -28,6 +30,58 @@ pub fn keep_once(database: &Database, slots: &mut Slots, plan: &mut Plan, what: 
         for_each_repeated(plan, &mut |query| keeper.visit(query));
         *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(keeper.kept);
     });
+}
+
+/// Keeps the values of [`Kept::Reads`], each as far out as the variables that it needs allow.
+pub fn keep_reads(database: &Database, slots: &mut Slots, plan: &mut Plan) {
+    let mut is_wanted = false;
+    plan.visit_plans_mut(&mut |plan| {
+        for_each_repeated(plan, &mut |query| {
+            query.visit_exprs(&mut |it| is_wanted = is_wanted || is_plain_read(database, it))
+        })
+    });
+    if !is_wanted {
+        return;
+    }
+    let (what, varying) = (Kept::Reads, slots_set_in(plan));
+    let mut keeper = Keeper { database, slots, what, varying, kept: Vec::new() };
+    keeper.lift_from_exists(plan);
+    plan.visit_plans_mut(&mut |plan| for_each_repeated(plan, &mut |query| keeper.visit(query)));
+    let mut kept = keeper.kept;
+    keep_reads_within(database, slots, plan);
+    kept.iter_mut().for_each(|(_, value)| keep_reads_of(database, slots, value));
+    *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(kept);
+}
+
+/// Looks again wherever more variables have been set.
+fn keep_reads_within(database: &Database, slots: &mut Slots, plan: &mut Plan) {
+    plan.operator.exprs_mut().into_iter().for_each(|it| keep_reads_of(database, slots, it));
+    let sets_variables = match &plan.operator {
+        Operator::Join(join) => !join.lateral.is_empty(),
+        other => matches!(other, Operator::Let(_) | Operator::With(_) | Operator::Recurse { .. }),
+    };
+    for input in &mut plan.inputs {
+        match sets_variables {
+            true => keep_reads(database, slots, input),
+            false => keep_reads_within(database, slots, input),
+        }
+    }
+}
+
+fn keep_reads_of(database: &Database, slots: &mut Slots, expr: &mut Expr) {
+    expr.visit_mut(&mut |part| {
+        if let Expr::Apply(Op::Subquery(subquery), _) = part {
+            keep_reads(database, slots, &mut subquery.plan);
+        }
+    });
+}
+
+fn is_plain_read(database: &Database, expr: &Expr) -> bool {
+    matches!(expr, Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty()
+        && it.plan.reads_tables(database)
+        && !it.plan.writes_or_locks()
+        && !has_volatile_call(database, &it.plan)
+        && only_reads(database, &it.plan))
 }
 
 /// The variables by which an operator hands its rows to the queries within it.
@@ -101,6 +155,36 @@ impl Keeper<'_> {
         plan.operator.exprs_mut().into_iter().for_each(|expr| self.visit_expr(expr));
     }
 
+    /// Has what an `EXISTS` works out before its rows be worked out before the whole plan. It can then
+    /// become a join.
+    fn lift_from_exists(&mut self, plan: &mut Plan) {
+        plan.inputs.iter_mut().for_each(|input| self.lift_from_exists(input));
+        let Operator::Filter(conditions) = &mut plan.operator else { return };
+        for mut condition in conditions {
+            if let Expr::Apply(Op::Not, negated) = condition {
+                condition = &mut negated[0];
+            }
+            if let Expr::Apply(Op::Subquery(exists), _) = condition
+                && exists.kind == SubqueryKind::Exists
+                && let query = match exists.plan.operator {
+                    Operator::Project(_) => &mut exists.plan.inputs[0],
+                    _ => &mut exists.plan,
+                }
+                && let Operator::Let(variables) = &mut query.operator
+                && variables.iter().all(|(_, value)| self.may_lift(value))
+            {
+                self.varying.retain(|slot| variables.iter().all(|it| it.0 != *slot));
+                self.kept.append(variables);
+                exists.plan = query.inputs.remove(0).project(Vec::new());
+            }
+        }
+    }
+
+    fn may_lift(&self, value: &Expr) -> bool {
+        let read = if let Expr::Apply(Op::Once(_), kept) = value { &kept[0] } else { value };
+        is_plain_read(self.database, read) && !self.varies(value)
+    }
+
     fn keep_call(&mut self, call: &mut Plan) {
         let is_call = match &call.operator {
             Operator::Expand(..) => call.inputs[0].as_row().is_some_and(<[_]>::is_empty),
@@ -120,10 +204,12 @@ impl Keeper<'_> {
     }
 
     fn visit_expr(&mut self, expr: &mut Expr) {
-        if self.what == Kept::Subqueries
-            && is_volatile_subquery(self.database, expr)
-            && !self.varies(expr)
-        {
+        let is_wanted = match self.what {
+            Kept::Subqueries => is_volatile_subquery(self.database, expr),
+            Kept::Reads => is_plain_read(self.database, expr),
+            Kept::CallsInFrom => false,
+        };
+        if is_wanted && !self.varies(expr) {
             self.keep(expr);
         } else if let Expr::Apply(op, arguments) = expr {
             match op {

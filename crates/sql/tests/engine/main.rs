@@ -15,6 +15,7 @@ mod limits;
 mod local_indexes;
 mod locks;
 mod narrow_locks;
+mod nested_subqueries;
 mod node;
 mod online;
 mod parse_fields;

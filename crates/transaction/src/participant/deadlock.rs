@@ -18,7 +18,9 @@
 //!
 //! A cycle can also pass through a queue, where a waiter is held up only by an older one. That needs no
 //! victim. Such a waiter, if somebody waits for it, sends a trace by way of the older one, which yields
-//! if that comes back. A cycle through a barrier is found by its owner's probe. The waiter then passes it,
+//! if that comes back. A trace follows other such queues too.
+//!
+//! A cycle through a barrier is found by its owner's probe. The waiter then passes it,
 //! unless it is a whole transaction: those are victims, or enough of them could starve the owner.
 
 use std::time::Duration;
@@ -28,7 +30,7 @@ use shardline_replication::{Destination, PartitionId, Replication, Time};
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
 use crate::ids::AttemptId;
-use crate::locks::Owner;
+use crate::locks::{LockMode, Owner, Target};
 use crate::message::{HotRows, Message, Probe, ToCoordinator, ToPrimary, Trace, WaitId};
 use crate::state::{State, tell};
 use crate::timeouts::{POLL, wounding_limit, yielding_limit};
@@ -36,7 +38,7 @@ use crate::txn::account::LockNews;
 
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
-pub(super) const FAN_OUT: usize = 8;
+pub(crate) const FAN_OUT: usize = 8;
 /// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
@@ -77,9 +79,18 @@ impl State {
         wait.last_probe = number;
         let (victim, initiator) = (wait.id, wait.id.waiter());
         let own = self.attempts.get(&initiator.attempt).filter(|_| branch.sender.is_none());
-        // One that holds no lock is in no cycle.
+        // One that holds no lock is in a cycle only by way of those who are queued behind it. Behind
+        // an update they would wait for the holder anyway.
+        let may_be_in_the_way = |(wanted, mode): (&Target, LockMode)| match wanted {
+            Target::Key(key) => {
+                mode == LockMode::Exclusive || primary.locks.writer_of(key).is_none()
+            }
+            Target::Range(_) => true,
+        };
         if own.is_some_and(|it| it.participants.is_empty())
             && primary.locks.holds_nothing(initiator.attempt)
+            && !(round > 0
+                && primary.locks.wanted_by(initiator.attempt).is_some_and(may_be_in_the_way))
         {
             return;
         }

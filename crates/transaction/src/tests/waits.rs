@@ -169,7 +169,26 @@ fn a_waiter_that_has_long_had_its_way_yields_in_a_cycle() {
     assert_eq!(cluster.wait(millis(100), queued).1, Ok(Vec::new()));
 }
 
-/// The same cycle, while the writer is in its first span.
+/// Each of two readers is queued behind a writer that waits for the other.
+#[test]
+fn a_cycle_through_two_queues_is_found() {
+    let cluster = &mut Cluster::start();
+    let places = [1, 2].map(|rank| cluster.partition_on(rank));
+    let (read, write) = (cluster.sharer(b"a"), cluster.putter(b"a", b""));
+    let first = places.map(|it| cluster.begin(it, read.clone()));
+    let _writers = places.map(|it| cluster.submit(it, write.clone()));
+    cluster.run(millis(1500));
+    let [one, other] = places.map(|it| cluster.begin(it, read.clone()));
+    drop(first);
+    cluster.run(millis(100));
+    let one = cluster.send_step(Some(one), places[1], read.clone());
+    cluster.run(millis(100));
+    assert!(!one.is_done());
+    let other = cluster.send_step(Some(other), places[0], read);
+    cluster.until(millis(150), |_| one.is_done() || other.is_done());
+}
+
+/// The first cycle, while the writer is in its first span.
 #[test]
 fn beside_slow_links_a_new_waiter_yields_in_a_cycle() {
     let cluster = &mut Cluster::start();

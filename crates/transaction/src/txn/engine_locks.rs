@@ -15,6 +15,7 @@ use crate::coordinator::attempt::{Attempt, Phase};
 use crate::ids::AttemptId;
 use crate::locks::Owner;
 use crate::message::{Message, RequestId, ToCoordinator, ToPrimary, Trace};
+use crate::participant::deadlock::FAN_OUT;
 use crate::participant::deadlock::MOST_PROBES_REMEMBERED;
 use crate::shards::owner_of;
 use crate::state::{State, tell};
@@ -205,6 +206,10 @@ impl State {
             return;
         }
         let holders = FxHashSet::from_iter(primary.locks.holders_blocking(attempt));
+        if holders.is_empty() {
+            let ahead = Vec::from_iter(primary.locks.waiters_blocking(attempt).take(FAN_OUT));
+            return ahead.into_iter().for_each(|waiter| self.on_trace(partition, waiter, trace));
+        }
         for holder in holders {
             let is_here = self.attempts.contains_key(&holder);
             let node = primary.branches[&holder].attempt_node(&self.replication, is_here);

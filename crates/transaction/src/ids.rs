@@ -88,7 +88,7 @@ impl fmt::Debug for AttemptId {
 }
 
 /// When a transaction first started. The older, which is the lesser, goes first in a lock's queue.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct Age {
     pub(crate) micros: u64,
     pub(crate) tie: u32,

@@ -34,11 +34,13 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     txn.set_nowait(header.is_nowait);
     let database =
         engine.database(&txn.catalog(), settings.database).map_err(|it| halt(&txn, it))?;
+    let mut context = context.into_owned();
+    txn.replayed_times().into_iter().for_each(|next| context.replay_times(next));
     let mut run = Run {
         here: txn.here(),
         modes,
         map: txn.partition_map(),
-        session: SessionState::new(context.into_owned(), settings),
+        session: SessionState::new(context, settings),
         script: ScriptState::new(header.open_statement),
         view: SchemaView::new(database, acting),
         pacing: Default::default(),
@@ -54,15 +56,18 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         txn,
         engine,
     };
-    if is_coordinator {
+    let result = if is_coordinator {
         let mut script = ScriptJob::default();
         let read = script.read(body, || run.engine.pool().registers());
         read.ok_or_else(|| halt(&run.txn, malformed()))?;
         let find = || run.engine.sessions()?.find(script.pid);
         run.session.identify(script.pid, run.here.is_none().then(find).flatten());
-        return run.script(&mut script).await;
-    }
-    run.serve(body, is_assumed).await.map_err(|it| halt(&run.txn, it))
+        run.script(&mut script).await
+    } else {
+        run.serve(body, is_assumed).await.map_err(|it| halt(&run.txn, it))
+    };
+    run.context().recorded_times().inspect(|times| run.txn.remember_times(times));
+    result
 }
 
 #[cold]

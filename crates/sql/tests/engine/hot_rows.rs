@@ -17,6 +17,7 @@ const SPAN: Duration = Duration::from_millis(200);
 const TOO_MUCH: u64 = 1_000_000_000;
 
 const LEDGER: &str = "
+    CREATE EXTENSION \"uuid-ossp\";
     CREATE TABLE pots (id int PRIMARY KEY, balance bigint CHECK (balance >= 0), version bigint);
     CREATE TABLE people (id int PRIMARY KEY, balance bigint);
     CREATE TABLE log (id bigint PRIMARY KEY, pot int, version bigint, balance bigint, amount bigint);
@@ -24,6 +25,19 @@ const LEDGER: &str = "
     CREATE TABLE drawn (id bigserial PRIMARY KEY, token uuid UNIQUE, version bigint);
     CREATE TABLE entries (id bigserial PRIMARY KEY, version bigint);
     CREATE TABLE numbered (version bigint PRIMARY KEY);
+    CREATE TABLE timed (id bigint PRIMARY KEY, version bigint, at timestamptz DEFAULT clock_timestamp());
+    CREATE INDEX ON timed (at);
+    CREATE TABLE keyed (id text PRIMARY KEY, version bigint);
+    CREATE TABLE gates (id int PRIMARY KEY, at timestamptz, was timestamptz CHECK (was <= at));
+    CREATE TABLE tills (id int PRIMARY KEY, sales bigint, at timestamptz);
+    CREATE FUNCTION note_sale() RETURNS trigger LANGUAGE plpgsql AS $$
+    BEGIN INSERT INTO keyed VALUES (concat(NEW.id, random(), clock_timestamp())); RETURN NEW; END $$;
+    CREATE TRIGGER note_sale AFTER UPDATE ON tills FOR EACH ROW EXECUTE FUNCTION note_sale();
+    CREATE TABLE receipts (person int, id uuid DEFAULT gen_random_uuid(), PRIMARY KEY (person, id));
+    CREATE FUNCTION issue(person int) RETURNS int LANGUAGE plpgsql AS $$
+    BEGIN INSERT INTO receipts VALUES (person); INSERT INTO receipts VALUES (person); RETURN 2; END $$;
+    INSERT INTO gates VALUES (1);
+    INSERT INTO tills VALUES (1, 0);
     INSERT INTO pots SELECT generate_series(1, 8), 1000000, 0;
     INSERT INTO people SELECT generate_series(0, 999), 0;
     CREATE FUNCTION post(p int, request bigint, x bigint) RETURNS bigint LANGUAGE plpgsql AS $$
@@ -38,7 +52,7 @@ const LEDGER: &str = "
         'UPDATE people SET balance = balance - x WHERE id = person RETURNING balance'";
 
 /// Every pot's log is one unbroken chain that ends at its balance, and no money is made or lost.
-/// Ids that were drawn under its lock follow its versions.
+/// Ids and times that were drawn under its lock follow its versions.
 const BOOKS: &str = "
     SELECT count(*) FROM (
         SELECT FROM (SELECT *, lag(balance, 1, 1000000) OVER w AS before, row_number() OVER w AS rank
@@ -47,6 +61,8 @@ const BOOKS: &str = "
         UNION ALL SELECT FROM pots p WHERE version <> (SELECT count(*) FROM log WHERE pot = p.id)
         UNION ALL SELECT FROM (SELECT version, row_number() OVER (ORDER BY id) AS rank FROM entries) e
          WHERE version <> rank
+        UNION ALL SELECT FROM (SELECT at, lag(at) OVER (ORDER BY version) AS before FROM timed WHERE version > 0) t
+         WHERE at < before
         UNION ALL SELECT WHERE (SELECT sum(balance) FROM pots) + (SELECT sum(balance) FROM people) <> 8000000
     ) wrong";
 
@@ -110,6 +126,45 @@ fn a_hot_value_that_chooses_a_remote_key_is_right_if_slow() {
 fn an_id_that_is_drawn_after_a_hot_row_is_in_order_if_slow() {
     let body = "v := charge(me, 5); v := post(1, n, 5); INSERT INTO entries (version) VALUES (v)";
     assert!(commits_a_round_trip(body) > 0.1);
+}
+
+#[test]
+fn a_time_in_a_key_makes_no_queue_for_a_hot_row() {
+    // A gate's check fails if its own time ever goes back.
+    let pass = "UPDATE gates SET was = at, at = clock_timestamp() WHERE id = 1";
+    let upsert = "INSERT INTO gates VALUES (1) ON CONFLICT (id) DO UPDATE SET was = gates.at, at = clock_timestamp()";
+    let bodies = [
+        format!("v := charge(me, 0); {pass}; INSERT INTO timed VALUES (n)"),
+        format!("{pass}; INSERT INTO timed VALUES (n); INSERT INTO timed VALUES (-n - 1)"),
+        format!("{upsert}; INSERT INTO timed VALUES (n), (-n - 1)"),
+        format!("{pass}; INSERT INTO keyed VALUES (md5(concat(n, clock_timestamp())))"),
+        "v := charge(me, 0); UPDATE tills SET sales = sales + 1, at = now() WHERE id = 1".into(),
+        "v := charge(me, 5); INSERT INTO timed VALUES (n); v := post(1, n, 5)".into(),
+        "v := post(1, n, 0); INSERT INTO keyed VALUES (uuid_generate_v1(), v)".into(),
+    ];
+    let rates = bodies.map(|body| commits_a_round_trip(&body));
+    assert!(rates.iter().all(|&rate| rate > 5.0), "{rates:?}");
+}
+
+#[test]
+fn random_keys_are_the_same_however_earlier_work_was_sent() {
+    let bodies = [
+        "v := post(1, n, 0); INSERT INTO keyed VALUES (gen_random_uuid(), v)",
+        "v := post(1, n, 0); INSERT INTO receipts VALUES (me)",
+        "v := issue(me); v := post(1, n, 0); INSERT INTO keyed VALUES (gen_random_uuid(), v)",
+    ];
+    let rates = bodies.map(commits_a_round_trip);
+    assert!(rates.iter().all(|&rate| rate > 5.0), "{rates:?}");
+}
+
+#[test]
+fn times_that_are_stored_with_a_hot_rows_values_follow_their_order() {
+    let bodies = [
+        "v := post(1, n, 0); INSERT INTO timed VALUES (n, v)",
+        "UPDATE pots SET balance = abs(balance) WHERE id = 1; INSERT INTO timed VALUES (n);
+         PERFORM pg_sleep(n % 3 * 0.001); v := post(1, n, 0); UPDATE timed SET version = v WHERE id = n",
+    ];
+    bodies.into_iter().for_each(|body| assert!(commits_a_round_trip(body) > 0.05));
 }
 
 #[test]

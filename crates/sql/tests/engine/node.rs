@@ -153,7 +153,7 @@ impl TestNode {
 
     pub fn new_script(&self) -> Script {
         self.scripts.update(|count| count + 1);
-        let context = shardline_value::Context::new(1_800_000_000_000_000, self.scripts.get());
+        let context = shardline_value::Context::new(1_700_000_000_000_000, self.scripts.get());
         Script::new(Session { context, ..Session::default() })
     }
 

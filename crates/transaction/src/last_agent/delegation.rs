@@ -132,8 +132,8 @@ impl Txn {
             if lenders.is_empty() && self.validate().await? {
                 return Ok(None);
             }
-            let mut delegation = self.delegation(job, request, agent, registration)?;
-            return self.decide_here(&mut delegation).await.map(Some);
+            let delegation = self.delegation(job, request, agent, registration)?;
+            return self.decide_here(&delegation).await.map(Some);
         };
         self.shared.passed(here, barrier).await?;
         let mut delegation = self.delegation(job, request, agent, registration)?;
@@ -196,7 +196,7 @@ impl Txn {
     }
 
     /// The coordinator is the agent itself.
-    async fn decide_here(&self, delegation: &mut Delegation) -> Result<Ending, Abort> {
+    async fn decide_here(&self, delegation: &Delegation) -> Result<Ending, Abort> {
         match self.rerun(delegation).await {
             Ok(Finished { reply, writes, stamp }) => {
                 let mut batch = Batch::with_capacity(500);
@@ -333,13 +333,13 @@ pub(crate) async fn decide(
     shared: Shared,
     from: Address,
     here: PartitionId,
-    mut delegation: Box<Delegation>,
+    delegation: Box<Delegation>,
     task: u64,
 ) {
     let (attempt, coordinator) = (delegation.attempt, delegation.coordinator);
     let mut txn = Txn::new(&shared, attempt, Some(here), false);
     txn.task = Some(task);
-    let halt = match txn.rerun(&mut delegation).await {
+    let halt = match txn.rerun(&delegation).await {
         Ok(Finished { reply, writes: mut onward, stamp }) => {
             let own = onward.iter().position(|it| it.0 == coordinator);
             let own = own.map(|place| onward.remove(place).1).unwrap_or_default();

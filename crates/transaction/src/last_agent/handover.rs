@@ -70,12 +70,23 @@ impl State {
 pub(crate) struct AgentRole {
     pub(super) lent: Vec<Key>,
     pub(super) is_deciding: bool,
+    times: Vec<i64>,
 }
 
 impl Branch {
     /// The keys that it has prepared to lend.
     pub fn lent(&self) -> &[Key] {
         self.rare().map_or(&[], |it| &it.last_agent.lent)
+    }
+
+    /// What its jobs have read from the clock.
+    pub(super) fn times(&self) -> &[i64] {
+        self.rare().map_or(&[], |it| &it.last_agent.times)
+    }
+
+    pub(super) fn add_times(&mut self, times: &[i64]) {
+        let kept = &mut self.make_rare().last_agent.times;
+        kept.extend(times.iter().take(super::MOST_BYTES / 64 - kept.len()));
     }
 
     /// For a new primary.

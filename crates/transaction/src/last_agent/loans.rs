@@ -174,7 +174,8 @@ impl Txn {
                 _ => LockMode::LentToUpdate(borrower),
             };
             let timeout = if may_wait { read.timeout } else { Some(Duration::ZERO) };
-            match self.lock(read.target.clone(), mode, timeout).await {
+            let lock = async |left| self.lock(read.target.clone(), mode, left).await;
+            match self.within_limit(&read.target, timeout, lock).await {
                 Err(Abort::LockTimeout) if !may_wait => return Err(Abort::Deadlock),
                 Err(Abort::LockTimeout) => return Err(Abort::Diverged),
                 locked => locked?,

@@ -29,6 +29,7 @@ pub mod hot_keys;
 pub mod loans;
 pub mod rerun;
 pub mod speculation;
+pub mod times;
 
 /// The most that a job, a read set, a partition's final writes or a reply may weigh. A transaction
 /// with more gains little, since it is slow anyway.

@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
-use shardline_store::{Batch, Rows, is_valid};
+use shardline_store::{Batch, Rows, Space, is_valid};
 
 use super::MOST_BYTES;
 use super::loans::Loan;
 use super::speculation::{ReadSet, Skipped};
+use super::times::Replay;
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{Key, LOANS};
 use crate::locks::{LockMode, Target, join};
@@ -30,12 +31,14 @@ pub(crate) struct Rerun {
     pub attempt: RefCell<Attempt>,
     pub shadows: RefCell<Vec<Shadow>>,
     calls: RefCell<Calls>,
+    pub replay: Option<Replay>,
 }
 
 /// A call runs when it, or a later one, is awaited. So calls run in the order made.
 #[derive(Default)]
 struct Calls {
-    pending: VecDeque<(usize, PartitionId, Vec<u8>)>,
+    /// Each with the space that its statement updates blindly.
+    pending: VecDeque<(usize, PartitionId, Vec<u8>, Option<Space>)>,
     replies: Vec<Option<Result<Vec<u8>, Halt>>>,
 }
 
@@ -48,14 +51,17 @@ pub(crate) struct Shadow {
     /// Each claim is taken out when it is used.
     locks: Vec<HeldLock<Target>>,
     loans: Vec<(Key, Loan)>,
+    times: VecDeque<i64>,
     /// If it is a split counter's share instead, which has just the one row.
     share: Option<Rc<Share>>,
 }
 
 impl Shadow {
     fn new((partition, read_set): &(PartitionId, Bytes)) -> Option<Shadow> {
-        let ReadSet { catalog, locks, rows: batch, loans } =
-            postcard::from_bytes(&read_set.0).ok()?;
+        let (ReadSet { catalog, locks, rows: batch, loans }, rest) =
+            postcard::take_from_bytes(&read_set.0).ok()?;
+        let times =
+            if rest.is_empty() { VecDeque::new() } else { postcard::from_bytes(rest).ok()? };
         let mut rows = Rows::default();
         is_valid(&batch.0).then(|| rows.apply(&batch.0))?;
         Some(Shadow {
@@ -65,6 +71,7 @@ impl Shadow {
             writes: Writes::default(),
             locks,
             loans,
+            times,
             share: None,
         })
     }
@@ -79,8 +86,8 @@ impl Shadow {
         batch.put(key.space(), key.bytes(), row);
         rows.apply(batch.as_bytes());
         let locks = vec![(Target::Key(key.clone()), LockMode::Escrow, Vec::new())];
-        let (writes, loans) = Default::default();
-        Shadow { partition, catalog, rows, writes, locks, loans, share: Some(share) }
+        let (writes, loans, times) = Default::default();
+        Shadow { partition, catalog, rows, writes, locks, loans, times, share: Some(share) }
     }
 
     pub fn holds(&self, target: &Target, mode: Mode) -> bool {
@@ -118,6 +125,15 @@ impl Shadow {
     pub fn lent_row(&self, key: &Key) -> Option<Bytes> {
         self.loans.iter().find(|(lent, _)| lent == key)?;
         self.rows.get(key.space(), key.bytes()).map(|row| Bytes(row.to_vec()))
+    }
+
+    /// The rows that a lender may have read before it locked them.
+    fn unsettled_reads(&self) -> impl Iterator<Item = (PartitionId, Target)> {
+        let is_new = |it: &Target| matches!(it, Target::Key(key) if self.rows.get(key.space(), key.bytes()).is_none());
+        let held = self.locks.iter().map(|it| it.0.clone());
+        let old = held.filter(move |it| !self.loans.is_empty() && !is_new(it));
+        let lent = self.loans.iter().map(|(key, _)| Target::Key(key.clone()));
+        old.chain(lent).map(|it| (self.partition, it))
     }
 
     /// Brings the lent rows up to what the agent has written since the vote.
@@ -159,8 +175,17 @@ impl Shadow {
 
 impl Rerun {
     pub fn new(agent: PartitionId, attempt: Attempt, shadows: Vec<Shadow>) -> Rc<Rerun> {
+        Rerun::replaying(agent, attempt, shadows, None)
+    }
+
+    fn replaying(
+        agent: PartitionId,
+        attempt: Attempt,
+        shadows: Vec<Shadow>,
+        replay: Option<Replay>,
+    ) -> Rc<Rerun> {
         let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
-        Rc::new(Rerun { agent, attempt, shadows, calls })
+        Rc::new(Rerun { agent, attempt, shadows, calls, replay })
     }
 
     pub fn call(
@@ -171,7 +196,7 @@ impl Rerun {
     ) -> Task<Result<Vec<u8>, Halt>> {
         let Calls { pending, replies } = &mut *self.calls.borrow_mut();
         let (rerun, txn, number) = (self.clone(), txn.clone(), replies.len());
-        pending.push_back((number, to, job));
+        pending.push_back((number, to, job, self.replay.as_ref().and_then(Replay::blind_in)));
         replies.push(None);
         Box::pin(async move {
             rerun.run_calls(&txn, number).await;
@@ -181,8 +206,8 @@ impl Rerun {
 
     async fn run_calls(&self, txn: &Txn, through: usize) {
         let next = || self.calls.borrow_mut().pending.pop_front_if(|call| call.0 <= through);
-        while let Some((number, partition, job)) = next() {
-            let reply = txn.at(partition).run_piece(job).await;
+        while let Some((number, partition, job, space)) = next() {
+            let reply = txn.blind_in(space, txn.at(partition).run_piece(job)).await;
             self.calls.borrow_mut().replies[number] = Some(reply);
         }
     }
@@ -207,18 +232,19 @@ pub(crate) struct Finished {
 
 impl Txn {
     /// Runs the job again, from this attempt's speculative branch at the agent.
-    pub(crate) async fn rerun(&self, delegation: &mut Delegation) -> Result<Finished, Halt> {
+    pub(crate) async fn rerun(&self, delegation: &Delegation) -> Result<Finished, Halt> {
         // Before it takes its locks too, or a queue would form behind them.
         self.until_may_decide(delegation).await;
         self.await_ticket_before_rerun().await?;
-        let (skipped, policy, age) = self.with_primary(|primary, replication| {
+        let (unsettled, skipped, policy, age) = self.with_primary(|primary, replication| {
             replication.count("rerun");
             primary.borrowed.trim(replication);
+            let unsettled = primary.unsettled_reads(self.attempt);
             let skipped = primary.end_speculation(self.attempt);
             let branch = primary.branch(self.attempt);
             branch.writes.clear();
             let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
-            (skipped, hot_rows, branch.age)
+            (unsettled, skipped, hot_rows, branch.age)
         })?;
         let shadows = self.make_shadows(delegation, &skipped).await?;
         let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
@@ -233,19 +259,26 @@ impl Txn {
         self.with_primary(|primary, _| check_loans(primary))??;
         let catalog = self.shared.catalog(delegation.catalog, None).await?;
         let now = self.shared.state().now();
-        let mut attempt =
-            Attempt::new(self.attempt, age, Some(delegation.coordinator), catalog, now);
-        if !delegation.memo.is_empty() {
-            attempt.make_rare().last_agent.memo = std::mem::take(&mut delegation.memo);
-        }
-        let rerun = Rerun::new(agent, attempt, shadows);
-
-        let mut lead = self.at(delegation.coordinator);
-        (lead.leads, lead.rerun) = (true, Some(rerun.clone()));
-        let engine = self.shared.state().engine.clone();
-        let mut result = engine.run(lead.clone(), std::mem::take(&mut delegation.job.0)).await;
-        if let (Ok(_), Err(abort)) = (&result, rerun.finish_calls(&lead).await) {
-            result = Err(abort.into());
+        let new_attempt = || {
+            let coordinator = Some(delegation.coordinator);
+            let mut attempt = Attempt::new(self.attempt, age, coordinator, catalog.clone(), now);
+            if !delegation.memo.is_empty() {
+                attempt.make_rare().last_agent.memo.clone_from(&delegation.memo);
+            }
+            attempt
+        };
+        let mut rerun = Rerun::new(agent, new_attempt(), shadows);
+        let mut result = self.run_job(delegation, &rerun).await;
+        if matches!(result, Err(Halt::Abort(Abort::Diverged)))
+            && let Some(replay) = self.begin_replay(&rerun, unsettled)?
+        {
+            let shadows = Box::pin(self.make_shadows(delegation, &skipped)).await?;
+            self.with_primary(|primary, _| check_loans(primary))??;
+            rerun = Rerun::replaying(agent, new_attempt(), shadows, Some(replay.clone()));
+            result = Box::pin(self.run_job(delegation, &rerun)).await;
+            if replay.is_out_of_order() && !matches!(result, Err(Halt::Abort(_))) {
+                result = Err(Abort::Diverged.into());
+            }
         }
 
         let publishes = self.with_branch(|branch| branch.publishes())?
@@ -260,6 +293,7 @@ impl Txn {
             self.until_may_decide(delegation).await;
         }
         self.check_definitions()?;
+        let engine = self.shared.state().engine.clone();
         self.with_primary(|primary, _| {
             check_loans(primary)?;
             if result.is_ok() {
@@ -285,6 +319,37 @@ impl Txn {
             let writes = shadows.into_iter().map(|it| it.into_final(primary, &*engine)).collect();
             Ok(Finished { reply, writes, stamp })
         })?
+    }
+
+    async fn run_job(&self, delegation: &Delegation, rerun: &Rc<Rerun>) -> Result<Vec<u8>, Halt> {
+        let mut lead = self.at(delegation.coordinator);
+        (lead.leads, lead.rerun) = (true, Some(rerun.clone()));
+        let engine = self.shared.state().engine.clone();
+        let result = engine.run(lead.clone(), delegation.job.0.clone()).await;
+        match (result, rerun.finish_calls(&lead).await) {
+            (Ok(_), Err(abort)) => Err(abort.into()),
+            (result, _) => result,
+        }
+    }
+
+    /// Undoes a run that has diverged, if the first run read the clock.
+    fn begin_replay(
+        &self,
+        diverged: &Rerun,
+        unsettled: Vec<Target>,
+    ) -> Result<Option<Replay>, Abort> {
+        let (agent, shadows) = (self.partition(), diverged.shadows.borrow());
+        let mut times = Vec::from_iter(shadows.iter().map(|it| (it.partition, it.times.clone())));
+        self.with_primary(|primary, replication| {
+            let branch = primary.branch(self.attempt);
+            times.push((agent, branch.times().iter().copied().collect()));
+            times.iter().any(|(_, times)| !times.is_empty()).then_some(())?;
+            replication.count("times_replayed");
+            branch.writes.clear();
+            let own = unsettled.into_iter().map(|it| (agent, it));
+            let hot = own.chain(shadows.iter().flat_map(Shadow::unsettled_reads));
+            Some(Replay::new(times, hot.collect()))
+        })
     }
 
     async fn until_may_decide(&self, delegation: &Delegation) {

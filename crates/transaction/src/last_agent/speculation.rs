@@ -53,7 +53,8 @@ impl Skipped {
     }
 }
 
-/// What a prepared branch has locked, with the committed rows there.
+/// What a prepared branch has locked, with the committed rows there. Any times that it has read come
+/// after it, where release 0.4 does not look.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct ReadSet<T> {
     pub catalog: CatalogVersion,
@@ -190,11 +191,23 @@ impl Primary {
     /// The locks that a speculative branch has skipped, if nothing under them has been written since.
     fn unchanged_reads(&self, attempt: AttemptId) -> Option<Vec<Skipped>> {
         let BranchState::Speculative(it) = &self.branches[&attempt].state else { return None };
-        let written_at = |skipped: &Skipped| match &skipped.target {
+        it.skipped.iter().all(|read| self.written_at(read) <= it.since).then(|| it.skipped.clone())
+    }
+
+    /// What a speculative branch has read without a lock, and others may write before it has one.
+    pub(super) fn unsettled_reads(&self, attempt: AttemptId) -> Vec<Target> {
+        let BranchState::Speculative(it) = &self.branches[&attempt].state else {
+            return Vec::new();
+        };
+        let unsettled = |read: &&Skipped| read.is_hot || self.written_at(read) > it.since;
+        it.skipped.iter().filter(unsettled).map(|read| read.target.clone()).collect()
+    }
+
+    fn written_at(&self, skipped: &Skipped) -> Lsn {
+        match &skipped.target {
             Target::Key(key) => self.key_times.written_at(key),
             Target::Range(_) => self.tip,
-        };
-        it.skipped.iter().all(|read| written_at(read) <= it.since).then(|| it.skipped.clone())
+        }
     }
 
     /// A prepared branch's encoded [`ReadSet`], unless that is too big.
@@ -226,7 +239,11 @@ impl Primary {
         let lent = self.branches[&attempt].lent().iter();
         let loans = lent.filter_map(|key| Some((key.clone(), Loan::of(stored, key)?))).collect();
         let (catalog, rows) = (self.catalog.version, Bytes(rows.into_bytes()));
-        Some(Bytes(encode(&ReadSet { catalog, locks, rows, loans })))
+        let read_set = ReadSet { catalog, locks, rows, loans };
+        Some(Bytes(match self.branches[&attempt].times() {
+            [] => encode(&read_set),
+            times => encode(&(read_set, times)),
+        }))
     }
 }
 
@@ -237,9 +254,16 @@ impl Txn {
         let unchanged = || self.with_primary(|primary, _| primary.unchanged_reads(self.attempt));
         let Some(skipped) = unchanged()? else { return Ok(false) };
         for read in &skipped {
-            match self.lock(read.target.clone(), read.lock_mode(), read.timeout).await {
+            let lock = async |left| self.lock(read.target.clone(), read.lock_mode(), left).await;
+            match self.within_limit(&read.target, read.timeout, lock).await {
                 // Only the job can make an error of that, so it is run again.
-                Err(Abort::LockTimeout) => return Ok(false),
+                Err(Abort::LockTimeout) => {
+                    self.with_primary(|primary, _| {
+                        let age = primary.branches[&self.attempt].age;
+                        primary.timed_waits.hand_on(age, read.target.start().clone());
+                    })?;
+                    return Ok(false);
+                }
                 locked => locked?,
             }
         }

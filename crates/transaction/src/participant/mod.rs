@@ -13,6 +13,7 @@ mod range_times;
 pub mod row_locks;
 pub mod step;
 pub mod switchover;
+mod timed_waits;
 mod waiting;
 pub mod work;
 pub mod writes;

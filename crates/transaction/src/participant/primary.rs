@@ -24,6 +24,7 @@ use super::key_times::KeyTimes;
 use super::range_times::RangeTimes;
 use super::step::Step;
 use super::switchover::WaitingMove;
+use super::timed_waits::TimedWaits;
 use super::waiting::Waiting;
 use crate::bookkeeping::Date;
 use crate::bookkeeping::prepared::{Prepared, StoredBranches};
@@ -85,6 +86,7 @@ pub(crate) struct Primary {
     pub counters: Counters,
     pub contention: Contention,
     pub hot_keys: HotKeys,
+    pub timed_waits: TimedWaits,
     pub borrowed: Borrowed,
     pub shares: Shares,
     pub key_times: KeyTimes,
@@ -166,6 +168,7 @@ impl Primary {
             counters: Counters::default(),
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
+            timed_waits: TimedWaits::default(),
             borrowed: Borrowed::default(),
             shares: Shares::default(),
             key_times: KeyTimes::default(),
@@ -308,6 +311,7 @@ impl Primary {
     /// Frees what a burst, or a node that has gone, has left behind.
     pub fn sweep(&mut self, replication: &mut Replication) {
         self.locks.trim();
+        self.timed_waits.sweep(replication.now());
         self.branches.trim();
         self.decisions.trim();
         self.sweep_replies(replication);

@@ -78,6 +78,7 @@ impl Txn {
 
     /// Makes it safe to read a target: locks it, or notes that a last agent will.
     pub(super) async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
+        self.replay().inspect(|it| it.note_lock(self.partition(), target));
         if self.is_shadow() {
             return self.require_in_shadow(target, mode);
         }
@@ -88,7 +89,8 @@ impl Txn {
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
         while !self.try_protect(target, &mut mode, IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
-            if Box::pin(self.wait_for_lock(timeout, Primary::had_better_speculate)).await? {
+            let wait = async |left| self.wait_for_lock(left, Primary::had_better_speculate).await;
+            if Box::pin(self.within_limit(target, timeout, wait)).await? {
                 return self.with_primary(|it, _| {
                     it.note_locked_read(self.attempt, target, count(it) > held)
                 })?;
@@ -99,6 +101,7 @@ impl Txn {
 
     /// The same without a wait. Returns whether it has.
     fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
+        self.replay().inspect(|it| it.note_lock(self.partition(), target));
         if self.has_deferred_here()? {
             Ok(false)
         } else if self.is_shadow() {

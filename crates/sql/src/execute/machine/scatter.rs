@@ -66,6 +66,8 @@ impl Machine<'_> {
                 &run.put_event(relation, key, None, stored)?,
             );
         }
+        // Another run may send the piece instead, which draws its seed.
+        run.context().random();
         run.defer_encoded(home, None, edits.into_job());
         gather.credit.record(true);
         Ok(true)

@@ -28,6 +28,9 @@ const MOST_SCATTERED_BYTES: usize = 256 << 20;
 /// A table is read this many partitions at a time, so that all of it need not fit on one node.
 const PARTITIONS_AT_ONCE: usize = 32;
 
+/// A name to remember under. The others are those of counters.
+const KEPT_CALLS: u64 = 2;
+
 impl Run {
     /// Groups of partitions that together hold a table.
     pub fn shares(&self, table: &Table) -> Vec<Vec<PartitionId>> {
@@ -489,11 +492,13 @@ impl Run {
         // If its result needs no answer from that partition, its writes can be deferred one by one.
         if is_result_needed
             && function.footprint.coordinator().is_some_and(|(_, stake)| stake != Stake::Answer)
-            && self.may_defer(&function.deferral)
+            && self.keeps_call(&function.deferral)
         {
             let calls = self.remote.calls.get();
             let result = self.invoke(function.clone(), frame.into_variables()).await;
-            function.deferral.record(self.remote.calls.get() == calls);
+            if self.txn.may_defer() {
+                function.deferral.record(self.remote.calls.get() == calls);
+            }
             return result;
         }
         self.note_sent_work(&function.footprint);
@@ -518,6 +523,14 @@ impl Run {
         function.credit.record(events.is_empty());
         events.into_iter().try_for_each(|event| self.defer_event(event))?;
         Ok(job::decode(result)?)
+    }
+
+    /// Whether to run such a function here. A last agent does as the first run did, or the function
+    /// would draw other random numbers.
+    fn keeps_call(&self, deferral: &Credit) -> bool {
+        let keeps = self.txn.recall(KEPT_CALLS).map_or(self.may_defer(deferral), |it| it != 0);
+        self.txn.remember(KEPT_CALLS, keeps.into());
+        keeps
     }
 
     pub(crate) fn piece_job<'a>(

@@ -25,6 +25,17 @@ One that updates first no longer does. No format changed.
 That made every partition part of any block that locked, say, an owner's latest card. The death of one machine of four cost all of 40 such blocks `40001`, and not 13. With two dead, all 40 waited, and not 26.
 Now it waits only where the entries are. `a_sort_that_locks_needs_only_the_partitions_of_its_entries_and_rows`, in `engine`, fails without that.
 
+## Long queues, and indexes that give the order
+That left workers deadlocking if over 256 jobs waited, if the index gave the order, as `(state, priority)` does, or if a job was added just as they looked. A review of the known issues listed it, as listed-60.
+
+They now take turns (`execute/read/queue_turns.rs`). Under a `LIMIT`, `FOR UPDATE` first locks one key that no row can have, named after where its scan begins. That also serves a local index and a table with none.
+If an index in one partition gives the order, the worker then locks its rows before their entries, for the sake of one who has found a job by its key.
+
+To lock the entries exclusively was rejected. It would stop plain readers of the index, and a local index has them in every partition, so two workers could each get some.
+
+The tests are `workers_that_wait_for_the_next_job_take_turns` and `a_worker_holds_no_entry_while_it_waits_for_a_job_that_was_taken_by_its_key`, in `sql/tests/engine/queues.rs`.
+
+It costs a block one round trip, and with an ordered index one more and one for each row. Two such statements from the same start take turns even if they find no row.
+
 ## Open
-Workers still deadlock if more than 256 jobs wait, or if the index gives the order, as `(state, priority)` does, so that nothing is sorted. They also can over a job that is added just as they look. See `workers-of-a-queue-deadlock.py`.
-`SKIP LOCKED` avoids it, and so did a partial index `(priority) WHERE state = 'new'`.
+A block that has locked a job by its key, and then changes its entry, can still deadlock with a waiting worker, if over 256 jobs are sorted or the index is local. See `some-rows-are-not-locked-in-order.py`.

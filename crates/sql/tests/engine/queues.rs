@@ -421,3 +421,75 @@ fn locking_many_finished_jobs_hides_no_new_one() {
     node.wait(pruner.commit()).unwrap();
     assert_eq!(render(&node.wait(claim)), "1\n2\n");
 }
+
+#[test]
+fn a_whole_transaction_waits_one_lock_timeout_however_often_it_is_run() {
+    let (node, limit) = (jobs(""), Duration::from_secs(2));
+    let _holder =
+        open(&node, "SELECT id FROM jobs WHERE id IN (2, 3) ORDER BY id FOR UPDATE", "2,3");
+    let take = |id: u32| format!("UPDATE jobs SET taken = 1 WHERE id = {id}");
+    let texts = (4..12).flat_map(|free| {
+        [
+            format!("{} RETURNING id; {}", take(free), take(2)),
+            format!("{} RETURNING id; {}; {}", take(free), take(3), take(2)),
+            format!("{}; {} RETURNING id", take(free), take(2)),
+        ]
+    });
+    for text in texts {
+        let script =
+            node.script(&format!("SELECT set_config('lock_timeout', '2s', true); {text}")).unwrap();
+        let mut request = node.submit(&script);
+        assert!(node.wait_at_most(limit - A_MOMENT, &mut request).is_none(), "{text}");
+        let error = reply(node.wait_at_most(A_WHILE, request).expect(&text)).error;
+        assert_eq!(error.unwrap().code.as_str(), "55P03", "{text}");
+    }
+}
+
+#[test]
+fn workers_that_wait_for_the_next_job_take_turns() {
+    let many = "INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(61, 400) n";
+    let layouts = [
+        "",
+        "CREATE INDEX ON jobs (state, rank)",
+        "CREATE INDEX ON jobs (state)",
+        "CREATE INDEX ON jobs (state, rank) WITH (placement = local)",
+        "CREATE INDEX ON jobs (rank) WHERE state = 'new'",
+        "CREATE INDEX ON jobs (queue, rank) WHERE state = 'new'",
+    ];
+    let next =
+        "SELECT id FROM jobs WHERE queue = 1 AND state = 'new' ORDER BY rank LIMIT 1 FOR UPDATE";
+    for layout in layouts {
+        println!("{layout}");
+        let node = &jobs(&format!("{many}; {layout}"));
+        let work = async |worker: u32| {
+            for _ in 0..5 {
+                let mut block = node.node.client().begin(None);
+                if worker.is_multiple_of(2) {
+                    node.step(&mut block, &format!("DELETE FROM queues WHERE id = -{worker}"))
+                        .await;
+                }
+                let job = render(&node.step(&mut block, next).await);
+                node.step(&mut block, &format!("UPDATE jobs SET state = 'done' WHERE id = {job}"))
+                    .await;
+                block.commit().await.unwrap();
+            }
+        };
+        node.wait(join_all((0..6).map(work)));
+        let done = node.run("SELECT count(*) FROM jobs WHERE state = 'done' AND rank <= 30");
+        assert_eq!(render(&done).trim(), "30");
+    }
+}
+
+#[test]
+fn a_worker_holds_no_entry_while_it_waits_for_a_job_that_was_taken_by_its_key() {
+    let node = jobs("CREATE INDEX ON jobs (state, rank)");
+    let mut holder = open(&node, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE", "1");
+    let mut worker = open(&node, "SELECT id FROM queues FOR UPDATE", "1");
+    let next = "SELECT id FROM jobs WHERE state = 'new' ORDER BY rank LIMIT 1 FOR UPDATE";
+    let mut next = Box::pin(node.step(&mut worker, next));
+    assert!(node.wait_at_most(A_WHILE, &mut next).is_none());
+    let cancel = "UPDATE jobs SET state = 'canceled' WHERE id = 1 RETURNING id";
+    assert_eq!(ask(&node, &mut holder, cancel), "1");
+    node.wait(holder.commit()).unwrap();
+    assert_eq!(render(&node.wait(next)).trim(), "2");
+}

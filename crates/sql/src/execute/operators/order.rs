@@ -25,6 +25,8 @@ impl Run {
         }
         if end == 0 {
             return Ok(true);
+        } else if end <= LARGEST_TOP && !self.script.only_reads() {
+            Box::pin(self.take_turns(frame, input, end)).await?;
         }
         if order.keys.is_empty() {
             let (mut seen, mut is_wanted) = (0, true);

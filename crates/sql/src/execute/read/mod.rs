@@ -3,6 +3,7 @@
 pub(super) mod index_merge;
 pub(super) mod local_index;
 mod lock_order;
+mod queue_turns;
 pub(super) mod reservations;
 pub(super) mod scan;
 pub(super) mod size;

@@ -15,4 +15,4 @@
 **Cost.** A report by a role that is neither a superuser nor the owner fails if it goes on to use such an object, even where no right was revoked.
 
 **What is left.** A role that owned an object as its snapshot began can still read it there, if it has been given away and then dropped.
-A view or a definer also counts as changed if it calls a replaced function, such as a mask (guards-8). That goes by the names in its text, so it misses a name that is computed, or was changed after the view was made.
+A replaced mask (guards-8) was at first found by the names in a text, and is [now found as it is used](a-definer-lends-a-replaced-view.md).

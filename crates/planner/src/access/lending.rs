@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardline_value::SqlError;
+
 use super::{Need, Rights};
 use crate::catalog::{Oid, Routine, Schema, View};
-use crate::codec;
+use crate::{codec, error};
 
 fn view_lends_otherwise(old: &View, new: &View) -> bool {
     let is_same =
@@ -12,59 +14,82 @@ fn view_lends_otherwise(old: &View, new: &View) -> bool {
     !old.is_invoker && (new.is_invoker || !is_same)
 }
 
-fn routine_lends_otherwise(old: &Routine, new: &Routine) -> bool {
-    old.is_definer && (!new.is_definer || (&old.body, &old.settings) != (&new.body, &new.settings))
+fn routine_differs(old: &Routine, new: &Routine) -> bool {
+    let meaning = |it: &Routine| {
+        let manner = (it.is_definer, it.is_strict, &it.settings, &it.aggregate);
+        codec::encode(&(&it.body, &it.bound_body, &it.parameters, manner))
+    };
+    meaning(old) != meaning(new)
 }
 
-fn words(text: &str) -> impl Iterator<Item = String> {
-    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-    words.filter(|it| !it.is_empty()).map(str::to_lowercase)
+/// The objects of a snapshot's schema that a later schema has done away with.
+#[derive(Default)]
+pub struct Obsolete {
+    /// See [`Schema::is_superseded`].
+    pub superseded: BTreeSet<Oid>,
+    /// Those, and all else that could stand between a borrowed right and its user, as a mask does.
+    pub replaced: BTreeSet<Oid>,
 }
 
 impl Schema {
     /// Whether a later schema's grants say nothing about an object as it is here. It has been dropped,
     /// and its last grants with it, or it no longer lends its owner's rights in the same way.
-    pub fn is_superseded(&self, id: Oid, later: &Schema) -> bool {
+    fn is_superseded(&self, id: Oid, later: &Schema) -> bool {
         let views = self.views.get(&id).zip(later.views.get(&id));
         let routines = self.routines.get(&id).zip(later.routines.get(&id));
         self.contains(id) && !later.contains(id)
             || views.is_some_and(|(old, new)| view_lends_otherwise(old, new))
-            || routines.is_some_and(|(old, new)| routine_lends_otherwise(old, new))
+            || routines.is_some_and(|(old, new)| old.is_definer && routine_differs(old, new))
     }
 
-    /// The views and definers that may call a routine which has been replaced, however indirectly.
-    /// A body is bound only as it runs, so this goes by the words in it.
-    fn lenders_through_replaced(&self, later: &Schema) -> BTreeSet<Oid> {
-        let is_replaced =
-            |old: &&Routine| later.routines.get(&old.id).is_some_and(|new| new.body != old.body);
-        let mut queue = Vec::from_iter(self.routines.values().filter(is_replaced));
-        if queue.is_empty() {
-            return BTreeSet::new();
-        }
-        let views = self.views.values().map(|it| (it.id, &it.query.source));
-        let mut users = BTreeMap::<String, Vec<Oid>>::new();
-        for (id, text) in views.chain(self.routines.values().map(|it| (it.id, &it.body))) {
-            words(text).for_each(|word| users.entry(word).or_default().push(id));
-        }
-        let mut reached = BTreeSet::new();
-        while let Some(routine) = queue.pop() {
-            let callers = words(&routine.name).next().and_then(|word| users.remove(&word));
-            for id in callers.into_iter().flatten().filter(|&id| reached.insert(id)) {
-                queue.extend(self.routines.get(&id));
+    /// Each relation and routine, under its bare name and whether it is a routine, with its namespace.
+    fn named(&self) -> impl Iterator<Item = ((&str, bool), (Oid, Oid))> {
+        let tables = self.tables.values().map(|it| ((&*it.name, false), (it.id, it.namespace)));
+        let views = self.views.values().map(|it| ((&*it.name, false), (it.id, it.namespace)));
+        let routines = self.routines.values().map(|it| ((&*it.name, true), (it.id, it.namespace)));
+        tables.chain(views).chain(routines)
+    }
+
+    /// The objects whose names may mean others in a later schema. A namesake in another namespace counts
+    /// if it has the same owner, and that namespace is neither new nor temporary.
+    fn displaced_by(&self, later: &Schema) -> BTreeSet<Oid> {
+        let mut bearers = BTreeMap::<_, BTreeSet<_>>::new();
+        self.named().for_each(|(name, it)| _ = bearers.entry(name).or_default().insert(it));
+        let namespaces = later.namespaces.0.iter();
+        let former = namespaces.filter_map(|(name, &id)| Some((id, *self.namespaces.0.get(name)?)));
+        let (former, mut displaced) = (BTreeMap::from_iter(former), BTreeSet::new());
+        for (name, (new, namespace)) in later.named() {
+            if let (Some(old), Some(&namespace)) = (bearers.get(&name), former.get(&namespace))
+                && !old.contains(&(new, namespace))
+                && !later.is_temporary(new)
+            {
+                let gives_way = |&&(id, its): &&(Oid, Oid)| {
+                    id != new && (its == namespace || self.owner_of(id) == later.owner_of(new))
+                };
+                displaced.extend(old.iter().filter(gives_way).map(|it| it.0));
             }
         }
-        reached.retain(|id| match self.routines.get(id) {
-            Some(routine) => routine.is_definer,
-            None => !self.views[id].is_invoker,
-        });
-        reached
+        displaced
     }
 
-    pub fn superseded_by(&self, later: &Schema) -> BTreeSet<Oid> {
+    pub(crate) fn obsolete_in(&self, later: &Schema) -> Obsolete {
         let granted = self.access.grants.iter().map(|it| &it.object);
-        let all = self.views.keys().chain(self.routines.keys()).chain(granted);
-        let own = all.copied().filter(|&id| self.is_superseded(id, later));
-        own.chain(self.lenders_through_replaced(later)).collect()
+        let all = self.views.keys().chain(self.routines.keys()).chain(granted).copied();
+        let superseded = BTreeSet::from_iter(all.filter(|&id| self.is_superseded(id, later)));
+        let differs =
+            |old: &&Routine| later.routines.get(&old.id).is_some_and(|it| routine_differs(old, it));
+        let mut replaced = self.displaced_by(later);
+        replaced.extend(self.routines.values().filter(differs).map(|it| it.id));
+        replaced.extend(&superseded);
+        Obsolete { superseded, replaced }
+    }
+
+    pub fn obsolete(&self, id: Oid) -> SqlError {
+        let (kind, name) = self.kind_and_name(id);
+        error!(
+            SERIALIZATION_FAILURE,
+            "{kind} {name} has been dropped or redefined since the transaction began"
+        )
     }
 
     /// The same objects with a later schema's roles and grants, unless that makes no difference.
@@ -72,7 +97,7 @@ impl Schema {
     pub(crate) fn with_rights_of(
         &self,
         later: &Schema,
-        superseded: &BTreeSet<Oid>,
+        Obsolete { superseded, replaced }: &Obsolete,
     ) -> Option<Schema> {
         let (old, mut access) = (&self.access, later.access.clone());
         let is_dropped = |id| self.contains(id) && !later.contains(id);
@@ -83,7 +108,7 @@ impl Schema {
             .owners
             .extend(old.owners.iter().filter(|it| superseded.contains(it.0) || is_dropped(*it.0)));
         access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
-        (!superseded.is_empty() || codec::encode(&access) != codec::encode(old)).then(|| {
+        (!replaced.is_empty() || codec::encode(&access) != codec::encode(old)).then(|| {
             let mut schema = self.clone();
             schema.access = access;
             schema

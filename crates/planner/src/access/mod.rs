@@ -9,6 +9,7 @@ mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use lending::Obsolete;
 pub use owner::{DefaultGrant, GrantKind};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError};

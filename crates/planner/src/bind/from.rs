@@ -257,11 +257,11 @@ impl Binder<'_> {
             invokers = needs;
         } else if !self.is_defining() {
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
-            self.database.rights(schema.access.owner_of(view.id)).require(schema, &needs)?;
+            self.database.require(schema.access.owner_of(view.id), &needs)?;
             self.needs.extend(self.database.audited_among(&needs));
-            if self.database.superseded.contains(&view.id) {
-                invokers = needs;
-            }
+            let superseded = &self.database.obsolete.superseded;
+            let beneath = needs.iter().filter(|it| superseded.contains(&it.0));
+            self.needs.extend(beneath.map(|it| (it.0, Privilege::Nothing)));
         }
         self.needs.extend(&invokers);
         self.invoker_needs.extend(invokers);

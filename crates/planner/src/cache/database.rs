@@ -4,7 +4,6 @@
 //! Sessions to which names mean something else each get a copy, with plans of its own.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +13,7 @@ use shardline_fiber::{self as fiber, FiberId};
 use shardline_value::{DateOrder, Result, SqlError, Type};
 
 use super::Relation;
-use crate::access::{AUDITOR, Need, PUBLIC, Privilege, Rights, Role};
+use crate::access::{AUDITOR, Need, Obsolete, PUBLIC, Privilege, Rights, Role};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
@@ -62,8 +61,8 @@ pub struct Database {
     writers: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
-    /// For a snapshot; see [`Schema::is_superseded`].
-    pub(crate) superseded: Rc<BTreeSet<Oid>>,
+    /// Empty, unless it is a snapshot's.
+    pub obsolete: Rc<Obsolete>,
     with_later_rights: Following,
     with_later_audit: Following,
 }
@@ -93,7 +92,7 @@ impl Database {
             named_pieces: Cache::default(),
             rights,
             audited: Default::default(),
-            superseded: Rc::default(),
+            obsolete: Rc::default(),
             row_users: RefCell::default(),
             writers: RefCell::default(),
             system_rows: Memo::default(),
@@ -181,7 +180,7 @@ impl Database {
             relations: self.relations.clone(),
             compiling: self.compiling.clone(),
             audited: self.audited.clone(),
-            superseded: self.superseded.clone(),
+            obsolete: self.obsolete.clone(),
             ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
         self.other_scopes.shrink_to(MOST_SCOPES - 1);
@@ -192,8 +191,8 @@ impl Database {
     /// The same objects, with the roles and grants of a later schema.
     pub fn with_rights_of(self: &Rc<Self>, later: &Database) -> Rc<Database> {
         self.following(later, &self.with_later_rights, || {
-            let superseded = self.schema.superseded_by(&later.schema);
-            (self.schema.with_rights_of(&later.schema, &superseded), superseded)
+            let obsolete = self.schema.obsolete_in(&later.schema);
+            (self.schema.with_rights_of(&later.schema, &obsolete), obsolete)
         })
     }
 
@@ -206,7 +205,7 @@ impl Database {
         self: &Rc<Self>,
         later: &Database,
         known: &Following,
-        changed: impl FnOnce() -> (Option<Schema>, BTreeSet<Oid>),
+        changed: impl FnOnce() -> (Option<Schema>, Obsolete),
     ) -> Rc<Database> {
         if known.borrow().as_ref().is_none_or(|it| it.0 != later.stamp) {
             let mut audited = self.audited_uses();
@@ -219,11 +218,11 @@ impl Database {
                     dropped.flat_map(|&id| [(id, Privilege::Select), (id, Privilege::Nothing)]),
                 );
             }
-            let (schema, superseded) = changed();
+            let (schema, obsolete) = changed();
             let schema = schema.or_else(|| (audited.len() > own).then(|| self.schema.clone()));
             let database = schema.map(|schema| Database {
                 audited: Rc::new(audited.into()),
-                superseded: superseded.into(),
+                obsolete: obsolete.into(),
                 ..Database::new(self.stamp, schema, self.schema_bytes)
             });
             known.replace(Some((later.stamp, database.map(Rc::new))));
@@ -283,8 +282,17 @@ impl Database {
         let mut known = self.rights.borrow_mut();
         known
             .entry(role)
-            .or_insert_with(|| Rc::new(self.schema.rights_without(role, &self.superseded)))
+            .or_insert_with(|| Rc::new(self.schema.rights_without(role, &self.obsolete.superseded)))
             .clone()
+    }
+
+    /// A snapshot may be refused only because it is old, and is then told to try again.
+    #[inline]
+    pub fn require(&self, role: Oid, needs: &[Need]) -> Result<()> {
+        self.rights(role).require(&self.schema, needs).map_err(|error| {
+            let superseded = needs.iter().find(|it| self.obsolete.superseded.contains(&it.0));
+            superseded.map_or(error, |it| self.schema.obsolete(it.0))
+        })
     }
 
     /// Whether a role may come at any rows besides those of catalogs and temporary tables.

@@ -37,7 +37,7 @@ fn no_change_of_schema_leaves_a_snapshot_a_right_that_is_gone() {
         (&format!("CREATE OR REPLACE FUNCTION lends() {masked}"), "SELECT s.lends()", "40001"),
         (&format!("CREATE OR REPLACE FUNCTION plain() {masked}"), "SELECT s.plain()", "42501"),
         ("ALTER VIEW lent SET (security_invoker)", "TABLE s.lent", "40001"),
-        ("ALTER VIEW lent SET (security_invoker)", "TABLE s.above", "42501"),
+        ("ALTER VIEW lent SET (security_invoker)", "TABLE s.above", "40001"),
         ("CREATE OR REPLACE VIEW lent AS SELECT * FROM cards LIMIT 0", "TABLE s.lent", "40001"),
     ];
     let answers = cases.map(|(change, query, _)| {
@@ -72,4 +72,52 @@ fn a_snapshot_shows_its_own_schema_and_an_owner_gains_and_loses_nothing_by_a_cha
         "TABLE own",
     ];
     assert_eq!(queries.map(|it| ask(&mut reader, it)), ["guest", "t", "7"]);
+}
+
+#[test]
+fn borrowed_rights_reach_nothing_that_has_been_replaced() {
+    let cluster = Cluster::start(3);
+    let setup = format!(
+        "CREATE USER guest PASSWORD '{PASSWORD}';  CREATE TABLE stops ();  GRANT SELECT ON stops TO guest;
+         CREATE USER app PASSWORD '{PASSWORD}';  GRANT CREATE ON DATABASE shardline TO app"
+    );
+    cluster.connect(0).batch_execute(&setup).unwrap();
+    let [mut guest, app] = ["guest", "app"].map(|it| log_in(&cluster, it, PASSWORD).unwrap());
+    let more = "CREATE FUNCTION run(text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+            AS $$ DECLARE answer text; BEGIN EXECUTE $1 INTO answer; RETURN answer; END $$;
+        CREATE FUNCTION cut(text, int = 4) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN right($1, $2); END';
+        CREATE FUNCTION hook(text) RETURNS text LANGUAGE plpgsql
+            AS $$ BEGIN EXECUTE 'SELECT s.c' || 'ut($1)' INTO $1 USING $1; RETURN $1; END $$;
+        CREATE VIEW hooked AS SELECT hook(number) FROM cards;  CREATE VIEW top AS TABLE hooked;
+        CREATE VIEW namesake AS SELECT number AS cut FROM cards;  GRANT SELECT ON top, namesake TO guest";
+    let new_view = "CREATE OR REPLACE VIEW lent AS SELECT * FROM cards LIMIT 0";
+    let new_cut = "CREATE OR REPLACE FUNCTION cut(text, int = 1) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN RETURN right($1, $2); END'";
+    let swap = "ALTER TABLE cards RENAME TO old;  CREATE VIEW cards AS SELECT '****'";
+    let cases = [
+        (new_view, "SELECT s.run('TABLE s.lent')", "40001"),
+        (new_view, "SELECT s.run('TABLE s.above')", "40001"),
+        (new_view, "SELECT s.run('TABLE s.top')", "4111"),
+        ("ALTER FUNCTION lends SECURITY INVOKER", "SELECT s.run('SELECT s.lends()')", "40001"),
+        ("ALTER FUNCTION mask SET app.digits = 1", "TABLE s.masked", "40001"),
+        (new_cut, "TABLE s.top", "40001"),
+        (&format!("DROP FUNCTION cut;  {new_cut}"), "TABLE s.top", "40001"),
+        (&format!("ALTER FUNCTION cut RENAME TO old;  {new_cut}"), "TABLE s.top", "40001"),
+        (new_cut, "TABLE s.namesake", "4111"),
+        (new_cut, "SELECT s.cut(number) FROM s.granted", "4111"),
+        (swap, "SELECT s.lends()", "40001"),
+        (swap, "TABLE s.above", "4111"),
+        ("ALTER TABLE cards ADD pin int", "SELECT s.lends()", "4111"),
+    ];
+    for mut owner in [app, cluster.connect(0)] {
+        let answers = cases.map(|(change, query, _)| {
+            owner.batch_execute(&format!("{SCHEMA};  {more}")).unwrap();
+            guest.batch_execute("BEGIN READ ONLY;  TABLE stops").unwrap();
+            owner.batch_execute(change).unwrap();
+            let answer = ask(&mut guest, query);
+            guest.batch_execute("ROLLBACK").unwrap();
+            answer
+        });
+        assert_eq!(answers, cases.map(|(.., expected)| expected));
+    }
 }

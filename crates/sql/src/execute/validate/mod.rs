@@ -27,6 +27,8 @@ pub struct SchemaView {
     acting: Cell<Option<Oid>>,
     /// See [`Run::restrict_to`].
     is_restricted: Cell<bool>,
+    /// See [`Run::check_borrowing`].
+    has_used_view: Cell<bool>,
     database: RefCell<Rc<Database>>,
     /// A later schema, whose rights hold. See [`Run::follow_rights`].
     latest: RefCell<Option<Rc<Database>>>,
@@ -47,6 +49,7 @@ impl SchemaView {
         SchemaView {
             acting: Cell::new(acting),
             is_restricted: Cell::default(),
+            has_used_view: Cell::default(),
             database: RefCell::new(database),
             latest: RefCell::default(),
             schema_changes: Cell::default(),

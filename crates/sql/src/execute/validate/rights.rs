@@ -256,31 +256,38 @@ impl Run {
     #[inline]
     pub(crate) fn check_rights(&self, role: Oid, needs: &[Need]) -> Result<()> {
         self.rely_on(definers_of(role, needs));
-        if role == SUPERUSER_ID || needs.is_empty() {
-            return Ok(());
-        }
         let database = self.view.database.borrow();
-        let required = database.rights(role).require(&database.schema, needs);
-        required.or_else(|error| {
-            self.note_refused_right(role, needs, &error);
-            self.check_not_superseded(needs).and(Err(error))
-        })
+        if role != SUPERUSER_ID && !needs.is_empty() {
+            let required = database.require(role, needs);
+            required.inspect_err(|error| self.note_refused_right(role, needs, error))?;
+        }
+        match database.obsolete.replaced.is_empty() {
+            true => Ok(()),
+            false => self.check_borrowing(&database, role, needs),
+        }
     }
 
-    /// A snapshot may have been refused only because it is old.
+    /// With another's rights, a snapshot uses nothing that has been replaced, unless that is its own.
+    /// A view's functions run as its user, so any call that follows the use of a view may be one.
     #[cold]
-    fn check_not_superseded(&self, needs: &[Need]) -> Result<()> {
-        let Some(latest) = self.view.latest.borrow().clone() else { return Ok(()) };
-        let own = self.engine.database(&self.txn.catalog(), self.settings().database)?;
-        let superseded = own.schema.superseded_by(&latest.schema);
-        if let Some(need) = needs.iter().find(|it| superseded.contains(&it.0)) {
-            let (kind, name) = own.schema.kind_and_name(need.0);
-            bail!(
-                SERIALIZATION_FAILURE,
-                "{kind} {name} has been dropped or redefined since the transaction began"
-            );
-        }
-        Ok(())
+    fn check_borrowing(&self, database: &Database, role: Oid, needs: &[Need]) -> Result<()> {
+        let (schema, obsolete) = (&database.schema, &database.obsolete);
+        let is_other = |role| !schema.access.has_rights_of(self.session_role(), role);
+        let lends = |&(id, privilege): &Need| {
+            privilege != Privilege::Nothing
+                && schema.views.get(&id).is_some_and(|it| !it.is_invoker)
+                && is_other(schema.owner_of(id))
+        };
+        self.view.has_used_view.update(|has| has || needs.iter().any(lends));
+        let (is_acting, is_under_view) = (is_other(role), self.view.has_used_view.get());
+        // A view is bound to its relations, whatever has become of their names.
+        let bears_on_view =
+            |id| schema.routines.contains_key(id) || obsolete.superseded.contains(id);
+        let mut used = needs.iter().map(|it| &it.0).filter(|id| obsolete.replaced.contains(id));
+        let refused = used.find(|&id| {
+            (is_acting || is_under_view && bears_on_view(id)) && is_other(schema.owner_of(*id))
+        });
+        refused.map_or(Ok(()), |&id| Err(schema.obsolete(id)))
     }
 
     pub fn may(&self, object: Oid, privilege: Privilege) -> bool {

@@ -23,9 +23,11 @@ may create objects or replicate, or is a member of another role. A transaction t
 
 Such a role's long work on catalogs or temporary tables can fail during a move. A lookup for each step. No format changed.
 
-## What is left
+## One transaction after another
 
-It can still delay each round of moves by 10 s, with one transaction after another. A role that may read any table is waited for like any report.
+It could still delay each round of moves by 10 s, as a reader of the journal listed in listed-48. A role now has one grace, of 6 s. Once a transaction of its has been ended for a move,
+its others on that shard get a second, until it has been in no move's way for a minute. `a_role_without_rights_has_one_grace_for_all_the_moves`, in `transaction/src/tests/moves.rs`, was seen to fail.
+The cost is that such a role's transaction of 6 to 10 s can now fail in a move. A role that may read any table is waited for like any report.
 
 A second in place of the 10 s was tried, and undone. A drain then gave `40001` to blocks of 1.2 to 1.4 s that only read catalogs or filled a temporary table, as a monitor's role may.
 A planned move should fail no transaction of another node's clients, and that matters more than a delay which no payment feels.

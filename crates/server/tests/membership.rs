@@ -133,7 +133,7 @@ fn a_drain_waits_for_a_few_seconds_of_work_on_catalogs_and_temporary_tables() {
     std::thread::sleep(Duration::from_secs(3));
     for client in &mut clients {
         let ended = client.batch_execute("SELECT count(*) FROM pg_class; COMMIT");
-        assert!(ended.is_ok() || began.elapsed() > Duration::from_secs(10), "{ended:?}");
+        assert!(ended.is_ok() || began.elapsed() > Duration::from_secs(6), "{ended:?}");
     }
     assert!(drain.wait().unwrap().success());
 }

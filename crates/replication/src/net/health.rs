@@ -279,7 +279,7 @@ impl HealthMonitor {
         );
         let limit = if is_suspect || now < path.lags_until { SLOW_RTT } else { SLOW_SYNC };
         let lags = may_judge && path.delay() > limit + usual
-            || judges_disk && path.stalls.value > SLOW_RTT + usual_stall;
+            || judges_disk && path.stalls.value.min(stall) > SLOW_RTT + usual_stall;
         if lags && path.loaded_at.is_none() {
             path.lags_until = now + LAG_HOLD_DOWN;
         }

@@ -652,6 +652,22 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_that_stalled_before_all_links_turned_slow_does_not_lag() {
+        for (millis, lags) in [(0, false), (400, true)] {
+            let mut monitor = warmed_up();
+            let mut beat = |rtt, health, stall| {
+                after(&mut monitor, 1, [rtt, rtt], 0);
+                let (now, stall) = (monitor.lateness.at, Duration::from_millis(stall));
+                monitor.on_sync(Duration::from_millis(1), now);
+                monitor.on_peer_stall("left", health, stall, Duration::ZERO, now);
+            };
+            (0..30).for_each(|_| beat(1, Health::Marginal, 500));
+            (0..10).for_each(|_| beat(200, Health::Degraded, millis));
+            assert_eq!(monitor.lags("left", monitor.lateness.at), lags);
+        }
+    }
+
+    #[test]
     fn cpu_steal_is_degradation_however_late_the_timers_are() {
         let mut monitor = warmed_up();
         monitor.cpu_steal = 0.7;

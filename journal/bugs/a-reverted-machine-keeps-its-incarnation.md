@@ -15,20 +15,25 @@ No node accepts a proposal that inherits less than it knows to be durable.
 
 The primary may have written as many records again. So the follower also sends a checksum of its last one, and takes no more until the primary has opened the stream anew.
 
-A reviewer of the known issues saw that a reverted backup has to connect again too (listed-7). It took over without a commit that its arbiter had yet to hear of.
-Now a backup that has connected anew to its arbiter does not take over until its primary has answered 0.4 s later. If the primary fails within that time, the partition waits for it.
-`a_backup_that_is_reverted_by_less_than_its_arbiter_has_seen_does_not_take_over` was seen to fail, and has the mutant `reconnected-backup-waits`.
+A reviewer of the known issues saw that a reverted backup could take over without a commit that its arbiter had yet to hear of (listed-7). So could a reverted primary whose backup failed.
+The first fix kept any backup that had connected anew to its arbiter from taking over. A tester of the fixes (witness-3) then reset a connection 0.2 s before a crash, and there was no failover, where 0.4 took 0.5 s.
 
-**What is left.** Only that last record is compared. A backup is not noticed if it is reverted to its epoch's first 0.6 s, or by so little that its connection to the arbiter survives.
+What tells the two apart is that putting a machine back takes time (`replica/revert.rs`):
+
+- If its clock goes on from the snapshot, the times in its pings fall behind for good. An arbiter that sees a replica lose 0.35 s accepts no proposal of it. A delay looks the same only until the next prompt ping.
+- If its clock is set forward, it sees a pause of 0.35 s, and has to connect again. It proposes no failover after both of those.
+
+Either holds until the partner has answered 0.4 s later. A backup also refuses a proposal of its primary that lacks one of its records, and a primary reopens the stream of a backup that has fallen back.
+
+**What is left.** Only a follower's last record is compared. A revert is not noticed as the partner fails if under 0.35 s pass from the snapshot to the machine's running again, or if both its clock is set forward and its connection to the arbiter survives.
+The two that are left then get the same input as after a reset or a pause, where they must fail over. At most the last 0.3 s of commits are at stake.
 
 ## Test
 
-`a_reverted_primary_confirms_no_read`, `a_reverted_primary_that_has_written_as_much_again_commits_none_of_it` and `a_reverted_backup_does_not_take_over`. Neither the model nor the simulator reverts memory.
+`versions/reverts.rs`, with the mutants `reconnected-replica-waits`, `lost-time-waits`, `short-primary-refused` and `one-sign-is-no-revert`.
+The first fix's test put a machine back in no time at all, which is a reset. It now takes 0.4 s, and covers both roles, both kinds of clock and a new epoch.
 
 ## Cost
 
 Two messages for each followed partition at each new connection, one of them since cluster version 3. The first write after it takes two more round trips. A follower hashes the last record of each run; not measured.
-
-## What the fix costs
-A tester of the fixes (witness-3) reset the survivors' connection 0.2 s before a crash. There was no failover until `cluster forget`, where 0.4 took 0.5 s. The backup cannot tell that from a revert, so the rule was kept.
-`tests/known-issues/cases/witness/a-reset-beside-a-crash-stops-the-failover.py` is expected to fail.
+If a machine fails within 0.4 s of its partner's waking from a freeze that stopped its clock or broke its connections, their partitions wait until it returns or is forgotten.

@@ -168,7 +168,13 @@ impl Cluster {
         Ok(fs::rename(with, self.disk(node))?)
     }
 
-    /// Says that a disk is current, as an operator must if its node has stopped while an arbiter was away.
+    /// Whether it ends up refusing partitions for want of a good replica, rather than being whole.
+    pub fn comes_to_refuse(&self) -> bool {
+        let mut failures = (0..9).map_while(|_| self.wait_for("10").err());
+        failures.any(|error| format!("{error:#}").contains("no good replica"))
+    }
+
+    /// Says that a disk is current, as an operator must if its node has crashed while it had no witness.
     pub fn vouch_for(&self, node: usize) -> Result<()> {
         match fs::remove_file(self.disk(node).join("log/unwitnessed")) {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),

@@ -3,6 +3,8 @@
 //! Each is healed, and `cluster wait` succeeds, before the next, so the promises allow no loss at
 //! any point. Only the last act goes beyond one backup, after the history is closed.
 
+mod storm_record;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,6 +23,7 @@ use crate::cluster::{Cluster, copy_directory};
 use crate::history::now;
 use crate::network::Network;
 use crate::waits::Event;
+use storm_record::StormRecord;
 
 const CLOCK_ERRORS: [i64; 8] = [-86_400, -20, -3, 0, 0, 3, 20, 86_400];
 
@@ -321,6 +324,7 @@ impl Nemesis {
         self.copy_disk(victim)?;
         self.note("storm", all)?;
         let (mut dead, mut paused) = (BTreeSet::new(), BTreeSet::new());
+        let (mut record, mut is_cut) = (StormRecord::new(all.len()), false);
         for blow in 0..BLOWS {
             let node = if blow == loss_at { victim } else { all[self.rng.usize(..all.len())] };
             let troubled: Vec<usize> = dead.union(&paused).copied().collect();
@@ -329,15 +333,22 @@ impl Nemesis {
                 (0 | 1, _) if dead.insert(node) => {
                     paused.remove(&node);
                     self.cluster.kill(&[node])?;
+                    record.on_kill(node, Instant::now());
                 }
                 (2, _) if !dead.contains(&node) && paused.insert(node) => {
+                    record.on_fault(Instant::now());
                     self.cluster.signal(node, Signal::STOP)?
                 }
                 (3, _) => {
                     let others = &all[self.rng.usize(..all.len())..];
+                    others.iter().for_each(|_| record.on_fault(Instant::now()));
                     self.network().cut(both_ways(&[node], others));
+                    is_cut = true;
                 }
-                (4, _) => self.network().heal(),
+                (4, _) => {
+                    self.network().heal();
+                    is_cut = false;
+                }
                 (5.., Some(node)) if dead.remove(&node) => self.cluster.restart(node)?,
                 (5.., Some(node)) if paused.remove(&node) => {
                     self.cluster.signal(node, Signal::CONT)?
@@ -353,13 +364,23 @@ impl Nemesis {
                 dead.remove(&victim);
                 self.cluster.restart(victim)?;
             }
+            if dead.is_empty() && paused.is_empty() && !is_cut {
+                record.on_calm(Instant::now());
+            }
             self.linger(0..600);
         }
         self.note("calm", all)?;
         self.network().heal();
         paused.into_iter().try_for_each(|node| self.cluster.signal(node, Signal::CONT))?;
-        all[1..].iter().try_for_each(|&node| self.cluster.vouch_for(node))?;
-        dead.into_iter().try_for_each(|node| self.cluster.restart(node))
+        dead.into_iter().try_for_each(|node| self.cluster.restart(node))?;
+
+        let mut in_doubt = Vec::from_iter(record.killed_without_witness);
+        in_doubt.retain(|&node| node != victim);
+        if !in_doubt.is_empty() && self.cluster.comes_to_refuse() {
+            self.note("vouch for those killed without a witness", all)?;
+            in_doubt.into_iter().try_for_each(|node| self.cluster.vouch_for(node))?;
+        }
+        Ok(())
     }
 
     /// Empties all disks but two at once, which leaves some rows without any copy.

@@ -123,6 +123,7 @@ impl Control<'_> {
             _ if ours.zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) => {}
             Message::Ping { sent, health } => {
                 self.cx.detector.set_health(from.node, health);
+                self.cx.detector.lost_time.on_ping(from, sent, self.cx.local.now);
                 self.on_ping(from.node, sent);
                 if ours.is_none() && cluster.is_some() {
                     self.sponsor(from.node);

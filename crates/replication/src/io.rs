@@ -1,5 +1,6 @@
 //! What passes between a node and whatever drives it (the server or the simulator), or uses it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,8 @@ pub struct Config {
     pub is_copy: bool,
     /// Whether its files were copied, not just renamed or mounted elsewhere, and so may be old.
     pub is_put_back: bool,
-    /// Whether it was last written while no third machine knew how far it had got.
-    pub was_unwitnessed: bool,
+    /// What the disk says of the partitions that had no witness when it was last written.
+    pub marks: Marks,
     /// The log grows by at least this much between checkpoints.
     pub checkpoint_bytes: u64,
     /// How many bytes of records the node's replicas may keep for an archive that is behind.
@@ -56,6 +57,14 @@ pub struct Config {
     pub split_bytes: Option<usize>,
 }
 
+/// What a disk records, beside its log, of the partitions that lack a witness.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Marks {
+    pub unwitnessed: BTreeSet<PartitionId>,
+    /// Sealed in an epoch without an arbiter, whose recovery would not otherwise wait for a third machine.
+    pub awaiting_third: BTreeSet<PartitionId>,
+}
+
 impl Config {
     pub fn new(profile: Profile, incarnation: Incarnation) -> Config {
         Config {
@@ -65,7 +74,7 @@ impl Config {
             seeds: Vec::new(),
             is_copy: false,
             is_put_back: false,
-            was_unwitnessed: false,
+            marks: Marks::default(),
             checkpoint_bytes: 64 << 20,
             backlog_bytes: 256 << 20,
             disk_queue: Duration::ZERO,

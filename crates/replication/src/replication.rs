@@ -669,8 +669,6 @@ impl Replication {
 
     /// Its `copies` are only this shard's.
     pub fn status(&self) -> Status {
-        let is_marked = self.node().common.stale_disk.unwitnessed.is_marked;
-        let awaits_unmarking = is_marked && !self.is_unwitnessed() && !self.was_unwitnessed();
         let node = &mut *self.node();
         let cx = &node.common.with(&self.local);
         let status = |r: &Replica| r.status(cx, self.transfers.sent_bytes(r.partition));
@@ -685,7 +683,7 @@ impl Replication {
             version: self.version(),
             partition_count: self.partition_count(),
             members: cx.members(),
-            directory_digest: (synced && !cx.awaits_place() && !awaits_unmarking)
+            directory_digest: (synced && !cx.awaits_place() && !cx.awaits_unmarking())
                 .then(|| cx.directory.digest()),
             copies,
             moves_wanted: node.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),

@@ -1,6 +1,7 @@
 //! Nodes that are killed, and that come back with their disks intact, damaged or empty.
 
 mod rivals;
+mod unwitnessed;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -219,26 +220,6 @@ fn a_stale_pid_file_neither_blocks_a_start_nor_gets_a_stranger_killed() {
     fs::write(cluster.node_dir(0).join("pid"), std::process::id().to_string()).unwrap();
     assert!(cluster.run(&["stop"]).contains("0 nodes"));
     cluster.run(&["start"]);
-}
-
-#[test]
-fn two_nodes_that_stop_while_the_third_is_away_wait_until_the_operator_vouches_for_one() {
-    let cluster = Cluster::start(3);
-    let mark = |node| cluster.node_dir(node).join("log/unwitnessed");
-    cluster.connect(0).batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
-    cluster.kill(2);
-    cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
-    eventually("both disks are marked", || mark(0).exists() && mark(1).exists());
-    (0..2).for_each(|node| cluster.kill(node));
-    fail(&mut cluster.command(&["start", "--timeout", "5"]));
-    eventually("the partitions are refused", || {
-        fail(&mut cluster.command(&["wait", "--timeout", "1"])).contains("no good replica")
-    });
-
-    fs::remove_file(mark(0)).unwrap();
-    cluster.wait();
-    assert!(!mark(1).exists());
-    assert_eq!(cluster.connect(2).execute("SELECT FROM t", &[]).unwrap(), 1);
 }
 
 #[test]

@@ -108,10 +108,8 @@ fn values_and_their_types_survive_a_failover_and_a_restart() {
     let expected = contents(&mut cluster.connect(0), "t");
     cluster.kill(0);
     assert_eq!(contents(&mut cluster.connect(1), "t"), expected);
-    (1..3).for_each(|node| cluster.kill(node));
-    // They may have run for long enough without a witness to need an operator's word.
-    (1..3)
-        .for_each(|node| _ = std::fs::remove_file(cluster.node_dir(node).join("log/unwitnessed")));
+    cluster.kill(1);
+    cluster.run(&["stop"]);
     cluster.run(&["start"]);
     assert_eq!(contents(&mut cluster.connect(0), "t"), expected);
 }

@@ -220,6 +220,9 @@ fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
         "rehearsed disk outvoted",
         "foreign_loss_refused",
         "drain called off",
+        "refused after a time without a witness",
+        "whole after stopping in turn",
+        "sealed_by_survivor",
     ];
     run_theme(FIRST_THIRD_AWAY_SEED, 300, &paths);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shardline_replication::{
     self as replication, Address, ClusterVersion, Config, Dealer, Event, Hello, Incarnation,
-    LogQueue, LogWrite, Malformed, Member, MemberState, NodeId, Packet, PartitionId, Peer,
+    LogQueue, LogWrite, Malformed, Marks, Member, MemberState, NodeId, Packet, PartitionId, Peer,
     Placement, Profile, Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 use shardline_store::prefetch;
@@ -142,19 +142,37 @@ impl Node {
         self.shared.state().replication.lacks_witness()
     }
 
-    /// See [`Replication::is_unwitnessed`].
-    pub fn is_unwitnessed(&self) -> bool {
-        self.shared.state().replication.is_unwitnessed()
+    /// See [`Replication::marks`].
+    pub fn marks(&self) -> Marks {
+        self.shared.state().replication.marks()
     }
 
-    /// See [`Replication::was_unwitnessed`].
-    pub fn was_unwitnessed(&self) -> bool {
-        self.shared.state().replication.was_unwitnessed()
+    /// See [`Replication::last_marks`].
+    pub fn last_marks(&self) -> Marks {
+        self.shared.state().replication.last_marks()
     }
 
-    /// See [`Replication::set_marked_unwitnessed`].
-    pub fn set_marked_unwitnessed(&self, is_marked: bool) {
-        self.shared.state().replication.set_marked_unwitnessed(is_marked)
+    /// See [`Replication::should_end_last`].
+    pub fn should_end_last(&self) -> bool {
+        self.shared.state().replication.should_end_last()
+    }
+
+    pub fn marks_on_disk(&self) -> Marks {
+        self.shared.state().replication.marks_on_disk()
+    }
+
+    pub fn on_marks_written(&self, marks: Marks) {
+        self.shared.state().replication.on_marks_written(marks)
+    }
+
+    /// See [`Replication::vouch_for_disk`].
+    pub fn vouch_for_disk(&self) {
+        self.shared.state().replication.vouch_for_disk()
+    }
+
+    /// See [`Replication::on_vacant_address`].
+    pub fn on_vacant_address(&self, node: NodeId) {
+        self.shared.state().replication.on_vacant_address(node)
     }
 
     /// See [`Replication::has_outlived_earlier_logs`].

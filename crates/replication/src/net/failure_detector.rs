@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::net::echo::{Echo, Echoes, Inquiry};
 use crate::net::health::Health;
+use crate::net::lost_time::LostTime;
 use crate::net::probe_limiter::{MAX_CONCURRENT, ProbeLimiter};
 use crate::timeouts::{ECHO, EXPIRY, FAILURE, FEW_NODES, HEARTBEAT, LATE, REFRESH, SUSPICION};
 use crate::{Incarnation, NodeId, Peer, Time};
@@ -48,6 +49,9 @@ pub(crate) struct FailureDetector {
     callers_pause: Duration,
     limiter: ProbeLimiter,
     pub echoes: Echoes,
+    pub lost_time: LostTime,
+    /// When this node last woke from a pause.
+    pub woke_at: Option<Time>,
     /// How many nodes were watched at the last tick only because they were being waited for.
     probes: usize,
     /// Rises whenever `untroubled_until` or `median_rtt` may have changed.
@@ -81,6 +85,8 @@ struct Link {
     disk_in_doubt: bool,
     /// When the connection first broke since the last pong, and whether it has again.
     broken: Option<(Time, bool)>,
+    /// When its machine last said that nothing listens at its address.
+    vacant_at: Option<Time>,
 }
 
 impl FailureDetector {
@@ -235,6 +241,7 @@ impl FailureDetector {
 
     /// This node has not run for a while, so its peers' silence means nothing.
     pub fn reset_all(&mut self, now: Time) {
+        self.woke_at = Some(now);
         self.revision += 1;
         for link in self.links.values_mut() {
             let Link { watched_until, probed_at, .. } = *link;
@@ -334,6 +341,18 @@ impl FailureDetector {
         }
     }
 
+    pub fn on_vacant(&mut self, node: NodeId, now: Time) {
+        self.links.entry(node).and_modify(|link| link.vacant_at = Some(now));
+    }
+
+    /// Whether a failed peer's process is gone, and not just paused or cut off.
+    pub fn has_ended(&self, peer: Peer, since: Time, now: Time) -> bool {
+        let is_vacant = |link: &Link| link.vacant_at > link.pong.map(|(_, sent)| sent);
+        self.failure_reason(peer, since, now).is_some_and(|why| {
+            matches!(why, Failure::Restarted) || self.links.get(&peer.node).is_some_and(is_vacant)
+        })
+    }
+
     /// Whether some peer is about to be declared failed, so that timers should run more often.
     pub fn is_decision_near(&self, now: Time) -> bool {
         self.links.values().any(|link| {
@@ -430,6 +449,12 @@ impl FailureDetector {
         let link = self.links.get(&node).filter(|l| l.broken.is_none() && !l.disk_stalled)?;
         let (incarnation, _) = link.pong.filter(|&(_, sent)| sent >= since)?;
         Some(Peer { node, incarnation })
+    }
+
+    /// When the latest ping that this incarnation has answered was sent.
+    pub fn last_answered(&self, peer: Peer) -> Option<Time> {
+        let (incarnation, sent) = self.links.get(&peer.node)?.pong?;
+        (incarnation == peer.incarnation).then_some(sent)
     }
 
     pub fn live(&self, node: NodeId, now: Time) -> Option<Peer> {

@@ -8,6 +8,7 @@ pub(crate) mod echo;
 pub(crate) mod failure_detector;
 pub(crate) mod health;
 pub(crate) mod heartbeat;
+pub(crate) mod lost_time;
 pub(crate) mod packet;
 pub(crate) mod probe_limiter;
 mod ramp;

@@ -18,7 +18,7 @@ use crate::epoch::recovery::spans_a_loss;
 use crate::log::Entry;
 use crate::message::Message;
 use crate::shard::notices::Notice;
-use crate::{ClusterId, Epoch, EpochNumber, NodeId, Replication, Time};
+use crate::{ClusterId, Epoch, EpochNumber, Marks, NodeId, Replication, Time};
 
 #[derive(Default)]
 pub(crate) struct Forks {
@@ -157,7 +157,7 @@ impl Control<'_> {
             self.cx.count("cluster_forked");
             // In the new cluster these are the originals.
             self.cx.stale_disk.is_put_back = false;
-            self.cx.stale_disk.unwitnessed.is_in_doubt = false;
+            self.cx.stale_disk.unwitnessed.inherited = Marks::default();
             self.take_id(cluster);
         }
     }

@@ -10,7 +10,7 @@
 //! | Has been through a loss of data that was accepted elsewhere | [`accepted_loss`] |
 //!
 //! These judge a whole node. Those for one partition are with its code: `replica::witness` for two
-//! stale replicas, `epoch::recovery` for an emptied disk, and `replica::primary` for a machine that is
+//! stale replicas, `epoch::recovery` for an emptied disk, and `replica::revert` for a machine that is
 //! put back with its memory.
 
 pub(crate) mod accepted_loss;

@@ -43,10 +43,7 @@ impl StaleDiskGuard {
             is_copy,
             is_unmarked: config.is_copy,
             is_put_back: config.is_put_back,
-            unwitnessed: Unwitnessed {
-                is_in_doubt: config.was_unwitnessed,
-                is_marked: config.was_unwitnessed,
-            },
+            unwitnessed: Unwitnessed::default(),
             until,
             unknown_seeds,
         };

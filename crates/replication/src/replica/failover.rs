@@ -3,11 +3,12 @@
 
 use super::Replica;
 use super::readmission::Absentee;
+use super::revert::Reverts;
 use crate::context::{Context, LocalRef};
 use crate::message::Topic;
 use crate::net::health::Health;
 use crate::shard::Local;
-use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, REFRESH};
+use crate::timeouts::{EXPIRY, HEARTBEAT};
 use crate::{Epoch, EpochNumber, Peer, Time};
 
 pub(super) struct Proposal {
@@ -22,7 +23,8 @@ impl Replica {
     pub fn enter(&mut self, cx: &mut Context) {
         let epoch = cx.route(self.partition);
         let proposal = self.proposal.take_if(|proposal| proposal.epoch.number <= epoch.number);
-        (self.entered_at, self.suspected_at, self.reconnected_at) = (cx.now, None, None);
+        (self.entered_at, self.suspected_at) = (cx.now, None);
+        self.reverts = Reverts::default();
         (self.following, self.recovery) = (None, None);
         let fits =
             self.history.as_ref().is_some_and(|history| history.commit_point() <= epoch.inherits);
@@ -73,26 +75,8 @@ impl Replica {
             let member = cx.directory.members().get(&peer.node);
             member.map(|it| it.profile.machine == cx.config.profile.machine)
         };
-        let arbiter = cx.route(self.partition).arbiter.filter(|_| self.reconnected_at.is_none());
+        let arbiter = cx.route(self.partition).arbiter.filter(|_| !self.may_be_reverted(cx));
         arbiter.filter(|&it| (is_here(it), is_here(partner)) != (Some(true), Some(false)))
-    }
-
-    /// A backup whose machine is put back to a snapshot, memory and all, sees only that it has to connect
-    /// again. It may lack records that the arbiter has yet to hear of, so for now it must not take over.
-    pub(super) fn suspect_revert(&mut self, cx: &Context, connected: Peer) {
-        let Epoch { backup, arbiter, .. } = cx.route(self.partition);
-        if (backup, arbiter) == (Some(cx.me), Some(connected)) && cx.now - self.entered_at > FAILURE
-        {
-            self.reconnected_at = Some(cx.now);
-        }
-    }
-
-    /// A primary that has run for so long since has reported those records to the arbiter.
-    pub(super) fn rule_out_revert(&mut self, cx: &Context) {
-        let primary = cx.route(self.partition).primary;
-        self.reconnected_at.take_if(|&mut at| {
-            cx.detector.answered_since(primary.node, at + REFRESH + HEARTBEAT) == Some(primary)
-        });
     }
 
     /// The epoch in which this node serves, or soon will, without the help of a recovery.
@@ -186,9 +170,15 @@ impl Replica {
     ) {
         if parent != cx.route(self.partition) {
             cx.redirect(from.node, self.partition);
+        } else if let Some(shared) = self.stream(from, parent.number).map(|it| it.matched)
+            && shared > proposal.inherits
+        {
+            // A primary lacks a record that it has sent only if it was put back. This tells it so.
+            cx.tell(from.node, self.partition, Topic::Follow { epoch: parent.number, shared });
         } else if self.epoch_state.may_accept(cx.me, &parent, &proposal)
             // Or the proposer's machine has been put back to a snapshot, memory and all.
             && proposal.inherits >= self.known_durable()
+            && !self.suspects_revert_of(cx, from)
         {
             cx.count("proposal_accepted");
             self.fence(cx, proposal);

@@ -19,7 +19,7 @@ use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
 use crate::shard::Outlet;
 use crate::shard::watermarks::Watermark;
-use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT};
+use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, SUSPICION};
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, ShardId};
 
 #[derive(Clone, Copy)]
@@ -28,7 +28,7 @@ pub(super) struct Following {
     /// The primary's, as of its last run. Any other would pass a watermark on.
     shard: ShardId,
     /// The last record known to be on the primary's history.
-    matched: RecordId,
+    pub matched: RecordId,
     /// The last record that has come, and its checksum.
     latest: Option<(RecordId, u64)>,
     /// Whether it takes no records until the primary, which has connected anew, has seen that.
@@ -97,7 +97,9 @@ impl Replica {
         run: RecordRun,
     ) -> Option<()> {
         // The primary sends it again, as if it had been lost.
-        if cx.log_is_full {
+        if cx.log_is_full
+            || self.following.as_ref().is_some_and(|it| self.marking.is_sealed_in(&it.epoch))
+        {
             return None;
         }
         let is_open = self.stream(from, epoch).is_some_and(|stream| !stream.is_paused);
@@ -134,10 +136,10 @@ impl Replica {
     /// A machine that is put back to a snapshot has to connect again. It then hears how far its
     /// followers are, before they confirm any read. An epoch that has just begun is too young for that.
     pub fn on_connection(&mut self, cx: &mut Context, peer: Peer) {
-        self.suspect_revert(cx, peer);
+        self.note_connection(cx, peer);
         if let Some(Following { epoch, matched, latest, is_paused, .. }) = &mut self.following
             && epoch.primary == peer
-            && cx.now - self.entered_at > FAILURE
+            && cx.now - self.entered_at > SUSPICION
         {
             let follow = Topic::Follow { epoch: epoch.number, shared: *matched };
             cx.tell(peer.node, self.partition, follow);

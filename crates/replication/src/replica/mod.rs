@@ -6,7 +6,7 @@
 //! - [`readmission`] takes back a replica that returns soon after one.
 //! - [`switchover`] turns a wanted placement into planned changes of epoch.
 //! - [`recovery`] restarts a partition whose epoch has lost its majority.
-//! - [`witness`] lets recovery notice that both replicas' disks are stale.
+//! - [`witness`] lets recovery notice that both replicas' disks are stale, and [`unwitnessed`] that they may be.
 //!
 //! One rule orders disk and network throughout: a message that acknowledges anything on disk leaves
 //! only after the log has fsynced everything appended before it.
@@ -17,8 +17,10 @@ mod follower;
 mod primary;
 mod readmission;
 mod recovery;
+mod revert;
 mod switchover;
 pub(crate) mod transfer;
+mod unwitnessed;
 mod witness;
 
 pub use attest::{LogPosition, PrimaryLink};
@@ -56,12 +58,12 @@ pub(crate) struct Replica {
     proposal: Option<failover::Proposal>,
     absentee: Option<readmission::Absentee>,
     recovery: Option<recovery::Recovery>,
+    marking: unwitnessed::Marking,
     /// When this node learnt of the current epoch.
     pub entered_at: Time,
     /// Since when its partner has been suspected.
     suspected_at: Option<Time>,
-    /// As a backup: when it last connected anew to the arbiter, unless the primary has answered well after that.
-    reconnected_at: Option<Time>,
+    reverts: revert::Reverts,
     /// When its replica was last of use, and when it last got or asked for rows.
     needed_at: Time,
     rows_at: Time,
@@ -88,9 +90,10 @@ impl Replica {
             proposal: None,
             absentee: None,
             recovery: None,
+            marking: unwitnessed::Marking::default(),
             entered_at: now,
             suspected_at: None,
-            reconnected_at: None,
+            reverts: revert::Reverts::default(),
             needed_at: now,
             rows_at: Time::default(),
             rows_from: None,
@@ -132,7 +135,7 @@ impl Replica {
             | Topic::ReadIndex { .. }
             | Topic::ReadIndexAck { .. } => self.handle_shipping(&mut cx.outlet(), from, topic),
             Topic::Witness(durable) => self.on_witness(cx, from, durable),
-            Topic::Witnessed(durable) => self.on_witnessed(from, durable),
+            Topic::Witnessed(durable) => self.on_witnessed(cx, from, durable),
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
             Topic::Backlog(run, through) => self.on_backlog(cx, run, through),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
@@ -182,6 +185,7 @@ impl Replica {
         self.flush(&mut cx.outlet());
         self.rest_if_idle();
         self.report_to_witness(cx);
+        self.review_mark(cx);
         self.drive_switchover(cx);
         self.request_snapshot(cx);
         self.consider_recovery(cx);
@@ -243,7 +247,11 @@ impl Replica {
         let Epoch { number, arbiter, .. } = cx.replicated(self.partition);
         let is_witness = arbiter.is_some_and(|arbiter| arbiter.node == cx.me.node)
             || self.epoch_state.witnessed.epoch > number;
-        self.history.is_none() && self.recovery.is_none() && !is_witness && self.is_superseded(cx)
+        self.history.is_none()
+            && self.recovery.is_none()
+            && !is_witness
+            && !cx.stale_disk.unwitnessed.has(self.partition)
+            && self.is_superseded(cx)
     }
 
     fn drop_copy(&mut self, cx: &mut Local) {
@@ -337,7 +345,8 @@ impl Replica {
         } else if let Some(recovery) = &self.recovery {
             let is_in_doubt = cx.stale_disk.is_copy || cx.stale_disk.is_in_doubt(cx.now);
             let own = is_in_doubt.then_some(cx.me.node);
-            CopyState::Stalled { missing: recovery.missing.iter().copied().chain(own).collect() }
+            let others = recovery.missing.iter().copied().chain(cx.awaited_drained(self.partition));
+            CopyState::Stalled { missing: others.chain(own).collect() }
         } else if self.history.as_ref()?.is_complete() && epoch.backup == Some(cx.me) {
             CopyState::Backup
         } else if self.following.is_some() {

@@ -332,7 +332,7 @@ impl Replica {
             return;
         };
         let (partition, epoch) = (self.partition, leader.epoch);
-        if !self.epoch_state.permits(epoch.number) {
+        if !self.epoch_state.permits(epoch.number) || self.marking.is_sealed_in(&epoch) {
             return;
         }
         let after = history.tip();
@@ -362,6 +362,11 @@ impl Replica {
         shared: RecordId,
     ) {
         self.check_for_revert(cx, shared);
+        let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
+        // It has been put back to a snapshot, or this answer is late.
+        if follower.is_some_and(|it| it.sent.is_some() && shared < it.synced) {
+            return self.on_gap(cx, from, epoch);
+        }
         let follower = self.leader.as_mut().and_then(|leader| leader.follower(from, epoch));
         if let Some((follower, history)) = follower.zip(self.history.as_ref())
             && follower.sent.is_none()

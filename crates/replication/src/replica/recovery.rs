@@ -152,6 +152,9 @@ impl Replica {
         if cx.stale_disk.is_copy {
             return;
         }
+        if !cx.awaited_drained(self.partition).is_empty() {
+            return;
+        }
         cx.redirect(from.node, self.partition);
         cx.pass_on_loss_order(from.node, self.partition);
         let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
@@ -263,6 +266,15 @@ impl Replica {
             }
             return;
         }
+        // A sealed disk goes on only with a third machine, and the onlookers may be on none.
+        if let Some(backup) = backup.filter(|_| arbiter.is_none()) {
+            let mut called = recovery.roll_call.keys().copied();
+            let third = called.find(|&node| cx.suits(node, &[me.node, backup.node]));
+            recovery.asked.extend(third);
+            if third.is_some() || cx.awaits_third(self.partition) {
+                return;
+            }
+        }
 
         cx.count("recovery");
         let number = number.max(route.number.next());
@@ -283,7 +295,9 @@ impl Replica {
     ) {
         // Accepting only if unchanged makes the reported states a consistent snapshot.
         let own = DiskState { is_put_back: answer.is_put_back, ..self.answer(cx) };
-        let unchanged = own == *answer && self.epoch_state.permits(proposal.number);
+        let unchanged = own == *answer
+            && self.epoch_state.permits(proposal.number)
+            && (proposal.arbiter.is_some() || !cx.awaits_third(self.partition));
         let repeated = answer.incarnation == cx.me.incarnation
             && self.epoch_state.promises.contains(&proposal);
         if unchanged {

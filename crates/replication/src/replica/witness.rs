@@ -4,14 +4,14 @@
 //! state, recovery would serve that state as current. So the primary reports its durable position,
 //! off the commit path, and the arbiter fsyncs it. Recovery refuses a log that ends before it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::Replica;
 use crate::context::Context;
 use crate::epoch::recovery::onlookers;
 use crate::log::history::History;
 use crate::message::Topic;
-use crate::timeouts::REFRESH;
+use crate::timeouts::{FAILURE, REFRESH};
 use crate::{Epoch, NodeId, Peer, RecordId, Time};
 
 /// The primary's side.
@@ -21,12 +21,28 @@ pub(super) struct Witness {
     pub acknowledged: RecordId,
     reported: RecordId,
     report_at: Time,
-    /// The latest that any node without a replica has fsynced, and how many reports have reached none.
+    /// The latest that any third machine has fsynced, and how many reports have reached none.
     known_outside: RecordId,
     unheard_reports: usize,
+    /// The reports beyond that, and when they were made. Of those that are overdue, only the last.
+    pending: VecDeque<(RecordId, Time)>,
 }
 
 impl Witness {
+    /// Whether a report is overdue, be it for a slow disk or a node that answers only pings.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.pending.front().is_some_and(|&(_, made_at)| now - made_at > FAILURE)
+    }
+
+    fn note_report(&mut self, durable: RecordId, now: Time) {
+        if self.pending.back().map_or(self.known_outside, |it| it.0) < durable {
+            self.pending.push_back((durable, now));
+        }
+        while self.pending.get(1).is_some_and(|&(_, made_at)| now - made_at > FAILURE) {
+            self.pending.pop_front();
+        }
+    }
+
     /// If the onlookers are silent too, as many of the next members are tried with each report,
     /// until one answers. A recovery's roll call reaches any member.
     fn further_stand_ins(&mut self, cx: &Context, epoch: Epoch, reported: RecordId) -> Vec<NodeId> {
@@ -62,6 +78,9 @@ impl Replica {
                 cx.tell(node, self.partition, Topic::Witness(leader.durable));
             }
 
+            if leader.epoch.arbiter.is_some() {
+                leader.witness.note_report(leader.durable, cx.now);
+            }
             let reported = std::mem::replace(&mut leader.witness.reported, leader.durable);
             let replicated = cx.replicated(self.partition);
             if replicated.number < leader.epoch.number {
@@ -95,10 +114,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_witnessed(&mut self, from: Peer, durable: RecordId) {
+    pub(super) fn on_witnessed(&mut self, cx: &Context, from: Peer, durable: RecordId) {
+        if durable == RecordId::default() && cx.route(self.partition).primary == from {
+            return self.on_primary_marked(cx);
+        }
         let Some(leader) = &mut self.leader else { return };
-        if !leader.epoch.has_copy_on(from.node) {
+        if cx.is_outside(from.node, &leader.epoch) {
             leader.witness.known_outside = leader.witness.known_outside.max(durable);
+            leader.witness.pending.retain(|&(reported, _)| reported > durable);
         }
         if leader.epoch.witness() == Some(from) {
             leader.witness.acknowledged = leader.witness.acknowledged.max(durable);

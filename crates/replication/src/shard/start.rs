@@ -8,6 +8,7 @@ use crate::control::NodeState;
 use crate::log::Log;
 use crate::log::history::History;
 use crate::log::replay::Recovered;
+use crate::old_disks::unwitnessed::Unwitnessed;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
 use crate::shard::lock::Shared;
@@ -34,6 +35,7 @@ impl Replay {
         // Earlier releases did not record where a log was used.
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
         config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
+        let marks = std::mem::take(&mut config.marks);
         votes.insert(directory.fork_id());
 
         let count = usize::from(shards.get());
@@ -70,6 +72,8 @@ impl Replay {
             node.summaries.replicas.insert(partition, replica.summary());
             replicas.insert(partition, replica);
         }
+        node.common.stale_disk.unwitnessed =
+            Unwitnessed::new(marks, |it| node.summaries.replicas.contains_key(it));
 
         let shared = Arc::new(Shared::new(node, dealer));
         let mut shards = Vec::from_iter(parts.into_iter().map(|(local, replicas)| {

@@ -227,22 +227,5 @@ fn a_copy_from_before_the_cluster_grew_hears_of_the_members_though_its_first_que
     cluster.settle();
 }
 
-#[test]
-fn two_disks_from_a_time_without_a_witness_are_refused_until_one_is_vouched_for() {
-    let mut cluster = Cluster::of(&[USUAL; 3]);
-    cluster.run_without(2, 600);
-    for rank in 0..3 {
-        let was_unwitnessed = rank < 2 && cluster.processes[rank].node.is_unwitnessed();
-        cluster.start_with(rank, USUAL, |config| Config { was_unwitnessed, ..config });
-    }
-    cluster.run(Duration::from_secs(10));
-    for process in &cluster.processes {
-        assert!((0..4).all(|partition| process.node.term(PartitionId(partition)).is_none()));
-    }
-    cluster.processes[0].node.set_marked_unwitnessed(false);
-    cluster.run(Duration::from_secs(10));
-    assert!(!cluster.processes[1].node.was_unwitnessed());
-    assert_eq!(cluster.processes[1].node.status().directory_digest, None);
-    cluster.processes[1].node.set_marked_unwitnessed(false);
-    cluster.settle();
-}
+#[path = "unwitnessed.rs"]
+mod unwitnessed;

@@ -16,6 +16,8 @@ pub struct Node {
     pub received: Vec<(ShardId, Address, Vec<u8>)>,
     /// The chance that a shard misses a step, or that the disk leaves a write in the queue.
     pub lag: f32,
+    /// How far its clock is behind the cluster's.
+    pub lost_micros: u64,
     rng: fastrand::Rng,
     synced: WriteNumber,
 }
@@ -41,6 +43,7 @@ impl Node {
             shards: shards.map(shard).collect(),
             received: Vec::new(),
             lag: 0.0,
+            lost_micros: 0,
             rng,
             synced: WriteNumber(0),
         }
@@ -61,6 +64,7 @@ impl Node {
         for shard in &mut self.shards {
             shard.is_running = !shard.is_stuck && self.rng.f32() >= self.lag;
         }
+        let now = Time(now.0 - self.lost_micros);
         self.running().for_each(|it| it.set_time(now));
     }
 

@@ -113,29 +113,90 @@ fn a_reverted_primary_confirms_no_read_that_arrives_before_the_backups_next_turn
     }
 }
 
-#[test]
-fn a_backup_that_is_reverted_by_less_than_its_arbiter_has_seen_does_not_take_over() {
-    let [mut cluster, mut earlier] = [(); 2].map(|()| Cluster::of(&[USUAL; 3]));
-    let [primary, backup] = cluster.primary_and_backup();
-    // The arbiter is told of this record, and so not of the next for a while.
-    cluster.processes[primary].node.append(PARTITION, Batch::new());
-    cluster.run(Duration::from_millis(130));
+/// How a machine shows that it has been put back.
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    /// Its clock goes on from the snapshot, and it may even keep its connections.
+    LostTime,
+    /// Its clock is set forward, and it connects again.
+    PauseAndConnection,
+}
+
+/// Puts back the primary (0) or the backup (1) by 20 ms and one commit, as the other fails. That takes 0.4 s.
+fn assert_slight_revert_loses_nothing(role: usize, sign: Sign, is_epoch_new: bool) {
+    let [mut cluster, mut earlier] = [(); 2].map(|()| {
+        let mut cluster = Cluster::of(&[USUAL; 3]);
+        let [primary, _] = cluster.primary_and_backup();
+        // The arbiter is told of this record, and so not of the next for a while.
+        match is_epoch_new {
+            true => {
+                let shards = &mut cluster.processes[primary].node.shards;
+                shards.iter_mut().for_each(|it| it.replication.renew_epoch(PARTITION));
+            }
+            false => _ = cluster.processes[primary].node.append(PARTITION, Batch::new()),
+        }
+        cluster.run(Duration::from_millis(130));
+        cluster
+    });
+    let ranks = cluster.primary_and_backup();
+    let (reverted, failed) = (ranks[role], ranks[1 - role]);
     let mut batch = Batch::new();
     batch.put(SPACE, b"key", b"row");
-    let write = cluster.processes[primary].node.append(PARTITION, batch);
+    let write = cluster.processes[ranks[0]].node.append(PARTITION, batch);
     cluster.run(Duration::from_millis(20));
-    assert!(cluster.processes[primary].node.has_passed(PARTITION, write));
-    earlier.processes[primary].node.append(PARTITION, Batch::new());
-    earlier.run(Duration::from_millis(130));
-    std::mem::swap(&mut cluster.processes[backup], &mut earlier.processes[backup]);
+    assert!(cluster.processes[ranks[0]].node.has_passed(PARTITION, write));
 
-    let hello = cluster.processes[3 - primary - backup].node.hello();
-    cluster.processes[backup].node.on_hello(hello).unwrap();
-    cluster.run_without(primary, 400);
+    let shards = cluster.processes[failed].node.shards.iter_mut();
+    shards.for_each(|it| it.is_stuck = true);
+    cluster.run_without_all(&ranks, 80);
+    std::mem::swap(&mut cluster.processes[reverted], &mut earlier.processes[reverted]);
+    if sign == Sign::LostTime {
+        cluster.processes[reverted].node.lost_micros = cluster.now.0 - earlier.now.0;
+    } else {
+        let hello = cluster.processes[3 - reverted - failed].node.hello();
+        cluster.processes[reverted].node.on_hello(hello).unwrap();
+    }
+    cluster.run_without(failed, 400);
+    cluster.processes[failed].node.shards.iter_mut().for_each(|it| it.is_stuck = false);
+    if sign == Sign::PauseAndConnection {
+        for (to, of) in [(reverted, failed), (failed, reverted)] {
+            let hello = cluster.processes[of].node.hello();
+            cluster.processes[to].node.set_time(cluster.now);
+            cluster.processes[to].node.on_hello(hello).unwrap();
+        }
+    }
     cluster.settle();
-    // The next write shows the primary what its backup lacks.
-    let [primary, _] = cluster.primary_and_backup();
-    cluster.processes[primary].node.append(PARTITION, Batch::new());
-    cluster.settle();
-    assert!(cluster.has_the_row_twice());
+    assert!(cluster.has_the_row_twice(), "role {role}, new epoch: {is_epoch_new}");
+}
+
+#[test]
+fn a_replica_that_is_reverted_by_less_than_its_arbiter_has_seen_does_not_take_over() {
+    for (role, is_epoch_new) in [(1, false), (1, true), (0, false), (0, true)] {
+        assert_slight_revert_loses_nothing(role, Sign::PauseAndConnection, is_epoch_new);
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_reverted_with_its_clock_and_keeps_its_connections() {
+    for (role, is_epoch_new) in [(1, false), (1, true), (0, false), (0, true)] {
+        assert_slight_revert_loses_nothing(role, Sign::LostTime, is_epoch_new);
+    }
+}
+
+#[test]
+fn neither_a_new_connection_nor_a_pause_beside_a_crash_stops_the_failover() {
+    for is_paused in [false, true] {
+        let mut cluster = Cluster::of(&[USUAL; 3]);
+        let [primary, backup] = cluster.primary_and_backup();
+        if is_paused {
+            cluster.processes[backup].node.shards.iter_mut().for_each(|it| it.is_stuck = true);
+            cluster.run_without(primary, 200);
+            cluster.processes[backup].node.shards.iter_mut().for_each(|it| it.is_stuck = false);
+        } else {
+            let hello = cluster.processes[3 - primary - backup].node.hello();
+            cluster.processes[backup].node.on_hello(hello).unwrap();
+        }
+        cluster.run_without(primary, 200);
+        assert!(cluster.processes[backup].node.term(PARTITION).is_some());
+    }
 }

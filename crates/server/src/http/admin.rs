@@ -8,6 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_replication::timeouts::TICK;
 use shardline_replication::{MemberState, NodeId, Refusal, Status};
+use signal_hook::consts::SIGTERM;
 
 use super::add_counts;
 use crate::node::{Handle, Server};
@@ -138,7 +139,7 @@ fn carry_out(server: &Server, order: Order) -> Result<(), Refusal> {
         }
         Order::Finalize => node.finalize()?,
         Order::Rebuild => unreachable!("it is not done at once"),
-        Order::Stop => super::after_reply(|| std::process::exit(0)),
+        Order::Stop => super::after_reply(|| _ = signal_hook::low_level::raise(SIGTERM)),
     }
     Ok(())
 }

@@ -5,7 +5,7 @@
 //! reach the shards only through queues.
 //!
 //! There is no orderly shutdown. A node must survive a power cut anyway, so every stop is one, and
-//! recovery is tested each time that it starts.
+//! recovery is tested each time that it starts. Only a node without a witness first records that it ends.
 
 mod args;
 mod audit_log;

@@ -78,6 +78,8 @@ pub trait Endpoint: Receiver {
     /// For logs.
     fn name_of(&self, node: NodeId) -> String;
     fn link_broken(&self, node: NodeId);
+    /// The node's machine says that nothing listens at its address.
+    fn on_vacant_address(&self, _node: NodeId) {}
     /// What TCP has sent since the last call, and how much of that was sent again.
     fn on_segments(&self, _to: NodeId, _sent: u32, _resent: u32) {}
 }
@@ -245,6 +247,9 @@ impl Peers {
         if is_news {
             let address = self.endpoint.address_of(node);
             warn!(peer = self.endpoint.name_of(node), address, %error, "could not reach a peer");
+        }
+        if error.kind() == io::ErrorKind::ConnectionRefused {
+            self.endpoint.on_vacant_address(node);
         }
         match link {
             // Silence is no proof of anything, and the node has its own pings for it.

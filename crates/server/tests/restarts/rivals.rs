@@ -120,7 +120,6 @@ fn a_disk_snapshot_from_a_rehearsal_is_refused() {
 
     // In an outage there is nobody to ask at first.
     cluster.run(&["stop"]);
-    marks.iter().for_each(|it| fs::remove_file(it).unwrap());
     [2, 0, 1].into_iter().for_each(|node| cluster.restart(node));
     eventually("it stops", || cluster.messages(2).contains("members have another history"));
     cluster.run(&["stop", "--node", "2"]);
@@ -345,7 +344,6 @@ fn assert_old_rows_are_refused_after(script: &str) {
     }
 
     cluster.run(&["stop"]);
-    on_two("rm -f log/unwitnessed");
     on_two(script);
     (0..3).for_each(|node| cluster.restart(node));
     fail(&mut cluster.command(&["wait", "--timeout", "3"]));

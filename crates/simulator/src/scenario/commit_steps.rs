@@ -85,6 +85,7 @@ impl Scenario {
 
     /// A new node sets off a series of splits, which several faults meet.
     pub(super) async fn interrupt_splits(&self) -> Result<(), Violation> {
+        self.may_need_operator.set(true);
         for _ in 0..2 {
             self.copy_disks();
             self.add_node();

@@ -20,6 +20,7 @@ mod scale;
 mod service;
 mod slowness;
 mod two_disks;
+mod unwitnessed;
 mod zones;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -68,6 +69,8 @@ pub struct Scenario {
     redundant: Cell<bool>,
     /// Whether an operator is taking away all machines but one, and with them the second copy.
     draining_to_one: Cell<bool>,
+    /// Whether machines may have crashed while others were away. Only then may disks need vouching for.
+    may_need_operator: Cell<bool>,
     old_disks: RefCell<BTreeMap<HostId, Vec<Contents>>>,
     /// What an operator has said of the nodes that are lost for good.
     declared: RefCell<BTreeMap<HostId, MemberState>>,
@@ -83,6 +86,7 @@ impl Scenario {
             world: world.into(),
             redundant: Cell::new(false),
             draining_to_one: Cell::new(false),
+            may_need_operator: Cell::new(false),
             old_disks: RefCell::default(),
             declared: RefCell::default(),
             waits: RefCell::default(),
@@ -152,6 +156,7 @@ impl Scenario {
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::ThirdAway => return self.lose_two_disks_unseen().await,
             Theme::Storm | Theme::Churn => {
+                self.may_need_operator.set(true);
                 let saboteurs = join_all((0..plan.saboteurs).map(|_| self.sabotage(plan)));
                 join(saboteurs, self.change_members(plan)).await;
             }
@@ -166,6 +171,7 @@ impl Scenario {
             self.pull_hot_rows_away().await?;
         }
         self.heal().await?;
+        self.may_need_operator.set(false);
         match archived_from {
             Some(first) => self.check_restores(first).await,
             None => self.epilogue().await,
@@ -195,7 +201,16 @@ impl Scenario {
             shortcomings.extend(down.map(|host| format!("{host} is not running")));
             (!shortcomings.is_empty()).then(|| format!("not whole: {shortcomings:?}"))
         };
-        self.wait_out(patience, shortcomings).await?;
+        let operator = async {
+            self.sleep(patience / 3).await;
+            if self.may_need_operator.get() && self.world().vouch_for_current_disks() {
+                self.count("disk vouched for");
+            }
+            std::future::pending().await
+        };
+        let (whole, operator) = (pin!(self.wait_out(patience, shortcomings)), pin!(operator));
+        futures::future::select(whole, operator).await.factor_first().0?;
+        self.world().hosts.iter_mut().for_each(|host| host.disk.is_spoilt = false);
         self.redundant.set(self.world().machines_without(&[]) > 1 && !self.draining_to_one.get());
         Ok(())
     }

@@ -78,6 +78,7 @@ impl Scenario {
             0 if self.rng.chance(0.5) => return self.rehearse_on_snapshots().await,
             0 => return self.rehearse_on_copies().await,
             1 => return self.drain_all_but_one().await,
+            2 if self.rng.chance(0.7) => return self.snapshot_without_witness().await,
             _ => {}
         }
         self.sign_everywhere().await?;
@@ -276,7 +277,10 @@ impl Scenario {
         Ok(receipts)
     }
 
-    async fn sign(&self, partition: PartitionId) -> Result<(PartitionId, TxnId), Violation> {
+    pub(super) async fn sign(
+        &self,
+        partition: PartitionId,
+    ) -> Result<(PartitionId, TxnId), Violation> {
         let gateway = self.rng.pick(&self.world().running());
         let entry = self.must_commit(gateway, vec![Step::Sign(partition)]).await?;
         Ok((partition, self.workload.history.borrow().get(entry).job.id))

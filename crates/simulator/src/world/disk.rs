@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_transaction::replication::{LogWrite, WriteNumber};
+use shardline_transaction::replication::{LogWrite, Marks, WriteNumber};
 
 use super::agenda::Event;
 use super::process::Input;
@@ -26,6 +26,7 @@ pub struct Contents {
     pub is_put_back: bool,
     /// Whether a rehearsal has run on it, so that its node is right to stop.
     pub is_rehearsed: bool,
+    pub marks: Marks,
 }
 
 impl Contents {
@@ -57,6 +58,8 @@ impl Contents {
 #[derive(Default)]
 pub struct Disk {
     pub contents: Contents,
+    /// Whether those have been replaced since the cluster was last whole.
+    pub is_spoilt: bool,
     /// Until this time, each sync takes up to this much longer.
     pub slow: (Duration, Duration),
     /// Until this time, each takes just this much longer.
@@ -90,6 +93,26 @@ impl World {
     pub(super) fn append(&mut self, host: HostId, write: LogWrite) {
         self.hosts[host.0].disk.unsynced.push_back(write);
         self.begin_sync(host);
+    }
+
+    pub(super) fn write_marks(&mut self, host: HostId) {
+        let marks = self.process_mut(host).node().marks();
+        let disk = &mut self.hosts[host.0].disk;
+        if disk.contents.marks != marks && disk.stalled_until <= self.agenda.now() {
+            disk.contents.marks = marks.clone();
+            self.process_mut(host).node().on_marks_written(marks);
+        }
+    }
+
+    /// An operator removes the marks from each disk that is current. Returns whether any had some.
+    pub fn vouch_for_current_disks(&mut self) -> bool {
+        let mut marked = self.running();
+        marked.retain(|host| {
+            let Disk { contents, is_spoilt, .. } = &mut self.hosts[host.0].disk;
+            !*is_spoilt && !std::mem::take(&mut contents.marks.unwitnessed).is_empty()
+        });
+        marked.iter().for_each(|&host| _ = self.command(host, |node| node.vouch_for_disk()));
+        !marked.is_empty()
     }
 
     /// Stalls a disk until further notice, or gives that notice.

@@ -81,6 +81,8 @@ enum Cargo {
         bytes: Vec<u8>,
     },
     Reset,
+    /// Nothing listens at the address that was dialed.
+    Refusal,
     /// Datagrams, which belong to no connection.
     EchoRequest(Echo),
     EchoAnswer(Echo),
@@ -228,7 +230,7 @@ impl World {
         let died = self.hosts[from.0].died;
         let unsent = sent <= died && died < sent + micros(200) && self.rng.chance(0.5);
         let host = &mut self.hosts[to.0];
-        if !host.powered || unsent && !matches!(cargo, Cargo::Reset) {
+        if !host.powered || unsent && !matches!(cargo, Cargo::Reset | Cargo::Refusal) {
             return;
         }
         host.traffic.count(&cargo);
@@ -240,7 +242,12 @@ impl World {
             Cargo::Hello(greeting) if running.is_some() => {
                 self.feed(to, Input::Hello { from, link, greeting });
             }
-            Cargo::Packet { .. } | Cargo::Hello(_) => self.launch(to, from, link, Cargo::Reset),
+            Cargo::Packet { .. } => self.launch(to, from, link, Cargo::Reset),
+            Cargo::Hello(_) => self.launch(to, from, link, Cargo::Refusal),
+            Cargo::Refusal => {
+                self.feed(to, Input::Vacant(self.hosts[from.0].id));
+                self.feed(to, Input::Reset { from, link });
+            }
             Cargo::Welcome(greeting) => self.feed(to, Input::Welcome { from, link, greeting }),
             Cargo::EchoRequest(echo) => self.feed(to, Input::EchoRequest(from, echo)),
             Cargo::EchoAnswer(echo) => self.feed(to, Input::EchoAnswer(echo)),

@@ -27,6 +27,7 @@ pub(super) enum Input {
     Packet(Peer, Vec<u8>),
     Synced(WriteNumber),
     FalseHint(NodeId),
+    Vacant(NodeId),
     EchoRequest(HostId, Echo),
     EchoAnswer(Echo),
 }
@@ -34,6 +35,8 @@ pub(super) enum Input {
 /// How a process ends.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Death {
+    /// It may write its last marks first.
+    Terminate,
     Kill,
     PowerLoss,
 }
@@ -111,6 +114,7 @@ impl World {
         config.onlookers = self.parameters.onlookers;
         config.is_copy = host.disk.contents.is_copy;
         config.is_put_back = host.disk.contents.is_put_back;
+        config.marks = host.disk.contents.marks.clone();
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =
@@ -181,9 +185,12 @@ impl World {
         process.shards.iter().for_each(|it| self.counts.add_all(it.node.counts()));
         host.disk.crash(&self.rng);
         host.died = self.agenda.now();
-        host.powered = death == Death::Kill;
+        if death == Death::Terminate {
+            host.disk.contents.marks = process.node().last_marks();
+        }
+        host.powered = death != Death::PowerLoss;
         self.workload.history.borrow_mut().abandon(id);
-        if death == Death::Kill {
+        if death != Death::PowerLoss {
             for other in self.running() {
                 self.reset(other, id);
             }
@@ -237,6 +244,11 @@ impl World {
     /// Tells a node that its connection to another broke, though it did not.
     pub fn mislead(&mut self, host: HostId, about: HostId) {
         self.feed(host, Input::FalseHint(self.hosts[about.0].id));
+    }
+
+    /// Tells a node that nothing listens at another's address, as a firewall may.
+    pub fn feign_vacancy(&mut self, host: HostId, about: HostId) {
+        self.feed(host, Input::Vacant(self.hosts[about.0].id));
     }
 
     /// Gives a node an operator's command, and the turn that it is owed after any input.

@@ -207,6 +207,7 @@ impl World {
             Input::Synced(write) => node.synced(time, write),
             Input::EchoRequest(from, echo) => self.answer_echo(host, from, echo),
             Input::EchoAnswer(echo) => node.on_echo(echo),
+            Input::Vacant(about) => node.on_vacant_address(about),
             Input::FalseHint(about) => node.link_broken(about),
         }
     }
@@ -236,6 +237,7 @@ impl World {
         }
         if id == ShardId::FIRST {
             self.settle_copy(host);
+            self.write_marks(host);
         }
         if self.process_mut(host).node().is_from_another_history()
             && !self.hosts[host.0].disk.contents.is_rehearsed

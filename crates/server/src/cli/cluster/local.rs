@@ -290,13 +290,19 @@ impl Local {
         let running: Vec<_> = indexes
             .filter_map(|index| Some((index, Directory::holder(&self.node_dir(index))?)))
             .collect();
+        let signal = |(index, pid), signal| match kill_process(pid, signal) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(()),
+            Err(error) => bail!("could not stop {}: {error}", name(index)),
+        };
         // All are frozen first, so that the last to go do not start failing over from the first.
-        for signal in [Signal::STOP, Signal::KILL] {
-            for &(index, pid) in &running {
-                match kill_process(pid, signal) {
-                    Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                    Err(error) => bail!("could not stop {}: {error}", name(index)),
-                }
+        running.iter().try_for_each(|&node| signal(node, Signal::STOP))?;
+        for &node in &running {
+            // Only one without a witness has anything to write first.
+            if self.node_dir(node.0).join("log/unwitnessed").exists() {
+                signal(node, Signal::TERM)?;
+                signal(node, Signal::CONT)?;
+            } else {
+                signal(node, Signal::KILL)?;
             }
         }
         let give_up = Instant::now() + Duration::from_secs(60);

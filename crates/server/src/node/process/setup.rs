@@ -39,7 +39,7 @@ impl Setup {
             args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
         config.is_copy = directory.is_copy(&profile.peer_address);
         config.is_put_back = directory.is_put_back(&profile.peer_address);
-        config.was_unwitnessed = super::unwitnessed::is_marked(&directory.log())?;
+        config.marks = super::unwitnessed::read_marks(&directory.log())?;
         if let Some(bytes) = args.checkpoint_bytes {
             config.checkpoint_bytes = bytes.as_u64();
         }

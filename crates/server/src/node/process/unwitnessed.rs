@@ -1,65 +1,120 @@
-//! Keeps the empty file `log/unwitnessed` for as long as no third machine knows how far the log has got.
+//! Keeps a node's [`Marks`] in two files beside its log, each a list of partitions that exists only if there
+//! are any. An operator vouches for the disk by deleting `log/unwitnessed`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Instant;
 
-use shardline_replication::timeouts::{FAILOVER, HEARTBEAT, REFRESH};
+use anyhow::{Context, Result};
+use shardline_replication::timeouts::{EXPIRY, FAILOVER, HEARTBEAT, TICK};
+use shardline_replication::{Marks, PartitionId};
+use shardline_transaction::Node;
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::exit;
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::Server;
+use super::directory::write_durably;
+use crate::http::admin::MAX_PARTITIONS;
 
-const MARK: &str = "unwitnessed";
+pub const UNWITNESSED: &str = "unwitnessed";
+const AWAITING_THIRD: &str = "awaiting-third-machine";
 
-pub fn is_marked(log: &Path) -> io::Result<bool> {
-    log.join(MARK).try_exists()
+pub fn read_marks(log: &Path) -> Result<Marks> {
+    let (unwitnessed, awaiting_third) = (log.join(UNWITNESSED), log.join(AWAITING_THIRD));
+    Ok(Marks { unwitnessed: read_list(&unwitnessed)?, awaiting_third: read_list(&awaiting_third)? })
 }
 
+/// A file that is no such list stands for every partition.
+fn read_list(path: &Path) -> Result<BTreeSet<PartitionId>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == NotFound => return Ok(BTreeSet::new()),
+        read => read.with_context(|| format!("could not read {}", path.display()))?,
+    };
+    let all = |_| (0..MAX_PARTITIONS).map(PartitionId).collect();
+    Ok(serde_json::from_slice(&bytes).unwrap_or_else(all))
+}
+
+fn write_list(path: &Path, partitions: &BTreeSet<PartitionId>) -> Result<()> {
+    if !partitions.is_empty() {
+        return write_durably(path, &serde_json::to_vec(partitions)?);
+    }
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == NotFound => Ok(()),
+        removed => Ok(removed.and_then(|()| File::open(path.with_file_name("."))?.sync_all())?),
+    }
+}
+
+/// Returns whether it could. A partition that changes files is in both, rather than neither, after a crash.
+fn write_marks(log: &Path, marks: &Marks) -> bool {
+    write_list(&log.join(AWAITING_THIRD), &marks.awaiting_third)
+        .and_then(|()| write_list(&log.join(UNWITNESSED), &marks.unwitnessed))
+        .inspect_err(|error| warn!(%error, "cannot record whether the log has a witness"))
+        .is_ok()
+}
+
+/// Also lets a node with marks write its last ones, when SIGTERM comes.
 pub async fn keep_mark(server: Rc<Server>, log: PathBuf) {
     let node = server.shard.node();
-    if node.was_unwitnessed() {
+    let is_marked = || !node.marks_on_disk().unwitnessed.is_empty();
+    if is_marked() {
         warn!(
-            file = %log.join(MARK).display(),
-            "this node stopped while an arbiter was away, so nothing shows that its disk is current. \
+            file = %log.join(UNWITNESSED).display(),
+            "this node stopped while it had no witness, so its disk does not show that it is current. \
              If partitions are refused, and this disk has not been put back to a snapshot, delete that file"
         );
     }
-    let (mut lacked, mut since, mut has_mark) = (false, Instant::now(), true);
-    loop {
-        tokio::time::sleep(HEARTBEAT).await;
-        let (lacks, is_in_doubt) = (node.is_unwitnessed(), node.was_unwitnessed());
-        if std::mem::replace(&mut lacked, lacks || is_in_doubt) != lacked {
-            since = Instant::now();
+    let is_unmarked = Arc::new(AtomicBool::new(true));
+    let mut terminated = delay_termination(is_unmarked.clone()).expect("SIGTERM can be handled");
+    while timeout(HEARTBEAT, &mut terminated).await.is_err() {
+        if is_marked() && is_deleted(log.join(UNWITNESSED)).await {
+            node.vouch_for_disk();
         }
-        let wanted = match lacks {
-            // The machines of a cluster that is being stopped do not all end at once.
-            true if since.elapsed() > FAILOVER - REFRESH => Some(true),
-            // By then an arbiter that has returned has had a report.
-            false if !is_in_doubt && since.elapsed() > 2 * REFRESH => Some(false),
-            _ => None,
-        };
-        if has_mark || wanted == Some(true) {
+        let wanted = node.marks();
+        is_unmarked.store(wanted.unwitnessed.is_empty() && !is_marked(), Ordering::SeqCst);
+        if wanted != node.marks_on_disk() {
             let log = log.clone();
-            match spawn_blocking(move || set_mark(&log, wanted)).await.expect("a panic aborts") {
-                Ok(exists) => has_mark = exists,
-                Err(error) => warn!(%error, "cannot record whether the log has a witness"),
+            let written = spawn_blocking(move || write_marks(&log, &wanted).then_some(wanted));
+            if let Some(marks) = written.await.expect("a panic aborts") {
+                node.on_marks_written(marks);
             }
-            node.set_marked_unwitnessed(has_mark);
         }
     }
+    seal_and_exit(node, &log).await
 }
 
-/// Returns whether the mark is there now.
-fn set_mark(log: &Path, wanted: Option<bool>) -> io::Result<bool> {
-    let exists = is_marked(log)?;
-    match wanted {
-        Some(true) if !exists => File::create(log.join(MARK))?.sync_all()?,
-        Some(false) if exists => fs::remove_file(log.join(MARK))?,
-        _ => return Ok(exists),
+async fn is_deleted(path: PathBuf) -> bool {
+    matches!(spawn_blocking(move || path.try_exists()).await, Ok(Ok(false)))
+}
+
+/// Unless the flag is set, SIGTERM is only reported, and ends the process after a while.
+fn delay_termination(is_prompt: Arc<AtomicBool>) -> Result<oneshot::Receiver<()>> {
+    signal_hook::flag::register_conditional_shutdown(SIGTERM, 0, is_prompt)?;
+    let (mut signals, (report, reported)) = (Signals::new([SIGTERM])?, oneshot::channel());
+    thread::Builder::new().name("termination".into()).spawn(move || {
+        signals.forever().next();
+        _ = report.send(());
+        thread::sleep(FAILOVER + 2 * EXPIRY);
+        exit(0)
+    })?;
+    Ok(reported)
+}
+
+async fn seal_and_exit(node: &Node, log: &Path) {
+    let began = Instant::now();
+    while node.should_end_last() && began.elapsed() < FAILOVER {
+        sleep(TICK).await;
     }
-    File::open(log)?.sync_all()?;
-    Ok(!exists)
+    write_marks(log, &node.last_marks());
+    exit(0)
 }

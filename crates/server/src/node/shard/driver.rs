@@ -273,4 +273,8 @@ impl Endpoint for Driver {
         self.receive_dealt(Instant::now());
         self.node.link_broken(node);
     }
+
+    fn on_vacant_address(&self, node: NodeId) {
+        self.node.on_vacant_address(node);
+    }
 }

@@ -22,4 +22,7 @@ They warn every hour, and clients and the operator's commands still refuse it. D
 
 **A second fix,** for listed-46, from a review of the documents. The clock now goes on past that end as far as the median of the members' clocks, which nodes already compare for expiry.
 `the_nodes_own_certificate_lets_nobody_in_once_most_clocks_say_that_it_has_expired` tests it. The cost is that no link can be made again in a cluster that was not renewed, or while most of its clocks are years ahead.
-A node that has never compared three clocks, as in a cluster of one or two or on a standby, still accepts its own expired certificate. No certificate can be revoked but by retiring its authority.
+
+**A third fix.** A node that had never compared three clocks, as in a cluster of one or two or on a standby, still accepted its own expired certificate. It now believes its own clock up to ten years past that end.
+`a_node_that_has_only_its_own_clock_refuses_its_own_expired_certificate` tests it. The cost is that a node which starts with its clock wrongly in those years cannot join until that is put right.
+No certificate can be revoked but by retiring its authority.

@@ -1,6 +1,6 @@
 # `pg_dump` leaves out a revoke on an extension's functions
 
-Found by a tester of the operator's tools, manual-7. Open.
+Found by a tester of the operator's tools, manual-7.
 
 ## How it showed
 After `REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC` and a round trip through `pg_dump`, a guest could call pgcrypto's `digest` again. `shardline backup` keeps the revoke.
@@ -9,7 +9,10 @@ After `REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC` and a round
 `pg_dump` looks for such rights in `pg_proc`, function by function. Here an extension's functions have their rights together.
 
 ## Fix
-None has been tried. It needs those rows, and a way to load a `REVOKE` of one function, which is now refused.
+An extension whose rights have been changed has one row in `pg_proc`, as `"all functions of pgcrypto"()`, which `GRANT` and `REVOKE` accept. A row for each real function would have made a grant of one into a grant of all.
 
 ## Test
-`tests/known-issues/cases/manual/a-dump-gives-back-an-extensions-functions.py` is expected to fail.
+`a_dump_keeps_the_rights_to_an_extensions_functions`.
+
+## Cost
+PostgreSQL and earlier releases give an error for those lines of a dump.

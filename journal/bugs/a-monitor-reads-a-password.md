@@ -8,4 +8,6 @@
 
 **Test.** `a_monitor_sees_no_password_in_a_sessions_statement`, in `server/tests/statistics.rs`.
 
-**Cost.** A search of each text when those views are read. A secret in a statement without that word still shows.
+**Cost.** A search of each text when those views are read.
+
+**A second fix,** for listed-47, from a review of the documents: a card's number in a statement without that word still showed. Constants are now shown only to those who have the rights of the session's role. A monitor still finds the row of a stuck statement by its key in `shardline_lock_waits`.

@@ -6,10 +6,10 @@
 
 **Cause.** A background writer discarded its errors, and a killed node lost its queue. Definitions were cut at 4 KiB. A superuser's snapshot took what is audited from its own grants. The rest never told the log.
 
-**Fix.** Each line is written before its action, by the same thread, and an error refuses the action. Definitions are logged whole. Every snapshot audits what its own or the latest schema does, and tables that have been dropped since. The missing events are logged. A folder that has been moved away is made again: at first that stopped all logins, as a tester of the new guards found.
+**Fix.** Each line is written and synced before its action, and an error refuses the action. Definitions are logged whole. Every snapshot audits what its own or the latest schema does, and tables that have been dropped since. The missing events are logged. A folder that has been moved away is made again: at first that stopped all logins, as a tester of the new guards found.
 
 **Test.** `server/tests/access/audit.rs`.
 
-**Cost.** With `--audit-log`: six system calls for each line on the shard's thread, which waits if the disk stalls, and a confirmation for each step of a superuser's snapshot. Nobody can log in to a node whose log cannot be written.
+**Cost.** With `--audit-log`: each logged action waits for a sync, which it shares with others and which does not hold up its shard, and a confirmation for each step of a superuser's snapshot. Nobody can log in to a node whose log cannot be written.
 
-**What is left.** Lines are not synced. No node sees who reads an archive's files. `pg_monitor` still sees the constants of a statement that does not mention a password, as in PostgreSQL.
+**What is left.** No node can see who reads an archive's files, since that takes no node. Only the store's own log can.

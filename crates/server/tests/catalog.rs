@@ -290,6 +290,27 @@ fn a_prepared_statement_tells_which_columns_it_repeats() {
 }
 
 #[test]
+fn a_dump_keeps_the_rights_to_an_extensions_functions() {
+    let clusters = [(); 2].map(|()| Cluster::start_with(1, &["--partitions", "2"]));
+    let [source, target] = clusters.each_ref().map(Database::of_cluster);
+    for database in [&source, &target] {
+        database.ask("CREATE ROLE guest; CREATE ROLE gate");
+    }
+    source.ask(
+        "CREATE EXTENSION pgcrypto; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC;
+        GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO gate; CREATE EXTENSION \"uuid-ossp\"",
+    );
+    source.copy_to(&target, "custom");
+    let (client, digest) = (&mut clusters[1].connect(0), "digest('a', 'md5')");
+    let answers = [("guest", digest), ("gate", digest), ("guest", "uuid_generate_v4()")].map(
+        |(role, call)| {
+            crate::harness::ask(client, &format!("SET ROLE {role}; SELECT {call} IS NULL"))
+        },
+    );
+    assert_eq!(answers, ["42501", "f", "f"]);
+}
+
+#[test]
 fn a_dump_starts_no_expiry() {
     let clusters = [(); 2].map(|()| Cluster::start_with(1, &["--partitions", "2"]));
     let [source, target] = clusters.each_ref().map(Database::of_cluster);

@@ -253,7 +253,9 @@ fn a_monitor_sees_no_password_in_a_sessions_statement() {
         "CREATE USER boss SUPERUSER Password $1"
     );
     assert_eq!(seen("DO $$ BEGIN ALTER USER boss PASSWORD 'secret'; END $$"), "DO $1");
-    assert_eq!(seen("SELECT 'plain'"), "SELECT 'plain'");
+    assert_eq!(seen("SELECT '4111'"), "SELECT $1");
+    let own = "SELECT query FROM pg_stat_activity WHERE usename = 'gate'";
+    assert_eq!([&mut monitor, &mut admin].map(|it| ask(it, own)), [own; 2]);
 }
 
 #[test]

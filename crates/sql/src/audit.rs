@@ -47,8 +47,7 @@ pub(crate) fn is_on() -> bool {
 /// Logs what is about to be done, if there is an audit log. After an error it must not be done.
 pub fn audit(fields: &[(&str, Value)]) -> Result<()> {
     let Some(write) = WRITER.get() else { return Ok(()) };
-    shardline_fiber::unbroken(|| write(fields))
-        .map_err(|why| error!(IO_ERROR, "could not write the audit log: {why}"))
+    write(fields).map_err(|why| error!(IO_ERROR, "could not write the audit log: {why}"))
 }
 
 impl AuditState {

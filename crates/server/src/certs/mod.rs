@@ -130,9 +130,9 @@ fn plausible(time: SystemTime) -> UnixTime {
     UnixTime::since_unix_epoch(time.max(START_OF_2026))
 }
 
-/// The clock by which a node judges its peers' certificates. It stops at the end of the node's own,
-/// so that a clock that is years ahead does not keep the node out of the cluster. A certificate
-/// that ended before the node's own is still refused, and so is that one once most clocks agree.
+/// The clock by which a node judges its peers' certificates. Past the end of the node's own, it goes
+/// no further than most clocks of the cluster. Until those are known it goes by itself, unless it is
+/// so far ahead that it must be wrong.
 #[derive(Debug)]
 struct PlausibleClock {
     now: fn() -> SystemTime,
@@ -140,20 +140,24 @@ struct PlausibleClock {
 }
 
 /// The latest median of the cluster's clocks.
-static AGREED_TIME: Mutex<SystemTime> = Mutex::new(SystemTime::UNIX_EPOCH);
+static AGREED_TIME: Mutex<Option<SystemTime>> = Mutex::new(None);
+/// No node runs for longer after its certificate has ended.
+const LONGEST_NEGLECT: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 pub async fn follow_agreed_time(engine: SqlEngine) {
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
         if let Some(lead) = engine.clock_lead() {
-            *AGREED_TIME.lock() = SystemTime::now() - lead;
+            *AGREED_TIME.lock() = Some(SystemTime::now() - lead);
         }
     }
 }
 
 impl TimeProvider for PlausibleClock {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(plausible((self.now)().min(self.ends_at.max(*AGREED_TIME.lock()))))
+        let now = (self.now)();
+        let believed = AGREED_TIME.lock().or((now < self.ends_at + LONGEST_NEGLECT).then_some(now));
+        Some(plausible(now.min(believed.map_or(self.ends_at, |it| it.max(self.ends_at)))))
     }
 }
 
@@ -225,6 +229,17 @@ mod tests {
             let wrong = NodeCredentials::with_clock(dir.path(), clock).unwrap();
             handshake(&wrong, &right).await.unwrap();
             handshake(&right, &wrong).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_has_only_its_own_clock_refuses_its_own_expired_certificate() {
+        let dir = tempfile::tempdir().unwrap();
+        make(dir.path(), Vec::new(), DAY).unwrap();
+        let thief = NodeCredentials::load(dir.path()).unwrap();
+        let node = NodeCredentials::with_clock(dir.path(), || SystemTime::now() + 2 * DAY).unwrap();
+        for refusal in [handshake(&thief, &node).await, handshake(&node, &thief).await] {
+            assert!(refusal.unwrap_err().to_string().to_lowercase().contains("expired"));
         }
     }
 

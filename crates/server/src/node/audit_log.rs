@@ -1,38 +1,64 @@
 //! The audit log's files: one for each day, with one JSON object on each line.
 //!
-//! A line is with the operating system before what it tells of may go ahead. Its file is opened anew
+//! A line is synced before what it tells of may go ahead. Its file is opened anew
 //! each time, so an operator may ship and delete any of them, or their folder.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde_json::{Map, json};
 use shardline_value::Value;
 
+struct Line {
+    file: String,
+    text: String,
+    done: Sender<io::Result<()>>,
+}
+
 pub fn start(folder: PathBuf) -> Result<()> {
     create(&folder)
         .with_context(|| format!("could not open the audit log in {}", folder.display()))?;
-    let is_failing = Mutex::new(false);
+    let (queue, lines) = mpsc::channel();
+    std::thread::Builder::new().name("audit".into()).spawn(move || write_all(&folder, &lines))?;
     shardline_sql::turn_on_audit(Box::new(move |fields| {
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
-        let (path, line) = (folder.join(format!("{now:.10}.jsonl")), line_of(&now, fields));
-        let mut is_failing = is_failing.lock().unwrap_or_else(PoisonError::into_inner);
-        let written = create(&folder).and_then(|()| append(&path, &line));
-        match (&written, std::mem::replace(&mut *is_failing, written.is_err())) {
-            (Err(error), false) => {
-                tracing::error!(%error, "could not write the audit log, so what it records is refused")
+        let (done, outcome) = mpsc::channel();
+        let line = Line { file: format!("{now:.10}.jsonl"), text: line_of(&now, fields), done };
+        queue.send(line).map_err(io::Error::other)?;
+        loop {
+            match outcome.try_recv() {
+                Ok(outcome) => return outcome,
+                Err(TryRecvError::Empty) if shardline_fiber::wait() => {}
+                Err(_) => return outcome.recv().map_err(io::Error::other)?,
             }
-            (Ok(()), true) => tracing::info!("the audit log can be written again"),
-            _ => {}
         }
-        written
     }));
     Ok(())
+}
+
+/// The lines that arrive during one sync share the next.
+fn write_all(folder: &Path, lines: &Receiver<Line>) {
+    let mut is_failing = false;
+    while let Ok(first) = lines.recv() {
+        let batch = Vec::from_iter([first].into_iter().chain(lines.try_iter()));
+        for day in batch.chunk_by(|one, other| one.file == other.file) {
+            let text = String::from_iter(day.iter().map(|it| &*it.text));
+            let written = append(folder, &day[0].file, &text).map_err(|error| error.to_string());
+            match (&written, std::mem::replace(&mut is_failing, written.is_err())) {
+                (Err(error), false) => {
+                    tracing::error!(%error, "could not write the audit log, so what it records is refused")
+                }
+                (Ok(()), true) => tracing::info!("the audit log can be written again"),
+                _ => {}
+            }
+            day.iter().for_each(|it| _ = it.done.send(written.clone().map_err(io::Error::other)));
+        }
+    }
 }
 
 fn create(folder: &Path) -> io::Result<()> {
@@ -52,8 +78,13 @@ fn line_of(now: &str, fields: &[(&str, Value)]) -> String {
 }
 
 /// A part of a line is taken back, or it would spoil the next.
-fn append(path: &Path, line: &str) -> io::Result<()> {
-    let mut file = File::options().append(true).create(true).open(path)?;
+fn append(folder: &Path, name: &str, lines: &str) -> io::Result<()> {
+    create(folder)?;
+    let mut file = File::options().append(true).create(true).open(folder.join(name))?;
     let length = file.metadata()?.len();
-    file.write_all(line.as_bytes()).inspect_err(|_| _ = file.set_len(length))
+    if length == 0 {
+        [folder, &folder.join("..")].iter().try_for_each(|it| File::open(it)?.sync_all())?;
+    }
+    file.write_all(lines.as_bytes()).inspect_err(|_| _ = file.set_len(length))?;
+    file.sync_data()
 }

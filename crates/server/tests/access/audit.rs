@@ -50,6 +50,18 @@ fn what_cannot_be_logged_is_refused() {
 }
 
 #[test]
+fn what_is_logged_but_cannot_be_synced_is_refused() {
+    let (cluster, mut admin) = audited_cluster();
+    eventually("the day's file takes writes and no syncs", || {
+        for file in folder(&cluster).read_dir().unwrap().map(|it| it.unwrap().path()) {
+            fs::remove_file(&file).unwrap();
+            std::os::unix::fs::symlink("/dev/null", file).unwrap();
+        }
+        ask(&mut admin, "TABLE cards") == "58030"
+    });
+}
+
+#[test]
 fn a_long_definition_is_logged_whole() {
     let (cluster, mut admin) = audited_cluster();
     let rights = ["SELECT"; 6000].join(", ");

@@ -27,10 +27,18 @@ impl Editor<'_> {
             {
                 refuse!("revoking the right to a built-in {noun}");
             } else if matches!(noun, "function" | "routine") {
-                self.grant_extensions(&namespaces, &roles, statement.is_grant)?;
+                let all = self.schema.extension_functions().map(|(id, _)| id);
+                let meant =
+                    all.filter(|id| namespaces.contains(&self.schema.extensions[id].namespace));
+                self.grant_extensions(meant.collect(), &roles, statement.is_grant)?;
             }
         }
         for object in self.granted_objects(statement, noun)? {
+            if self.schema.extensions.contains_key(&object) {
+                privileges(statement, noun, GrantKind::Routine)?;
+                self.grant_extensions(vec![object], &roles, statement.is_grant)?;
+                continue;
+            }
             let kind = self.schema.grant_kind(object);
             let privileges = privileges(statement, noun, kind)?;
             if is_from_public && is_system(&object) && privileges.contains(&Privilege::Usage) {
@@ -57,14 +65,11 @@ impl Editor<'_> {
     /// An extension's functions have their privileges together, and as in PostgreSQL are a superuser's.
     fn grant_extensions(
         &mut self,
-        namespaces: &[Oid],
+        extensions: Vec<Oid>,
         roles: &[String],
         is_grant: bool,
     ) -> Result<()> {
-        let extensions = self.schema.extensions.iter();
-        let meant =
-            extensions.filter(|(_, it)| namespaces.contains(&it.namespace) && it.has_functions());
-        for object in Vec::from_iter(meant.map(|(&id, _)| id)) {
+        for object in extensions {
             if !self.schema.access.is_superuser(self.caller) {
                 self.warn_of_no_effect(object, is_grant)?;
                 continue;
@@ -226,6 +231,13 @@ impl Editor<'_> {
                 bail!(SYNTAX_ERROR, "expected a {kind}")
             };
             match self.find_routine(kind, routine) {
+                Err(_)
+                    if let name = tree::qualified(routine.objname())?.name
+                        && let Some((id, _)) =
+                            schema.extension_functions().find(|it| it.1 == name) =>
+                {
+                    routines.push(id)
+                }
                 // Every role may call it already.
                 Err(_)
                     if let name = tree::qualified(routine.objname())?.name

@@ -116,11 +116,12 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
-    /// One that mentions a password loses its constants, or a monitor could learn a superuser's.
-    /// So does one that has been cut, since the word may have been in the rest.
-    pub fn shown_query(&self) -> String {
+    /// Its constants are only for those who have its role's rights, and for nobody if it mentions a
+    /// password. One that has been cut may have done so in the rest.
+    pub(crate) fn shown_query(&self, run: &crate::execute::Run) -> String {
+        let is_own = run.database().schema.access.has_rights_of(run.viewer(), self.role);
         let may_be_cut = self.query.len() + char::MAX.len_utf8() > Backend::LONGEST_QUERY;
-        match may_be_cut || self.query.to_ascii_lowercase().contains("password") {
+        match !is_own || may_be_cut || self.query.to_ascii_lowercase().contains("password") {
             true => crate::parse::redacted(&self.query),
             false => self.query.clone(),
         }

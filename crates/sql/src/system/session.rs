@@ -233,7 +233,7 @@ fn activity(run: &Run, it: &Activity, awaits_row: bool) -> Record {
             client_port: u32::from(it.client.port()), backend_start: time(it.backend_start),
             xact_start: it.transaction_start.map(time), query_start: it.query_start.map(time),
             state_change: time(it.state_change), wait_event_type: wait_type, wait_event: wait_event,
-            state: it.state.name(), query: it.shown_query(), backend_type: "client backend",
+            state: it.state.name(), query: it.shown_query(run), backend_type: "client backend",
         });
     }
     record

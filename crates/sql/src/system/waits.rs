@@ -97,12 +97,12 @@ pub async fn lock_waits(run: &Run) -> Flow<Vec<Record>> {
         let (waiter, holder) =
             (waits.session_of(&wait.attempt), blocker.and_then(|it| waits.session_of(&it.attempt)));
         let parties = record! {
-            pid: waits.pid_of(&wait.attempt), query: waiter.map(|it| it.shown_query()),
+            pid: waits.pid_of(&wait.attempt), query: waiter.map(|it| it.shown_query(run)),
             holder_attempt: blocker.map(|it| &it.attempt),
             holder_mode: blocker.and_then(|it| it.holds).map(mode_name),
             holder_pid: holder.map(|it| it.pid), holder_state: holder.map(|it| it.state.name()),
             holder_xact_start: holder.and_then(|it| it.transaction_start).map(Value::TimestampTz),
-            holder_query: holder.map(|it| it.shown_query()),
+            holder_query: holder.map(|it| it.shown_query(run)),
         };
         wait_record(run, *partition, wait).into_iter().chain(parties).collect()
     });

@@ -113,6 +113,9 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
     for view in schema.all_views() {
         edges.insert(((PG_REWRITE, view.id, 0), (PG_CLASS, view.id, 0), "i"));
     }
+    for (id, _) in schema.granted_extension_functions() {
+        edges.insert(((PG_PROC, id, 0), (PG_EXTENSION, id, 0), "e"));
+    }
     if let Some(extension) = schema.extension_of(Type::CITEXT) {
         for ty in [Type::CITEXT, Type::CITEXT.array()] {
             edges.insert(((PG_TYPE, Oid(ty.oid()), 0), (PG_EXTENSION, extension, 0), "e"));

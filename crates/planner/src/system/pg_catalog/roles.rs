@@ -59,6 +59,9 @@ pub(super) fn acl(schema: &Schema, object: Oid, kind: GrantKind) -> Option<Vec<S
     let first = Grant { object, privilege: Privilege::Select, role: String::new() };
     let grants = access.grants.range(first..).take_while(|grant| grant.object == object);
     let mut holdings: Holdings = grants.map(|grant| (&*grant.role, grant.privilege)).collect();
+    if schema.extensions.contains_key(&object) && !holdings.remove(&(PUBLIC, Privilege::Nothing)) {
+        holdings.insert((PUBLIC, Privilege::Execute));
+    }
     if owner == SUPERUSER_ID {
         holdings.extend(kind.privileges().iter().map(|&it| (name_of(access, owner), it)));
     }

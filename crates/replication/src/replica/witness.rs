@@ -119,7 +119,8 @@ impl Replica {
             return self.on_primary_marked(cx);
         }
         let Some(leader) = &mut self.leader else { return };
-        if cx.is_outside(from.node, &leader.epoch) {
+        // A new arbiter may not be in this directory yet.
+        if leader.epoch.arbiter == Some(from) || cx.is_outside(from.node, &leader.epoch) {
             leader.witness.known_outside = leader.witness.known_outside.max(durable);
             leader.witness.pending.retain(|&(reported, _)| reported > durable);
         }

@@ -17,3 +17,6 @@ One that an `EXISTS` would run before its rows runs before the whole query, so t
 
 ## Cost
 Such a subquery of an `EXISTS` is read, and locked, even if the outer query has no rows.
+
+## It first made planning exponential
+It asked `Plan::reads_tables` of every subquery, and that went through each nested one twice. Sixty levels never finished, as `nesting_and_long_lists_cost_no_more_than_their_text` showed. That is now one pass.

@@ -422,11 +422,11 @@ impl Plan {
 
     /// Whether it may read a table, other than in a volatile function, which takes its own look.
     pub fn reads_tables(&self, database: &Database) -> bool {
-        let mut reads = self.contains(&|plan| matches!(plan.operator, Operator::Scan(_)));
+        let mut reads = false;
+        self.visit_plans(&mut |plan| reads |= matches!(plan.operator, Operator::Scan(_)));
         self.visit_exprs(&mut |expr| {
             reads = reads
                 || match expr {
-                    Expr::Apply(Op::Subquery(subquery), _) => subquery.plan.reads_tables(database),
                     Expr::Apply(Op::Routine(id), _) => database.function(*id).is_ok_and(|it| {
                         // One that reads only reference tables is self-contained.
                         let reads =

@@ -37,16 +37,21 @@ pub fn keep_reads(database: &Database, slots: &mut Slots, plan: &mut Plan) {
     let mut is_wanted = false;
     plan.visit_plans_mut(&mut |plan| {
         for_each_repeated(plan, &mut |query| {
-            query.visit_exprs(&mut |it| is_wanted = is_wanted || is_plain_read(database, it))
+            if !is_wanted {
+                query.visit_exprs(&mut |it| {
+                    is_wanted |=
+                        matches!(it, Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty())
+                })
+            }
         })
     });
-    if !is_wanted {
+    if !is_wanted || !plan.reads_tables(database) {
         return;
     }
     let (what, varying) = (Kept::Reads, slots_set_in(plan));
     let mut keeper = Keeper { database, slots, what, varying, kept: Vec::new() };
     keeper.lift_from_exists(plan);
-    plan.visit_plans_mut(&mut |plan| for_each_repeated(plan, &mut |query| keeper.visit(query)));
+    keeper.visit_repeated(plan);
     let mut kept = keeper.kept;
     keep_reads_within(database, slots, plan);
     kept.iter_mut().for_each(|(_, value)| keep_reads_of(database, slots, value));
@@ -148,6 +153,7 @@ struct Keeper<'a> {
 
 impl Keeper<'_> {
     fn visit(&mut self, plan: &mut Plan) {
+        shardline_fiber::step(shardline_fiber::ITEM_STEPS);
         if self.what == Kept::CallsInFrom && plan.is_fence() {
             self.keep_call(&mut plan.inputs[0]);
         }
@@ -177,6 +183,20 @@ impl Keeper<'_> {
                 self.kept.append(variables);
                 exists.plan = query.inputs.remove(0).project(Vec::new());
             }
+        }
+    }
+
+    /// Visits only the outermost of the subqueries that run for each row.
+    fn visit_repeated(&mut self, plan: &mut Plan) {
+        for_each_repeated(plan, &mut |query| self.visit(query));
+        plan.inputs.iter_mut().for_each(|input| self.visit_repeated(input));
+        for expr in plan.operator.exprs_mut() {
+            expr.visit_mut(&mut |part| match part {
+                Expr::Apply(Op::Subquery(it), _) if it.slots.is_empty() => {
+                    self.visit_repeated(&mut it.plan)
+                }
+                _ => {}
+            });
         }
     }
 

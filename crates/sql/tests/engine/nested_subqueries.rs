@@ -48,6 +48,13 @@ fn a_subquery_that_needs_no_outer_row_costs_no_round_trip_for_each() {
             ),
             "13",
         ),
+        // Planning must not take twice as long for each level.
+        (
+            (0..40).fold("SELECT 1".into(), |inner: String, _| {
+                format!("SELECT (SELECT f.id * ({inner})) FROM fares f WHERE id = 1")
+            }),
+            "1",
+        ),
         // No row needs these, so they do not fail.
         (
             format!(

@@ -42,7 +42,6 @@ The simulator's seeds from 200,000,000,000 raise a cluster that lost power under
 
 ## What is left
 
-- If a node's first partition recovers, a checkpoint drops its old writes, and it restarts while another partition has still not recovered, that one can be refused as above. Its rows stay on disk.
 - A waiting node learns no addresses from its peers. If all have changed, some node must be joined by every other.
 - A `cluster forget` is not durable until the raise. After a restart the node says again whom it waits for.
 

@@ -28,5 +28,5 @@ A large damaged log must be copied elsewhere at once if it is to be examined.
 `log-before-restore-N` is not deleted. It is sound, and holds rows that the restored cluster lacks.
 
 ## What the fix broke
-A tester of the fixes (witness-4) emptied two nodes but for their damaged logs, and founded a new cluster. That deleted both. Now only the log that this very start has set aside is deleted. No test guards that.
-A cluster that is founded within that same start would still delete it.
+A tester of the fixes (witness-4) emptied two nodes but for their damaged logs, and founded a new cluster. That deleted both. Now only the log that this very start has set aside is deleted.
+And it is deleted only in a cluster that had roles for an earlier start of the node, so not in one that is founded meanwhile. `only_the_cluster_that_knew_a_nodes_earlier_log_can_outlive_it` guards that.

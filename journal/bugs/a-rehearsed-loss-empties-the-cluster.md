@@ -66,15 +66,12 @@ Tracing what was left, and 2,000 more seeds, found three more.
 | In eight seeds good nodes stopped. The disk had promised a loss, which made the real cluster's next recovery skip, and its marks kept those nodes from being asked | A node with such a promise stays apart until it has the order again. A running node that has the order sends it with its comparison |
 | Seed 2857 split the good nodes for good. The rehearsal had recovered one partition with no skip, and a node with no role there vouched for it | While an epoch names a lost node, only a peer that is level in every partition vouches |
 
-None of 7,000 rehearsals then did harm, and a node stopped in 14 of 1,000 real losses. These rules have directed seeds, but no mutants.
+None of 7,000 rehearsals then did harm, and a node stopped in 14 of 1,000 real losses. These rules have directed seeds, and mutants.
 
 A third scenario looks for false alarms: restarts, outages and joins around one disk that is old, empty or forgotten in earnest.
 In 2,400 runs, and 600 with seven to twelve nodes, no node stopped and every partition served its rows.
 
-**Still open.**
-
-- The comparison needs some disk to show where the histories parted. One that took no part in that recovery, and heard only of a later epoch, shows it only by a shorter log. No seed has met that.
-- A node that joins or returns empty during the outage can still stop, mostly if it then restarts. It must be emptied.
+A disk that took no part in the recovery where the histories parted has [a file of its own](a-disk-that-missed-its-rehearsals-start-overwrites-rows.md).
 
 ## Two more fixes
 
@@ -84,4 +81,17 @@ A reviewer of the known issues listed these as listed-9 and listed-34. Both test
   A node that did not begin empty now ignores a passed-on order that names it. If it holds the best rows of a refused partition, the operator must repeat the order.
   The test is `running_nodes_that_return_as_their_loss_is_carried_out_keep_their_rows`.
 - An emptied node that missed the order stopped, since a primary had told it a position, which passed for a record. One that has no rows of a partition and no role in it now follows the loss.
-  The test is `an_emptied_node_that_misses_the_order_keeps_running`. One that restarts meanwhile can still stop: to remember that it began empty takes a new entry in the log.
+  The test is `an_emptied_node_that_misses_the_order_keeps_running`.
+
+## The rest of listed-34
+
+A node still stopped in 23 of 2,000 real losses. None does now, so `no_accepted_loss_stops_a_node` is no longer ignored, and `no_rehearsal_does_harm` has its 2,000 seeds again (listed-75).
+
+| Cause | Fix |
+|---|---|
+| A newcomer forgot at a restart that it had begun empty | The log shows that, since its first directory does not list the node. It counts while the node has no role, or a loss is being carried out |
+| A given-up node had restarted, and the leader went on without it, since its directory did not say so yet | The leader waits for a given-up node that has greeted it in another incarnation, unless that falls silent |
+| A node that returned empty became active, which ended the order, and the partitions stayed refused | The order holds for each partition whose epoch names the node's earlier log |
+
+`nodes_that_join_during_an_accepted_loss_and_restart_keep_running` and `emptied_nodes_that_return_right_after_the_order_do_not_undo_it` were seen to fail.
+The cost: a node that has never had a role can follow a rehearsed loss after a restart too, as it already could before one.

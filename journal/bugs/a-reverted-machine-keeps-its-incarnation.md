@@ -27,11 +27,13 @@ Either holds until the partner has answered 0.4 s later. A backup also refuses a
 
 **What is left.** Only a follower's last record is compared. A revert is not noticed as the partner fails if under 0.35 s pass from the snapshot to the machine's running again, or if both its clock is set forward and its connection to the arbiter survives.
 The two that are left then get the same input as after a reset or a pause, where they must fail over. At most the last 0.3 s of commits are at stake.
+The model found one more case: a backup that keeps its connections is reverted past a record that its primary takes over 0.4 s more to fsync, and the primary then fails.
 
 ## Test
 
 `versions/reverts.rs`, with the mutants `reconnected-replica-waits`, `lost-time-waits`, `short-primary-refused` and `one-sign-is-no-revert`.
 The first fix's test put a machine back in no time at all, which is a reset. It now takes 0.4 s, and covers both roles, both kinds of clock and a new epoch.
+The epochs' model reverts a backup with `--kinds revert`, takes for granted that this is noticed, and has a counterexample without `revert-waits`. The simulator cannot copy a node's memory, so it tests only for false alarms.
 
 ## Cost
 

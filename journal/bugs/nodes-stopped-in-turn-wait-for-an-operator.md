@@ -22,6 +22,8 @@ For witness-1, the mark lists partitions, and one is taken out, or *sealed*, onc
 - After a drain the epoch has no arbiter, and one replica must be able to restart beside the other. So only the second to end seals, in `log/awaiting-third-machine`. It then takes part only in a recovery that gives the partition an arbiter.
   Of two that are stopped together, the one on the later-named machine waits up to a second to be the second.
 
+And a replica that loses its partner along with its witness is not marked, since it has not gone on. So a network's failure before a power cut needs no operator.
+
 ## What no fix can do
 Two cases still need an operator. In each, a harmless run A and a harmful run B leave the same bytes on all three disks, so whatever serves in A serves old rows in B. The third machine is away throughout.
 
@@ -41,6 +43,7 @@ The others would turn each hiccup during a repair into an outage that lasts unti
 ## Test
 `versions/unwitnessed.rs` in the replication crate, and `restarts/unwitnessed.rs` on real processes. `a_lost_machine_can_be_forgotten_though_another_has_restarted` is for witness-2.
 The simulator's disks have the marks. Its `snapshot_without_witness` stops nodes in turn with no operator, and puts their snapshots back, for the mutants `seal-*`.
+The epochs' model has them with `--unwitnessed`, and a counterexample without each of `mark`, `seal-binds`, `seal-needs-arbiter` and `await-third`.
 
 ## Cost
 A marked node takes two fsyncs to end, and beside a drained machine up to a second more. SIGTERM now gives exit status 0.

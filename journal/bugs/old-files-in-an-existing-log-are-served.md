@@ -13,7 +13,10 @@ Only the directory's identity was recorded, and that had not changed.
 The log's manifest ends with a *stamp*: a checksum of when it and each listed segment were born, and of when it was written. If the files no longer match it, the node counts as put back.
 It notes that in `place` before it opens the log, which stamps the files anew. So a restart hides nothing, and deleting `place` still vouches for the copy.
 
-**What is left.** Any copy into `log` on a file system that does not tell the time of birth passes for a snapshot, and so does one of files from before `cluster finalize`.
+Where there are no times of birth, as on ext3 or older XFS, the stamp sums up the inodes' numbers and generations. A reviewer of the known issues asked for that (listed-6).
+Two of its four bytes then tell its kind, so that a change of kernel raises no false alarm, and one such copy in 65,536 passes. The test is `copies_are_refused_where_files_have_generations_but_no_times_of_birth`.
+
+**What is left.** Any copy into `log` on a file system that tells neither, such as NFS, passes for a snapshot, and so does one of files from before `cluster finalize`.
 Files that are [overwritten in place](logs-that-are-overwritten-in-place-are-served.md) did too.
 
 ## Test

@@ -273,8 +273,8 @@ impl Control<'_> {
         direct::tick(&mut self.cx, self.replicas);
         // Only the old writes tell a restart which incarnations are unlinked, and its recovery needs that.
         let needs_old_writes = !self.cx.unlinked.is_empty()
-            && self.cx.quarantine.is_some()
-            && !self.summaries.replicas.is_empty();
+            && (self.summaries.replicas.keys().flat_map(|&it| self.cx.replicated(it).peers()))
+                .any(|peer| self.cx.unlinked.contains(&peer.incarnation));
         if self.cx.directory.cluster().is_some() && !needs_old_writes {
             self.checkpointer.consider(&mut self.cx, self.replicas, &mut self.summaries.row_bytes);
             self.in_transit.values().for_each(|it| self.cx.log.keep_also_from(it.redo_point));

@@ -30,6 +30,8 @@ mod room;
 mod shards;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
+#[path = "versions/unwitnessed.rs"]
+mod unwitnessed;
 #[path = "versions/zones.rs"]
 mod zones;
 

@@ -24,6 +24,7 @@ mod recovery;
 mod recycler;
 mod seal;
 mod segment;
+mod stamp;
 mod thinning;
 
 pub use directory::{set_aside, set_aside_logs};

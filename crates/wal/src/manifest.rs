@@ -9,10 +9,9 @@
 //! The body may end with a **stamp**, which tells the very files from copies of them, and
 //! with a mark that the log has a seal.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
-use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +19,7 @@ use crate::Position;
 use crate::directory::{Directory, MANIFEST};
 use crate::error::{Context, Error, Result};
 use crate::frame::Salt;
+use crate::stamp::{self, Stamp};
 
 const MAGIC: &[u8] = b"Shardline log\n";
 /// Of the manifest and the frames alike. No release reads another, so what is inside the frames
@@ -48,19 +48,6 @@ pub struct Manifest {
     /// Whether the seal must be there. It is saved only once stamping has begun.
     #[serde(skip)]
     pub has_seal: bool,
-}
-
-/// Since cluster version 3.
-type Stamp = [u8; 4];
-
-/// A time of zero is unknown too: Btrfs on older kernels resets the births of new files in a power cut.
-fn stamp_of(times: impl Iterator<Item = Option<SystemTime>>) -> Option<Stamp> {
-    let mut bytes = Vec::new();
-    for time in times {
-        let age = time?.duration_since(UNIX_EPOCH).ok().filter(|age| !age.is_zero())?;
-        bytes.extend(age.as_nanos().to_le_bytes());
-    }
-    Some(crc_fast::crc32_iscsi(&bytes).to_le_bytes())
 }
 
 /// Whether the log's files are known to be copies, which may be old. Opening the log makes them the
@@ -110,19 +97,18 @@ impl Manifest {
         directory.sync()?;
         let (mut manifest, rest): (Manifest, _) =
             postcard::take_from_bytes(&body).map_err(|_| unreadable(&path))?;
-        let own = fs::metadata(&path).context("examine", &path)?;
-        let (stamp, mark) = rest.as_chunks();
-        manifest.stamps = [stamp.first().copied(), manifest.stamp(directory, &own)];
+        let (recorded, mark) = rest.as_chunks();
+        let recorded = recorded.first().copied();
+        let own = stamp::to_compare_with(recorded, &manifest.files(directory, &path));
+        manifest.stamps = [recorded, own];
         manifest.has_seal = mark == [SEAL_MARK];
         manifest.is_stamped = !rest.is_empty();
         Ok(Some(manifest))
     }
 
-    /// Sums up when each file was born, which no copy keeps, and when the manifest was written. A
-    /// change of owner or mode alters neither. Some file systems do not tell the time of birth.
-    fn stamp(&self, directory: &Directory, own: &Metadata) -> Option<Stamp> {
-        let births = self.segments().map(|it| fs::metadata(directory.segment(it))?.created());
-        stamp_of(births.chain([own.created(), own.modified()]).map(|time| time.ok()))
+    /// Those that the stamp covers.
+    fn files(&self, directory: &Directory, own: &Path) -> Vec<PathBuf> {
+        self.segments().map(|it| directory.segment(it)).chain([own.to_owned()]).collect()
     }
 
     pub fn is_copied(&self) -> bool {
@@ -162,7 +148,7 @@ impl Manifest {
         let own = file.metadata().context("examine", &draft)?;
         let set_back = |file: &File| file.set_modified(own.modified()?);
         let can_stamp = self.is_stamped && set_back(&file).is_ok();
-        let stamp = can_stamp.then(|| self.stamp(directory, &own)).flatten();
+        let stamp = can_stamp.then(|| stamp::of(&self.files(directory, &draft))).flatten();
 
         let body = postcard::to_stdvec(self).expect("plain numbers");
         let mut bytes = [MAGIC, &FORMAT.to_le_bytes(), &body].concat();
@@ -219,16 +205,4 @@ fn unwrap(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (format, body) = covered.strip_prefix(MAGIC)?.split_first_chunk()?;
     (crc_fast::crc32_iscsi(covered) == u32::from_le_bytes(*checksum))
         .then(|| (u32::from_le_bytes(*format), body))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_birth_that_the_file_system_has_lost_gives_no_stamp() {
-        let stamp = |birth| stamp_of([Some(SystemTime::now()), birth].into_iter());
-        assert!(stamp(Some(SystemTime::now())).is_some());
-        assert_eq!([stamp(None), stamp(Some(UNIX_EPOCH))], [None; 2]);
-    }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Directory {
     /// The members' ids, for sampling without iterating the map.
     ids: Vec<NodeId>,
     replicated: Vec<Epoch>,
-    /// The epochs that those have replaced here, oldest first. They are not sent to other nodes.
+    /// The epochs that those have replaced here, oldest first. Only [partings](Ancestor::is_parting) are passed on.
     pub ancestors: VecDeque<(PartitionId, Ancestor)>,
     digest: u64,
     /// The latest changes, each with the digest before it. Only a node that is reported to has any.
@@ -160,7 +160,7 @@ impl Directory {
         }
     }
 
-    fn add_ancestor(&mut self, ancestor: (PartitionId, Ancestor)) {
+    pub fn add_ancestor(&mut self, ancestor: (PartitionId, Ancestor)) {
         if self.ancestors.len() >= ANCESTORS_REMEMBERED {
             self.ancestors.pop_front();
         }
@@ -170,7 +170,9 @@ impl Directory {
     /// Whether this node has seen a partition get to its fully replicated epoch from an earlier one.
     pub fn has_seen_change(&self, partition: PartitionId) -> bool {
         let latest = self.replicated[partition.index()].number;
-        self.ancestors.iter().any(|&(id, epoch)| id == partition && epoch.number < latest)
+        self.ancestors
+            .iter()
+            .any(|&(id, epoch)| id == partition && epoch.number < latest && !epoch.is_parting())
     }
 
     /// Every epoch that this directory remembers.

@@ -45,6 +45,8 @@ pub(crate) struct Membership {
     outlasted: Option<Member>,
     /// Whether another node has been seen to list this incarnation.
     pub is_acknowledged: bool,
+    /// Whether this process began empty, in a cluster where an earlier one had roles.
+    pub has_replaced_log: bool,
     pub forks: Forks,
 }
 
@@ -330,6 +332,8 @@ impl Control<'_> {
         if new.cluster.is_some() {
             self.cx.loss.has_joined =
                 new.replicated.iter().flat_map(|it| it.1.peers()).all(|peer| peer != self.cx.me);
+            let (me, mut named) = (self.cx.me, new.replicated.iter().flat_map(|it| it.1.peers()));
+            self.cx.membership.has_replaced_log = named.any(|it| it.node == me.node && it != me);
         }
         let is_joining =
             new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node);
@@ -369,7 +373,7 @@ impl Control<'_> {
         let delta = self.cx.directory.delta_for(theirs);
         self.cx.membership.items_sent += delta.replicated.len() + delta.members.len();
         if !delta.is_empty() {
-            self.cx.send(from, &Message::Delta(delta));
+            self.cx.send_with_partings(from, delta);
         }
         if wants_summary && self.cx.directory.is_behind(theirs) {
             let summary = self.cx.directory.summary();

@@ -171,7 +171,11 @@ fn bring_up_to_date(cx: &mut Context, node: NodeId, digest: u64) {
     if !cx.agrees_with(node, digest)
         && let Some(delta) = cx.directory.delta_since(digest)
     {
-        cx.send(node, &Message::Delta(delta));
+        // A node that has missed a parting has missed the loss of a member too.
+        match delta.members.is_empty() {
+            true => cx.send(node, &Message::Delta(delta)),
+            false => cx.send_with_partings(node, delta),
+        }
     }
     cx.send(node, &Message::Digest(cx.directory.digest()));
 }

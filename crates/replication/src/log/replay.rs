@@ -17,7 +17,9 @@ use crate::log::history::History;
 use crate::log::run::RecordRun;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
-use crate::{ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, PartitionId};
+use crate::{
+    ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, Member, PartitionId, Peer,
+};
 
 /// The backlogs are added up once in so much of the log.
 const TALLY_BYTES: u64 = 1 << 20;
@@ -33,6 +35,8 @@ pub struct Replay {
     pub(crate) votes: BTreeSet<ClusterId>,
     /// Whether no epoch has changed since a fork. The copy may not yet have been recorded as settled.
     pub(crate) has_just_forked: bool,
+    /// The members in the log's first directory. A node that began empty, and joined, is not yet among them.
+    pub(crate) first_members: Vec<Peer>,
     /// The incarnations that writes before cluster version 3 name. Those were drawn wholly at random,
     /// so a later one that does not share their log's bits is no sign of an emptied disk.
     pub(crate) unlinked: BTreeSet<Incarnation>,
@@ -95,6 +99,7 @@ impl Replay {
             directory_redo,
             votes,
             has_just_forked,
+            first_members: Vec::new(),
             unlinked: BTreeSet::new(),
             partitions,
             notes: BTreeMap::new(),
@@ -163,6 +168,11 @@ impl Replay {
     fn apply(&mut self, entry: Entry) -> Result<(), Malformed> {
         let partition = match entry {
             Entry::Directory(delta) if self.share == 0 => {
+                if self.directory.cluster().is_none() {
+                    let peer =
+                        |it: &Member| Peer { node: it.profile.id(), incarnation: it.incarnation };
+                    self.first_members = delta.members.iter().map(peer).collect();
+                }
                 if delta.cluster.is_some() {
                     self.directory_redo = self.end;
                 } else if !delta.replicated.is_empty() {

@@ -11,24 +11,34 @@
 
 use std::collections::BTreeSet;
 
+use crate::cluster::directory::Directory;
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
 use crate::message::{Message, Topic};
 use crate::old_disks::quarantine::Progresses;
 use crate::shard::summaries::ReplicaSummary;
-use crate::{ClusterVersion, EpochNumber, MemberState, NodeId, PartitionId, RecordId, Replication};
+use crate::{
+    ClusterVersion, Epoch, EpochNumber, MemberState, NodeId, PartitionId, Peer, RecordId,
+    Replication,
+};
 
 #[derive(Default)]
 pub(crate) struct AcceptedLoss {
     /// The nodes whose data an operator has given up, for as long as some epoch names them.
     pub ordered: BTreeSet<NodeId>,
-    /// Whether this process began empty, in a cluster that had no role for it.
+    /// Whether this process began empty, in a cluster that had no role for it. See also `recall_joining`.
     pub has_joined: bool,
     is_left_behind: bool,
     has_asked_for_order: bool,
     /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
     pub must_stop: bool,
+}
+
+fn names_earlier_log(epoch: &Epoch, node: NodeId, directory: &Directory) -> bool {
+    let (named, member) =
+        (epoch.peers().find(|it| it.node == node), directory.members().get(&node));
+    named.zip(member).is_some_and(|(it, now)| !it.incarnation.shares_log_with(now.incarnation))
 }
 
 impl Context<'_> {
@@ -38,6 +48,42 @@ impl Context<'_> {
             MemberState::LostWithData if !self.loss.ordered.contains(&node) => MemberState::Lost,
             state => state,
         }
+    }
+
+    /// The same for one partition. A node that returns empty is active again, but its old log stays given up.
+    pub fn state_in_recovery_of(&self, partition: PartitionId, node: NodeId) -> MemberState {
+        let is_given_up = self.loss.ordered.contains(&node)
+            && names_earlier_log(&self.route(partition), node, self.directory);
+        if is_given_up { MemberState::LostWithData } else { self.state_for_recovery(node) }
+    }
+
+    /// The given-up nodes that run again, in a start that the directory has yet to list.
+    pub fn given_up_but_back(&mut self) -> BTreeSet<NodeId> {
+        let greeted = self.loss.ordered.iter().filter_map(|it| self.membership.hellos.get(it));
+        let mut back = BTreeSet::new();
+        for peer in greeted.map(|hello| hello.peer()) {
+            let listed = self.directory.members().get(&peer.node);
+            if listed.is_some_and(|it| it.incarnation != peer.incarnation) {
+                self.detector.watch(peer.node, self.local.now);
+                back.extend(
+                    (!self.detector.is_silent(peer.node, self.local.now)).then_some(peer.node),
+                );
+            }
+        }
+        back
+    }
+
+    /// A node that began empty is still a newcomer after a restart, if it has yet to get a role, or a loss is
+    /// being carried out.
+    pub fn recall_joining(&mut self, first_members: &[Peer]) {
+        let is_own = |it: Peer| {
+            it.node == self.me.node && it.incarnation.shares_log_with(self.me.incarnation)
+        };
+        let named = || self.directory.replicated().iter().flat_map(Epoch::peers);
+        let is_given_up = |it: Peer| self.directory.state_of(it.node) == MemberState::LostWithData;
+        self.loss.has_joined = self.directory.cluster().is_some()
+            && !first_members.iter().copied().any(is_own)
+            && (!named().any(is_own) || named().any(is_given_up));
     }
 
     /// A node that was given up has the rows that the order went without. Only an operator may tell it.
@@ -157,8 +203,10 @@ impl Control<'_> {
         let Context { loss, directory, local, .. } = &mut self.cx;
         loss.ordered.retain(|&node| {
             let mut epochs = local.routes.iter().chain(directory.replicated()).chain(&promises);
-            directory.state_of(node) == MemberState::LostWithData
-                && epochs.any(|epoch| epoch.nodes().any(|named| named == node))
+            match directory.state_of(node) {
+                MemberState::LostWithData => epochs.any(|it| it.nodes().any(|named| named == node)),
+                _ => epochs.any(|it| names_earlier_log(it, node, directory)),
+            }
         });
     }
 }

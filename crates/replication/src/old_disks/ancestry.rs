@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::recovery::spans_a_loss;
+use crate::epoch::recovery::{spans_a_loss, spans_a_lost_node};
 use crate::{Epoch, EpochNumber, Incarnation, Lsn, RecordId};
 
 /// Since cluster version 3. What is remembered of a fully replicated epoch.
@@ -28,6 +28,20 @@ pub struct Progress {
 impl From<Epoch> for Ancestor {
     fn from(Epoch { number, primary, inherits, .. }: Epoch) -> Ancestor {
         Ancestor { number, primary: primary.incarnation, inherits }
+    }
+}
+
+impl Ancestor {
+    /// Whether it is the first to go on without a lost node, and with all of that one's records.
+    pub(crate) fn is_parting(&self) -> bool {
+        let before = self.inherits.epoch;
+        spans_a_lost_node(before, self.number) && !spans_a_loss(before, self.number)
+    }
+}
+
+impl From<Ancestor> for Progress {
+    fn from(replicated: Ancestor) -> Progress {
+        Progress { replicated, durable: replicated.inherits }
     }
 }
 

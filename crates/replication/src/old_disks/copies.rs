@@ -61,7 +61,8 @@ impl Replication {
         let epochs = node.common.directory.replicated();
         let mut roles =
             epochs.iter().flat_map(Epoch::peers).filter(|it| it.node == me.node).peekable();
-        roles.peek().is_some()
+        node.common.membership.has_replaced_log
+            && roles.peek().is_some()
             && roles.all(|peer| peer == me)
             && epochs
                 .iter()

@@ -16,6 +16,7 @@
 pub(crate) mod accepted_loss;
 pub(crate) mod ancestry;
 pub(crate) mod copies;
+mod partings;
 pub(crate) mod quarantine;
 pub(crate) mod stale_disk;
 pub(crate) mod unwitnessed;

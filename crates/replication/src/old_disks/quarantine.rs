@@ -48,6 +48,17 @@ pub(crate) struct Comparison {
     progress: Progresses,
 }
 
+impl Comparison {
+    /// See `old_disks::partings`. It answers no incarnation, so earlier releases ignore it.
+    pub fn of_partings(progress: Progresses) -> Comparison {
+        Comparison { to: Incarnation(0), fits: false, is_serving: false, progress }
+    }
+
+    fn has_partings(&self) -> bool {
+        self.to == Incarnation(0)
+    }
+}
+
 /// Decides which messages may leave a node in quarantine.
 pub(crate) struct Gate<'a> {
     quarantine: &'a mut Quarantine,
@@ -89,7 +100,12 @@ impl Gate<'_> {
                 quarantine.empty.insert(to);
                 quarantine.empty.clone()
             }
-            Message::Delta(_) | Message::About(..) | Message::Watermarks(..) => {
+            Message::Compared(it) if !it.has_partings() => return false,
+            Message::Compared(_) if quarantine.empty.contains(&to) => quarantine.empty.clone(),
+            Message::Compared(_)
+            | Message::Delta(_)
+            | Message::About(..)
+            | Message::Watermarks(..) => {
                 if quarantine.awaits(to) {
                     return true;
                 }
@@ -197,6 +213,9 @@ impl Control<'_> {
     }
 
     pub fn on_compared(&mut self, sender: Peer, comparison: Comparison) {
+        if comparison.has_partings() {
+            return self.cx.on_partings(sender.node, comparison.progress);
+        }
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
         if agrees && self.lacks_order_for_own_promise(&progress) {

@@ -179,6 +179,7 @@ impl Replica {
             // Or the proposer's machine has been put back to a snapshot, memory and all.
             && proposal.inherits >= self.known_durable()
             && !self.suspects_revert_of(cx, from)
+            && !self.marking.is_sealed_in(&proposal)
         {
             cx.count("proposal_accepted");
             self.fence(cx, proposal);

@@ -190,10 +190,19 @@ impl Replica {
             recovery.serving.insert(node, serving);
         }
         let members = cx.directory.members().keys().copied();
-        let state_of = |node| cx.state_for_recovery(node);
+        let state_of = |node| cx.state_in_recovery_of(self.partition, node);
         let is_linked = |incarnation| !cx.unlinked.contains(&incarnation);
         let onlookers = cx.config.onlookers;
-        let outcome = decide_recovery(&recovery.answers, members, state_of, is_linked, onlookers);
+        let mut outcome =
+            decide_recovery(&recovery.answers, members, state_of, is_linked, onlookers);
+        if matches!(outcome, RecoveryOutcome::Lead { loss_accepted: true, .. }) {
+            // They would have to stop, if the loss were carried out without them.
+            let mut back = cx.given_up_but_back();
+            back.retain(|it| !recovery.answers.contains_key(it));
+            if !back.is_empty() {
+                outcome = RecoveryOutcome::Missing(back);
+            }
+        }
         recovery.missing.clear();
         let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
         let needless = recovery.serving.values().copied().max().flatten() >= highest;

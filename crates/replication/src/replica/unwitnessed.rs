@@ -17,7 +17,8 @@ use crate::{Epoch, Peer, RecordId, Time};
 
 #[derive(Default)]
 pub(super) struct Marking {
-    lacking_since: Option<Time>,
+    /// With what was durable then.
+    lacking_since: Option<(Time, Option<RecordId>)>,
     lacked_at: Time,
     /// The partner that was seen to have ended while there was no witness.
     sealed_against: Option<Peer>,
@@ -60,8 +61,13 @@ impl Replica {
         } else if cx.detector.is_live(partner, now) && has_spare(cx, &epoch) {
             self.marking.sealed_against = None;
         }
+        let durable = self.durable();
+        let (since, durable_then) = *self.marking.lacking_since.get_or_insert((now, durable));
+        // One that lost its partner along with its witness is still as that witness left it.
+        let goes_on = durable != durable_then
+            || self.epoch_state.permits(epoch.number) && !self.is_failed(cx, partner);
         // The machines of a cluster that loses power do not all end at once.
-        let is_due = now - *self.marking.lacking_since.get_or_insert(now) >= FAILOVER - REFRESH
+        let is_due = goes_on && now - since >= FAILOVER - REFRESH
             || cx.stale_disk.unwitnessed.own.contains_key(&partition)
             || self.is_primary_marked(now);
         if self.marking.is_sealed_in(&epoch) {

@@ -30,6 +30,7 @@ impl Replay {
         now: Time,
     ) -> Vec<Replication> {
         let (has_just_forked, unlinked) = (self.has_just_forked, self.unlinked);
+        let first_members = self.first_members;
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = self;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         // Earlier releases did not record where a log was used.
@@ -81,6 +82,7 @@ impl Replay {
             Replication::new(local, replicas, directory_redo, shared.clone())
         }));
         shards.iter_mut().for_each(|shard| shard.control(|node| node.take_up_roles()));
+        shards[0].control(|node| node.cx.recall_joining(&first_members));
         shards[0].control(|node| node.register());
         shards
     }

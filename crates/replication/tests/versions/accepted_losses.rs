@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{CopyState, MemberState};
+use shardline_replication::{CopyState, Incarnation, MemberState};
 
 use super::Cluster;
 use super::rehearsals::{Log, PARTITION, RELEASE, SPACE};
@@ -201,4 +201,35 @@ fn an_emptied_node_that_misses_the_order_keeps_running() {
     cluster.run_without(lost[1], STEPS);
     assert_eq!(cluster.outvoted(), []);
     assert!(cluster.is_served_by(&[primary]));
+}
+
+#[test]
+fn emptied_nodes_that_return_right_after_the_order_do_not_undo_it() {
+    for steps in [0, 5, 20] {
+        let mut cluster = Cluster::of(&[RELEASE; 3]);
+        let lost = cluster.primary_and_backup();
+        cluster.run_without_all(&lost, 400);
+        cluster.give_up(&lost, &cluster.others(&lost));
+        cluster.run_without_all(&lost, steps);
+        for rank in lost {
+            cluster.processes[rank].log.clear();
+            cluster.starts += 1 << Incarnation::START_BITS;
+            cluster.start(rank, RELEASE).unwrap();
+        }
+        cluster.settle();
+        assert_eq!(cluster.outvoted(), []);
+    }
+}
+
+#[test]
+fn only_the_cluster_that_knew_a_nodes_earlier_log_can_outlive_it() {
+    let mut cluster = Cluster::of(&[RELEASE; 2]);
+    cluster.start(2, RELEASE).unwrap();
+    cluster.settle();
+    cluster.processes[1].log.clear();
+    cluster.starts += 1 << Incarnation::START_BITS;
+    cluster.start(1, RELEASE).unwrap();
+    cluster.settle();
+    let outlived = [0, 1, 2].map(|it| cluster.processes[it].node.has_outlived_earlier_logs());
+    assert_eq!(outlived, [false, true, false]);
 }

@@ -226,6 +226,3 @@ fn a_copy_from_before_the_cluster_grew_hears_of_the_members_though_its_first_que
     cluster.processes[0].node.identify_seed("another", &seed);
     cluster.settle();
 }
-
-#[path = "unwitnessed.rs"]
-mod unwitnessed;

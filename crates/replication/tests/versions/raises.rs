@@ -157,8 +157,7 @@ fn a_raise_waits_for_neither_a_drained_member_nor_a_forgotten_one() {
 }
 
 /// Releases before 0.3 drew all of an incarnation anew, which now shows that a disk was emptied.
-#[test]
-fn nodes_that_an_old_release_had_restarted_do_not_pass_for_emptied() {
+fn restarted_by_an_old_release() -> Cluster {
     let mut cluster = Cluster::with_a_row(&[2; 3]);
     for rank in 0..3 {
         let start = Incarnation(0xab_cdef_1230 + rank as u64);
@@ -174,13 +173,44 @@ fn nodes_that_an_old_release_had_restarted_do_not_pass_for_emptied() {
         write.splice(at..at + linked.len(), fresh);
     }
 
-    // They raise the version with a checkpoint due, and crash before any recovery.
+    // They raise the version with a checkpoint due.
     for rank in 0..3 {
         cluster.start_with(rank, 4, |config| Config { checkpoint_bytes: 1, ..config });
     }
     for hello in Vec::from_iter(cluster.processes.iter().map(|it| it.node.hello())) {
         cluster.processes.iter_mut().for_each(|it| it.node.on_hello(hello.clone()).unwrap());
     }
+    cluster
+}
+
+#[test]
+fn a_crash_after_only_some_partitions_have_recovered_leaves_none_refused() {
+    let mut cluster = restarted_by_an_old_release();
+    for step in 0..1000 {
+        for (from, packet) in cluster.take_turns() {
+            // A message about partition 3, whose topic is a recovery's query.
+            if !packet.bytes.windows(3).any(|it| it == [6, 3, 17]) {
+                cluster.deliver(from, &packet);
+            }
+        }
+        for (rank, partition) in (0..9).map(|it| (it / 3, PartitionId(it as u32 % 3))) {
+            let (node, mut batch) = (&mut cluster.processes[rank].node, Batch::new());
+            if step == 500 && node.term(partition).is_some() {
+                // Enough to make a checkpoint overdue.
+                (0..500).for_each(|_| batch.put(SPACE, b"filler", &[0; 10_000]));
+                node.append(partition, batch);
+            }
+        }
+    }
+    assert!(cluster.processes.iter().all(|it| it.node.term(PartitionId(3)).is_none()));
+    cluster.start_in_turn(&[0, 1, 2], 4, 0);
+    cluster.check_whole_at(3);
+}
+
+#[test]
+fn nodes_that_an_old_release_had_restarted_do_not_pass_for_emptied() {
+    let mut cluster = restarted_by_an_old_release();
+    // They crash before any recovery.
     cluster.run_without_all(&[0, 1, 2], 300);
     assert_eq!(cluster.versions(), [3; 3]);
 

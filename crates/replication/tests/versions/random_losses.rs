@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardline_replication::{Barrier, Config, MemberState, PartitionId, Profile};
+use shardline_replication::{Barrier, Config, Incarnation, MemberState, PartitionId, Profile};
 use shardline_store::Batch;
 
 use super::Cluster;
@@ -10,6 +10,7 @@ use super::rehearsals::{Log, RELEASE, SPACE};
 
 /// Ten seconds.
 const STEPS: u32 = 2000;
+const SEEDS_PER_THREAD: usize = 400;
 const PARTITIONS: [PartitionId; 4] =
     [PartitionId(0), PartitionId(1), PartitionId(2), PartitionId(3)];
 
@@ -17,6 +18,7 @@ const PARTITIONS: [PartitionId; 4] =
 struct Site {
     cluster: Cluster,
     seed: u64,
+    log_bits: u64,
     rng: fastrand::Rng,
     /// The disks of the stopped nodes. Their processes stand by, empty and cut off.
     stopped: BTreeMap<usize, Log>,
@@ -37,6 +39,7 @@ impl Site {
         let mut site = Site {
             cluster,
             seed,
+            log_bits: 0,
             rng,
             stopped,
             outvoted,
@@ -73,6 +76,8 @@ impl Site {
             self.cluster.processes[rank].log = log;
         }
         self.cluster.start_with(rank, RELEASE, |config| Config {
+            // As in a server, a new log gets bits of its own.
+            incarnation: Incarnation(config.incarnation.0 | self.log_bits),
             seeds: self.seeds.iter().map(usize::to_string).collect(),
             profile: Profile { peer_address: rank.to_string(), ..config.profile },
             ..config
@@ -185,6 +190,30 @@ fn rehearse(site: &mut Site) -> (usize, Log) {
 }
 
 fn meet_rehearsal(site: &mut Site) {
+    meet(site, rehearse);
+}
+
+/// The disk is that of the forgotten node itself, which returns when the others are several epochs on.
+fn rehearse_without_stray(site: &mut Site) -> (usize, Log) {
+    let (stray, kept) = (0, site.ranks().split_off(1));
+    site.stop_all();
+    site.seeds = kept.clone();
+    for _ in 0..3 {
+        kept.iter().for_each(|&rank| site.start(rank));
+        site.forget(stray, MemberState::Lost);
+        site.run(STEPS / 2);
+        (0..50).for_each(|_| _ = site.write(b"rehearsed"));
+        site.run(STEPS / 10);
+    }
+    if site.rng.bool() {
+        site.stopped.insert(stray, Log::new());
+    }
+    site.start(stray);
+    site.run(STEPS);
+    (stray, site.stop_all().remove(&stray).unwrap())
+}
+
+fn meet(site: &mut Site, rehearse: fn(&mut Site) -> (usize, Log)) {
     let (mut ranks, mut copy) = (site.ranks(), Site::new(site.seed));
     copy.cluster.starts += 100;
     let (stray, disk) = rehearse(&mut copy);
@@ -237,6 +266,7 @@ fn lose(site: &mut Site) {
         site.stop(rank);
         site.stopped.insert(rank, Log::new());
     }
+    site.log_bits = 1 << Incarnation::START_BITS;
     let mut unordered = lost.clone();
     for _ in 0..12 {
         let rank = site.rng.choice(ranks.clone()).unwrap();
@@ -272,7 +302,7 @@ fn lose(site: &mut Site) {
         lost.iter().for_each(|&it| site.forget(it, MemberState::LostWithData));
         site.run(3 * STEPS);
     }
-    assert_eq!(site.outvoted, [].into());
+    assert_eq!(site.outvoted, [].into(), "{ranks:?} were kept, and {lost:?} lost");
     assert_eq!(site.write(b"later"), PARTITIONS.len());
 }
 
@@ -336,7 +366,13 @@ fn suffer_ordinary_faults(site: &mut Site) {
 
 fn play(scenario: fn(&mut Site), seeds: impl IntoIterator<Item = u64>) {
     let fails = |&seed: &u64| std::panic::catch_unwind(|| scenario(&mut Site::new(seed))).is_err();
-    let failed = Vec::from_iter(seeds.into_iter().filter(fails));
+    let seeds = Vec::from_iter(seeds);
+    let failed: Vec<u64> = std::thread::scope(|scope| {
+        let shares = seeds.chunks(SEEDS_PER_THREAD);
+        let threads =
+            shares.map(|it| scope.spawn(move || Vec::from_iter(it.iter().copied().filter(fails))));
+        Vec::from_iter(threads).into_iter().flat_map(|it| it.join().unwrap()).collect()
+    });
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
 
@@ -356,6 +392,11 @@ fn a_rehearsal_that_recovered_only_some_partitions_overwrites_nothing() {
 }
 
 #[test]
+fn a_disk_that_missed_the_start_of_its_rehearsal_overwrites_nothing() {
+    play(|site| meet(site, rehearse_without_stray), 0..30);
+}
+
+#[test]
 fn nodes_that_serve_are_not_emptied_for_a_rehearsed_forget() {
     play(meet_rehearsal, [678, 700, 1046, 1138]);
 }
@@ -372,13 +413,18 @@ fn nodes_that_join_during_an_accepted_loss_keep_running() {
 
 #[test]
 fn no_rehearsal_does_harm() {
-    play(meet_rehearsal, 0..500);
+    play(meet_rehearsal, 0..2000);
 }
 
 #[test]
-#[ignore = "a few seeds fail; see journal/bugs/a-rehearsed-loss-empties-the-cluster.md"]
 fn no_accepted_loss_stops_a_node() {
     play(lose, 0..2000);
+}
+
+#[test]
+fn nodes_that_join_during_an_accepted_loss_and_restart_keep_running() {
+    play(lose, [218, 316, 321, 343, 606, 616, 765, 952, 1078, 1195, 1249]);
+    play(lose, [1492, 1519, 1571, 1612, 1624, 1656, 1683, 1688, 1740, 1838, 1951, 1973]);
 }
 
 #[test]

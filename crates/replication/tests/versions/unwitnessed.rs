@@ -166,3 +166,11 @@ fn the_last_to_end_beside_a_drained_machine_goes_on_only_with_that_one() {
         }
     }
 }
+
+#[test]
+fn nodes_that_were_all_cut_off_before_a_power_cut_need_no_operator() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    cluster.run_without_all(&[0, 1, 2], 1000);
+    cluster.start_marked(&[0, 1, 2].map(|rank| cluster.marks(rank)));
+    assert_eq!(cluster.served_soon(), 4);
+}

@@ -312,6 +312,40 @@ fn copies_that_are_put_into_two_existing_logs_are_refused_but_a_change_of_mode_i
     }
 }
 
+#[test]
+fn copies_are_refused_where_files_have_generations_but_no_times_of_birth() {
+    let cluster = cluster_with_table(3);
+    let has_generations = Command::new("lsattr").arg("-vd").arg(cluster.dir()).output();
+    if !has_generations.is_ok_and(|it| it.status.success()) {
+        return;
+    }
+    let library = cluster.dir().join("no_births.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/restarts/no_births.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let start = |seconds| {
+        let mut command = cluster.command(&["start", "--timeout", seconds]);
+        command.env("LD_PRELOAD", &library);
+        command
+    };
+    let on_two = |script: &str| {
+        cluster.run(&["stop"]);
+        for directory in (0..2).map(|node| cluster.node_dir(node)) {
+            succeed(Command::new("sh").args(["-c", script]).current_dir(directory));
+        }
+    };
+    on_two("true");
+    succeed(&mut start("60"));
+    on_two("chmod -R go-rwx .");
+    cluster.run(&["start"]);
+    on_two("true");
+    succeed(&mut start("60"));
+    assert!(!cluster.messages(0).contains("is a copy"));
+
+    on_two("cp -a log old && rm log/* && cp -p old/* log");
+    fail(&mut start("5"));
+    eventually("it says why", || cluster.messages(0).contains("copied files may be old"));
+}
+
 /// Two of three nodes go on without the third, and then `script` puts them back from `$OLD`.
 fn assert_old_rows_are_refused_after(script: &str) {
     let cluster = Cluster::start_with(3, &["--partitions", "1"]);

@@ -33,6 +33,7 @@ impl Bounds {
             Step::Snapshot(node) => _ = state.snapshots.insert(node, state.node(node).disk.clone()),
             Step::StrikeTwo(faults) => self.strike_two(&mut state, faults),
             Step::Strike(node, fault) => self.strike(&mut state, node, fault),
+            Step::Absence(step) => self.take_absence(&mut state, step),
             Step::Mended => mend(&mut state),
         }
         (0..state.terms.len()).for_each(|index| self.settle(&mut state, index));
@@ -97,6 +98,10 @@ impl Bounds {
             Act::Witnesses => {
                 let durable = state.terms[index].on_both_disks();
                 state.write_disk(node, |disk| _ = disk.epoch_state.witness(durable));
+                // The time that a revert is suspected for is taken to be enough for an fsync too.
+                if durable >= state.terms[index].synced[1] {
+                    epoch.copies().for_each(|it| state.node_mut(it.node).is_reverted = false);
+                }
             }
         }
     }
@@ -116,13 +121,15 @@ impl Bounds {
         self.forget(state);
     }
 
-    fn strike(&self, state: &mut State, node: NodeId, fault: Fault) {
+    pub(super) fn strike(&self, state: &mut State, node: NodeId, fault: Fault) {
         let disk = match fault {
-            Fault::Restart => None,
+            Fault::Restart | Fault::FalseLoss => None,
             Fault::EmptyDisk | Fault::Loss => {
                 Some(Disk { log: state.faults + 1, ..Disk::empty(state.terms[0].epoch) })
             }
-            Fault::OldDisk => state.snapshots.remove(&node).map(|disk| (*disk).clone()),
+            Fault::OldDisk | Fault::Revert => {
+                state.snapshots.remove(&node).map(|disk| (*disk).clone())
+            }
         };
         if let Some(bad) = disk {
             state.write_disk(node, |disk| *disk = bad);
@@ -130,8 +137,11 @@ impl Bounds {
             state.node_mut(node).is_put_back = self.put_back && fault == Fault::OldDisk;
             state.unmended = Some(node).filter(|_| !self.overlapping);
         }
-        if self.keeps(Rule::Incarnations) {
-            state.restart(node);
+        match fault {
+            Fault::FalseLoss => state.node_mut(node).is_given_up = true,
+            Fault::Revert => state.node_mut(node).is_reverted = true,
+            _ if self.keeps(Rule::Incarnations) => state.restart(node),
+            _ => {}
         }
         state.node_mut(node).lost = fault == Fault::Loss;
         state.faults += 1;
@@ -186,7 +196,7 @@ impl Bounds {
 
     /// Drops what no later step can depend on, so that equivalent states are visited once.
     fn forget(&self, state: &mut State) {
-        if state.faults == self.faults {
+        if state.faults == self.faults && state.away.is_none() {
             (state.snapshots, state.unmended) = Default::default();
         }
         for index in (0..state.terms.len()).rev() {

@@ -15,6 +15,7 @@ mod state;
 mod steps;
 #[cfg(test)]
 mod tests;
+mod unwitnessed;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -59,6 +60,10 @@ pub struct Bounds {
     /// Let a node tell that its old disk has been put back, as with copied files.
     #[arg(long)]
     pub put_back: bool,
+    /// Let one of three nodes be away, while the others stop and start, and are then put back to snapshots
+    /// from that time.
+    #[arg(long, requires = "overlapping", conflicts_with_all = ["kinds", "few_machines"])]
+    pub unwitnessed: bool,
     /// Hand over without first draining the log, to show that draining only saves time.
     #[arg(long)]
     pub hasty: bool,
@@ -74,6 +79,10 @@ pub enum Fault {
     OldDisk,
     /// The node is gone for good, and an operator says so.
     Loss,
+    /// An operator says so, but it runs on out of the operator's reach.
+    FalseLoss,
+    /// A backup is put back with its memory, to an earlier time of its epoch.
+    Revert,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, ValueEnum)]
@@ -124,6 +133,16 @@ pub enum Rule {
     PutBackForgets,
     /// A recovery whose nodes have restarted also hears from nodes outside the epoch.
     Onlookers,
+    /// Replicas that go on without a witness mark their disks.
+    Mark,
+    /// A replica that has sealed its disk does nothing more with its partner alone.
+    SealBinds,
+    /// A mark goes as its node ends only if the epoch has an arbiter.
+    SealNeedsArbiter,
+    /// A disk that was sealed without an arbiter goes on only with a third machine.
+    AwaitThird,
+    /// A reverted replica fails nobody over until its partner has reported to the arbiter.
+    RevertWaits,
 }
 
 impl Bounds {
@@ -158,6 +177,9 @@ impl Bounds {
             _ if self.without.is_some() => true,
             RecoveryOutcome::Missing(_) => false,
             RecoveryOutcome::NoGoodCopy if self.overlapping && state.has_two_bad_disks() => true,
+            RecoveryOutcome::NoGoodCopy if self.unwitnessed => {
+                state.nodes().filter(|&node| state.is_in_doubt(node)).count() >= 2
+            }
             RecoveryOutcome::NoGoodCopy if state.may_have_lost_lone_copy() => true,
             // Refusing is right once the lost are enough to have gone on by themselves.
             RecoveryOutcome::NoGoodCopy => lost >= if self.few_machines { 1 } else { 2 },
@@ -243,7 +265,9 @@ impl Chooser<Bounds> for Tastes {
         let weight = |step: &Step| match step {
             Step::Propose { .. } => weights[0],
             Step::Convene { .. } => weights[1],
-            Step::Snapshot(_) | Step::Strike(..) | Step::StrikeTwo(_) => weights[2],
+            Step::Snapshot(_) | Step::Strike(..) | Step::StrikeTwo(_) | Step::Absence(_) => {
+                weights[2]
+            }
             Step::In(.., Act::Writes | Act::Strays) => weights[3],
             Step::FetchRows { .. } => weights[4],
             Step::In(.., Act::LearnsOfSettling) | Step::DropCopy(_) | Step::Mended => weights[5],

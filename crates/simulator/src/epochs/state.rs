@@ -11,6 +11,8 @@ use shardline_transaction::replication::{
     RecordId,
 };
 
+use super::unwitnessed::Mark;
+
 pub type NodeSet = u8;
 
 pub fn bit(node: NodeId) -> NodeSet {
@@ -71,12 +73,19 @@ pub struct Disk {
     /// What its directory says.
     pub replicated: Epoch,
     pub copy: Option<Log>,
+    pub mark: Mark,
 }
 
 impl Disk {
     /// One that has just joined, through a node whose directory is as old as can be.
     pub fn empty(first: Epoch) -> Disk {
-        Disk { log: 0, epoch_state: EpochState::new(first), replicated: first, copy: None }
+        Disk {
+            log: 0,
+            epoch_state: EpochState::new(first),
+            replicated: first,
+            copy: None,
+            mark: Mark::Absent,
+        }
     }
 
     pub fn learn(&mut self, replicated: Epoch) {
@@ -99,6 +108,10 @@ pub struct Node {
     pub is_spoilt: bool,
     /// Whether it can tell that its disk is an old copy.
     pub is_put_back: bool,
+    pub is_sealed: bool,
+    pub is_reverted: bool,
+    /// Whether recoveries take it for lost, though it runs.
+    pub is_given_up: bool,
     /// The latest epoch that it has followed, while its disk does not yet show that. It acts in no
     /// earlier one: following may have replaced the copy that it would act on.
     pub route: Option<EpochNumber>,
@@ -150,6 +163,8 @@ pub struct State {
     pub snapshots: BTreeMap<NodeId, Arc<Disk>>,
     /// The node whose bad disk or loss has not yet been made good.
     pub unmended: Option<NodeId>,
+    /// The third node, while the others have no witness.
+    pub away: Option<NodeId>,
     pub proposals: u8,
     pub writes: u8,
     pub strays: u8,
@@ -175,6 +190,9 @@ impl State {
                 lost: false,
                 is_spoilt: false,
                 is_put_back: false,
+                is_sealed: false,
+                is_reverted: false,
+                is_given_up: false,
                 route: None,
                 disk,
             }
@@ -193,6 +211,7 @@ impl State {
             saved: vec![inherits],
             snapshots: BTreeMap::new(),
             unmended: None,
+            away: None,
             proposals: 0,
             writes: 0,
             strays: 0,
@@ -257,7 +276,7 @@ impl State {
             replicated: *replicated,
             tip: copy.as_ref().map(|copy| copy.tip()),
             complete: copy.as_ref().is_some_and(|copy| copy.is_complete()),
-            is_put_back: self.node(node).is_put_back,
+            is_put_back: self.node(node).is_put_back || self.is_in_doubt(node),
         }
     }
 
@@ -327,6 +346,13 @@ impl State {
         })
     }
 
+    /// Whether a node is the backup of a settled epoch, and was so when its snapshot was taken.
+    pub fn may_revert(&self, node: NodeId) -> bool {
+        let is_backup = |it: &Arc<Term>| it.replicated && it.epoch.backup == Some(self.peer(node));
+        self.snapshots.get(&node).is_some_and(|old| old.epoch_state == self.disk(node).epoch_state)
+            && self.serving().any(is_backup)
+    }
+
     pub fn save(&mut self, record_id: RecordId) {
         let mut saved = std::mem::take(&mut self.saved);
         if !saved.iter().any(|&later| self.descends(later, record_id)) {
@@ -363,6 +389,7 @@ impl State {
         let incarnation = &mut self.node_mut(node).incarnation;
         *incarnation = Incarnation(incarnation.0 + 1).on_log_of(log);
         self.node_mut(node).route = None;
+        self.node_mut(node).is_sealed = false;
         self.outdate_answers(node);
     }
 

@@ -9,6 +9,7 @@ use shardline_transaction::replication::{
 };
 
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
+use super::unwitnessed::Absence;
 use super::{Bounds, Fault, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,6 +37,7 @@ pub enum Step {
     StrikeTwo([(NodeId, Fault); 2]),
     /// As when `cluster wait` succeeds.
     Mended,
+    Absence(Absence),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,7 +92,9 @@ impl Bounds {
                 steps.push(Step::DropCopy(node));
             }
         }
-        if self.two_disks && state.faults == 0 {
+        if self.unwitnessed {
+            self.list_absence(state, steps);
+        } else if self.two_disks && state.faults == 0 {
             self.list_double_faults(state, steps);
         } else if state.faults < self.faults {
             self.list_faults(state, steps);
@@ -113,10 +117,16 @@ impl Bounds {
 
     pub(super) fn may_consent(&self, state: &State, term: &Term, node: NodeId) -> bool {
         let (epoch_state, me) = (&state.disk(node).epoch_state, state.peer(node));
+        // Nothing but a revert may need this check.
+        let is_short = || {
+            self.kinds.contains(&Fault::Revert)
+                && term.epoch.inherits < state.answer(node).epoch_state.witnessed
+        };
         term.parent.is_some_and(|parent| {
             let forgets = !self.keeps(Rule::ConsentOnce) && parent.arbiter == Some(me);
             !epoch_state.promises.contains(&term.epoch)
                 && !state.has_left(node, &parent)
+                && !is_short()
                 && (epoch_state.may_accept(me, &parent, &term.epoch) || forgets && !term.holds)
         })
     }
@@ -138,6 +148,7 @@ impl Bounds {
         let commit_point = || state.disk(node).copy.as_ref().map(|copy| copy.commit_point());
         term.epoch.backup.is_some_and(|backup| backup.node == node)
             && self.may_back(state, &term.epoch)
+            && !state.node(node).is_reverted
             && (term.synced[1] != stream.tip() || commit_point() != Some(stream.commit_point()))
     }
 
@@ -160,7 +171,7 @@ impl Bounds {
 
     /// Only some bounds have this step, since it multiplies the states.
     fn may_witness(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        self.two_disks
+        (self.two_disks || term.epoch.copies().any(|it| state.node(it.node).is_reverted))
             && term.has_begun()
             && term.epoch.arbiter.is_some_and(|arbiter| arbiter.node == node)
             && state.disk(node).epoch_state.witnessed < term.on_both_disks()
@@ -205,7 +216,8 @@ impl Bounds {
                 let proposal = Epoch { number, primary, backup, arbiter, inherits };
                 steps.push(Step::Propose { by: me.node, parent, proposal, learner });
             };
-            if let Some(arbiter) = parent.arbiter {
+            let waits = state.node(me.node).is_reverted && self.keeps(Rule::RevertWaits);
+            if let Some(arbiter) = parent.arbiter.filter(|_| !waits) {
                 arbiters(me, arbiter)
                     .flatten()
                     .for_each(|new| propose(me, Some(arbiter), Some(new), None));
@@ -252,7 +264,7 @@ impl Bounds {
         let onlookers = if self.two_disks && self.keeps(Rule::Onlookers) { usize::MAX } else { 0 };
         // It would turn what `Relearn` prevents into a refusal, which does not count as a breach.
         let is_linked = |_| self.keeps(Rule::NewLogsForget) && self.keeps(Rule::Relearn);
-        let state_of = |node| match state.node(node).lost {
+        let state_of = |node| match state.node(node).lost || state.node(node).is_given_up {
             true if !self.keeps(Rule::RefuseAfterLosses) => MemberState::LostWithData,
             true => MemberState::Lost,
             false if !self.keeps(Rule::HearAll) => MemberState::Lost,
@@ -303,9 +315,10 @@ impl Bounds {
         for (node, &fault) in state.nodes().flat_map(|n| self.kinds.iter().map(move |k| (n, k))) {
             let possible = match (fault, state.snapshots.keys().next()) {
                 (Fault::Restart, _) => true,
-                (Fault::EmptyDisk | Fault::Loss, _) => redundant,
+                (Fault::EmptyDisk | Fault::Loss | Fault::FalseLoss, _) => redundant,
+                (Fault::Revert, Some(_)) => redundant && state.may_revert(node),
                 (Fault::OldDisk, Some(of)) => redundant && *of == node,
-                (Fault::OldDisk, None) => {
+                (Fault::OldDisk | Fault::Revert, None) => {
                     steps.push(Step::Snapshot(node));
                     false
                 }

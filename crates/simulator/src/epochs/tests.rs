@@ -7,6 +7,10 @@ use super::{Bounds, Rule};
 const TWO_PUT_BACK: &str =
     "--nodes 3 --writes 0 --kinds empty-disk,old-disk --faults 2 --overlapping --put-back";
 
+const UNWITNESSED: &str = "--nodes 3 --proposals 1 --faults 2 --overlapping --unwitnessed";
+/// The first epoch has no arbiter.
+const DRAINED: &str = "--nodes 3 --roles 2 --proposals 1 --faults 2 --overlapping --unwitnessed";
+
 fn bounds(flags: &str) -> Bounds {
     #[derive(Parser)]
     #[command(no_binary_name = true)]
@@ -103,6 +107,22 @@ fn after_two_bad_disks_what_was_witnessed_is_served_or_nothing_is() {
 }
 
 #[test]
+fn snapshots_from_a_time_without_a_witness_are_refused_and_sealed_disks_are_not() {
+    holds_in_every_state(UNWITNESSED);
+    holds_in_every_state(DRAINED);
+}
+
+#[test]
+fn a_node_that_runs_on_after_it_is_forgotten_loses_nothing() {
+    holds_in_every_state("--proposals 2 --writes 1 --kinds false-loss");
+}
+
+#[test]
+fn a_backup_that_is_put_back_with_its_memory_loses_nothing() {
+    holds_in_every_state("--proposals 2 --writes 1 --nodes 3 --kinds revert");
+}
+
+#[test]
 fn long_histories_keep_the_promises_too() {
     let all = "--kinds restart,empty-disk,old-disk,loss --few-machines";
     let flags = format!("--nodes 5 --proposals 6 --writes 2 --strays 2 --faults 3 {all}");
@@ -141,6 +161,9 @@ fn every_rule_is_needed() {
                     Rule::NewLogsForget => {
                         sample("--nodes 3 --kinds empty-disk --faults 2 --overlapping")
                     }
+                    Rule::Mark | Rule::SealBinds => without(UNWITNESSED).check(1),
+                    Rule::SealNeedsArbiter | Rule::AwaitThird => without(DRAINED).check(1),
+                    Rule::RevertWaits => without("--nodes 3 --proposals 1 --kinds revert").check(1),
                     Rule::PutBackForgets => sample(TWO_PUT_BACK),
                     Rule::Onlookers => sample("--writes 0 --two-disks --overlapping"),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),

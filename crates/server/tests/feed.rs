@@ -1610,6 +1610,29 @@ fn a_change_that_sends_the_same_rows_leaves_no_pause() {
 }
 
 #[test]
+fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    create_slot(client, "p");
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    client.batch_execute("INSERT INTO t VALUES ('2020-01-01')").unwrap();
+    let position = ask(client, "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap();
+    let later = "INSERT INTO t SELECT now() - n * interval '1 s' FROM generate_series(1, 30) n";
+    client.batch_execute(later).unwrap();
+    (0..2).for_each(|_| drop(reader.next().unwrap()));
+    eventually("the first has expired", || {
+        reader.acknowledge(position);
+        sweep_twice(client);
+        ask(client, "SELECT count(*) FROM t WHERE at < '2021-01-01'") == "0"
+    });
+    sweep_twice(client);
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "30");
+    eventually("the rest wait", || {
+        why_paused(client, "t").contains("waiting for replication slot")
+    });
+}
+
+#[test]
 fn a_renamed_publication_that_is_made_again_pauses_its_tables() {
     let (cluster, mut client) = expiring_cluster(1);
     create_slot(&mut client, "p");

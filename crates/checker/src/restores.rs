@@ -1,20 +1,27 @@
 //! Restores a run's archive to random instants, or promotes its standby, and checks each result.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use rustix::process::Signal;
 
 use crate::check::restore;
 use crate::cluster::{Cluster, run};
-use crate::history::{History, Micros, now};
+use crate::history::{Closing, History, Micros, now};
+use crate::nemesis::{Fault, Nemesis};
 use crate::ports::Ports;
-use crate::record::Recorder;
+use crate::record::{Load, Recorder, TIMEOUT};
 use crate::waits::Event;
+use crate::wire::Connection;
 
 /// The manual promises an instant within this of the time that was asked.
 const PRECISION: Micros = 1_000_000;
@@ -22,6 +29,8 @@ const PRECISION: Micros = 1_000_000;
 const MOST_LAG: Micros = 5_000_000;
 /// What `shardline restore` says of a time that wrong clocks have left in doubt.
 const DOUBT: &str = "cannot tell which commits";
+const LATER_FAULTS: [Fault; 5] =
+    [Fault::Kill, Fault::Pause, Fault::EmptyDisk, Fault::OldDisk, Fault::KillAll];
 
 #[derive(clap::Args)]
 pub struct Restores {
@@ -31,6 +40,9 @@ pub struct Restores {
     /// Let a restore be refused if `events` in --dir has a fast clock before it, and several nodes out at it.
     #[arg(long)]
     pub may_refuse: bool,
+    /// Go on with load and faults in one more restored cluster, and in the promoted standby.
+    #[arg(long)]
+    pub carry_on: bool,
 }
 
 pub struct Archive<'a> {
@@ -43,7 +55,7 @@ pub struct Target {
     cluster: Cluster,
     directory: PathBuf,
     address: String,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Archive<'_> {
@@ -93,12 +105,13 @@ impl Restores {
         let events = events.transpose().context("--may-refuse needs the run's events")?;
         let outages = outages(&events.unwrap_or_default())?;
         let (mut rng, mut restored, mut refused) = (Rng::with_seed(seed), 0, 0);
-        while restored < self.restores {
+        while restored < self.restores + usize::from(self.carry_on) {
             let instant = rng.u64(span.clone());
             let time =
                 humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(instant))
                     .to_string();
-            let target = Target::start(archive.binary, directory.join("restored"), rng.u16(1..=3))?;
+            let nodes = if restored < self.restores { rng.u16(1..=3) } else { 3 };
+            let target = Target::start(archive.binary, directory.join("restored"), nodes)?;
             match run(archive
                 .command("restore", &target.address, "--from")
                 .args(["--as-of", &time]))
@@ -107,6 +120,10 @@ impl Restores {
                     print!("{said}");
                     target.check(history, instant - PRECISION..instant + PRECISION)?;
                     restored += 1;
+                    if restored > self.restores {
+                        target.carry_on(seed).context("in the restored cluster")?;
+                        break;
+                    }
                 }
                 Err(error) => {
                     println!("{error}");
@@ -140,17 +157,71 @@ impl Target {
         let ports = Ports::claim(nodes)?;
         let cluster =
             Cluster::start(binary, directory.clone(), (nodes.into(), Some(4)), ports.base, &[])?;
-        Ok(Target {
-            cluster,
-            directory,
-            address: format!("127.0.0.1:{}", ports.base),
-            _ports: ports,
-        })
+        Ok(Target { cluster, directory, address: format!("127.0.0.1:{}", ports.base), ports })
     }
 
     /// It may have some later commits than its promotion has said.
     pub fn check_promoted(&self, history: &History, time: Micros) -> Result<()> {
         self.check(history, time - PRECISION..Micros::MAX).context("in the standby")
+    }
+
+    /// Kills and pauses a standby's nodes, and leaves them all running.
+    pub fn disturb_until(&self, is_over: &AtomicBool, seed: u64) -> Result<()> {
+        let (mut rng, cluster) = (Rng::with_seed(seed), &self.cluster);
+        for turn in (0..).take_while(|_| !is_over.load(Relaxed)) {
+            let node = rng.usize(..cluster.members.len());
+            let mut linger = || sleep(Duration::from_millis(rng.u64(..3000)));
+            if turn % 3 == 1 {
+                cluster.signal(node, Signal::STOP)?;
+                linger();
+                cluster.signal(node, Signal::CONT)?;
+            } else {
+                let victims = if turn % 3 == 0 { &[node][..] } else { &cluster.members };
+                cluster.kill(victims)?;
+                linger();
+                cluster.restart_all()?;
+            }
+            linger();
+        }
+        Ok(())
+    }
+
+    /// Records and checks a history of its own. The inherited rows must take writes, and then stay as they are.
+    pub fn carry_on(self, seed: u64) -> Result<()> {
+        let Target { cluster, directory, address, ports } = self;
+        let send = |sql| anyhow::Ok(Connection::open(&address, TIMEOUT)?.query(sql)?);
+        let rows = || {
+            let Closing { mut lists, counters, accounts, mut payments } =
+                Recorder::audit(&address, &[], &directory.join("audit"))?.closing;
+            lists.sort();
+            payments.sort();
+            anyhow::Ok((
+                lists,
+                BTreeSet::from_iter(counters),
+                BTreeSet::from_iter(accounts),
+                payments,
+            ))
+        };
+        let inherited = rows()?;
+        send("UPDATE counters SET amount = amount * 1; UPDATE purses SET balance = balance * 1")?;
+        send("ALTER SCHEMA public RENAME TO inherited; CREATE SCHEMA public")?;
+
+        let nodes = cluster.members.len();
+        let addresses = (ports.base..).take(nodes).map(|it| format!("127.0.0.1:{it}")).collect();
+        let counter_type = "bigint".into();
+        let load = Load { clients_a_node: 4, rate: 500, seed, counter_type, ..Load::default() };
+        let path = directory.join("history");
+        let recorder = Recorder::set_up(addresses, load, &path)?;
+        let mut nemesis = Nemesis::new(cluster, None, nodes, &directory, seed)?;
+        recorder.run(|| nemesis.run(&LATER_FAULTS, Duration::ZERO))??;
+        recorder.close()?;
+        let verdict = crate::check::check(&History::read(&path)?);
+        ensure!(verdict.passed(), "promises were broken:\n{verdict}");
+
+        send("ALTER SCHEMA public RENAME TO later; ALTER SCHEMA inherited RENAME TO public")?;
+        ensure!(rows()? == inherited, "its inherited rows have changed");
+        println!("It has carried on through {LATER_FAULTS:?}.");
+        Ok(())
     }
 
     fn check(&self, history: &History, span: Range<Micros>) -> Result<()> {

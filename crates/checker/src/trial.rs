@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -66,6 +67,9 @@ pub struct Trial {
     /// Keep a standby through the faults, and promote it under load.
     #[arg(long, requires = "restores")]
     standby: bool,
+    /// Kill and pause the standby's nodes meanwhile.
+    #[arg(long, requires = "standby")]
+    standby_faults: bool,
     #[command(flatten)]
     load: Load,
     /// Flags for every node, after `--`.
@@ -130,7 +134,15 @@ impl Trial {
             (0..ports).map(|i| format!("{host}:{}", base_port + i + HTTP_OFFSET)).collect();
         let (ran, events) = metrics::count_during(&self.expect_events, &http, || {
             recorder.run(|| {
-                nemesis.run(faults, duration)?;
+                let (victim, is_over) =
+                    (standby.as_ref().filter(|_| self.standby_faults), &AtomicBool::new(false));
+                std::thread::scope(|scope| {
+                    let disturber = victim
+                        .map(|it| scope.spawn(move || it.disturb_until(is_over, self.load.seed)));
+                    let ran = nemesis.run(faults, duration);
+                    is_over.store(true, Ordering::Relaxed);
+                    ran.and(disturber.map_or(Ok(()), |it| it.join().expect("it does not panic")))
+                })?;
                 standby.as_ref().map(|it| self.restores.promote(it)).transpose()
             })
         });
@@ -151,6 +163,9 @@ impl Trial {
 
         if let Some((standby, time)) = standby.zip(promoted_as_of) {
             standby.check_promoted(&history, time)?;
+            if self.restores.carry_on {
+                standby.carry_on(self.load.seed).context("in the promoted standby")?;
+            }
         }
         if let Some(archive) = &archive {
             self.restores.check(archive, &history, &self.dir, self.load.seed)?;

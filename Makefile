@@ -126,6 +126,9 @@ test-faults: build-checker
 	    --beside feed,functions,transfers --expect-events run_in_share -- --share-threshold 4
 	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 200 --rate 500 --wrong-clock --restores 20 --may-refuse \
 	    --beside ledger,transfers,schema,functions,sequences,copy,constraints,jobs,feed -- --share-threshold 4
+	$(CHECKER) local --dir target/tmp/checker --seed $(SEED) --seconds 40 --rate 500 --nodes 3 \
+	    --beside bulk,ledger,transfers,sequences --faults kill,pause,kill-all \
+	    --restores 2 --standby --standby-faults --carry-on -- --share-threshold 4
 
 # A verdict on each promise, with a network namespace for each node. Needs root. ARGS=-h lists the plans.
 test-promises: build-checker

@@ -14,6 +14,6 @@ A store that is 3 s late is away once under a quarter of the memory is left. A b
 
 ## Tests and cost
 
-`a_late_store_costs_records_only_if_memory_is_tight`, `bulk_writers_wait_for_a_store_that_they_outrun` and `a_cancel_ends_a_reading_that_waits_for_its_store`. A slow store can again get a gap from a node that is nearly full.
+`a_late_store_costs_records_only_if_memory_is_tight`, `bulk_writers_wait_for_a_store_that_they_outrun` and `a_cancel_ends_a_reading_that_waits_for_its_store`. A slow store can again get a gap from a node that is nearly full; [a later fix](small-writers-leave-a-gap.md) has narrowed that.
 
 The first try took a shard's share of the free memory for the node's, and dropped records on several cores.

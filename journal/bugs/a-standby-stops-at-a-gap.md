@@ -16,4 +16,10 @@ A node could instead apply the difference to the new bases as one record. But bo
 
 ## Tests and cost
 
-`a_standby_crosses_one_gap_after_another_by_itself`. A crossing takes the disk for a second copy, and a promotion waits for it, unless it fails or `--without` is given: `a_promotion_just_after_a_gap_has_the_commits_beyond_it`. It needs every node: one that is gone for good takes `standby --reload --without`.
+`a_standby_crosses_one_gap_after_another_by_itself`. A crossing takes the disk for a second copy, and a promotion waits for it, unless it fails or `--without` is given: `a_promotion_just_after_a_gap_has_the_commits_beyond_it`.
+
+## Without a node
+
+At first a crossing needed every node. Now the first member that answers leads it, and after 20 s more goes on without those that can be spared. One that returns has an older copy, so all load once more.
+That is one load more than it needs, but needs no instant to be kept for it. If the others have been promoted, it joins empty.
+The tests are `a_standby_crosses_a_gap_without_a_node_and_takes_it_back` and `a_node_that_has_missed_a_crossing_and_the_promotion_joins_empty`. A running node of 0.4 still refuses the order, and so stops a crossing.

@@ -104,6 +104,10 @@ impl Archive {
         Ok(Archive { place, client, patience, label, key })
     }
 
+    pub fn cluster(&self) -> ClusterId {
+        self.label.cluster
+    }
+
     pub fn id(&self) -> u64 {
         self.label.id
     }

@@ -10,7 +10,7 @@ use shardline_replication::{PartitionId, RecordId};
 
 use crate::format::base::Base;
 use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
-use crate::format::segment::{self, SEGMENTS};
+use crate::format::segment::{self, SEGMENTS, Segment};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
 use crate::timeline::{LOGICAL_BITS, PRECISION, Timeline};
@@ -51,6 +51,8 @@ pub struct Index {
     fork: Option<u64>,
     /// That, and the manifests that are missing or damaged. An instant that is clear of them can be restored.
     pub flaws: Vec<String>,
+    /// Segments whose requests were so late that their volumes had been pruned.
+    pub(crate) latecomers: Vec<String>,
 }
 
 /// All that there is of one partition.
@@ -135,7 +137,7 @@ impl Index {
             }
         };
         let mut manifests = stream::iter(volumes).map(read).buffered(READS_AT_ONCE);
-        let (mut index, mut found) = (Index::default(), Vec::new());
+        let (mut index, mut found, mut missing) = (Index::default(), Vec::new(), Vec::new());
         while let Some((volume, tag, manifest)) = manifests.next().await {
             match manifest {
                 Ok(manifest) => {
@@ -143,9 +145,15 @@ impl Index {
                     found.push(manifest);
                 }
                 Err(error) if !error.is::<Lost>() => return Err(error),
-                Err(_)
-                    if archive.list(&segment::folder(volume), |_| Some(())).await?.is_empty() => {}
-                Err(flaw) => index.flaws.push(format!("{flaw:#}")),
+                Err(flaw) => missing.push((volume, flaw)),
+            }
+        }
+        index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
+        for (volume, flaw) in missing {
+            let names = archive.list(&segment::folder(volume), |it| Some(it.to_owned())).await?;
+            match index.are_below_floor(archive, &names).await? {
+                true => index.latecomers.extend(names),
+                false => index.flaws.push(format!("{flaw:#}")),
             }
         }
         index.add_all(found);
@@ -156,8 +164,16 @@ impl Index {
                 "{place} has two histories after {time}, from copies of the same disks"
             ));
         }
-        index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
         Ok(index)
+    }
+
+    /// For some segments of one volume, which then cannot hide a later instant.
+    async fn are_below_floor(&self, archive: &Archive, names: &[String]) -> Result<bool> {
+        let Some(last) = names.iter().max() else { return Ok(true) };
+        match Segment::read(archive, last, &[]).await {
+            Err(error) if error.is::<Lost>() => Ok(false),
+            read => Ok(read?.sample.clock < self.floor),
+        }
     }
 
     pub(crate) fn add_all(&mut self, found: Vec<Manifest>) {

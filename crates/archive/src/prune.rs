@@ -40,7 +40,11 @@ pub async fn prune(archive: &Archive, index: &Index, keep: Duration, now: Moment
     let needless = |name: &str| {
         Base::named(name).filter(|&(it, clock)| is_superseded(it, clock)).map(|_| name.to_owned())
     };
-    let pieces = archive.list(BASES, needless).await?;
+    let mut pieces = archive.list(BASES, needless).await?;
+    // Else a manifest may be missing, and those segments be needed once it is put back.
+    if index.windows().first().is_some_and(|it| *it.start() <= index.floor) {
+        pieces.extend(index.latecomers.iter().cloned());
+    }
     let mut bases = index.logs.values().flat_map(|log| &log.bases);
     let is_floor_too_low = bases.any(|it| is_superseded(it.partition, it.clock.max(index.floor)));
     if pieces.is_empty() && volumes.is_empty() && !is_floor_too_low {

@@ -8,6 +8,7 @@ use anyhow::Result;
 use shardline_archive::{Archive, Index, Keep, Moment, Point, Progress, Reading, Source};
 use shardline_store::Rows;
 use shardline_transaction::PartitionId;
+use shardline_transaction::replication::ClusterId;
 
 /// Whole partitions, which may have gigabytes each.
 const HELD_AT_ONCE: usize = 4;
@@ -16,6 +17,8 @@ pub struct Instant {
     pub source: Source,
     pub point: Point,
     pub founded_with: u32,
+    /// The cluster that it is of.
+    pub origin: ClusterId,
     index: Index,
 }
 
@@ -26,7 +29,13 @@ impl Instant {
             let archive = Archive::open(&source).await?;
             let index = Index::read(&archive).await?;
             let point = index.point(&archive, time).await?;
-            Ok(Instant { source, point, founded_with: archive.founded_with(), index })
+            Ok(Instant {
+                source,
+                point,
+                founded_with: archive.founded_with(),
+                origin: archive.cluster(),
+                index,
+            })
         })
     }
 

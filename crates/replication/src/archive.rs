@@ -1,6 +1,6 @@
 //! What the archive's shipper needs of a shard: its durable records, and now and then its rows.
 //!
-//! Bulk writers that outrun the store wait for it. No other commit does. If the archive is away for too
+//! Writers that outrun the store wait for it: bulk ones first, and at last all. If the archive is away for too
 //! long, records are dropped, and the shipper finds that out from their ids.
 
 use std::time::Duration;
@@ -22,18 +22,41 @@ use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replica
 const STALL: Duration = Duration::from_mins(1);
 /// Backlogs that are being shipped may keep memory short for so long.
 const SHORTAGE: Duration = Duration::from_secs(20);
-/// And may be so many times their limit. Bulk writers wait from the lesser multiple on.
+/// And may be so many times their limit.
 const BURST: u64 = 8;
-const CONGESTION: u64 = 2;
-/// A store that has taken nothing for so long may not use up the last memory, of so many times that limit.
+/// A store that has taken nothing for so long may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
-const RESERVE: u64 = 4;
+
+/// How far a node's writers have outrun a store that is well.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Congestion {
+    #[default]
+    None,
+    /// Bulk writers wait.
+    Some,
+    /// All writers do.
+    Severe,
+}
+
+impl Congestion {
+    /// The backlogs are `usual` at a sixteenth of the memory. They should leave as much as they take.
+    fn of(bytes: u64, usual: u64, memory_room: u64) -> Congestion {
+        let most = memory_room.clamp(usual / 2, usual.saturating_mul(4));
+        match bytes {
+            _ if bytes > most => Congestion::Severe,
+            _ if bytes > most / 2 => Congestion::Some,
+            _ => Congestion::None,
+        }
+    }
+}
 
 /// What decides whether a shard drops records.
 #[derive(Default)]
 pub(crate) struct Pressure {
     is_outage: bool,
-    is_congested: bool,
+    congestion: Congestion,
+    /// What the whole node has left, once that is known.
+    memory_room: Option<u64>,
     /// The first tick since the shipper last came.
     unvisited_since: Option<Time>,
     /// When the backlogs last took no memory that the node was short of.
@@ -68,20 +91,20 @@ impl Replication {
         self.node().common.directory.members().values().map(|it| it.incarnation).collect()
     }
 
-    /// A store that is only late counts as away once the node has little `memory_room` left, since a gap
+    /// A store that is only late counts as away once the node has next to no `memory_room` left, since a gap
     /// is better than refused payments. That room is this shard's share.
     pub fn set_archive_outage(&mut self, is_away: bool, memory_room: u64) {
         let node_room = memory_room.saturating_mul(self.local.shard_count.into());
-        let is_tight = node_room / RESERVE < self.local.config.backlog_bytes;
+        self.local.backlogs.memory_room = Some(node_room);
+        let is_tight = node_room < self.local.config.backlog_bytes;
         let since = self.local.backlogs.unvisited_since;
         let is_late = since.is_some_and(|since| self.local.now - since > LATE);
         self.local.backlogs.is_outage = is_away || is_tight && is_late;
     }
 
-    /// Whether the store is well, but takes records more slowly than the node makes them.
     #[inline]
-    pub fn is_archive_congested(&self) -> bool {
-        self.local.backlogs.is_congested
+    pub fn archive_congestion(&self) -> Congestion {
+        self.local.backlogs.congestion
     }
 
     pub fn is_archived(&self, partition: PartitionId) -> bool {
@@ -236,7 +259,10 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
     let is_away =
         cx.backlogs.is_outage || now - *cx.backlogs.unvisited_since.get_or_insert(now) > STALL;
-    cx.backlogs.is_congested = !is_away && bytes / CONGESTION > usual;
+    cx.backlogs.congestion = match is_away {
+        true => Congestion::None,
+        false => Congestion::of(bytes, usual, cx.backlogs.memory_room.unwrap_or(u64::MAX)),
+    };
     // A gap in the archive is better than payments that are refused for long.
     let limit = if cx.memory_is_short { usual / 8 } else { usual };
     if !cx.memory_is_short || bytes <= usual {

@@ -46,7 +46,7 @@ mod shard;
 mod status;
 pub mod timeouts;
 
-pub use archive::Unarchived;
+pub use archive::{Congestion, Unarchived};
 pub use by_partition::ByPartition;
 pub use clock::Clock;
 pub use cluster::balancer::*;

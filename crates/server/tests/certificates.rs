@@ -49,6 +49,23 @@ fn hang_up(cluster: &Cluster, nodes: u16, words: &str) {
 }
 
 #[test]
+fn a_standby_says_that_its_certificate_is_running_out() {
+    let (folder, source) = (TempDir::new().unwrap(), Cluster::start(1));
+    let (dir, place) = (folder.path(), source.dir().join("archive"));
+    succeed(&mut certs(dir, &["--days", "5"]));
+    let standby = Cluster::start_with(1, &["--certs", dir.to_str().unwrap()]);
+    succeed(
+        shardline().args(["backup", &source.sql_address(0), "--continuous", "--to"]).arg(&place),
+    );
+    let follow = ["standby", &standby.sql_address(0), "--certs", dir.to_str().unwrap(), "--from"];
+    succeed(shardline().args(follow).arg(&place));
+    assert_eq!(days_left(&standby, dir), 5);
+    eventually("it warns", || {
+        standby.messages(0).split_once("standing by").is_some_and(|it| it.1.contains("running out"))
+    });
+}
+
+#[test]
 fn the_authority_and_the_certificate_are_replaced_without_a_restart() {
     let folder = TempDir::new().unwrap();
     let (dir, old) = (folder.path(), &folder.path().join("old.pem"));

@@ -4,8 +4,11 @@
 //! cluster, or a restored or copied one would write to its original's archive.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use shardline_replication::{Barrier, ClusterId, Incarnation, PartitionId, RecordId, Unarchived};
+use shardline_replication::{
+    Barrier, ClusterId, Congestion, Incarnation, PartitionId, RecordId, Unarchived,
+};
 use shardline_store::{Batch, Change, Rows, SlotChange, Space, Tree, changes};
 
 use crate::bookkeeping::prepared::StoredBranches;
@@ -206,20 +209,40 @@ impl State {
     }
 }
 
-impl Txn {
-    /// Whether it writes far more than payments do, on a node that has too much for the archive already.
-    #[inline]
-    pub(crate) fn outruns_archive(&self) -> bool {
-        const BULK_BYTES: usize = 256 << 10;
-        let (here, state) = (self.here(), self.shared.state());
-        state.replication.is_archive_congested() && {
-            let branch = here.and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
-            let Some(attempt) = state.attempts.get(&self.attempt) else { return false };
-            // The other writers are taken to have written as much as this one, or as they were sent.
-            let others = attempt.participants.values().filter(|it| it.wrote).count();
-            let sent = if others > 0 { attempt.participants.called_bytes } else { 0 };
-            branch.map_or(0, |it| it.writes.bytes()) * (others + 1) + sent > BULK_BYTES
+/// A writer's wait for an archive that it outruns.
+pub(crate) struct Toll {
+    bytes: usize,
+}
+
+impl Toll {
+    const BULK_BYTES: usize = 256 << 10;
+    /// A smaller writer is slowed to this, so a payment's wait is short whatever the store does.
+    const BYTES_A_MILLISECOND: usize = 8;
+
+    pub fn is_due(&self, congestion: Congestion, waited: Duration) -> bool {
+        let is_unpaid = waited.as_millis() < (self.bytes / Toll::BYTES_A_MILLISECOND) as u128;
+        match congestion {
+            Congestion::None => false,
+            Congestion::Some => self.bytes > Toll::BULK_BYTES,
+            Congestion::Severe => self.bytes > Toll::BULK_BYTES || is_unpaid,
         }
+    }
+}
+
+impl Txn {
+    /// What it is to wait once it has committed, if the node has too much for the archive already.
+    #[inline]
+    pub(crate) fn archive_toll(&self) -> Option<Toll> {
+        let (here, state) = (self.here(), self.shared.state());
+        if state.replication.archive_congestion() == Congestion::None {
+            return None;
+        }
+        let branch = here.and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
+        let attempt = state.attempts.get(&self.attempt)?;
+        // The other writers are taken to have written as much as this one, or as they were sent.
+        let others = attempt.participants.values().filter(|it| it.wrote).count();
+        let sent = if others > 0 { attempt.participants.called_bytes } else { 0 };
+        Some(Toll { bytes: branch.map_or(0, |it| it.writes.bytes()) * (others + 1) + sent })
     }
 
     pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {

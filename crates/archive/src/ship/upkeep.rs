@@ -19,6 +19,8 @@ const REST: u32 = 20;
 const AUDIT_PERIOD: Duration = Duration::from_secs(2);
 const LONGEST_AUDIT_PERIOD: Duration = Duration::from_mins(5);
 const LONGEST_REST: Duration = Duration::from_mins(1);
+/// A store that can be read, and has refused every write for so long, is taken to be full.
+const REFUSAL: Duration = Duration::from_secs(10);
 
 impl<S> Shipper<'_, S> {
     pub(super) async fn keep_up(&self) -> Infallible {
@@ -71,9 +73,16 @@ impl<S> Shipper<'_, S> {
         }));
         // A clone whose volume does not count must not apply its own time to keep. But a full store takes no
         // volume, so it is enough that the archive knows this process, or has all before its first record.
+        // One that has dropped records contradicts nothing, and would count if only the store took its volume.
+        let is_refused = self.monitor.report().is_some_and(|it| {
+            it.errors.contains_key(&Task::Records) && it.lag_seconds > REFUSAL.as_secs_f64()
+        });
         let own = self.writer.borrow().incarnation;
         let counts = index.manifests.iter().any(|it| it.writer.peers.contains(&own))
-            || self.resumed_at.get().is_some_and(|it| index.reaches(PartitionId::SYSTEM, it));
+            || self
+                .resumed_at
+                .get()
+                .is_some_and(|it| is_refused || index.reaches(PartitionId::SYSTEM, it));
         if counts && pruned_at.is_none_or(|at| at.elapsed() >= self.setting.volume_period()) {
             prune(self.archive, &index, self.setting.keep, Moment::now()).await?;
             *pruned_at = Some(Instant::now());

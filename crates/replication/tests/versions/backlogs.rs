@@ -23,7 +23,9 @@ fn a_late_store_costs_records_only_if_memory_is_tight() {
         cluster.run(4 * STEP);
     }
     cluster.processes[0].node.take_unarchived(|_| Default::default(), 1);
-    for (seconds, memory_room, dropped) in [(1, LIMIT, 0), (5, 8 * LIMIT, 0), (0, LIMIT, 1)] {
+    for (seconds, memory_room, dropped) in
+        [(1, LIMIT / 2, 0), (5, 8 * LIMIT, 0), (0, LIMIT, 0), (0, LIMIT / 2, 1)]
+    {
         cluster.run(Duration::from_secs(seconds));
         cluster.processes[0].node.set_archive_outage(false, memory_room);
         cluster.run(20 * STEP);

@@ -105,9 +105,13 @@ fn a_clone_that_cannot_read_one_manifest_does_not_take_the_archive_over() {
         let lost = manifests.iter().find(|it| !earlier.contains(it)).unwrap().clone();
         bucket.set_faults(move |_, name, _| (name == lost).then_some(Fault::Refuse(status)));
         put_snapshot_back(&source, "snapshot");
+        // The samples that the last round has spooled would be stored as a volume of their own.
+        (0..3)
+            .for_each(|it| _ = std::fs::remove_dir_all(source.node_dir(it).join("archive-spool")));
         start();
         eventually("they refuse", || source.run(&["status"]).matches(error).count() >= nodes);
         assert!(nodes < 3 || bucket.names("manifests") == manifests);
+        assert!(bucket.names("manifests").len() <= manifests.len() + 3 - nodes);
         source.run(&["stop"]);
     }
     bucket.heal();
@@ -167,8 +171,79 @@ fn bulk_writers_wait_for_a_store_that_they_outrun() {
 }
 
 #[test]
-fn a_full_store_is_pruned_even_after_a_restart() {
+fn small_writers_are_slowed_by_a_store_that_they_outrun() {
+    let (bucket, source) = archived(1, &["--", "--memory-limit", "400MB", "--no-splits"]);
+    run(
+        &source,
+        "CREATE TABLE t (n int PRIMARY KEY, padding text); INSERT INTO t SELECT generate_series(0, 7)",
+    );
+    bucket.set_faults(|method, name, _| {
+        let is_segment = method == Method::PUT && name.starts_with("segments");
+        is_segment.then_some(Fault::Delay(Duration::from_secs(15)))
+    });
+    std::thread::scope(|scope| {
+        let writers = Vec::from_iter((0..8).map(|n| {
+            let mut client = source.connect(0);
+            scope.spawn(move || {
+                for round in 100..700 {
+                    let update =
+                        format!("UPDATE t SET padding = repeat('{round}', 20000) WHERE n = {n}");
+                    client.batch_execute(&update).unwrap();
+                }
+            })
+        }));
+        eventually("they wait or end", || {
+            writers.iter().all(|it| it.is_finished())
+                || source.metrics(0).contains("waited_for_archive")
+        });
+        bucket.heal();
+    });
+    assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn pieces_that_arrive_after_their_volume_was_pruned_do_no_harm() {
     let (bucket, source) = archived(1, &[]);
+    succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "10s"]));
+    let early = bucket.contents.objects.lock().clone();
+    let pieces = Vec::from_iter(early.iter().filter(|it| it.0.starts_with("segments")));
+    let are_gone = || pieces.iter().all(|it| !bucket.contents.objects.lock().contains_key(it.0));
+    eventually("they are pruned", || {
+        are_gone() && bucket.names("manifests").iter().all(|it| !early.contains_key(it))
+    });
+    for kind in ["segments", "manifests"] {
+        let late = early.clone().into_iter().filter(|it| it.0.starts_with(kind));
+        bucket.contents.objects.lock().extend(late);
+        succeed(&mut bucket.tool("restore", &source, &["--check"]));
+        eventually("they are pruned again", are_gone);
+    }
+}
+
+#[test]
+fn a_full_store_is_pruned_even_after_a_restart() {
+    prune_a_full_store(|_| ());
+}
+
+#[test]
+fn a_full_store_is_pruned_even_after_dropped_records_and_a_restart() {
+    prune_a_full_store(|source| {
+        run(
+            source,
+            "CREATE TABLE t (n int PRIMARY KEY, padding text); SELECT create_reference_table('t')",
+        );
+        run(source, "INSERT INTO t VALUES (1, '')");
+        // Each partition logs these, and each must have dropped some.
+        for round in 100..300 {
+            run(source, &format!("UPDATE t SET padding = repeat('{round}', 30000)"));
+            sleep(Duration::from_millis(50));
+        }
+        assert!(source.metrics(0).contains("archive_backlog_dropped"));
+    });
+}
+
+fn prune_a_full_store(meanwhile: impl FnOnce(&Cluster)) {
+    let flags = ["--", "--memory-limit", "300MB", "--checkpoint-bytes", "1MB"];
+    let (bucket, source) = archived(1, &flags);
     let old = bucket.names("bases");
     succeed(&mut bucket.tool("backup", &source, &["--stop"]));
     succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
@@ -178,6 +253,7 @@ fn a_full_store_is_pruned_even_after_a_restart() {
         let is_full = contents.upgrade()?.objects.lock().contains_key(&old[0]);
         (is_full && method == Method::PUT).then_some(Fault::Refuse(507))
     });
+    meanwhile(&source);
     source.run(&["stop"]);
     succeed(&mut bucket.with_access(source.start_command()));
     succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "10s"]));

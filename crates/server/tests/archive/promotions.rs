@@ -15,6 +15,83 @@ fn copy(from: &std::path::Path, to: &std::path::Path) {
     succeed(Command::new("cp").arg("-a").args([from, to]));
 }
 
+fn post(standby: &Cluster, node: u16, path: &str, order: Value) -> bool {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("http://127.0.0.1:{}/admin/{path}", standby.http_port(node));
+    agent.post(url).content_type("application/json").send(order.to_string()).is_ok()
+}
+
+/// Has nodes 1 and 2 cross a gap, beyond which 400 cards are left.
+fn crossed_without_the_first_node() -> (Cluster, Cluster) {
+    let (source, standby) = with_cards(3);
+    standby.kill(0);
+    stop_archiving(&source, 1);
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    sleep(Duration::from_secs(2));
+    succeed(&mut archive(&source));
+    eventually("both have switched", || {
+        (1..3).all(|node| standby.messages(node).matches("standing by").count() == 2)
+    });
+    (source, standby)
+}
+
+#[test]
+fn a_standby_crosses_a_gap_without_a_node_and_takes_it_back() {
+    let (_source, standby) = crossed_without_the_first_node();
+    standby.restart(0);
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn a_node_that_has_missed_a_crossing_and_the_promotion_joins_empty() {
+    let (_source, standby) = crossed_without_the_first_node();
+    standby.run(&["promote", "--without", "0"]);
+    standby.restart(0);
+    eventually("it has joined", || {
+        let active = "SELECT count(*) FROM shardline_nodes WHERE primaries + backups > 0";
+        ask(&mut standby.connect(1), active) == "3"
+    });
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn a_promotion_outlasts_a_reload_that_was_cut_short() {
+    let (source, standby) = with_cards(3);
+    let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+    let load = json!({"load": [7, status["standby"]["node-0"]["standby"]["fetched"]]});
+    for node in 0..3 {
+        assert!(post(&standby, node, "standby", load.clone()));
+        eventually("it has loaded", || {
+            files(&standby.node_dir(node))
+                .iter()
+                .any(|it| it.to_str().unwrap().contains("log-restored-"))
+        });
+    }
+    source.run(&["stop"]);
+    fs::remove_dir_all(place(&source)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| standby.run(&["promote"]));
+        // It waits for the lost archive for twice as long.
+        sleep(Duration::from_secs(2));
+        assert!(post(&standby, 0, "restore", json!({"install": 7})));
+    });
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_reload_from_another_clusters_archive_is_refused() {
+    let ((source, standby), stranger) = (with_cards(1), start(1));
+    source.run(&["stop"]);
+    fs::remove_dir_all(place(&source)).unwrap();
+    standby.kill(0);
+    standby.restart(0);
+    succeed(&mut archive(&stranger));
+    assert!(fail(&mut reload(&stranger, &standby)).contains("the archive of another cluster"));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
 #[test]
 fn a_standby_crosses_one_gap_after_another_by_itself() {
     let (source, standby) = with_cards(3);
@@ -62,11 +139,7 @@ fn a_standby_whose_disk_is_nearly_full_stops_following_and_can_be_promoted() {
 #[test]
 fn a_node_that_dies_in_a_promotion_can_be_left_out() {
     let (_source, standby) = with_cards(3);
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-    let order = |node, order: Value| {
-        let url = format!("http://127.0.0.1:{}/admin/standby", standby.http_port(node));
-        agent.post(url).content_type("application/json").send(order.to_string()).unwrap();
-    };
+    let order = |node, order| assert!(post(&standby, node, "standby", order));
     (0..3).for_each(|node| order(node, json!({"hold": {"without": []}})));
     let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
     let reports = status["standby"].as_object().unwrap().values().map(|role| &role["standby"]);

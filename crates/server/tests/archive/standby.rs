@@ -147,6 +147,29 @@ fn a_standby_follows_splits_and_trims_its_log() {
 }
 
 #[test]
+fn a_standbys_log_takes_a_bounded_part_of_its_disk() {
+    /// Five segments: one partly trimmed, one partly filled, the next, and two spares. And the rows, twice.
+    const MOST_BYTES: u64 = 96 << 20;
+    let source = start(1);
+    let standby =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--checkpoint-bytes", "64KiB"]);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    succeed(&mut archive(&source));
+    succeed(&mut follow(&source, &standby));
+    // It logs 6 MB for each, and more for checkpoints.
+    for round in 10..34 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
+        if round % 2 == 1 {
+            catch_up(&standby);
+        }
+    }
+    eventually("the log is within its bound", || {
+        let files = super::files(&standby.node_dir(0).join("log"));
+        files.iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>() < MOST_BYTES
+    });
+}
+
+#[test]
 fn a_planned_switch_and_the_way_back_lose_nothing() {
     let (source, standby) = with_cards(2);
     assert!(fail(&mut source.command(&["promote"])).contains("not a standby"));

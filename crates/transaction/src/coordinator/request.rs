@@ -427,18 +427,19 @@ impl RequestContext {
         };
         let (is_engine, job) =
             if let Job::Engine(job) = job { (true, job) } else { (false, &[][..]) };
-        let outruns_archive = is_engine && txn.outruns_archive();
+        let toll = txn.archive_toll().filter(|_| is_engine);
         let ending = txn.complete(result, job, self.id).await?;
-        if outruns_archive {
-            Box::pin(self.wait_for_archive()).await;
+        if let Some(toll) = toll {
+            Box::pin(self.wait_for_archive(toll)).await;
         }
         Ok(ending)
     }
 
-    /// Holds back the answer to a bulk writer. It has committed, so nobody waits for its locks meanwhile.
-    async fn wait_for_archive(&self) {
+    /// Holds back the answer to a writer. It has committed, so nobody waits for its locks meanwhile.
+    async fn wait_for_archive(&self, toll: crate::archive::Toll) {
+        let began = self.shared.state().now();
         let must_wait = |primary: &mut Primary, replication: &mut Replication| {
-            replication.is_archive_congested()
+            toll.is_due(replication.archive_congestion(), replication.now() - began)
                 && replication.accepts_work(self.here)
                 && primary.slots.running(self.id).is_some_and(|it| !it.canceled)
         };
@@ -481,11 +482,11 @@ impl RequestContext {
             return self.ending(Err(Failure::Aborted(Abort::Lost(self.here))), false);
         }
         self.shared.state().attempts.insert(id, Box::new(attempt));
-        let outruns_archive = txn.outruns_archive();
+        let toll = txn.archive_toll();
         match txn.complete(Ok(Vec::new()), &[], self.id).await {
             Ok(ending) => {
-                if outruns_archive {
-                    self.wait_for_archive().await;
+                if let Some(toll) = toll {
+                    self.wait_for_archive(toll).await;
                 }
                 Some(ending)
             }

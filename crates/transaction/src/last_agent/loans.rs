@@ -60,6 +60,13 @@ pub(crate) struct Borrowed {
 }
 
 impl Borrowed {
+    /// A restored cluster counts its terms anew, and may have inherited a loan to this partition in the
+    /// same term. So each cluster counts its generations from somewhere else.
+    pub fn new(replication: &Replication) -> Borrowed {
+        let generation = replication.hello().cluster.map_or(0, |it| it.0 as u32);
+        Borrowed { generation, ..Borrowed::default() }
+    }
+
     /// The row as it is now, if the agent has written it during this loan.
     pub fn get(&self, lender: PartitionId, key: &Key, loan: Loan) -> Option<&(Loan, Option<Row>)> {
         self.rows.get(&(lender, key.clone())).filter(|(known, _)| known.id == loan.id)
@@ -76,7 +83,7 @@ impl Borrowed {
     pub fn trim(&mut self, replication: &mut Replication) {
         if self.bytes > 16 * replication.config().chunk_bytes {
             replication.count("borrowed_rows_forgotten");
-            *self = Borrowed { generation: self.generation + 1, ..Borrowed::default() };
+            *self = Borrowed { generation: self.generation.wrapping_add(1), ..Borrowed::default() };
         }
     }
 }

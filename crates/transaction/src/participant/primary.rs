@@ -169,7 +169,7 @@ impl Primary {
             contention: Contention::default(),
             hot_keys: HotKeys::default(),
             timed_waits: TimedWaits::default(),
-            borrowed: Borrowed::default(),
+            borrowed: Borrowed::new(replication),
             shares: Shares::default(),
             key_times: KeyTimes::default(),
             range_times: None,

@@ -132,13 +132,17 @@ impl Cluster {
     }
 
     pub fn of_releases(releases: &[Release], partitions: u32) -> Cluster {
+        Cluster::founded_by(0, releases, partitions)
+    }
+
+    pub fn founded_by(founder: usize, releases: &[Release], partitions: u32) -> Cluster {
         let (engine, size) = (Rc::<Closures>::default(), releases.len());
         let start = |rank: usize| start_node(rank, releases[rank].clone(), &engine, Time(0));
         let nodes = Vec::from_iter((0..size).map(start));
         for (one, other) in (0..size * size).map(|pair| (pair / size, pair % size)) {
             nodes[one].on_hello(nodes[other].hello()).unwrap();
         }
-        nodes[0].bootstrap(partitions).unwrap();
+        nodes[founder].bootstrap(partitions).unwrap();
         let (clients, now, in_flight, held, paused, hot, largest_write) = Default::default();
         let (largest_packet, loses_from) = Default::default();
         let mut cluster = Cluster {

@@ -41,6 +41,18 @@ fn an_addition_to_a_hot_row_can_be_read_whatever_becomes_of_the_row() {
     }
 }
 
+/// A restored cluster has its original's loans, and its terms start again.
+#[test]
+fn an_agent_does_not_pass_for_that_of_another_cluster_in_the_same_term() {
+    let [one, other] = [0, 1].map(|founder| {
+        let cluster = Cluster::founded_by(founder, &vec![Default::default(); NODES], 1);
+        let client = cluster.client(cluster.primary_of(PartitionId::SYSTEM));
+        client.0.state().primaries[&PartitionId::SYSTEM].borrower()
+    });
+    assert_eq!(one.term, other.term);
+    assert_ne!(one, other);
+}
+
 #[test]
 fn only_the_first_attempt_to_meet_a_hot_row_fetches_its_read_sets() {
     let cluster = &mut Cluster::start();

@@ -23,7 +23,26 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// Nodes that keep up are no further apart.
 const LAG: Duration = Duration::from_secs(2);
 
+/// It begins again if nodes start on another copy meanwhile, as they do after a reload that was cut short.
 pub fn promote(target: &Target, without: &[String]) -> Result<()> {
+    let copies = || {
+        let roles = Roles::ask(&target.api, &target.survey());
+        BTreeSet::from_iter(roles.reports().map(|(name, it)| (name.clone(), it.standby.0)))
+    };
+    loop {
+        let before = copies();
+        let Err(error) = try_to_promote(target, without) else { return Ok(()) };
+        let patience = Deadline::after(PATIENCE);
+        while copies().is_subset(&before) {
+            if patience.has_passed() || target.deadline.has_passed() {
+                return Err(error);
+            }
+            std::thread::sleep(PATIENCE / 16);
+        }
+    }
+}
+
+fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
     if without.is_empty() {
         await_crossing(target)?;
     }
@@ -77,7 +96,9 @@ fn await_crossing(target: &Target) -> Result<()> {
         }
         was_crossing = BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
             || reports().any(|it| it.beyond_gap.is_some()) && !reports().any(Report::is_stuck);
-        Ok(Vec::from_iter(was_crossing.then(|| "the nodes load a later copy".into())))
+        Ok(Vec::from_iter(
+            was_crossing.then(|| "the nodes load a later copy; --without does not wait".into()),
+        ))
     })
 }
 

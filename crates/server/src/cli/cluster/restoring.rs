@@ -121,14 +121,22 @@ fn require_all(survey: &Survey) -> Result<()> {
 
 pub fn plan(survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan> {
     require_all(survey)?;
-    let Instant { source, point, founded_with, .. } = instant;
+    let Instant { source, point, founded_with, origin, .. } = instant;
     let present = survey.members.values().filter(|member| member.is_present());
     let members = present.filter_map(|it| {
         let profile = survey.answer_of(&it.profile.name)?.profile.clone();
         Some(Member { profile, version: 1, state: MemberState::Active, ..it.clone() })
     });
     let cluster = ClusterId(getrandom::u64()?.max(1));
-    Ok(Plan { source, point, cluster, members: members.collect(), founded_with, purpose })
+    Ok(Plan {
+        source,
+        point,
+        cluster,
+        members: members.collect(),
+        founded_with,
+        purpose,
+        origin: Some(origin),
+    })
 }
 
 fn tell_all(api: &Api, addresses: &[String], order: &RestoreOrder) -> Result<()> {

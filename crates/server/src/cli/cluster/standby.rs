@@ -56,7 +56,12 @@ pub fn standby(args: Standby) -> Result<()> {
     check(&target)?;
     let (survey, _) = survey_without(&target, &without)?;
     let (roles, instant) = (Roles::ask(&target.api, &survey), Instant::find(source, None)?);
-    for (name, Report { fetched, .. }) in roles.reports() {
+    for (name, Report { fetched, origin, .. }) in roles.reports() {
+        ensure!(
+            origin.is_none_or(|it| it == instant.origin),
+            "that is the archive of another cluster than {name} follows, so nothing was changed. To \
+             follow it, empty the standby's nodes and bootstrap them again"
+        );
         let Point { archive, clock, time, .. } = instant.point;
         ensure!(
             if archive == fetched.archive { clock >= fetched.clock } else { time >= fetched.time },

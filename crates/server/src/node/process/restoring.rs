@@ -40,6 +40,8 @@ pub struct Plan {
     pub members: Vec<Member>,
     pub founded_with: u32,
     pub purpose: Purpose,
+    /// The cluster that the archive is of. Release 0.4 leaves it out.
+    pub origin: Option<ClusterId>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq, Deserialize, Serialize)]

@@ -3,7 +3,11 @@
 //! No node can do that alone, since both replicas of a partition must number their records alike. So the
 //! first member has them all load, and is the first to switch. Until then the old copy can be promoted,
 //! and a promotion calls the load off. A node that misses the order to switch follows a peer that has not.
+//!
+//! They go on without a node that stays away, if it can be spared. When it returns with its old copy,
+//! they all load once more.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -22,6 +26,8 @@ use crate::node::restoring::{Plan, Purpose, Stage, start_again};
 
 /// A gap may close within so long, and an operator's command goes on with a copy that it has loaded.
 const DELAY: Duration = Duration::from_secs(10);
+/// A node that is only restarting is waited for, since it would cost a second load.
+const ABSENCE: Duration = Duration::from_secs(20);
 const LONGEST_DELAY: Duration = Duration::from_mins(10);
 /// How long a node may be silent as it loads.
 const PATIENCE: Duration = Duration::from_mins(1);
@@ -40,47 +46,68 @@ impl Crossing {
 }
 
 impl Standby {
-    pub(super) fn is_first_member(&self) -> bool {
-        self.plan.members.iter().all(|it| it.profile.name >= self.config.profile.name)
-    }
-
-    fn ask_all<T: Send>(&self, ask: impl Fn(&Api, &str) -> Result<T> + Sync) -> Vec<Result<T>> {
+    fn ask_all<T: Send>(
+        &self,
+        members: &[&Member],
+        ask: impl Fn(&Api, &str) -> Result<T> + Sync,
+    ) -> Vec<Result<T>> {
         let api = self.api();
-        for_all(&self.plan.members, |Member { profile, .. }| {
+        for_all(members, |Member { profile, .. }| {
             ask(&api, &profile.http_address).with_context(|| profile.name.clone())
         })
     }
 
-    fn reports(&self) -> Vec<Result<Report>> {
-        self.ask_all(|api, address| match api.get(address, STANDBY)? {
-            Some(Role::Standby(report)) if report.standby == self.plan.cluster => Ok(report),
-            _ => bail!("it has none of this standby's rows"),
-        })
+    /// From the members that have a copy, if only an older one. None if any has been promoted.
+    fn reports(&self) -> Option<Vec<(&Member, Report)>> {
+        let members = Vec::from_iter(&self.plan.members);
+        let roles = self.ask_all(&members, |api, address| {
+            let role: Role = api.get::<Option<_>>(address, STANDBY)?.context("it has no copy")?;
+            if let Role::Standby(report) = &role
+                && report.standby != self.plan.cluster
+            {
+                ensure!(report.fetched.archive == self.plan.point.archive);
+                ensure!(api.status_with_members(address)?.members == self.plan.members);
+            }
+            Ok(role)
+        });
+        let answers =
+            members.into_iter().zip(roles).filter_map(|(member, role)| match role.ok()? {
+                Role::Standby(report) => Some(Some((member, report))),
+                Role::Promoted(_) => Some(None),
+            });
+        answers.collect()
     }
 
-    fn stages(&self) -> Result<Vec<RestoreStage>> {
-        self.ask_all(|api, address| api.get(address, RESTORE)).into_iter().collect()
+    fn stages(&self, members: &[&Member]) -> Result<Vec<RestoreStage>> {
+        self.ask_all(members, |api, address| api.get(address, RESTORE)).into_iter().collect()
     }
 
-    /// On the first member. If it crosses a gap, it does not return.
+    /// Only the first member that answers acts. If it crosses a gap, it does not return.
     pub(super) fn watch_for_gaps(&self, crossing: &mut Crossing) -> Result<()> {
         sleep(3 * PERIOD);
-        let reports = self.reports();
-        let beyond =
-            reports.iter().flatten().filter_map(|it| it.beyond_gap).max_by_key(|it| it.clock);
-        let is_held = reports.iter().flatten().any(|it| it.is_held);
-        let Some(point) = beyond.filter(|_| !is_held) else {
+        let leads = self.report.lock().leads;
+        let answers = leads.then(|| self.reports()).flatten().unwrap_or_default();
+        let (present, reports): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
+        let is_first = present.iter().all(|it| it.profile.name >= self.config.profile.name);
+        let is_needed =
+            reports.iter().any(|it| it.beyond_gap.is_some() || it.standby != self.plan.cluster);
+        if !is_first || !is_needed || reports.iter().any(|it| it.is_held) {
             *crossing = Crossing::new();
             return Ok(());
-        };
-        let reports = reports.into_iter().collect::<Result<Vec<_>>>().context(
-            "it can cross the gap only with every node, or by `shardline standby --reload`",
-        )?;
-        if self.stages()?.iter().flatten().any(|it| matches!(it.1, Stage::Loading { .. })) {
+        }
+        let absent = self.plan.members.iter().filter(|it| !present.contains(it));
+        let absent = BTreeSet::from_iter(absent.map(|it| it.profile.id()));
+        ensure!(
+            self.genesis.is_whole_without(&absent),
+            "too many nodes are away to cross the gap, but by `shardline standby --reload`"
+        );
+        let delay = crossing.delay + if absent.is_empty() { Duration::ZERO } else { ABSENCE };
+        if self.stages(&present)?.iter().flatten().any(|it| matches!(it.1, Stage::Loading { .. })) {
             crossing.needed_since = Instant::now();
-        } else if crossing.needed_since.elapsed() > crossing.delay {
-            let points = reports.iter().map(|it| it.fetched).chain([point]);
-            let Err(error) = self.cross(points.max_by_key(|it| it.clock).unwrap_or(point));
+        } else if crossing.needed_since.elapsed() > delay {
+            let points = reports.iter().map(|it| it.beyond_gap.unwrap_or(it.fetched));
+            let point = points.max_by_key(|it| it.clock).expect("a report shows the need");
+            let Err(error) = self.cross(&present, point);
             *crossing = Crossing {
                 needed_since: Instant::now(),
                 delay: LONGEST_DELAY.min(2 * crossing.delay),
@@ -90,32 +117,34 @@ impl Standby {
         crossing.failure.iter().try_for_each(|failure| bail!("{failure}"))
     }
 
-    fn cross(&self, point: Point) -> Result<Infallible> {
+    fn cross(&self, members: &[&Member], point: Point) -> Result<Infallible> {
         let cluster = ClusterId(getrandom::u64()?.max(1));
         let tell_others = || {
-            self.ask_all(|api, address| {
+            self.ask_all(members, |api, address| {
                 ensure!(address != self.config.profile.http_address);
                 api.post(address, STANDBY, &StandbyOrder::Switch(cluster), PEER_TIMEOUT)
             });
         };
-        let failed =
-            self.load_everywhere(cluster, point).and_then(|()| self.switch(cluster, tell_others));
-        self.ask_all(|api, address| {
+        let failed = self
+            .load_everywhere(members, cluster, point)
+            .and_then(|()| self.switch(cluster, tell_others));
+        self.ask_all(members, |api, address| {
             ensure!(api.get::<RestoreStage>(address, RESTORE)?.is_some_and(|it| it.0 == cluster));
             api.post(address, RESTORE, &RestoreOrder::Discard, PATIENCE)
         });
         failed
     }
 
-    fn load_everywhere(&self, cluster: ClusterId, point: Point) -> Result<()> {
+    fn load_everywhere(&self, members: &[&Member], cluster: ClusterId, point: Point) -> Result<()> {
         let order = StandbyOrder::Load(cluster, point);
-        let told = self.ask_all(|api, address| api.post(address, STANDBY, &order, PATIENCE));
+        let told =
+            self.ask_all(members, |api, address| api.post(address, STANDBY, &order, PATIENCE));
         told.into_iter().try_for_each(|it| it.map(drop))?;
         let mut heard_at = Instant::now();
         loop {
             sleep(PERIOD);
             ensure!(!self.report().is_held, "a promotion has begun");
-            let stages = match self.stages() {
+            let stages = match self.stages(members) {
                 Err(_) if heard_at.elapsed() < PATIENCE => continue,
                 stages => stages?,
             };

@@ -65,6 +65,8 @@ pub struct Report {
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
+    /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
+    pub origin: Option<ClusterId>,
 }
 
 /// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
@@ -129,6 +131,7 @@ pub fn await_promotion(
         readings: 0,
         errors: BTreeMap::new(),
         beyond_gap: None,
+        origin: store.plan.origin,
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
     let standby = Arc::new(Standby {

@@ -56,7 +56,7 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
         let mut peers = Vec::from_iter(others.map(|profile| Peer { profile, fetched, heard_at }));
         applier.repeat(Task::Apply, || applier.keep_step(&mut peers));
     })?;
-    if standby.is_first_member() && standby.is_in_place() {
+    if standby.is_in_place() {
         let standby = standby.clone();
         thread::Builder::new().name(shardline_archive::THREAD.into()).spawn(move || {
             let mut crossing = Crossing::new();
@@ -105,6 +105,7 @@ impl Standby {
         let (archive, mut cache) =
             (Archive::open_impatiently(&self.plan.source).await?, Cache::default());
         archive.require_id(self.plan.point.archive)?;
+        self.report.lock().origin = Some(archive.cluster());
         let site = &self.restorer.site;
         loop {
             let position = {
@@ -218,7 +219,12 @@ impl Standby {
                     other_standbys.lock().push(it.standby);
                     false
                 }
-                Role::Promoted(it) => it.standby == self.plan.cluster && self.is_in_place(),
+                // The others may have crossed a gap while this node was away.
+                Role::Promoted(it) => {
+                    (it.standby == self.plan.cluster
+                        || it.without.contains(&self.restorer.site.node))
+                        && self.is_in_place()
+                }
             })
         };
         match known.and_then(|address| ask(&address)) {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use shardline_fiber::{Tally, memory_limit};
+use shardline_fiber::{Tally, memory_limit, shard_share};
 use shardline_transaction::Txn;
 use shardline_value::Result;
 
@@ -13,6 +13,10 @@ use crate::error;
 const COMMIT_FACTOR: usize = 10;
 /// This part of the limit may always be written, so that the rows of a full node can be changed.
 const ALWAYS_ALLOWED: usize = 32;
+/// This part is for smaller transactions, if bigger ones have taken all the room.
+const RESERVE: usize = 128;
+/// One that has written no more on a shard is never refused.
+const SMALL_BYTES: usize = 8 << 10;
 
 shardline_fiber::tally! {
     /// The rows that open transactions have written.
@@ -36,11 +40,17 @@ fn note_written(bytes: usize) -> usize {
     WRITTEN_BYTES.with(Tally::total)
 }
 
-/// Follows each job. Small transactions are never refused.
+#[cold]
+fn is_modest(txn: &Txn) -> bool {
+    let (own, among_equals) = txn.written_among_equals();
+    own <= SMALL_BYTES || among_equals <= shard_share(memory_limit() / RESERVE)
+}
+
+/// Follows each job.
 #[inline]
 pub(crate) fn check(txn: &Txn) -> Result<()> {
     let bytes = note_written(txn.written_bytes());
-    if bytes <= ROOM.get() || !txn.is_big_writer() {
+    if bytes <= ROOM.get() || is_modest(txn) {
         return Ok(());
     }
     Err(error!(OUT_OF_MEMORY, "out of memory")

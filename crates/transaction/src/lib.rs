@@ -22,6 +22,7 @@ mod coordinator;
 mod counter;
 mod engine;
 pub mod feed;
+mod footprints;
 mod gateway;
 mod ids;
 mod last_agent;

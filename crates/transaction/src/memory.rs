@@ -6,9 +6,10 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{ClusterVersion, Destination, NodeId, PartitionId, ShardId, Time};
 
 use crate::Txn;
+use crate::footprints::Footprints;
 use crate::message::Message;
 use crate::state::State;
-use crate::timeouts::{FAILOVER, TICK};
+use crate::timeouts::FAILOVER;
 
 /// What a node's disk has room for, in bytes.
 #[derive(Clone, Copy)]
@@ -40,8 +41,7 @@ pub(crate) struct Memory {
     growth_while_short: usize,
     /// When each node last said that it is at its own.
     short_backups: FxHashMap<NodeId, (Time, Shortage)>,
-    /// The rows that open transactions have written on this shard, and until when that count is used.
-    written: (usize, Time),
+    pub footprints: Footprints,
     /// What has come since the unread replies were last weighed.
     pub unweighed_replies: usize,
 }
@@ -55,7 +55,7 @@ impl Default for Memory {
             disk: DiskRoom::UNLIMITED,
             growth_while_short,
             short_backups,
-            written: Default::default(),
+            footprints: Default::default(),
             unweighed_replies: 0,
         }
     }
@@ -85,32 +85,7 @@ impl Memory {
     }
 }
 
-fn is_big(bytes: &usize) -> bool {
-    *bytes > 64 << 10
-}
-
 impl State {
-    pub fn bytes_held_by_big_transactions(&self) -> usize {
-        let branches = self.primaries.values().flat_map(|primary| {
-            primary.branches.keys().map(|&attempt| primary.bytes_held_by(attempt))
-        });
-        branches.filter(is_big).sum()
-    }
-
-    /// Of the rows that open transactions have written on this shard. It may be a tick old.
-    /// Most of a huge branch counts by a quarter, since only a few of its slices are copied at a time.
-    #[inline]
-    pub fn written_bytes(&mut self) -> usize {
-        if self.now() >= self.memory.written.1 {
-            let branches = self.primaries.values().flat_map(|primary| primary.branches.values());
-            let bytes = branches.map(|it| it.writes.bytes_with_slices(self.replication.config()));
-            const AT_A_TIME: usize = 8 << 20;
-            let bytes = bytes.map(|it| it.min(AT_A_TIME) + it.saturating_sub(AT_A_TIME) / 4);
-            self.memory.written = (bytes.sum(), self.now() + TICK);
-        }
-        self.memory.written.0
-    }
-
     /// Zero if this node or the partition's backup is short of memory.
     pub fn memory_room_for(&self, partition: PartitionId) -> usize {
         let is_backup_short = self.shortage_of_backup(partition) == Some(Shortage::Memory);
@@ -202,35 +177,6 @@ impl Txn {
         let state = &mut *self.shared.state();
         state.memory.growth_while_short += bytes;
         state.memory.growth_while_short
-    }
-
-    /// What the big transactions on this node hold until they end, if this is one of them here.
-    pub fn bytes_held_by_big_transactions(&self) -> usize {
-        let (here, state) = (self.here(), self.shared.state());
-        let own = here.and_then(|partition| state.primaries.get(&partition));
-        if !own.is_some_and(|primary| is_big(&primary.bytes_held_by(self.attempt))) {
-            return 0;
-        }
-        state.bytes_held_by_big_transactions()
-    }
-
-    /// Of the rows that all open transactions have written on this shard.
-    #[inline]
-    pub fn written_bytes(&self) -> usize {
-        self.shared.state().written_bytes()
-    }
-
-    /// Whether it has written much in this partition, or has spread much over others.
-    pub fn is_big_writer(&self) -> bool {
-        /// What it has written here may be only one share of many.
-        const SHARES: usize = 8;
-        let state = self.shared.state();
-        let branch =
-            self.here().and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
-        let others = state.attempts.get(&self.attempt).map(|it| &it.participants);
-        branch.is_some_and(|it| is_big(&(SHARES * it.writes.bytes())))
-            || others
-                .is_some_and(|all| is_big(&all.called_bytes) && all.values().any(|it| it.wrote))
     }
 
     /// How far the node is below its memory limit.

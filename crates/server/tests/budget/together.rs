@@ -103,6 +103,45 @@ fn commits_of_many_small_loads() {
     commit_together(250, 1, 500);
 }
 
+/// Each block runs the statement on twenty ranges of so many rows, which are spread over all partitions.
+fn blocks_that_are_spread_thinly(statement: &str, rows: u32) {
+    let limit = format!("{MEMORY_LIMIT_MIB}MiB");
+    let flags = ["--partitions", "256", "--", "--cores", "1", "--memory-limit", &limit];
+    let cluster = Cluster::start_with(3, &flags);
+    let mut client = cluster.connect(0);
+    client
+        .batch_execute("CREATE TABLE trips (id bigint PRIMARY KEY, note text, n int DEFAULT 0)")
+        .unwrap();
+    (0..40).for_each(|batch| client.batch_execute(&insert(batch, 1000)).unwrap());
+    let mut blocks = clients(&cluster, 48);
+    blocks.retain_mut(|block| {
+        let ids = |it| format!("id = ANY (ARRAY(SELECT generate_series({it} * {rows} + 1, {it} * {rows} + {rows})))");
+        block.batch_execute("BEGIN").unwrap();
+        let mut codes = (0..20).map(|it| code_of(block, &statement.replace("IDS", &ids(it))));
+        codes.find(|it| it != "ok").inspect(|it| assert_eq!(it, "53200")).is_none()
+    });
+    assert!(at_once(blocks, "COMMIT").contains(&"ok".into()));
+    check_peaks(&cluster);
+}
+
+#[test]
+fn batches_of_additions() {
+    blocks_that_are_spread_thinly("UPDATE trips SET n = n + 1 WHERE IDS", 250);
+}
+
+#[test]
+fn a_load_that_has_taken_the_room_leaves_some_for_smaller_writes() {
+    let cluster = with_trips(0);
+    let (mut loader, mut other) = (cluster.connect(0), cluster.connect(1));
+    loader.batch_execute("BEGIN; SAVEPOINT s").unwrap();
+    assert!((1..100).any(|batch| code_of(&mut loader, &insert(batch, 5000)) == "53200"));
+    loader.batch_execute("ROLLBACK TO s").unwrap();
+    for id in 0..40 {
+        let receipt = format!("INSERT INTO trips VALUES (-{id}, repeat('r', 100000))");
+        assert_eq!(code_of(&mut other, &receipt), "ok");
+    }
+}
+
 #[test]
 fn a_tenth_of_the_limit_can_be_updated_in_one_partition() {
     let cluster = small_cluster(3, 1400);

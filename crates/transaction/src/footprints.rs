@@ -1,0 +1,102 @@
+//! What open transactions hold on a shard. Each is weighed over all its branches there, since one that is
+//! spread over many partitions is small in each.
+
+use rustc_hash::FxHashMap;
+use shardline_replication::Time;
+
+use crate::Txn;
+use crate::ids::AttemptId;
+use crate::participant::primary::Primary;
+use crate::state::State;
+use crate::timeouts::TICK;
+
+/// Most of a huge branch counts by a quarter, since only so much of it is copied at a time.
+const SLICED_AT_A_TIME: usize = 8 << 20;
+/// A transaction that holds no more is small.
+const SMALL_BYTES: usize = 64 << 10;
+/// While all hold no more together, none is weighed.
+const FEW_BYTES: usize = 4 << 20;
+
+/// A count, and until when it is used.
+type Recent<T> = (T, Time);
+
+#[derive(Default)]
+pub(crate) struct Footprints {
+    written: Recent<usize>,
+    held: Recent<usize>,
+    written_by_each: Recent<FxHashMap<AttemptId, usize>>,
+}
+
+impl State {
+    fn all_branches(&self) -> impl Iterator<Item = (&Primary, AttemptId)> {
+        self.primaries.values().flat_map(|it| it.branches.keys().map(move |&attempt| (it, attempt)))
+    }
+
+    /// An addition is logged with its whole row.
+    fn written_in(&self, primary: &Primary, attempt: AttemptId) -> usize {
+        let Some(writes) = primary.branches.get(&attempt).map(|it| &it.writes) else { return 0 };
+        let bytes = writes.bytes_with_slices(self.replication.config()) + writes.claimed_bytes;
+        bytes.min(SLICED_AT_A_TIME) + bytes.saturating_sub(SLICED_AT_A_TIME) / 4
+    }
+
+    /// Of the locks and the writes of all open transactions. It may be a tick old.
+    #[inline]
+    fn held_bytes(&mut self) -> usize {
+        if self.now() >= self.memory.footprints.held.1 {
+            let bytes = self.all_branches().map(|(primary, it)| primary.bytes_held_by(it)).sum();
+            self.memory.footprints.held = (bytes, self.now() + TICK);
+        }
+        self.memory.footprints.held.0
+    }
+
+    /// The same, if that is much.
+    pub fn bytes_held_by_big_transactions(&mut self) -> usize {
+        Some(self.held_bytes()).filter(|&it| it > FEW_BYTES).unwrap_or(0)
+    }
+
+    /// The same, for the rows that they have written.
+    #[inline]
+    pub fn written_bytes(&mut self) -> usize {
+        if self.now() >= self.memory.footprints.written.1 {
+            let bytes = self.all_branches().map(|(primary, it)| self.written_in(primary, it)).sum();
+            self.memory.footprints.written = (bytes, self.now() + TICK);
+        }
+        self.memory.footprints.written.0
+    }
+
+    fn written_by_each(&mut self) -> &FxHashMap<AttemptId, usize> {
+        if self.now() >= self.memory.footprints.written_by_each.1 {
+            let mut each = FxHashMap::default();
+            for (primary, attempt) in self.all_branches() {
+                *each.entry(attempt).or_default() += self.written_in(primary, attempt);
+            }
+            self.memory.footprints.written_by_each = (each, self.now() + TICK);
+        }
+        &self.memory.footprints.written_by_each.0
+    }
+}
+
+impl Txn {
+    /// What the transactions on this shard hold until they end, if that is much and this one is big.
+    #[inline]
+    pub fn bytes_held_by_big_transactions(&self) -> usize {
+        let state = &mut *self.shared.state();
+        let all = state.bytes_held_by_big_transactions();
+        let own = || state.primaries.values().map(|it| it.bytes_held_by(self.attempt));
+        if all > 0 && own().sum::<usize>() > SMALL_BYTES { all } else { 0 }
+    }
+
+    /// Of the rows that all open transactions have written on this shard.
+    #[inline]
+    pub fn written_bytes(&self) -> usize {
+        self.shared.state().written_bytes()
+    }
+
+    /// What it has written on this shard, and what all would have if none had written more than that.
+    pub fn written_among_equals(&self) -> (usize, usize) {
+        let state = &mut *self.shared.state();
+        let own = state.primaries.values().map(|it| state.written_in(it, self.attempt)).sum();
+        let others = state.written_by_each().iter().filter(|it| *it.0 != self.attempt);
+        (own, own + others.map(|(_, &bytes)| bytes.min(own)).sum::<usize>())
+    }
+}

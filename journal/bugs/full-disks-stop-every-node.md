@@ -26,7 +26,7 @@ The same four nodes refused rows with 53100 at 90 MB each, and restarted in 1.4 
 
 ## Cost
 
-Five system calls a second. A node refuses rows while half of its disk may still be free. A disk that others fill to the last block still stops its node.
+Five system calls a second. A node refuses rows while half of its disk may still be free.
 
 ## A stalled feed
 

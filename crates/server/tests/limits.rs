@@ -427,16 +427,28 @@ fn a_node_whose_log_has_filled_its_disk_makes_room_as_it_starts() {
     client.batch_execute("DELETE FROM t").unwrap();
 }
 
-#[test]
-fn a_stalled_consumer_loses_its_slot_before_its_events_fill_the_disk() {
+fn feed_on_a_small_disk() -> (Cluster, postgres::Client) {
     let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "1GiB"]);
     let setup = "CREATE PUBLICATION p FOR TABLE t; INSERT INTO t SELECT generate_series(1, 1000)";
     create_table(&cluster).batch_execute(setup).unwrap();
     fs::write(cluster.dir().join("size"), (160 << 20).to_string()).unwrap();
     cluster.kill(0);
     succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
-    let client = &mut cluster.connect(0);
+    let mut client = cluster.connect(0);
     client.batch_execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").unwrap();
+    (cluster, client)
+}
+
+/// The same limit makes writers wait while the feed is held up.
+#[test]
+fn writers_of_events_go_by_the_disks_room_too() {
+    let (_cluster, mut client) = feed_on_a_small_disk();
+    assert_eq!(ask(&mut client, "UPDATE t SET filler = repeat('x', 7500)"), "54000");
+}
+
+#[test]
+fn a_stalled_consumer_loses_its_slot_before_its_events_fill_the_disk() {
+    let (_cluster, client) = &mut feed_on_a_small_disk();
     for _ in 0..25 {
         client.batch_execute("UPDATE t SET filler = repeat(md5(random()::text), 30)").unwrap();
     }

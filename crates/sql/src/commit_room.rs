@@ -11,12 +11,16 @@ use crate::error;
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
 const COMMIT_FACTOR: usize = 10;
+/// The same for a node that is only its backup.
+const BACKUP_FACTOR: usize = 7;
 /// This part of the limit may always be written, so that the rows of a full node can be changed.
 const ALWAYS_ALLOWED: usize = 32;
 /// This part is for smaller transactions, if bigger ones have taken all the room.
 const RESERVE: usize = 128;
 /// One that has written no more on a shard is never refused.
 const SMALL_BYTES: usize = 8 << 10;
+/// Any node has room for so much.
+const FEW_BYTES: usize = 1 << 20;
 
 shardline_fiber::tally! {
     /// The rows that open transactions have written.
@@ -40,22 +44,28 @@ fn note_written(bytes: usize) -> usize {
     WRITTEN_BYTES.with(Tally::total)
 }
 
-#[cold]
-fn is_modest(txn: &Txn) -> bool {
-    let (own, among_equals) = txn.written_among_equals();
-    own <= SMALL_BYTES || among_equals <= shard_share(memory_limit() / RESERVE)
-}
-
 /// Follows each job.
 #[inline]
 pub(crate) fn check(txn: &Txn) -> Result<()> {
     let bytes = note_written(txn.written_bytes());
-    if bytes <= ROOM.get() || is_modest(txn) {
+    if bytes <= FEW_BYTES { Ok(()) } else { check_room(txn, bytes) }
+}
+
+#[cold]
+fn check_room(txn: &Txn, bytes: usize) -> Result<()> {
+    let for_backup = txn.lesser_room_of_backup().map_or(usize::MAX, |it| it / BACKUP_FACTOR);
+    let room = ROOM.get().min(for_backup);
+    if bytes <= room {
         return Ok(());
     }
+    let (own, among_equals) = txn.written_among_equals();
+    if own <= SMALL_BYTES || among_equals <= shard_share((memory_limit() / RESERVE).min(room / 4)) {
+        return Ok(());
+    }
+    let who = if bytes <= ROOM.get() { "whose backup replica" } else { "which" };
     Err(error!(OUT_OF_MEMORY, "out of memory")
         .with_detail(format!(
-            "Open transactions have written over {} MiB on one node, which has no room to commit that.",
+            "Open transactions have written over {} MiB on one node, {who} has no room to commit that.",
             bytes >> 20
         ))
         .with_hint("Work in smaller transactions, or in fewer at once."))

@@ -71,11 +71,6 @@ impl Memory {
         self.is_short.then_some(Shortage::Memory).or(self.disk.is_short.then_some(Shortage::Disk))
     }
 
-    /// Events are checkpointed as rows are, and may take half of what the disk holds of those.
-    pub fn disk_room_for_events(&self) -> usize {
-        (self.disk.for_log / 8) as usize
-    }
-
     pub fn room(&self) -> usize {
         self.room
     }
@@ -100,6 +95,7 @@ impl State {
     pub fn set_disk_room(&mut self, room: DiskRoom) {
         self.memory.disk = room;
         self.replication.set_log_room(room.for_log);
+        self.feed.set_log_room(room.for_log);
         self.set_memory_short(self.memory.is_short);
     }
 
@@ -177,6 +173,12 @@ impl Txn {
         let state = &mut *self.shared.state();
         state.memory.growth_while_short += bytes;
         state.memory.growth_while_short
+    }
+
+    /// The room that this partition's backup has for commits, if that is much less than this node's.
+    pub fn lesser_room_of_backup(&self) -> Option<usize> {
+        let here = self.here()?;
+        Some(self.shared.state().replication.lesser_room_of_backup(here)? as usize)
     }
 
     /// How far the node is below its memory limit.

@@ -35,6 +35,22 @@ impl Replication {
     pub fn set_row_capacity(&mut self, bytes: u64) {
         self.node().reports.capacity = Some(bytes);
     }
+
+    /// The room that a partition's backup has for commits, if that is much less than this node's.
+    /// Otherwise this node's own figures are the better guide, since a capacity may be a disk's.
+    pub fn lesser_room_of_backup(&self, partition: PartitionId) -> Option<u64> {
+        let room = |node| self.node().reports.rooms.get(&node).map(|it| it.1);
+        let own = room(self.me().node)?;
+        room(self.route(partition).backup?.node).filter(|&it| it < own / 3 * 2)
+    }
+}
+
+impl Holdings {
+    /// Even a full node must have its rows changed, so it never counts as having none.
+    pub(super) fn room_for_commits(&self) -> Option<u64> {
+        let (capacity, sizes) = (self.capacity?, self.replicas.iter().map(|it| it.bytes));
+        Some(sizes.fold(capacity, u64::saturating_sub).max(capacity / 3))
+    }
 }
 
 impl Control<'_> {

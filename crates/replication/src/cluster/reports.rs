@@ -6,7 +6,7 @@
 //! and nodes need not agree on them: any node forwards what it is sent, and the driver asks nodes
 //! that it has not heard of to report directly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::cluster::hold_down::FIRST_PERIOD;
@@ -16,7 +16,7 @@ use crate::control::Control;
 use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
-use crate::timeouts::REFRESH;
+use crate::timeouts::{GRACE, REFRESH};
 use crate::{ClusterVersion, NodeId, PartitionId, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
@@ -32,6 +32,8 @@ pub(crate) struct Reports {
     holdings_to_pass_on: BTreeMap<NodeId, Holdings>,
     /// See [`Holdings::capacity`].
     pub(super) capacity: Option<u64>,
+    /// When this node, and each that is a backup of its primaries, last said what room it has.
+    pub(super) rooms: BTreeMap<NodeId, (Time, u64)>,
     /// Those who have reported here lately: when, and the digest that each should have by now.
     reporters: BTreeMap<NodeId, (Time, u64)>,
     spread_at: Time,
@@ -90,6 +92,7 @@ impl Control<'_> {
         let parent = parent(&self.cx);
         (self.reports.sent_at, self.reports.parent) = (now, Some(parent));
         self.report_to(parent);
+        self.tell_primaries_of_room(parent);
 
         let (cx, reports) = (&mut self.cx, &mut self.reports);
         reports.reporters.retain(|_, (at, _)| now - *at < 2 * interval);
@@ -104,6 +107,25 @@ impl Control<'_> {
         true
     }
 
+    /// A backup cannot refuse a commit, so its primaries must know how much it can take.
+    fn tell_primaries_of_room(&mut self, parent: NodeId) {
+        if self.reports.capacity.is_none() || self.cx.version() < ClusterVersion::RELEASE_0_4 {
+            return;
+        }
+        let (holdings, now, me) = (self.holdings(), self.cx.now, self.cx.me);
+        self.reports.rooms.retain(|_, (said_at, _)| now - *said_at < GRACE);
+        self.note_room(me.node, &holdings);
+        let routes = holdings.replicas.iter().map(|it| self.cx.route(it.partition));
+        let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
+        let primaries = BTreeSet::from_iter(primaries.filter(|&it| it != parent));
+        let message = Message::Holdings([(me.node, holdings)].into());
+        primaries.into_iter().for_each(|node| self.cx.send(node, &message));
+    }
+
+    fn note_room(&mut self, node: NodeId, holdings: &Holdings) {
+        self.reports.rooms.extend(holdings.room_for_commits().map(|it| (node, (self.cx.now, it))));
+    }
+
     pub fn report_to(&mut self, node: NodeId) {
         let report = Report {
             digest: self.cx.directory.digest(),
@@ -116,6 +138,7 @@ impl Control<'_> {
         // First, so that the driver moves nothing to a node before it knows what room that has.
         if self.cx.version() >= ClusterVersion::RELEASE_0_4 {
             let mut holdings = std::mem::take(&mut self.reports.holdings_to_pass_on);
+            holdings.retain(|node, _| report.passed_on.contains_key(node));
             holdings.insert(self.cx.me.node, self.holdings());
             self.cx.send(node, &Message::Holdings(holdings));
         }
@@ -123,6 +146,7 @@ impl Control<'_> {
     }
 
     pub fn on_holdings(&mut self, from: NodeId, mut holdings: BTreeMap<NodeId, Holdings>) {
+        holdings.get(&from).into_iter().for_each(|it| self.note_room(from, it));
         match &mut self.driver {
             Some(driver) => driver.hear_of_holdings(holdings, self.cx.now),
             None => self.reports.holdings_to_pass_on.extend(holdings.remove_entry(&from)),

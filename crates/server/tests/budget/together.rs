@@ -143,6 +143,39 @@ fn a_load_that_has_taken_the_room_leaves_some_for_smaller_writes() {
 }
 
 #[test]
+fn a_big_commit_beside_a_backup_with_little_room() {
+    let cluster = Cluster::start_with(2, &["--partitions", "4", "--", "--memory-limit", "8GiB"]);
+    cluster.kill(1);
+    cluster.run(&["start", "--", "--memory-limit", &format!("{MEMORY_LIMIT_MIB}MiB")]);
+    cluster.wait();
+    let mut client = cluster.connect(0);
+    let table = "CREATE TABLE items (tenant int, id int, body text, PRIMARY KEY (tenant, id))";
+    client.batch_execute(table).unwrap();
+    // Some of them are led by the big node.
+    for tenant in 0..6 {
+        let mut load = |batches: u32| {
+            client.batch_execute("BEGIN").unwrap();
+            let rows =
+                |it| format!("{tenant}, {it} * 200 + generate_series(1, 200), repeat('x', 10000)");
+            let insert = |it| format!("INSERT INTO items SELECT {}", rows(it));
+            let refused = (0..batches).find(|&it| code_of(&mut client, &insert(it)) != "ok");
+            client.batch_execute("COMMIT").unwrap();
+            client.batch_execute("TRUNCATE items").unwrap();
+            refused
+        };
+        // The most that is taken.
+        let mut batches = 150;
+        while let Some(refused) = load(batches) {
+            batches = refused;
+        }
+        assert!(
+            batches > 1 && memory(&cluster, 1, "VmHWM") <= MEMORY_LIMIT_MIB,
+            "{batches} batches"
+        );
+    }
+}
+
+#[test]
 fn a_tenth_of_the_limit_can_be_updated_in_one_partition() {
     let cluster = small_cluster(3, 1400);
     let mut client = cluster.connect(0);

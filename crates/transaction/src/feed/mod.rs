@@ -56,6 +56,8 @@ pub(crate) struct Feed {
     wall_offset: Option<u64>,
     /// How many bytes of events the primaries of all the node's shards may hold.
     event_limit: usize,
+    /// The same, on a disk that has room for that.
+    configured_limit: usize,
     pub siblings: siblings::Siblings,
     /// How many bytes of them small transactions have added since it held under twice that.
     events_over_limit: usize,
@@ -76,6 +78,7 @@ impl Default for Feed {
             followed: Cell::default(),
             wall_offset: None,
             event_limit: 1 << 30,
+            configured_limit: 1 << 30,
             siblings: siblings::Siblings::default(),
             events_over_limit: 0,
             unchecked_events: 0,
@@ -91,7 +94,13 @@ impl Feed {
     }
 
     pub fn set_event_limit(&mut self, bytes: usize) {
-        (self.event_limit, self.unchecked_events) = (bytes, 0);
+        (self.configured_limit, self.event_limit, self.unchecked_events) = (bytes, bytes, 0);
+    }
+
+    /// Events may reach three times their limit, backup replicas hold as much again, and the log takes
+    /// up to four times what it checkpoints.
+    pub fn set_log_room(&mut self, bytes: u64) {
+        self.event_limit = self.configured_limit.min((bytes / 24).max(1 << 20) as usize);
     }
 
     /// Returns false if a task is dropping events already.

@@ -375,7 +375,6 @@ impl State {
         }
         let limit =
             self.feed.event_limit / if self.memory.is_short() { SHARE_WHEN_FULL } else { 1 };
-        let limit = limit.min(self.memory.disk_room_for_events());
         self.exchange_event_bytes(total);
         // A shard with less than its part may have only the topics of readers that keep up.
         let is_over = total + self.feed.siblings.held > limit && total > self.part_of(limit);

@@ -23,7 +23,7 @@ At first this also refused an update of 150 MB in one partition of a node with 1
 
 A primary went by its own node's room, and heard only whether its backup's was full. One load of 300 MB through a node of 8 GiB took its backup past a limit of 256 MiB.
 
-A backup now sends its primaries the `Holdings` that it sends the placement driver, which needs no new message. Where it has under two thirds of its primary's room, writers get a seventh of that.
+A backup now sends its primaries the `Holdings` that it sends the placement driver, which needs no new message. Where it has under two thirds of its primary's room, writers get a tenth of that. A seventh was too much.
 Scaling the primary's allowance by the two nodes' ratio was tried first, and let 206 MB through, since the primary's capacity was probably its disk's.
 
 `a_big_commit_beside_a_backup_with_little_room` was seen to fail. The cost is one small message from each node to each partner, at each report.

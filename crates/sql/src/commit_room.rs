@@ -11,8 +11,6 @@ use crate::error;
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
 const COMMIT_FACTOR: usize = 10;
-/// The same for a node that is only its backup.
-const BACKUP_FACTOR: usize = 7;
 /// This part of the limit may always be written, so that the rows of a full node can be changed.
 const ALWAYS_ALLOWED: usize = 32;
 /// This part is for smaller transactions, if bigger ones have taken all the room.
@@ -53,7 +51,7 @@ pub(crate) fn check(txn: &Txn) -> Result<()> {
 
 #[cold]
 fn check_room(txn: &Txn, bytes: usize) -> Result<()> {
-    let for_backup = txn.lesser_room_of_backup().map_or(usize::MAX, |it| it / BACKUP_FACTOR);
+    let for_backup = txn.lesser_room_of_backup().map_or(usize::MAX, |it| it / COMMIT_FACTOR);
     let room = ROOM.get().min(for_backup);
     if bytes <= room {
         return Ok(());

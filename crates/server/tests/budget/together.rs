@@ -168,10 +168,9 @@ fn a_big_commit_beside_a_backup_with_little_room() {
         while let Some(refused) = load(batches) {
             batches = refused;
         }
-        assert!(
-            batches > 1 && memory(&cluster, 1, "VmHWM") <= MEMORY_LIMIT_MIB,
-            "{batches} batches"
-        );
+        let peak = memory(&cluster, 1, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB after {batches} batches");
+        eventually("a small load fits", || load(1).is_none());
     }
 }
 

@@ -57,7 +57,8 @@ impl ReportQueue {
 
     fn leave(&mut self, number: u64, now: Time) {
         if self.waiting.remove(&number).is_none() {
-            self.running -= 1;
+            // If nobody waits, the next to come has its place.
+            (self.running, self.admitted_at) = (self.running - 1, Time::default());
             self.admit_next(now);
         }
     }
@@ -131,6 +132,17 @@ mod tests {
             queue.admitted_at == at(now)
         });
         assert_eq!(Vec::from_iter(admissions), [50, 150, 350, 750, 1550, 2350]);
+    }
+
+    #[test]
+    fn quick_reads_share_one_place_beside_slow_reports() {
+        let mut queue = ReportQueue { running: 8, ..ReportQueue::default() };
+        for now in 1000..1010 {
+            queue.waiting.insert(now, (at(now), Waker::noop().clone()));
+            queue.admit_if_due(at(now));
+            assert!(queue.waiting.is_empty());
+            queue.leave(now, at(now));
+        }
     }
 
     #[test]

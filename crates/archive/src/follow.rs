@@ -149,6 +149,16 @@ impl Outlook {
         routes.ok().is_none_or(|all| all.iter().all(is_replaced)).then_some(latest)
     }
 
+    /// A store may list what it cannot deliver.
+    pub async fn probe_bases(&self, archive: &Archive, at: Point) -> Result<()> {
+        let routes =
+            (0..at.partitions).filter_map(|it| self.index.route(PartitionId(it), at.clock));
+        match routes.map(|it| it.base).find(|it| it.pieces > 0) {
+            Some(base) => base.probe(archive).await,
+            None => Ok(()),
+        }
+    }
+
     fn window_after(&self, from: &Position) -> Result<Option<&Clocks>> {
         let window = self.windows.iter().find(|it| *it.end() > from.point.clock);
         ensure!(window.is_some() || self.index.flaws.is_empty(), "{}", self.index.flaws.join("; "));

@@ -70,6 +70,11 @@ impl Base {
         Ok((Base { pieces: sizes.len() as u32, ..base }, sizes.iter().sum()))
     }
 
+    /// Fetches one byte of it.
+    pub async fn probe(&self, archive: &Archive) -> Result<()> {
+        archive.get_ranges(&self.name(0), std::slice::from_ref(&(0..1))).await.map(drop)
+    }
+
     /// Its batches, in order.
     pub fn read(self, archive: &Archive) -> impl Stream<Item = Result<Vec<u8>>> {
         let fetch = move |piece| async move {

@@ -32,6 +32,8 @@ pub enum StandbyOrder {
     Load(ClusterId, Point),
     /// To that copy. The node restarts without an answer.
     Switch(ClusterId),
+    /// Has it cross a gap without its usual delay.
+    Hurry,
 }
 
 type Node = State<Arc<Standby>>;
@@ -44,6 +46,10 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
             StandbyOrder::Promote(promotion) => node.promote(&promotion),
             StandbyOrder::Load(cluster, point) => node.load(cluster, point),
             StandbyOrder::Switch(cluster) => node.switch(cluster, || ()).map(drop),
+            StandbyOrder::Hurry => {
+                node.hurry();
+                Ok(())
+            }
         };
         answer(blocking(obey).await)
     };

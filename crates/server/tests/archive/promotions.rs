@@ -15,7 +15,7 @@ fn copy(from: &std::path::Path, to: &std::path::Path) {
     succeed(Command::new("cp").arg("-a").args([from, to]));
 }
 
-fn post(standby: &Cluster, node: u16, path: &str, order: Value) -> bool {
+pub fn post(standby: &Cluster, node: u16, path: &str, order: Value) -> bool {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let url = format!("http://127.0.0.1:{}/admin/{path}", standby.http_port(node));
     agent.post(url).content_type("application/json").send(order.to_string()).is_ok()

@@ -20,6 +20,8 @@ use crate::node::standby::{Promotion, Report};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// A gap cannot be crossed if so many loads fail.
+const CROSSINGS: u32 = 4;
 /// Nodes that keep up are no further apart.
 const LAG: Duration = Duration::from_secs(2);
 
@@ -86,6 +88,7 @@ fn await_crossing(target: &Target) -> Result<()> {
             Ok(reading.map(|((name, _), _)| format!("{name} is still reading")).collect())
         })?;
     }
+    let (mut failed_before, mut patience) = (BTreeMap::new(), Deadline::after(Duration::ZERO));
     target.deadline.wait("crossing a gap in the archive", || {
         let roles = Roles::ask(&target.api, &survey);
         let reports = || roles.reports().map(|(_, report)| report);
@@ -94,11 +97,34 @@ fn await_crossing(target: &Target) -> Result<()> {
             // They restart on the new copy.
             return Ok(if was_crossing { absences } else { Vec::new() });
         }
-        was_crossing = BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
-            || reports().any(|it| it.beyond_gap.is_some()) && !reports().any(Report::is_stuck);
-        Ok(Vec::from_iter(
-            was_crossing.then(|| "the nodes load a later copy; --without does not wait".into()),
-        ))
+        let mut failures = 0;
+        for (name, report) in roles.reports() {
+            let count = report.failed_crossings.unwrap_or(0);
+            failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
+        }
+        if BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
+            || reports().any(|it| it.beyond_gap.is_some())
+        {
+            patience = Deadline::after(PATIENCE);
+        } else if reports().all(|it| it.errors.is_empty()) {
+            return Ok(Vec::new());
+        }
+        was_crossing = !patience.has_passed()
+            && failures < CROSSINGS
+            && roles.promotion().is_none()
+            && !reports().any(|it| it.is_held);
+        if !was_crossing {
+            return Ok(Vec::new());
+        } else if let Some((name, _)) = roles.reports().find(|it| it.1.failed_crossings.is_none()) {
+            bail!(
+                "the archive has commits beyond a gap, which the release on {name} cannot cross. \
+                 Upgrade that node, or name it with --without to promote as of before the gap"
+            );
+        }
+        for_all(&survey.addresses(), |it| {
+            target.api.post(it, STANDBY, &StandbyOrder::Hurry, PATIENCE)
+        });
+        Ok(vec!["the nodes load a later copy; --without does not wait".into()])
     })
 }
 
@@ -156,8 +182,13 @@ fn decide(
     }
     let promotion =
         Promotion { standby, cluster: ClusterId(getrandom::u64()?.max(1)), point, without };
-    let answers = tell_all(StandbyOrder::Promote(promotion.clone()));
-    answers.into_iter().reduce(Result::or).transpose()?;
+    // The first node chooses between commands that run at once.
+    let mut names = roles.reports().map(|(name, _)| name);
+    let first = names.find(|it| !promotion.without.contains(&NodeId::named(it)));
+    let first = first.and_then(|it| survey.address_of(it)).context("no node is left")?;
+    let order = StandbyOrder::Promote(promotion.clone());
+    target.api.post(first, STANDBY, &order, target.deadline.left()).context(first.to_owned())?;
+    tell_all(order);
     Ok(promotion)
 }
 
@@ -168,9 +199,13 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
     if let absences @ [_, ..] = &roles.absences(survey)[..] {
         bail!("{}. To go on without a node, name it with --without", absences.join("; "));
     }
+    let behind = roles.reports().filter(|(_, report)| report.standby == standby);
+    let behind = Vec::from_iter(behind.map(|(name, _)| name.as_str()));
     ensure!(
-        roles.reports().all(|(_, report)| report.standby == standby),
-        "its nodes are starting on a new copy; repeat this once they all have"
+        behind.len() == roles.reports().count(),
+        "its nodes are starting on a new copy, which {} lacks. Repeat this once all have it, or name \
+         those with --without",
+        behind.join(", ")
     );
     Ok(standby)
 }

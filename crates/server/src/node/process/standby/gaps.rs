@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -85,7 +86,7 @@ impl Standby {
     /// Only the first member that answers acts. If it crosses a gap, it does not return.
     pub(super) fn watch_for_gaps(&self, crossing: &mut Crossing) -> Result<()> {
         sleep(3 * PERIOD);
-        let leads = self.report.lock().leads;
+        let (leads, is_hurried) = (self.report.lock().leads, self.is_hurried.swap(false, Relaxed));
         let answers = leads.then(|| self.reports()).flatten().unwrap_or_default();
         let (present, reports): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let is_first = present.iter().all(|it| it.profile.name >= self.config.profile.name);
@@ -101,13 +102,17 @@ impl Standby {
             self.genesis.is_whole_without(&absent),
             "too many nodes are away to cross the gap, but by `shardline standby --reload`"
         );
-        let delay = crossing.delay + if absent.is_empty() { Duration::ZERO } else { ABSENCE };
-        if self.stages(&present)?.iter().flatten().any(|it| matches!(it.1, Stage::Loading { .. })) {
+        let grace = if absent.is_empty() { Duration::ZERO } else { ABSENCE };
+        let delay = grace + if is_hurried { DELAY } else { crossing.delay };
+        let stages = Vec::from_iter(self.stages(&present)?.into_iter().flatten().map(|it| it.1));
+        let may_hurry = absent.is_empty() && !stages.iter().any(|it| matches!(it, Stage::Ready));
+        if stages.iter().any(|it| matches!(it, Stage::Loading { .. })) {
             crossing.needed_since = Instant::now();
-        } else if crossing.needed_since.elapsed() > delay {
+        } else if crossing.needed_since.elapsed() > delay || is_hurried && may_hurry {
             let points = reports.iter().map(|it| it.beyond_gap.unwrap_or(it.fetched));
             let point = points.max_by_key(|it| it.clock).expect("a report shows the need");
             let Err(error) = self.cross(&present, point);
+            *self.report.lock().failed_crossings.get_or_insert(0) += 1;
             *crossing = Crossing {
                 needed_since: Instant::now(),
                 delay: LONGEST_DELAY.min(2 * crossing.delay),
@@ -115,6 +120,10 @@ impl Standby {
             };
         }
         crossing.failure.iter().try_for_each(|failure| bail!("{failure}"))
+    }
+
+    pub fn hurry(&self) {
+        self.is_hurried.store(true, Relaxed);
     }
 
     fn cross(&self, members: &[&Member], point: Point) -> Result<Infallible> {

@@ -43,6 +43,8 @@ const PROMOTION: &str = "promotion";
 const PROMOTED: &str = "it has been promoted";
 /// A leader that has finished no reading for so long may have lost its own way to the archive.
 const OUTLOOK_LIFE: Duration = Duration::from_secs(3);
+/// A store that has not shown the bases beyond a gap for so long has fallen silent.
+const BEYOND_GAP_LIFE: Duration = Duration::from_secs(8);
 
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -65,6 +67,8 @@ pub struct Report {
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
+    /// How often this process has tried in vain to have all nodes load that. Release 0.4 cannot try.
+    pub failed_crossings: Option<u32>,
     /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
     pub origin: Option<ClusterId>,
 }
@@ -100,7 +104,10 @@ pub struct Standby {
     leader: Mutex<Option<String>>,
     /// This node's last reading of the archive, for as long as it goes on reading.
     outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
+    saw_beyond_gap_at: Mutex<Instant>,
     crossing_error: Mutex<Option<String>>,
+    /// A promotion waits for the next crossing.
+    is_hurried: AtomicBool,
     was_asked_to_hold: AtomicBool,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
@@ -131,6 +138,7 @@ pub fn await_promotion(
         readings: 0,
         errors: BTreeMap::new(),
         beyond_gap: None,
+        failed_crossings: Some(0),
         origin: store.plan.origin,
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
@@ -144,7 +152,9 @@ pub fn await_promotion(
         report: Mutex::new(report),
         leader: Mutex::default(),
         outlook: Mutex::default(),
+        saw_beyond_gap_at: Mutex::new(Instant::now()),
         crossing_error: Mutex::default(),
+        is_hurried: AtomicBool::new(false),
         was_asked_to_hold: AtomicBool::new(false),
         promotion: OnceLock::new(),
         outcome,
@@ -171,16 +181,10 @@ fn contain(work: impl FnOnce() -> Result<()>) -> Result<()> {
         .unwrap_or_else(|_| Err(anyhow!("the standby failed on a bug")))
 }
 
-impl Report {
-    /// Whether it would keep the standby from crossing a gap.
-    pub fn is_stuck(&self) -> bool {
-        self.is_held || self.errors.contains_key(&Task::Apply)
-    }
-}
-
 impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
+        report.beyond_gap.take_if(|_| self.saw_beyond_gap_at.lock().elapsed() > BEYOND_GAP_LIFE);
         if let Some(error) = self.crossing_error.lock().clone() {
             report.errors.entry(Task::Apply).or_insert(error);
         }

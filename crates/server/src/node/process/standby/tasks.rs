@@ -121,8 +121,11 @@ impl Standby {
             let fetched = self.fetch_step(&archive, &mut cache, &position).await;
             if fetched.as_ref().is_err_and(|it| it.is::<Lost>()) {
                 let is_own = |it| self.genesis.has_copy_on(it, site.node);
-                *beyond_gap =
-                    Outlook::read(&archive, &mut cache).await?.beyond_gap(&position, is_own);
+                let outlook = Outlook::read(&archive, &mut cache).await?;
+                if let Some(point) = outlook.beyond_gap(&position, is_own) {
+                    outlook.probe_bases(&archive, point).await?;
+                    (*beyond_gap, *self.saw_beyond_gap_at.lock()) = (Some(point), Instant::now());
+                }
             }
             let is_latest = fetched?;
             self.report.lock().beyond_gap = None;

@@ -1,0 +1,91 @@
+//! A promotion at a gap gets the commits beyond it if it can, and does not wait long if it cannot.
+
+use std::sync::mpsc::channel;
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use super::bucket::{Bucket, Fault};
+use super::promotions::post;
+use super::standby::with_cards;
+use super::{CARDS, COUNT, gauge, run};
+use crate::harness::{Cluster, ask, eventually, succeed};
+
+/// The standby has 500 cards, and 400 are left beyond the gap.
+fn at_a_gap() -> (Bucket, Cluster) {
+    let bucket = Bucket::start();
+    let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(3, &[]));
+    run(&source, CARDS);
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    standby.run(&["stop"]);
+    succeed(&mut bucket.tool("backup", &source, &["--stop"]));
+    eventually("it no longer ships", || gauge(&source, 0, "failing").is_none());
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    sleep(Duration::from_secs(2));
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    source.run(&["stop"]);
+    (bucket, standby)
+}
+
+fn start(bucket: &Bucket, standby: &Cluster) {
+    succeed(&mut bucket.with_access(standby.start_command()));
+    eventually("the gap shows", || {
+        (0..3).all(|node| standby.metrics(node).contains("shardline_standby_failing 1"))
+    });
+}
+
+#[test]
+fn a_promotion_outlasts_a_load_that_is_cut_short() {
+    let (bucket, standby) = at_a_gap();
+    bucket.set_faults(|_, name, _| {
+        name.starts_with("bases").then_some(Fault::Delay(Duration::from_millis(700)))
+    });
+    start(&bucket, &standby);
+    std::thread::scope(|scope| {
+        scope.spawn(|| standby.run(&["promote"]));
+        eventually("it loads", || standby.messages(2).matches("loading a restore").count() > 1);
+        assert!(post(&standby, 2, "restore", json!("discard")));
+    });
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn a_promotion_at_a_gap_gives_up_on_a_store_that_fails() {
+    for is_silent in [false, true] {
+        let (bucket, standby) = at_a_gap();
+        let (fail, has_failed) = channel::<()>();
+        // Until then the bases are slow, so that no crossing can end.
+        bucket.set_faults(move |_, name, _| {
+            let has_failed =
+                has_failed.try_recv() == Err(std::sync::mpsc::TryRecvError::Disconnected);
+            match (has_failed, name.starts_with("bases")) {
+                (true, _) if is_silent => Some(Fault::Delay(Duration::from_secs(500))),
+                (true, true) => Some(Fault::Refuse(503)),
+                (false, true) => Some(Fault::Delay(Duration::from_secs(2))),
+                (_, false) => None,
+            }
+        });
+        start(&bucket, &standby);
+        drop(fail);
+        let said = standby.run(&["promote", "--timeout", "90"]);
+        assert!(said.contains("may have later commits"), "{said}");
+        assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+    }
+}
+
+/// As if another command had reached it a moment sooner.
+#[test]
+fn no_node_is_given_a_decision_that_the_first_does_not_take() {
+    let (_source, standby) = with_cards(3);
+    std::fs::create_dir_all(standby.node_dir(0).join("promotion/in-the-way")).unwrap();
+    crate::harness::fail(&mut standby.command(&["promote", "--timeout", "30"]));
+    let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+    for node in ["node-1", "node-2"] {
+        assert!(status["standby"][node]["standby"].is_object(), "{status}");
+    }
+    std::fs::remove_dir_all(standby.node_dir(0).join("promotion")).unwrap();
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}

@@ -9,7 +9,7 @@
 
 use shardline_store::Rows;
 
-use super::backlog::{Backlog, is_marked};
+use super::backlog::{Backlog, SharedRun, is_marked};
 use super::run::RecordRun;
 use super::tail::Tail;
 use crate::{EpochNumber, Lsn, RecordId};
@@ -69,7 +69,11 @@ impl History {
 
     /// For a replica that awaits its rows. Returns whether the records were new to it.
     pub(crate) fn inherit_backlog(&mut self, run: RecordRun, through: RecordId) -> bool {
-        !self.is_complete() && through <= self.base && self.backlog.insert(run, through)
+        // A run may reach into the tail, if a checkpoint that began earlier was cut short.
+        !self.is_complete()
+            && SharedRun::copy(run, through)
+                .up_to(self.base)
+                .is_some_and(|it| self.backlog.insert(it.borrowed(), it.through))
     }
 
     pub(crate) fn trim_backlog(&mut self) {
@@ -462,6 +466,16 @@ mod tests {
         }
         assert_eq!(runs, 5);
         assert!(follower.records_after(Lsn(5)).eq(primary.records_after(Lsn(5))));
+    }
+
+    #[test]
+    fn of_a_backlog_that_passes_the_base_the_earlier_records_are_kept() {
+        let (primary, _) = following();
+        let mut replayed = History::new(primary.id_at(Lsn(3)).unwrap(), None);
+        let (run, through) = primary.run_after(RecordId::default(), usize::MAX);
+        assert!(replayed.inherit_backlog(run, through));
+        let runs = replayed.backlog.runs_after(RecordId::default());
+        assert!(runs.flat_map(|it| it.records()).map(|(id, _)| id.lsn.0).eq(1..=3));
     }
 
     #[test]

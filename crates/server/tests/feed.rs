@@ -1564,6 +1564,39 @@ fn a_consumer_that_switches_publications_is_sent_its_backlog() {
 }
 
 #[test]
+fn an_earlier_publication_sends_nothing_that_the_named_one_withholds() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, secret int); CREATE TABLE u (id int);
+        CREATE PUBLICATION p FOR TABLE t, u";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("INSERT INTO t VALUES (1, 1); INSERT INTO u VALUES (1)").unwrap();
+    client
+        .batch_execute(
+            "CREATE PUBLICATION q FOR TABLE t (id), u WHERE (id > 1); DROP PUBLICATION p",
+        )
+        .unwrap();
+    let switch_to = |name| {
+        let mut reader = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || reader.0.block_on(reader.1.start("p", name, 0)).is_ok());
+        assert_eq!(reader.next_text(), "t(id=1)");
+        reader
+    };
+    drop(switch_to("q"));
+    client.batch_execute("CREATE PUBLICATION r FOR TABLE t (id), u WHERE (id > 1)").unwrap();
+    let mut reader = switch_to("r");
+    for step in [
+        "ALTER PUBLICATION r SET (publish = 'insert'); ALTER PUBLICATION r DROP TABLE u",
+        "DELETE FROM t; INSERT INTO u VALUES (2); INSERT INTO t VALUES (2, 2)",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_eq!(reader.next_text(), "t(id=2)");
+}
+
+#[test]
 fn the_end_of_a_copy_lifts_no_pause_from_after_its_snapshot() {
     const SLOT: &str = "pg_16400_sync_16384_7000000000000000000";
     for (change, why) in [

@@ -69,7 +69,6 @@ pub async fn stream_changes(
         let claimed = slot.claim(Some(&publications), Some(subscriber)).await;
         let claimed = claimed.map_err(SqlError::from)?;
         let position = claimed.position.unwrap_or_default().max(wanted);
-        let earlier = claimed.publications_besides(&publications);
         let now = take_snapshot(&mut client.begin(None)).await?;
         slot.read_since = Some(now);
         // It could only be another cluster's, and reading from there would set the clocks forward.
@@ -78,8 +77,9 @@ pub async fn stream_changes(
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+        let switch = claimed.switch_to(&publications, now);
         let feed =
-            FeedStart::new(client, &catalog, settings, [publications, earlier], position).await?;
+            FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
         Ok((slot, position, feed))
     };
     let (slot, position, start) = wait(&mut watch(pipeline.link, backend, settings), start).await?;

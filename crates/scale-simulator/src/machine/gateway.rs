@@ -135,7 +135,7 @@ async fn follow(Shared { client, fed, .. }: &Shared, publication: &str) -> Resul
         client,
         &catalog,
         &settings,
-        [vec![publication.into()], Vec::new()],
+        (vec![publication.into()], Default::default()),
         position,
     );
     let mut feed = feed.await.and_then(sql::FeedStream::new).map_err(rejected)?;

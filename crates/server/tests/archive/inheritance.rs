@@ -87,6 +87,9 @@ fn a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot(
             eventually("the slot is free", || ask(&mut heir.connect(0), free) == "f");
             assert_eq!(advance(&format!("'{:X}/{:X}'", foreign >> 32, foreign as u32)), "22023");
             eventually("it skips on purpose", || advance("pg_current_wal_lsn()") == name);
+            run(&heir, &format!("INSERT INTO {name} VALUES (4)"));
+            let own = ask(&mut heir.connect(0), "SELECT pg_current_wal_lsn()");
+            assert_eq!(advance(&format!("'{own}'")), name);
         }
     }
 }

@@ -11,7 +11,7 @@ use shardline_transaction::replication::ClusterVersion;
 use super::pause::store_or_refuse;
 use super::{Pause, PauseCause, PauseEdit};
 use crate::cache::Database;
-use crate::catalog::{Definition, Oid, Operation, Publication, Published, Schema, Table};
+use crate::catalog::{Member, Oid, Operation, Publication, Published, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::job;
 use crate::parse::lexer::Lexer;
@@ -37,7 +37,7 @@ fn sending<'a>(
     let top = schema.ancestry(table).filter(is_shown).last()?;
     let is_named = top.partitioning.is_none() || all.iter().any(|it| it.publication.is_via_root);
     let rows = all.iter().map(|Published { publication, member, .. }| {
-        let filter = member.and_then(|it| it.filter.as_ref()).map(meaning).unwrap_or_default();
+        let filter = filter_of(*member);
         (
             filter,
             [Operation::Insert, Operation::Update].map(|it| publication.operations.contains(&it)),
@@ -46,18 +46,12 @@ fn sending<'a>(
     Some(Sending { label: is_named.then(|| label(schema, top)), rows: rows.collect() })
 }
 
-/// It does not depend on spaces, comments or the case of names.
-fn meaning(filter: &Definition) -> Vec<u8> {
+/// A row filter, in a form that does not depend on spaces, comments or the case of names.
+pub fn filter_of(member: Option<&Member>) -> Vec<u8> {
+    let Some(filter) = member.and_then(|it| it.filter.as_ref()) else { return Vec::new() };
     let words = Lexer::new(&filter.source).map(|it| it.name().ok_or(it.text));
     let bindings = Vec::from_iter(filter.bindings.values());
     job::encode(&(Vec::from_iter(words), bindings, &filter.dependencies, &filter.inlined))
-}
-
-/// Whether two lists of publications send the same rows of a table, under the same name.
-pub fn is_sent_alike(schema: &Schema, table: Oid, lists: [&[String]; 2]) -> bool {
-    let [one, other] =
-        lists.map(|names| sending(schema, table, |it| schema.is_followed_as(it, names)));
-    one == other
 }
 
 /// The tables that a consumer is sent otherwise by naming other publications. A subscription also

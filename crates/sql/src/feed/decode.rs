@@ -8,7 +8,7 @@ use shardline_value::{Context, Lsn, Result, SqlError, Type};
 
 use super::page::{Selection, Share};
 use crate::cache::{Database, Relation};
-use crate::catalog::{Oid, Operation, Publication, Published, Table};
+use crate::catalog::{Member, Oid, Operation, Publication, Published, Schema, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
@@ -91,22 +91,22 @@ impl Decoder {
     pub fn new(
         database: Rc<Database>,
         publications: &[Oid],
-        stand_in: impl Fn(&Publication, Oid) -> Option<Publication>,
+        stand_in: impl Fn(&Schema, &Table, &Published) -> Vec<(Publication, Member)>,
     ) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
             let (mut all, others): (Vec<_>, Vec<_>) = schema
                 .publications_of(table)
                 .partition(|it| publications.contains(&it.publication.id));
-            let others =
-                others.iter().filter_map(|it| Some((stand_in(it.publication, table.id)?, it)));
-            let others = Vec::from_iter(others);
-            for (publication, other) in &others {
+            let others = Vec::from_iter(others.iter().flat_map(|other| {
+                stand_in(schema, table, other).into_iter().map(|it| (it, other.shown_as))
+            }));
+            for ((publication, member), shown_as) in &others {
+                let other = Published { publication, shown_as, member: Some(member) };
                 let shape =
                     |it: &Published| (it.shown_as.id, it.shown_as.published_columns(it.member));
-                if all.iter().all(|it| shape(it) == shape(other)) {
-                    all.push(Published { publication, ..**other });
-                }
+                all.retain(|it| shape(it) == shape(&other));
+                all.push(other);
             }
             all.retain(|it| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table decide.

@@ -18,6 +18,7 @@ mod outbox;
 mod page;
 mod retention;
 mod stream;
+mod switch;
 
 pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 use shardline_transaction::CommandId;
 pub use stream::{FeedBatch, FeedStart, FeedStream};
+pub use switch::FeedSwitch;
 
 use crate::catalog::{Oid, RowChange};
 

@@ -1,6 +1,5 @@
 //! One consumer's stream of messages.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_fiber::guard;
@@ -12,11 +11,11 @@ use super::decode::Decoder;
 use super::history::History;
 use super::merge::{FeedPages, FeedRound, Merge};
 use super::page::Entry;
+use super::switch::{FeedSwitch, Successors};
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
 use crate::cache::Database;
-use crate::catalog::{Oid, Operation, Publication, Schema};
-use crate::expiry::is_sent_alike;
+use crate::catalog::{Oid, Operation, Published, Schema, SchemaRows, Table};
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 16 << 10;
@@ -60,13 +59,21 @@ struct Publications {
     named: Followed,
     /// Those that its slot was read with before, while it has changes left from that time.
     earlier: Followed,
-    /// The tables that those had the same rows of, each with the named publications that now have it.
-    carried: BTreeMap<Oid, Vec<Publication>>,
+    /// The schema as the stream starts, for as long as those may stand in.
+    present: Option<SchemaRows>,
+    /// A change of schema from here on ends the part of the earlier ones. Until then they add nothing.
+    until: Lsn,
 }
 
 impl Publications {
     /// Takes the schema at the stream's position, and the present one.
-    fn new([names, earlier]: [Vec<String>; 2], then: &Schema, now: &Schema) -> Result<Self> {
+    fn new(
+        names: Vec<String>,
+        FeedSwitch { earlier, until }: FeedSwitch,
+        then: &Schema,
+        present: SchemaRows,
+    ) -> Result<Self> {
+        let now = present.schema(then.database)?;
         let find = |name: &String| {
             let id = then.publication_named(name).or(now.publication_named(name))?.id;
             Ok((name.clone(), id))
@@ -76,29 +83,24 @@ impl Publications {
             let found = all.find(|it| then.is_followed_as(it, name));
             (name[0].clone(), found.map_or(Oid::default(), |it| it.id))
         };
-        let both = [&names[..], &earlier].concat();
-        let tables = now.tables.values().take_while(|_| !earlier.is_empty());
-        let carried = tables.filter(|it| is_sent_alike(now, it.id, [&names, &both])).map(|table| {
-            let all = now.publications_of(table).map(|it| it.publication);
-            (table.id, all.filter(|it| now.is_followed_as(it, &names)).cloned().collect())
-        });
         Ok(Publications {
             named: Followed(names.iter().map(find).collect::<Result<_>>()?),
             earlier: Followed(earlier.chunks(1).map(find_earlier).collect()),
-            carried: carried.collect(),
+            present: (!earlier.is_empty()).then_some(present),
+            until,
         })
     }
 
     fn decoder(&mut self, database: Rc<Database>) -> Result<Decoder> {
         let (named, earlier) =
             (self.named.ids_in(&database.schema), self.earlier.ids_in(&database.schema));
-        // An earlier publication stands in for the named ones, which may not yet have had the table.
-        let stand_in = |publication: &Publication, table: Oid| {
-            let heirs = self.carried.get(&table).filter(|it| !it.is_empty())?;
-            let mut own = earlier.contains(&publication.id).then(|| publication.clone())?;
-            own.operations.retain(|one| heirs.iter().any(|it| it.operations.contains(one)));
-            own.has_expiry &= heirs.iter().any(|it| it.has_expiry);
-            Some(own)
+        let names = self.named.0.iter().map(|it| it.0.clone()).collect();
+        let present = self.present.as_ref().map(|it| it.schema(database.schema.database));
+        let successors = present.transpose()?.map(|schema| Successors { schema, names });
+        let stand_in = |then: &Schema, table: &Table, other: &Published| {
+            let successors =
+                successors.as_ref().filter(|_| earlier.contains(&other.publication.id));
+            successors.map_or(Vec::new(), |it| it.stand_ins(then, table, other))
         };
         Decoder::new(database, &named, stand_in)
     }
@@ -119,21 +121,19 @@ struct Open {
 }
 
 impl FeedStart {
-    /// `catalog` must have been current after the start was. The publications are those that the
-    /// consumer names, and its slot's earlier ones.
+    /// `catalog` must have been current after the start was.
     pub async fn new(
         client: &Client,
         catalog: &Catalog,
         settings: &Settings,
-        publications: [Vec<String>; 2],
+        (publications, switch): (Vec<String>, FeedSwitch),
         position: Lsn,
     ) -> Result<FeedStart> {
         let start = lsn::timestamp_before(position);
         let history = History::at(client, catalog, settings.database, start).await?;
         let publications = guard(|| {
-            let (then, now) =
-                (history.database()?, Schema::load(&catalog.rows, settings.database)?);
-            let mut publications = Publications::new(publications, &then.schema, &now)?;
+            let (then, now) = (history.database()?, SchemaRows::of(&catalog.rows));
+            let mut publications = Publications::new(publications, switch, &then.schema, now)?;
             publications.decoder(then).map(|_| publications)
         })??;
         let partition_count = client.partition_count() as usize;
@@ -252,6 +252,9 @@ impl FeedStream {
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);
+                if lsn::of_commit(entry.key.0) >= self.publications.until {
+                    self.publications.present = None;
+                }
                 let decoder = self.publications.decoder(self.history.database()?)?;
                 self.decoder = decoder.following(Some(&self.decoder));
                 self.merge.select(self.decoder.selection());

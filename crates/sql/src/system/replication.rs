@@ -44,10 +44,14 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::DropSlot => hold().await?.remove().await.map(|()| "".into())?,
         Function::AdvanceSlot => {
             let (slot, wanted) = (hold().await?, text(1).parse::<Lsn>()?);
-            if wanted != backend.known_position.get() {
+            let is_own = wanted > Lsn::default() && wanted == backend.known_position.get();
+            if !is_own {
                 Box::pin(slot.check_start(wanted, None, &settings)).await?;
             }
             let saved = slot.claim(None, None).await?.position.unwrap_or_default();
+            if is_own {
+                slot.end_inheritance().await?;
+            }
             let position = saved.max(wanted.min(now().await?));
             slot.advance(position).await.map(|()| row(position))?
         }

@@ -35,7 +35,7 @@ pub fn first_change_after_restore(rows: &Rows, clock: u64) -> Batch {
 }
 
 impl HeldSlot<'_> {
-    /// Before its consumer is sent a change, and so may come back with a position of this cluster.
+    /// Before its consumer is sent a change, or once it has shown a position of this cluster.
     pub async fn end_inheritance(&self) -> Flow<()> {
         if self.is_inherited.take() {
             self.edit(|slot| Ok(Some(Slot { holder: self.holder, ..slot.clone() }))).await?;
@@ -97,9 +97,8 @@ impl HeldSlot<'_> {
             let catalog = client.fresh_catalog().await;
             let catalog =
                 catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
-            let earlier = slot.publications_besides(&names);
-            let stream =
-                FeedStart::new(client, &catalog, settings, [names, earlier], start).await?;
+            let switch = slot.switch_to(&names, wanted);
+            let stream = FeedStart::new(client, &catalog, settings, (names, switch), start).await?;
             if feed::sends_before(client, stream, wanted).await? {
                 return Ok(true);
             }

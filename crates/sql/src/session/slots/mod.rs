@@ -87,8 +87,13 @@ impl Slot {
         self.database == schema.database && now.chain(earlier.map(|it| it.0)).any(is_read)
     }
 
+    /// For a stream of these publications that starts at about this time.
+    pub fn switch_to(&self, names: &[String], now: Lsn) -> feed::FeedSwitch {
+        feed::FeedSwitch { earlier: self.publications_besides(names), until: now }
+    }
+
     /// Those of its earlier readers that are not among these.
-    pub fn publications_besides(&self, names: &[String]) -> Vec<String> {
+    fn publications_besides(&self, names: &[String]) -> Vec<String> {
         let earlier = self.publications.iter().flatten();
         earlier.filter(|it| !it.is_empty() && !names.contains(it)).cloned().collect()
     }

@@ -792,3 +792,13 @@ Testers who had not written the changes read them.
 | Expiry's tests of empty tables and of dumps, and the test of old triggers in `kept/flaws.rs` | Reversed on purpose, since they asserted the bugs. Two steps that were lost have been put back. |
 | The refused power cut in `archive/faults.rs`, and the timeline's lone node | Narrower and looser, as the new rule needs. They were changed again after that reading. |
 | The tests of repeated parameters, `DateStyle`, kept releases and the standby | As strict, or stricter. |
+
+## At fb696cc6
+
+Three testers judged these by records on real processes, by the numbers of the list above. Limits on waits were not judged, since the host was loaded. Only one new checker was given planted lies.
+
+| Part | Trials | Held | Broken | Unsure |
+|---|---|---|---|---|
+| Core | 34 to 36 nodes with aggregators; 17 busy primaries parted; shedding; 51 splits and 290 index builds under cuts and lost zones; commits of up to 9 MB | 1, 4–7, 10, 11, 13, 14, 16–23, 25–28, 47, 54, 58–60, 63, 64, 66, 67, 92, 97, 99, 149; in part 8, 41–43, 46, 86 | 70, 75 (ledger-1); 71 (ledger-2); 87, 168 (ledger-3) | 89, 138, 139 |
+| Feed and clients | 222,000 payments to PostgreSQL 15 and 18, Debezium and `pg_recvlogical`, through faults and changes of schema; 2,800 slots' snapshots; psycopg, asyncpg and pgbouncer. No cuts and no TLS | 51, 85, 94, 98, 100–102, 104, 115, 150, 161 | 29, 151 (streams-4); 96, 106–108 (streams-1 to -3, and -5) | |
+| Operators | 19 upgrades from 0.4 and back, with cuts and bad disks; 45 runs of a standby under faults; backups of 30 schemas; the package, but not under systemd | 39, 110, 111, 117, 121–123, 130, 131, 133, 137, 155 | 34, 37 (standby-7); 38, 44 (standby-4); 114, 118 (standby-2); 124–127, 129, 141 (standby-1, -3, -5, -6) | |

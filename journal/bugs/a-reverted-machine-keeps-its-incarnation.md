@@ -22,6 +22,8 @@ What tells the two apart is that putting a machine back takes time (`replica/rev
 
 - If its clock goes on from the snapshot, the times in its pings fall behind for good. An arbiter that sees a replica lose 0.35 s accepts no proposal of it. A delay looks the same only until the next prompt ping.
 - If its clock is set forward, it sees a pause of 0.35 s, and has to connect again. It proposes no failover after both of those.
+  At first a mere pause could stop the failover: an earlier connection counted, and peers dial a silent node again. So the connection must follow the pause, and an old connection that ends with its goodbye now clears the suspicion: a reverted machine would lack a part of the stream.
+  The test is `a_node_that_wakes_from_a_pause_fails_over_from_one_that_died_meanwhile`.
 
 Either holds until the partner has answered 0.4 s later. A backup also refuses a proposal of its primary that lacks one of its records, and a primary reopens the stream of a backup that has fallen back.
 
@@ -39,3 +41,4 @@ The epochs' model reverts a backup with `--kinds revert`, takes for granted that
 
 Two messages for each followed partition at each new connection, one of them since cluster version 3. The first write after it takes two more round trips. A follower hashes the last record of each run; not measured.
 If a machine fails within 0.4 s of its partner's waking from a freeze that stopped its clock or broke its connections, their partitions wait until it returns or is forgotten.
+A pause of over 10 s breaks them. The case `a-long-pause-beside-a-crash-stops-the-failover.py` is expected to fail.

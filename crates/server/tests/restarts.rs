@@ -241,3 +241,22 @@ fn a_lost_machine_can_be_forgotten_though_another_has_restarted() {
     cluster.run(&["forget", "--node", "2"]);
     eventually("it serves again", serves);
 }
+
+#[test]
+fn a_node_that_wakes_from_a_pause_fails_over_from_one_that_died_meanwhile() {
+    let cluster = Cluster::start_with(3, &["--partitions", "12"]);
+    let create = "CREATE TABLE t AS SELECT generate_series(1, 500) id";
+    cluster.connect(0).batch_execute(create).unwrap();
+    cluster.wait();
+    cluster.signal(1, Signal::STOP);
+    cluster.kill(0);
+    let has_dialled = |line: &str| line.contains("could not reach") && line.contains("node-1");
+    let before = cluster.messages(2).len();
+    eventually("its peer dials it again", || {
+        cluster.messages(2)[before..].lines().any(has_dialled)
+    });
+    cluster.signal(1, Signal::CONT);
+    eventually("the two serve", || {
+        harness::ask(&mut cluster.connect(2), "SELECT count(*) FROM t") == "500"
+    });
+}

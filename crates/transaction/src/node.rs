@@ -170,6 +170,11 @@ impl Node {
         self.shared.state().replication.vouch_for_disk()
     }
 
+    /// See [`Replication::on_goodbye`].
+    pub fn on_goodbye(&self, node: NodeId, age: Duration) {
+        self.shared.state().replication.on_goodbye(node, age)
+    }
+
     /// See [`Replication::on_vacant_address`].
     pub fn on_vacant_address(&self, node: NodeId) {
         self.shared.state().replication.on_vacant_address(node)

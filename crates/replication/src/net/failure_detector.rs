@@ -87,6 +87,8 @@ struct Link {
     broken: Option<(Time, bool)>,
     /// When its machine last said that nothing listens at its address.
     vacant_at: Option<Time>,
+    /// Whether a connection from before this node last woke has since ended in good order.
+    has_outlived_pause: bool,
 }
 
 impl FailureDetector {
@@ -339,6 +341,16 @@ impl FailureDetector {
         if let Some(link) = self.links.get_mut(&node) {
             link.broken = Some(link.broken.map_or((now, false), |(since, _)| (since, true)));
         }
+    }
+
+    pub fn on_goodbye(&mut self, node: NodeId, age: Duration, now: Time) {
+        let is_from_before =
+            self.woke_at.is_some_and(|at| now - at < age.saturating_sub(HEARTBEAT));
+        self.links.entry(node).and_modify(|link| link.has_outlived_pause |= is_from_before);
+    }
+
+    pub fn has_outlived_pause(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.has_outlived_pause)
     }
 
     pub fn on_vacant(&mut self, node: NodeId, now: Time) {

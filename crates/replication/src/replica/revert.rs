@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::Replica;
 use crate::context::{Context, LocalRef};
 use crate::timeouts::{HEARTBEAT, REFRESH};
-use crate::{Peer, Time};
+use crate::{NodeId, Peer, Replication, Time};
 
 const TIME_TO_TELL: Duration = REFRESH.saturating_add(HEARTBEAT);
 
@@ -23,6 +23,14 @@ pub(super) struct Reverts {
     connected_at: Option<Time>,
     /// When the primary and the backup were last known to run.
     ran_at: [Time; 2],
+}
+
+impl Replication {
+    /// Says that a peer has ended a connection of this age in good order. Peers replace those of a paused
+    /// node too. But one that was put back would lack a part of the stream, and never get to its end.
+    pub fn on_goodbye(&mut self, node: NodeId, age: Duration) {
+        self.consult(|it| it.cx.detector.on_goodbye(node, age, it.cx.now));
+    }
 }
 
 impl Replica {
@@ -44,8 +52,12 @@ impl Replica {
 
     /// As a replica.
     pub(super) fn may_be_reverted(&self, cx: &Context<impl LocalRef>) -> bool {
-        let signs = [cx.detector.woke_at, self.reverts.connected_at];
+        // The shards do not all wake at once.
+        let follows_pause = |&at: &Time| Some(at + HEARTBEAT) >= cx.detector.woke_at;
+        let signs = [cx.detector.woke_at, self.reverts.connected_at.filter(follows_pause)];
         signs.into_iter().all(|seen_at| self.is_unrefuted(cx, cx.me, seen_at))
+            && !(cx.route(self.partition).arbiter)
+                .is_some_and(|it| cx.detector.has_outlived_pause(it.node))
     }
 
     /// As the arbiter.

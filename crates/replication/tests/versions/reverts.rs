@@ -154,6 +154,7 @@ fn assert_slight_revert_loses_nothing(role: usize, sign: Sign, is_epoch_new: boo
         cluster.processes[reverted].node.lost_micros = cluster.now.0 - earlier.now.0;
     } else {
         let hello = cluster.processes[3 - reverted - failed].node.hello();
+        cluster.processes[reverted].node.set_time(cluster.now);
         cluster.processes[reverted].node.on_hello(hello).unwrap();
     }
     cluster.run_without(failed, 400);

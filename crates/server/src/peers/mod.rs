@@ -80,6 +80,8 @@ pub trait Endpoint: Receiver {
     fn link_broken(&self, node: NodeId);
     /// The node's machine says that nothing listens at its address.
     fn on_vacant_address(&self, _node: NodeId) {}
+    /// A link of this age has delivered all that the node sent on it.
+    fn on_goodbye(&self, _node: NodeId, _age: Duration) {}
     /// What TCP has sent since the last call, and how much of that was sent again.
     fn on_segments(&self, _to: NodeId, _sent: u32, _resent: u32) {}
 }
@@ -333,6 +335,7 @@ impl Peers {
                 Step::Handle(Kind::Heard, _) => {}
                 Step::Handle(Kind::Goodbye, _) => {
                     heard_goodbye = true;
+                    self.endpoint.on_goodbye(link.peer.node, link.opened.elapsed());
                     self.stop_using(link);
                     retire(link);
                 }

@@ -274,6 +274,10 @@ impl Endpoint for Driver {
         self.node.link_broken(node);
     }
 
+    fn on_goodbye(&self, node: NodeId, age: Duration) {
+        self.node.on_goodbye(node, age);
+    }
+
     fn on_vacant_address(&self, node: NodeId) {
         self.node.on_vacant_address(node);
     }

@@ -23,3 +23,7 @@ A table whose rows wait for a slot for longer than a sweep now names that slot i
 
 ## Cost
 A row of the catalog for each rename. An earlier release's renames were not recorded, so such a slot must still be dropped.
+
+## What is left
+That rename cannot be worked out afterwards. The tables that left the old name would point to the new one, but a publication that was empty then leaves no trace, and a wrong guess would expire undelivered rows.
+The case is `tests/known-issues/cases/upgrade/an-old-rename-holds-up-expiry.py`.

@@ -27,3 +27,10 @@ The samples of a long outage were halved again and again, which left minutes bet
 
 `a_time_whose_samples_went_with_the_disks_is_refused`, and the two `a_split_is_found_though_…` in `timeline/tests.rs`.
 A time in an outage whose samples are all lost can no longer be restored if commits follow it in that outage. A time in doubt costs the reading of its segments, up to the first commit.
+
+## What is left
+
+Any epoch from within the gap counts as new. One try counted only those whose records are all within 2 s of the gap's end. On an archive of the checker's, with right clocks and nodes that returned one by one,
+that refused 8 of 30 instants where none had been, so it was undone.
+A commit that a fast clock has put there still passes for that of a power cut. To refuse it would refuse every power cut under load, unless each volume said that it was sampled before its first commit, which is a new format.
+The case is `tests/known-issues/cases/slow-a-restore-is-early-after-a-fast-clock.py`.

@@ -241,6 +241,18 @@ fn a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast() {
     }
 }
 
+/// In a gap from 10 s to 100 s, a commit with a clock of 99 s may have been made before 50 s.
+#[test]
+#[ignore = "a known issue: the archive of a power cut looks the same"]
+fn a_commit_at_the_end_of_a_gap_is_undated_if_its_epoch_began_by_a_fast_clock() {
+    let right = |second| (second * 1000, second * 1000);
+    let backlog = vec![(1, reading(99_000))];
+    let after = Process { backlog, ..process(2, 0..3, 100..110, right) };
+    with_timeline([process(0, 0..1, 0..11, right), after], async |timeline| {
+        assert!(timeline.has_undated_commit(reading(50_000)).await.unwrap());
+    });
+}
+
 #[test]
 fn a_node_that_was_paused_just_after_a_commit_is_no_split() {
     let mut paused = process(4, 0..5, 0..100, standing_apart(1));

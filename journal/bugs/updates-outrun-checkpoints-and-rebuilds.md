@@ -41,3 +41,29 @@ Found by a tester of the fixes, guards-4. Four clients that updated 50 MB at a t
 The cost is that all of a node's writers may wait for a rebuild, once the log has taken over half of its disk.
 
 A disk that fills all the same [no longer stops its node](a-full-disk-stops-its-node-for-good.md).
+
+## A learner on a narrow network
+
+Writers did not wait for it, so its primary kept all that it lacked. That now counts as what is retained for a backup does, less half of the rows that have been sent, so a move slows its partition's writers and does not stop them.
+`writers_wait_for_a_learner_on_a_narrow_link` was seen to fail.
+
+A backup whose log is full also repeats its acknowledgement. By reasoning, two full nodes that had each lost one would otherwise wait for each other. No test shows that.
+
+## What can grow faster than it is drained
+
+| What | Its bound | Then |
+|---|---|---|
+| The log | The rows, and five twelfths of the rest of the disk | Writers wait |
+| Rows | The memory limit, or a quarter of the disk | 53200 or 53100 |
+| Records for a new backup or a learner | 16 MiB and a quarter of the shard's rows | Their partitions' writers wait |
+| Records for a lost partner | 4 MiB, or half of the partition | It is rebuilt from rows |
+| Records on their way to a follower | 2 MiB for a partition | They stay in the tail |
+| Checkpoints that await the disk | 32 MiB for a shard | The checkpoint pauses |
+| Records for the archive | A 16th of the memory limit | Bulk writers wait, and at last there is a gap |
+| Events of the feed | Three times `--max-feed-bytes`, which is at most a 24th of the disk | Slots are lost, or writers wait |
+| Open transactions' writes | A tenth of the free memory, or a 32nd of the limit | 53200 |
+| Their locks | Four fifths of the free memory, or an eighth of the limit | 53200 |
+| Statements, unread replies and portals | About half of the free memory | 53200 |
+| Snapshots' old rows | Twice the free memory, and 16 MiB | The oldest is given up |
+| Reports that wait | 256 for a shard | 40001 |
+| The audit log, and damaged logs from earlier starts | None: an operator removes them | They lower the disk's room, as other files do |

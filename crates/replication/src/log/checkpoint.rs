@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::Replicas;
-use crate::replica::transfer::{RebuildPressure, slice_bytes};
+use crate::replica::transfer::{RebuildPressure, Transfers, slice_bytes};
 use crate::shard::Local;
 use crate::timeouts::TICK;
 use crate::{PartitionId, Replication, Time, WriteNumber};
@@ -64,7 +64,13 @@ impl Checkpointer {
 
     /// Releases the log before the oldest redo point, and decides what to checkpoint next.
     /// `row_bytes` has an entry for each shard.
-    pub fn consider(&mut self, cx: &mut Context, replicas: &Replicas, row_bytes: &mut [u64]) {
+    pub fn consider(
+        &mut self,
+        cx: &mut Context,
+        replicas: &Replicas,
+        transfers: &Transfers,
+        row_bytes: &mut [u64],
+    ) {
         let subjects = replicas.iter().map(|(&partition, replica)| {
             let bytes = replica.history.as_ref().map_or(0, |it| it.bytes() + it.backlog.bytes());
             (replica.redo_point, Subject::Replica(partition), bytes)
@@ -102,7 +108,7 @@ impl Checkpointer {
         self.judge_room(cx, rows);
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
-            false => RebuildPressure::of(replicas, own, overdue > 0),
+            false => RebuildPressure::of(replicas, transfers, own, overdue > 0),
         };
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);

@@ -96,13 +96,18 @@ impl Replica {
         epoch: EpochNumber,
         run: RecordRun,
     ) -> Option<()> {
-        // The primary sends it again, as if it had been lost.
-        if cx.log_is_full
-            || self.following.as_ref().is_some_and(|it| self.marking.is_sealed_in(&it.epoch))
-        {
+        if self.following.as_ref().is_some_and(|it| self.marking.is_sealed_in(&it.epoch)) {
             return None;
         }
         let is_open = self.stream(from, epoch).is_some_and(|stream| !stream.is_paused);
+        // The primary sends it again, as if it had been lost.
+        if cx.log_is_full {
+            // Its log may be full too, until it hears that this replica is complete.
+            if is_open {
+                self.acknowledge(cx);
+            }
+            return None;
+        }
         // A replay may have forgotten what is below the commit point, and could not fit such a run on.
         let history = self.history.as_mut().filter(|it| run.after.lsn >= it.commit_point().lsn);
         let last = history.filter(|_| is_open).and_then(|history| history.follow(run));

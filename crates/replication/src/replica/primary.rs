@@ -94,6 +94,8 @@ pub(super) struct Follower {
     pub peer: Peer,
     pub synced: RecordId,
     pub complete: bool,
+    /// Of the records since it became a learner.
+    pub new_bytes: u64,
     /// None until it has reported where its log diverges from the primary's.
     sent: Option<Lsn>,
     /// The end and size of each run that it has not yet fsynced.
@@ -140,6 +142,7 @@ impl Follower {
             peer,
             synced,
             complete: false,
+            new_bytes: 0,
             sent: None,
             in_flight,
             bytes_in_flight: 0,
@@ -327,7 +330,8 @@ impl Replica {
     /// reads.
     pub fn flush(&mut self, cx: &mut Outlet) {
         let is_held = cx.log_is_full
-            || cx.rebuild_pressure == RebuildPressure::Full && self.retains_long_tail();
+            || cx.rebuild_pressure == RebuildPressure::Full
+                && self.retained_for_backup() + self.retained_for_learner() > 0;
         let Some((leader, history)) = self.leader.as_mut().zip(self.history.as_mut()) else {
             return;
         };
@@ -341,7 +345,11 @@ impl Replica {
         }
         let record_id = history.tip();
         if record_id != after {
+            let logged = cx.log.own_bytes();
             cx.log.append_tail(partition, history, after);
+            if let Some(learner) = &mut leader.learner {
+                learner.new_bytes += cx.log.own_bytes() - logged;
+            }
             cx.log.is_only_copy |= epoch.backup.is_none();
             let mark = Watermark { partition, epoch: epoch.number, record_id, complete: true };
             let here = (cx.me.node, cx.shard);

@@ -20,7 +20,7 @@ use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
 use crate::message::Topic;
 use crate::net::throttle::{Direction, TRICKLE};
-use crate::replica::Replicas;
+use crate::replica::{Replica, Replicas};
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
 use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
@@ -38,23 +38,34 @@ const MAX_CONCURRENT: usize = 2;
 /// fsync.
 const WINDOW_CHUNKS: usize = 8;
 
-/// What a shard's primaries may retain for new backups, besides an eighth of its rows.
+/// What a shard's primaries may retain for new backups and learners, besides an eighth of its rows.
 const RETAINED_BYTES: u64 = 8 << 20;
 
-/// Until a new backup has its rows, both ends keep every record, in memory and in the log.
+/// Until a new replica has its rows, both ends keep every record, in memory and in the log.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum RebuildPressure {
     Low,
     /// Snapshots go as fast as the network allows, whatever rate is configured.
     High,
-    /// And writes to the partitions that retain much wait until their backups are complete.
+    /// And writes to the partitions that retain much wait.
     Full,
 }
 
 impl RebuildPressure {
-    pub fn of(replicas: &Replicas, row_bytes: u64, is_log_too_long: bool) -> RebuildPressure {
-        let filling = replicas.values().filter(|replica| replica.retains_long_tail());
-        let retained: u64 = filling.flat_map(|it| &it.history).map(History::tail_bytes).sum();
+    pub fn of(
+        replicas: &Replicas,
+        transfers: &Transfers,
+        row_bytes: u64,
+        is_log_too_long: bool,
+    ) -> RebuildPressure {
+        // A move is no reason to stop writers, so they go on at half the speed of its rows.
+        let retained = replicas.iter().map(|(&partition, it)| match it.retained_for_learner() {
+            0 => it.retained_for_backup(),
+            bytes => bytes
+                .saturating_sub(transfers.sent_bytes(partition) / 2)
+                .max(it.retained_for_backup()),
+        });
+        let retained: u64 = retained.sum();
         let allowed = RETAINED_BYTES + row_bytes / 8;
         if retained > 2 * allowed {
             RebuildPressure::Full
@@ -66,6 +77,20 @@ impl RebuildPressure {
     }
 }
 
+impl Replica {
+    pub(super) fn retained_for_backup(&self) -> u64 {
+        self.history.as_ref().filter(|_| self.retains_long_tail()).map_or(0, History::tail_bytes)
+    }
+
+    /// What a primary keeps for a learner, or the learner keeps until it has the rows, if that is much.
+    pub(super) fn retained_for_learner(&self) -> u64 {
+        let learner = self.leader.as_ref().and_then(|it| it.learner.as_ref());
+        let Some((learner, history)) = learner.zip(self.history.as_ref()) else { return 0 };
+        let bytes = history.tail_bytes().max(if learner.complete { 0 } else { learner.new_bytes });
+        if bytes > RETAINED_BYTES.max(history.bytes() / 16) { bytes } else { 0 }
+    }
+}
+
 /// An amount of background work per turn that barely affects transaction latency.
 pub(crate) fn slice_bytes(cx: &Local) -> usize {
     cx.config.chunk_bytes / 4
@@ -74,7 +99,8 @@ pub(crate) fn slice_bytes(cx: &Local) -> usize {
 /// Tells a chunk's sender its share of this node's rate.
 pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId, chunk: &Chunk) {
     let snapshot = chunk.snapshot;
-    let bytes_per_second = meter(cx, Direction::In, from, snapshot, chunk.rows.len() as u64, false);
+    let (bytes, is_urgent) = (chunk.rows.len() as u64, cx.log_is_full);
+    let bytes_per_second = meter(cx, Direction::In, from, snapshot, bytes, is_urgent);
     if chunk.last {
         cx.monitor.throttle.on_end(snapshot);
     } else if cx.version() >= ClusterVersion::RELEASE_0_4 {

@@ -67,6 +67,16 @@ fn other_partitions_wait_while_a_rebuild_pins_a_full_log() {
 }
 
 #[test]
+fn writers_wait_for_a_learner_on_a_narrow_link() {
+    let mut cluster = Cluster::with_rows(3);
+    cluster.start(3, 4).unwrap();
+    let (least_written, _) = cluster.update_beside_narrow_link(3, 5000, 3000);
+    assert!(cluster.count("rows_copied_to_learner") > 0);
+    assert!(least_written < 100 << 20, "each partition took {least_written} bytes");
+    cluster.settle();
+}
+
+#[test]
 fn a_log_that_is_thinned_up_to_any_write_gives_the_same_rows() {
     let mut cluster = Cluster::with_rows(3);
     cluster.longest_log_under_updates(10, 30, 2);

@@ -19,7 +19,14 @@ The tester's case answers 1,244 of 1,500 in 45 s in a debug build, and the other
 
 **Cost.** Queries of every partition are bound by latency sooner: a shard runs about three for each round trip.
 
+## Other costly statements
+
+Those that hold locks cannot wait in a queue, and nothing tells beforehand which are costly. 900 clients that resent a count of `generate_series` got 89 answers in 20 s, and none after the first 5.
+
+Once over 16 long jobs share a shard, one of them has every other slice (`runtime/scheduler.rs`). It is chosen by lot from the attempt's id, so that all shards favour the same. So half of the thread goes to work that ends in time.
+All 900 were then answered in under 15 s, in a debug build. `of_a_crowd_of_long_jobs_some_end_early` was seen to fail. The cost is that the others' slices come half as often.
+
 ## What is left
 
-Reports in a transaction that has written hold locks, so they do not queue. Nor do costly statements that read one partition, or none.
-Overload by payments on many machines (listed-31) was not tried.
+The excess is not refused. Work that belongs to no transaction, such as planning at the gateway, only has its turn in the round; the lead about `cluster add` was not tried.
+Overload by payments on many machines (listed-31) was not tried either.

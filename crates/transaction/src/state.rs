@@ -214,9 +214,13 @@ impl Shared {
 
     /// Of all who wait for this, only one or a few go on in each turn.
     pub async fn next_free_turn(&self) {
+        self.next_turn_for(None).await;
+    }
+
+    pub async fn next_turn_for(&self, rank: Option<crate::runtime::scheduler::Rank>) {
         let mut place = None;
         let resumed = self.until(|state, waker| {
-            let place = *place.get_or_insert_with(|| state.scheduler.pause(waker));
+            let place = *place.get_or_insert_with(|| state.scheduler.pause(waker, rank));
             state.scheduler.has_resumed(place).then_some(())
         });
         resumed.await;

@@ -37,6 +37,10 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    pub fn pauses(&self) -> u64 {
+        self.pauses.get()
+    }
+
     pub fn note_pause(&self) {
         self.pauses.update(|it| it + 1);
     }

@@ -1,5 +1,8 @@
 //! In a large cluster, being late must not make more work.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
 use super::cluster::{Cluster, Job, millis};
 use crate::coordinator::poller::Poller;
 use crate::ids::Age;
@@ -98,4 +101,26 @@ fn a_node_sends_less_often_for_as_long_as_all_its_pongs_are_late() {
     assert!((6..34).contains(&steps_with_packets(&mut cluster)));
     cluster.slow.clear();
     assert_eq!(steps_with_packets(&mut cluster), 100);
+}
+
+/// If all had equal turns, none would end before its client had given up and sent it again.
+#[test]
+fn of_a_crowd_of_long_jobs_some_end_early() {
+    const JOBS: usize = 200;
+    const SLICES: usize = 20;
+    let mut cluster = Cluster::start();
+    let (slices, ends) = (Rc::new(Cell::new(0)), Rc::new(RefCell::new(Vec::new())));
+    let ended = ends.clone();
+    let job = cluster.job(async move |txn| {
+        for _ in 0..SLICES {
+            txn.pause().await?;
+            slices.update(|it| it + 1);
+        }
+        ended.borrow_mut().push(slices.get());
+        Ok(Vec::new())
+    });
+    let pending = Vec::from_iter((0..JOBS).map(|_| cluster.submit(HOME, job.clone())));
+    cluster.until(60 * FAILOVER, |_| pending.iter().all(|it| it.is_done()));
+    let early = ends.borrow().iter().filter(|&&at| at < JOBS * SLICES / 4).count();
+    assert!(early >= JOBS / 10, "{early} ended in the first quarter of the work");
 }

@@ -301,7 +301,12 @@ impl Txn {
 
     /// The same, for this crate's own waits.
     pub(crate) async fn take_turn(&self, span: Duration) -> Result<(), Abort> {
-        self.shared.rest(span).await;
+        /// About a second's. A job that has had so many ranks behind those that have not.
+        const PAUSES_A_RANK: u64 = 8192;
+        self.shared.sleep(span).await;
+        // A lot, since the oldest's client is about to leave. All shards draw the same for an attempt.
+        let lot = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, self.attempt);
+        self.shared.next_turn_for(Some((self.progress.pauses() / PAUSES_A_RANK, lot))).await;
         match self.here {
             Some(_) => self.with_branch(|_| ()),
             None => self.with_attempt(|_, _| ()),

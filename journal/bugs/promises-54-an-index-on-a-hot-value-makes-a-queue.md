@@ -49,6 +49,14 @@ With ten clients on real nodes and no failures, a first version had the index co
 One failure makes every later guess wrong. Those attempts fall back to locks, which makes the next guesses wrong too. Where a guessed key is unique, there were ten times as many deadlocks,
 probably between its holder and the holder of the row. So it helped only payments that never fail, and made ordinary ones worse. It was undone.
 
+Two more ways were thought through for listed-54, and not built.
+
+- A local index does not help. Its entry is beside the payment's row, and that partition too has prepared before the value is known.
+- That partition could lock a stretch of the index in a new mode, which inserters share and readers do not. The agent could then put its entry anywhere within it. That would serve an index
+  that is not unique and whose partition the value does not choose, and [a ledger's times](an-indexed-clock-makes-a-hot-row-queue.md) too. The mode must be in prepared records, so it needs a new cluster version.
+
+An ordered id that is drawn after the hot row queues likewise; [a fix was built and rejected](../hot-draws.md). Its case is `programs/an-id-after-a-hot-row-makes-a-queue.py`.
+
 ## Test
 
 `tests/known-issues/cases/an-index-on-a-hot-value-makes-a-queue.py`. At c5325f7, 549 of 600 payments committed at the hot row without the index, and 4 with it, in four times as long.

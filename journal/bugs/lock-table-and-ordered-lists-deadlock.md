@@ -26,5 +26,6 @@ Until `cluster finalize` no scan gives way, so `LOCK TABLE` still deadlocks.
 
 ## Open
 Rows are still locked all at once in a join, if there are more than 256, or if only the first part of their primary key is listed.
+For up to 4,096 rows the statement first waits for their present holders, with none locked, so only a block that comes just then can deadlock with it.
 If the sort is by something that is known only from the row, they are locked in the order of their keys. Two such statements agree, but a block that follows the sort does not.
 An index's entries are share-locked before any row, so two blocks that find rows by a column and then change it can still deadlock, but for [a short queue](workers-of-a-queue-deadlock.md). See `some-rows-are-not-locked-in-order.py`.

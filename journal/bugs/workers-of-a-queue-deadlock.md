@@ -38,4 +38,5 @@ The tests are `workers_that_wait_for_the_next_job_take_turns` and `a_worker_hold
 It costs a block one round trip, and with an ordered index one more and one for each row. Two such statements from the same start take turns even if they find no row.
 
 ## Open
-A block that has locked a job by its key, and then changes its entry, can still deadlock with a waiting worker, if over 256 jobs are sorted or the index is local. See `some-rows-are-not-locked-in-order.py`.
+A block that has locked a job by its key, and then changes its entry, can still deadlock with a waiting worker, if a local index gives the order. See `a-job-that-is-taken-by-key-deadlocks.py`.
+With over 256 jobs to sort it can if it takes the job just as the worker looks, and with over 4,096 at any time.

@@ -482,7 +482,13 @@ fn workers_that_wait_for_the_next_job_take_turns() {
 
 #[test]
 fn a_worker_holds_no_entry_while_it_waits_for_a_job_that_was_taken_by_its_key() {
-    let node = jobs("CREATE INDEX ON jobs (state, rank)");
+    a_job_is_canceled_beside_a_worker("CREATE INDEX ON jobs (state, rank)");
+    let many = "INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(61, 400) n";
+    a_job_is_canceled_beside_a_worker(&format!("{many}; CREATE INDEX ON jobs (state)"));
+}
+
+fn a_job_is_canceled_beside_a_worker(layout: &str) {
+    let node = jobs(layout);
     let mut holder = open(&node, "SELECT id FROM jobs WHERE id = 1 FOR UPDATE", "1");
     let mut worker = open(&node, "SELECT id FROM queues FOR UPDATE", "1");
     let next = "SELECT id FROM jobs WHERE state = 'new' ORDER BY rank LIMIT 1 FOR UPDATE";

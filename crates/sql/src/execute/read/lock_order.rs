@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use shardline_transaction::Mode;
 use shardline_value::{Value, key};
 
+use super::scan::MOST_ROWS_LOCKED_APART;
 use crate::cache::Relation;
 use crate::execute::remote::access::{Access, Place, Spot, Verb};
 use crate::execute::{Flow, Frame, Row, Run};
@@ -78,14 +79,17 @@ impl Run {
             let relation = self.relation(frame, scan.table)?;
             let known = self.rows_to_lock(frame, &relation, scan, sources.len() == 1, peeks);
             let known = Box::pin(known).await?;
-            let Some(known) = known.filter(|it| rows.len() + it.len() <= MOST_ROWS) else {
-                return Ok(false);
-            };
+            let Some(known) = known else { return Ok(false) };
+            let are_too_many = rows.len() + known.len() > MOST_ROWS;
             let mode = self.row_lock(&relation, scan, false);
             // As the scan would have: the keys may not tell the order that other blocks follow.
-            if scan.index.is_some() {
+            // If they are too many to lock in order, it at least lets their present holders end.
+            if scan.index.is_some() || are_too_many {
                 let keys = Vec::from_iter(known.iter().map(|(key, _)| key.clone()));
                 self.wait_before_fetches(&relation, &keys, mode).await?;
+            }
+            if are_too_many {
+                return Ok(false);
             }
             for (key, mut values) in known {
                 relation.decode(&key, &[], |it| relation.table.key.contains(&it), &mut values);
@@ -129,7 +133,7 @@ impl Run {
             return Ok(None);
         }
         let ranges = self.key_ranges_in(frame, scan, table, |_| true)?;
-        if ranges.len() > MOST_ROWS {
+        if ranges.len() > if index.is_some() { MOST_ROWS } else { MOST_ROWS_LOCKED_APART } {
             return Ok(None);
         }
         let Some(index) = index else {
@@ -148,7 +152,9 @@ impl Run {
             }
             let space = index.space.unwrap_or(table.space);
             let verb = match range.to.clone() {
-                Some(to) if peeks => Verb::Peek { to, limit: MOST_ROWS + 1, is_backward: false },
+                Some(to) if peeks => {
+                    Verb::Peek { to, limit: MOST_ROWS_LOCKED_APART, is_backward: false }
+                }
                 to => Verb::for_entries(to),
             };
             for place in self.places_of_entries(table, scan, &range)? {
@@ -166,6 +172,6 @@ impl Run {
         let answers = self.exchange(lookups).await?.into_iter().zip(named);
         let rows =
             answers.flat_map(|(it, values)| it.into_rows().map(move |key| (key, values.clone())));
-        Ok(Some(rows.take(MOST_ROWS + 1).collect()))
+        Ok(Some(rows.take(if peeks { MOST_ROWS_LOCKED_APART } else { MOST_ROWS + 1 }).collect()))
     }
 }

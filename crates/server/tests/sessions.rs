@@ -662,3 +662,48 @@ fn a_worker_holds_no_job_while_it_waits_for_a_block_that_has_added_one() {
     let cancel = "UPDATE jobs SET state = 'cancelled' WHERE id = 2";
     assert_eq!(next_job_beside(3, "INSERT INTO jobs VALUES (9, 'new', 0)", cancel), "9");
 }
+
+#[test]
+fn a_rollback_to_a_savepoint_keeps_only_a_readers_locks_on_the_rows_that_it_restores() {
+    let cluster = start(3);
+    let [mut block, mut other] = [0, 1].map(|node| cluster.connect(node));
+    ask(&mut block, "CREATE TABLE t (k int PRIMARY KEY, v int)");
+    ask(&mut block, "INSERT INTO t SELECT generate_series(1, 3), 0");
+    ask(&mut other, "SET lock_timeout = '2s'");
+    let undo = |keys| format!("SAVEPOINT s; UPDATE t SET v = 9 WHERE k IN ({keys}); ROLLBACK TO s");
+    ask(&mut block, "BEGIN; UPDATE t SET v = 1 WHERE k = 1; SELECT FROM t WHERE k = 2 FOR UPDATE");
+    ask(&mut block, &undo("1, 2, 3"));
+    let shared = [1, 2, 3]
+        .map(|k| ask(&mut other, &format!("SELECT v FROM t WHERE k = {k} FOR SHARE NOWAIT")));
+    assert_eq!(shared, ["55P03", "55P03", "0"]);
+    assert_eq!(ask(&mut other, "SELECT k FROM t FOR UPDATE SKIP LOCKED"), "");
+    // The block has seen the row, and has written another.
+    assert_eq!(ask(&mut other, "DELETE FROM t WHERE k = 3"), "55P03");
+    assert_eq!(ask(&mut block, "UPDATE t SET v = 3 WHERE k = 3; COMMIT"), "");
+
+    // With no write left, it gives way like any reader.
+    ask(&mut block, &format!("BEGIN; {}", undo("3")));
+    ask(&mut other, "SET lock_timeout = '20s'");
+    assert_eq!(ask(&mut other, "UPDATE t SET v = v * 2 WHERE k = 3 RETURNING v"), "6");
+    assert_eq!(ask(&mut block, "SELECT v FROM t WHERE k = 3"), "3");
+}
+
+#[test]
+fn a_blocks_first_query_gives_way_to_a_writer_while_it_runs() {
+    let cluster = start(3);
+    let [mut reader, mut writer, mut gate] = [0, 1, 2].map(|node| cluster.connect(node));
+    ask(
+        &mut writer,
+        "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0)",
+    );
+    ask(&mut gate, "BEGIN; UPDATE t SET v = 7 WHERE k = 2");
+    let report = spawn(move || {
+        ask(&mut reader, "BEGIN");
+        ask(&mut reader, "SELECT (SELECT v FROM t WHERE k = a.v + 2) FROM t a WHERE k = 1")
+    });
+    eventually("it waits", || ask(&mut writer, "SELECT count(*) FROM shardline_lock_waits") != "0");
+    ask(&mut writer, "SET lock_timeout = '20s'");
+    assert_eq!(ask(&mut writer, "UPDATE t SET v = v * 2 WHERE k = 1 RETURNING v"), "0");
+    ask(&mut gate, "ROLLBACK");
+    assert_eq!(report.join().unwrap(), "0");
+}

@@ -1,6 +1,7 @@
 """A worker that waits for a job should not hold its index entry. PostgreSQL has no deadlock here."""
 import time
 from concurrent.futures import ThreadPoolExecutor
+
 from harness import Cluster, must, verdict
 
 with Cluster(3, start=["--partitions", 8]) as c, ThreadPoolExecutor(1) as pool:

@@ -1,6 +1,8 @@
 """A block that has only read should give way to a writer, even while its second query runs. CONTROL=1 leaves it idle."""
-import os, time
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
+
 from harness import Cluster, must, verdict
 
 with Cluster(3, start=["--partitions", 8]) as c, ThreadPoolExecutor(1) as pool:

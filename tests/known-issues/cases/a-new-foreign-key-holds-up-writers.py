@@ -1,6 +1,8 @@
 """A lone ADD FOREIGN KEY should check the rows beside the traffic. CONTROL=1 adds it NOT VALID, and then validates it."""
-import os, time
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
+
 from harness import Cluster, must, verdict
 
 ADD = "ALTER TABLE entries ADD CONSTRAINT owned FOREIGN KEY (account) REFERENCES accounts"

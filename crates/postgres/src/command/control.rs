@@ -52,7 +52,7 @@ pub async fn control_command(
         }
         Control::Savepoint(name) => pipeline.session.savepoint(name).map(|()| "SAVEPOINT")?,
         Control::Release(name) => pipeline.session.release(name).map(|()| "RELEASE")?,
-        Control::RollbackTo(name) => pipeline.session.roll_back_to(name).map(|()| "ROLLBACK")?,
+        Control::RollbackTo(name) => roll_back_to(pipeline, name).await.map(|()| "ROLLBACK")?,
         Control::SetTransaction(modes) => pipeline.session.set_modes(modes).map(|()| "SET")?,
         Control::SetSnapshot(name) => import_snapshot(pipeline, name).await.map(|()| "SET")?,
         Control::SetSessionCharacteristics(modes) => {
@@ -319,5 +319,14 @@ async fn discard_all(pipeline: &mut Pipeline<'_>) -> Result<()> {
     pipeline.session.statements.remove_named();
     pipeline.session.portals.clear();
     pipeline.session.cursors.take_all();
+    Ok(())
+}
+
+/// Tells the partitions at once, so that they let the readers of those rows in.
+async fn roll_back_to(pipeline: &mut Pipeline<'_>, name: &str) -> Result<()> {
+    pipeline.session.roll_back_to(name)?;
+    if pipeline.session.transaction.block.as_ref().is_some_and(|it| it.has_unsent_rollback()) {
+        pipeline.dispatch().current_catalog().await?;
+    }
     Ok(())
 }

@@ -270,6 +270,8 @@ impl Run {
                 self.txn.require_snapshot()?;
             } else if self.reads_without_right_to_write(&job.steps) {
                 self.txn.prefer_snapshot()?;
+            } else if self.txn.may_restart_on_snapshot() && self.is_report(&job.steps) {
+                self.txn.note_reading()?;
             }
         } else if self.modes.read_only || first.is_none_or(|it| !it.footprint.writes) {
             self.plan_reads(first, &job.steps)?;
@@ -295,6 +297,16 @@ impl Run {
         self.script.only_reads.set(true);
         self.txn.expect_read_only();
         if is_wide { self.txn.require_snapshot() } else { Ok(()) }
+    }
+
+    /// Whether they only read. One that takes an advisory lock is about to write.
+    fn is_report(&self, steps: &[Step]) -> bool {
+        steps.iter().all(|step| {
+            let Step::Statement { key, .. } = step else { return false };
+            self.database().plan(key).is_ok_and(|it| {
+                it.plan.is_some() && !it.footprint.writes && !it.footprint.needs_session
+            })
+        })
     }
 
     #[inline]

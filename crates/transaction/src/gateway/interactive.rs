@@ -10,9 +10,10 @@ use shardline_replication::PartitionId;
 
 use super::confirmations::Confirmations;
 use crate::coordinator::attempt::{Attempt, Phase};
+use crate::coordinator::participants::Participant;
 use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
-use crate::message::{Body, Finish};
+use crate::message::{Body, Finish, Op};
 use crate::snapshot::reader::Cut;
 use crate::state::Shared;
 use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Savepoint, Txn};
@@ -223,6 +224,14 @@ impl Interactive {
         if let Some(txn) = &self.txn {
             txn.roll_back_writes(savepoint);
         }
+    }
+
+    /// Whether some partition has yet to hear that its writes are undone. Any step tells it.
+    pub fn has_unsent_rollback(&self) -> bool {
+        let is_due =
+            |it: &Participant| it.wrote && matches!(it.unsent.last(), Some(Op::RollBack(_)));
+        let any = |txn: &Txn| txn.with_attempt(|it, _| it.participants.values().any(is_due));
+        self.txn.as_ref().map(any) == Some(Ok(true))
     }
 
     /// The first part of a commit, which can be interrupted like a step, and waits for no lock. A

@@ -70,6 +70,18 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// Makes some of an owner's exclusive locks shared. It must have no write under them.
+    pub fn share_keys(&mut self, attempt: AttemptId, keys: &[Key]) -> Vec<AttemptId> {
+        let mut hopeful = Vec::new();
+        for key in keys {
+            let queue = self.keys.get_mut(key).expect("it holds the key");
+            let held = queue.holders.get_mut(attempt).expect("it holds the key");
+            held.request.mode = LockMode::Shared;
+            hopeful.extend(queue.waiters.iter().map(|it| it.owner));
+        }
+        self.grant_all(hopeful)
+    }
+
     /// Lets others pass a waiter, or stops them again.
     pub fn set_yielding(&mut self, attempt: AttemptId, yields: bool) -> Vec<AttemptId> {
         let wanted = self.owners.get_mut(&attempt).and_then(|it| it.wanted.as_deref_mut());

@@ -116,6 +116,34 @@ impl Primary {
         })
     }
 
+    /// The rows that a branch has written under locks of their own, apart from its first so many.
+    pub fn written_under_locks_from(&self, attempt: AttemptId, first: usize) -> Vec<Key> {
+        let branch = &self.branches[&attempt];
+        if branch.is_prepared() || branch.is_sealed() {
+            return Vec::new();
+        }
+        let later = self.locks.targets_of(attempt).skip(first).take(MOST_DECLARED);
+        let keys = later.filter(|it| matches!(it, Target::Key(_))).map(Target::start);
+        let is_written = |key: &&Key| {
+            key.space() >= FIRST_ENGINE_SPACE
+                && self.locks.writer_of(key) == Some(attempt)
+                && branch.writes.get(key).is_some()
+        };
+        keys.filter(is_written).cloned().collect()
+    }
+
+    /// Once those writes are undone, it keeps only what it needs for having read the rows. Its client
+    /// may act on what it saw. `SKIP LOCKED` goes on skipping them, rather than wait.
+    pub fn weaken_locks(&mut self, attempt: AttemptId, mut keys: Vec<Key>) {
+        let branch = self.branch(attempt);
+        keys.retain(|key| branch.writes.get(key).is_none());
+        let declared = &mut branch.row_locks.get_or_insert_default().declared;
+        keys.truncate(MOST_DECLARED.saturating_sub(declared.len()));
+        keys.iter().for_each(|key| _ = declared.entry(key.clone()).or_insert(LockMode::Shared));
+        let granted = self.locks.share_keys(attempt, &keys);
+        self.wake_all(granted);
+    }
+
     /// Whether PostgreSQL would hold none of a branch's locks.
     pub fn has_only_read(&self, attempt: AttemptId) -> bool {
         let branch = &self.branches[&attempt];

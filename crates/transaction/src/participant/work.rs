@@ -28,8 +28,8 @@ pub(crate) struct Inbox {
     steps: u32,
     /// The steps that wait for an earlier one.
     queue: VecDeque<Box<Step>>,
-    /// For each op so far, how many writes came before it.
-    marks: SmallVec<[usize; 2]>,
+    /// For each op so far, how many writes and how many locks came before it.
+    marks: SmallVec<[(usize, usize); 2]>,
 }
 
 impl Inbox {
@@ -211,20 +211,33 @@ impl Txn {
         sender: &Address,
         is_settled: bool,
     ) -> Result<Vec<u8>, Halt> {
-        let is_job =
-            |op: &Op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_));
         let mut reply = Ok(Vec::new());
-        if !is_settled {
-            let runs_jobs = work.ops.iter().any(is_job);
-            if let Err(abort) =
-                Box::pin(self.adopt_catalog(&work.catalog, runs_jobs, *sender)).await
-            {
-                reply = Err(Halt::Abort(abort));
-            }
+        if !is_settled
+            && let Err(abort) =
+                Box::pin(self.adopt_catalog(&work.catalog, &work.ops, *sender)).await
+        {
+            reply = Err(Halt::Abort(abort));
         }
+        let mut ops_left = work.ops.len();
         for op in take(&mut work.ops) {
+            ops_left -= 1;
+            // A snapshot's branch need not be at a primary, and has no locks.
+            let (locks, undone) = self
+                .with_primary(|primary, _| {
+                    // If more work follows at once, it is probably the same, and needs the same locks.
+                    let mark = match (&op, ops_left, work.finish) {
+                        (&Op::RollBack(ops), 0, Finish::Confirm | Finish::Attest) => {
+                            primary.branches[&self.attempt].inbox.marks.get(ops as usize)
+                        }
+                        _ => None,
+                    };
+                    let undone =
+                        mark.map(|it| primary.written_under_locks_from(self.attempt, it.1));
+                    (primary.locks.targets_of(self.attempt).len(), undone.unwrap_or_default())
+                })
+                .unwrap_or_default();
             self.with_branch(|branch| {
-                branch.inbox.marks.push(branch.writes.mark());
+                branch.inbox.marks.push((branch.writes.mark(), locks));
                 // `Op::Unlock` undoes only the op just before it, and only if that has run.
                 if !matches!(op, Op::Unlock | Op::Drain(_)) {
                     branch.take_lock_mark();
@@ -237,6 +250,9 @@ impl Txn {
                 _ if undoes => _ = Box::pin(self.apply(op)).await?,
                 Err(Halt::Abort(_)) => {}
                 _ => reply = self.apply(op).await,
+            }
+            if !undone.is_empty() {
+                self.with_primary(|primary, _| primary.weaken_locks(self.attempt, undone))?;
             }
         }
         reply
@@ -293,7 +309,7 @@ impl Txn {
             }
             Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
             Op::RollBack(ops) => self.with_branch(|branch| {
-                if let Some(&mark) = branch.inbox.marks.get(ops as usize) {
+                if let Some(&(mark, _)) = branch.inbox.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);
                 }
             })?,

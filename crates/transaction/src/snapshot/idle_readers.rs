@@ -5,6 +5,8 @@
 //! place in the serial order. That is an instant of the transaction, so the order still fits real time.
 //!
 //! A write would need a later place, so it fails. The retry keeps its locks, or it could starve.
+//!
+//! A first step that only reads, and takes long, is instead run again on a snapshot.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -35,6 +37,8 @@ pub(crate) struct GivingWay {
     /// None during a step.
     idle_since: Option<Time>,
     idle_before: Duration,
+    /// When the running step began, if it is the first and only reads.
+    reading_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -75,7 +79,8 @@ impl LateWriters {
 
 impl Attempt {
     pub fn note_idle(&mut self, now: Time) {
-        self.make_rare().giving_way.idle_since = Some(now);
+        let own = &mut self.make_rare().giving_way;
+        (own.idle_since, own.reading_since) = (Some(now), None);
         self.snapshot.is_fresh = false;
     }
 
@@ -104,7 +109,7 @@ impl Primary {
         for holder in self.locks.holders_blocking(waiter) {
             if let Some(branch) = self.branches.get_mut(&holder)
                 && let Some(gateway) = branch.sender
-                && branch.task.is_none()
+                && (branch.task.is_none() || now - branch.began_at >= IDLE_IN_ALL)
                 && branch.writes.is_empty()
                 && !branch.is_prepared()
                 && branch.make_rare().asking.next_at <= now
@@ -121,6 +126,12 @@ impl State {
     /// Returns whether [`Shared::give_way`] must be started.
     pub fn on_holding_up_writer(&mut self, id: AttemptId) -> bool {
         let now = self.now();
+        let reader =
+            self.attempts.get(&id).filter(|it| it.phase == Phase::Running && it.may_give_way());
+        let reading_since = reader.and_then(|it| it.rare()?.giving_way.reading_since);
+        if reading_since.is_some_and(|since| now - since >= IDLE_IN_ALL) {
+            self.abort(id, Abort::NeedsSnapshot);
+        }
         let attempt = self.attempts.get_mut(&id);
         let Some(attempt) = attempt.filter(|it| it.phase == Phase::Idle && it.may_give_way())
         else {
@@ -164,6 +175,16 @@ impl Txn {
             attempt.may_give_way() && node.version() >= ClusterVersion::RELEASE_0_4
         })?;
         if is_possible { Err(Abort::NeedsSnapshot) } else { Ok(()) }
+    }
+
+    /// Whether this is a step that could be run again on a snapshot, unseen.
+    pub fn may_restart_on_snapshot(&self) -> bool {
+        self.with_attempt(|it, _| it.policy.is_cheap_to_retry && it.may_give_way()) == Ok(true)
+    }
+
+    /// Says that such a step only reads.
+    pub fn note_reading(&self) -> Result<(), Abort> {
+        self.with_attempt(|it, node| it.make_rare().giving_way.reading_since = Some(node.now()))
     }
 
     /// Ends with a snapshot, or with its locks for good.

@@ -697,3 +697,42 @@ fn nobody_passes_a_change_of_schema_that_may_have_its_stamp() {
     cluster.wait(millis(1000), changed).unwrap();
     assert_eq!(cluster.wait(millis(1000), seen).unwrap(), b"new");
 }
+
+#[test]
+fn only_those_who_use_its_definitions_wait_for_a_change_whose_coordinator_is_silent() {
+    let cluster = &mut Cluster::start();
+    cluster.let_jobs_name_definers();
+    let change = cluster.job(async |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(SPACE, b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.redefine([1])?;
+        Ok(Vec::new())
+    });
+    let here = cluster.partition_on(1);
+    let silent = (1..NODES).find(|it| !cluster.roles_in(here)[..2].contains(it)).unwrap();
+    let changed = cluster.submit(cluster.partition_on(silent), change);
+    cluster.until(millis(1000), |it| {
+        let client = it.client(1);
+        let primary = &client.0.state().primaries[&here];
+        primary.locks.schema_changer().is_some_and(|id| primary.branches[&id].is_prepared())
+    });
+    cluster.paused = Some(silent);
+
+    let whole = cluster.submit(here, cluster.putter(b"whole", b""));
+    let step = cluster.send_step(None, here, cluster.putter(b"step", b""));
+    let user = cluster.job(async |txn| {
+        txn.rely_on(&[1]);
+        Ok(txn.catalog().rows.get(SPACE, b"definition").unwrap_or_default().to_vec())
+    });
+    let users = (cluster.submit(here, user.clone()), cluster.send_step(None, here, user));
+    cluster.run(millis(100));
+    assert!(whole.is_done() && step.is_done());
+    let late = cluster.submit(here, cluster.putter(b"late", b""));
+    cluster.wait(millis(15), late).unwrap();
+    assert!(!users.0.is_done() && !users.1.is_done());
+    cluster.paused = None;
+    cluster.wait(millis(1000), changed).unwrap();
+    assert_eq!(cluster.wait(millis(1000), users.0).unwrap(), b"new");
+    assert_eq!(cluster.wait(millis(1000), users.1).1.unwrap(), b"new");
+}

@@ -8,7 +8,7 @@ Found by a tester of the core, core-2, in 0.4.
 
 A tester of the commit path found that a later part's error had no id at all (commit-2): the warning replaced the whole hint.
 
-**Fix.** Every part's 08007 keeps its id. Its message and hint give the part's number, and say whether the rest was left unrun. The id still names one transaction, and `shardline_outcome` answers for that one: a client needs just that to know where to resume. 40001, as for an index, would invite a second payment.
+**Fix.** Every part's 08007 keeps its id. Its message and hint give the part's number, and say whether the rest was left unrun. At first `shardline_outcome` still answered for that one transaction. Now the id has both facts too, and the answer is `incomplete after N` unless all of the procedure committed, or none. 40001, as for an index, would invite a second payment.
 
 **Test.** The two tests `doubt_about_…`, in `server/tests/outcomes.rs`.
 

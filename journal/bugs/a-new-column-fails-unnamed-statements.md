@@ -13,3 +13,5 @@
 **Cost.** None, unless the columns change.
 
 The fix at first gave `26000` for a portal whose unnamed statement had been closed (a tester of the fixes, again-3). `a_portal_is_described_after_its_unnamed_statement_is_closed` guards that.
+
+With a named portal, or a Flush after its Parse, it still got 0A000. It now gets 40001 on its first run in the transaction that parsed it, as `new_columns_between_a_parse_and_its_first_run_are_a_conflict` tests.

@@ -22,5 +22,5 @@ The last three in `server/tests/kept/flaws.rs`.
 The reach is worked out when the expiry is set, by that session's search path. A cascade or a trigger that is added later can lead a sweep to such a trigger. `cluster finalize` then names it, if it is run again.
 
 ## The second fix
-A review of the documents listed that as listed-45. Once the upgrade is finalized, an unknown author counts as one without rights, and that is checked as the trigger fires. The cost is that such a table's rows stay, and are counted as failed, until a superuser vouches.
+A review of the documents listed that as listed-45. At first only once the upgrade was finalized, and now always, an unknown author counts as one without rights, and that is checked as the trigger fires. The cost is that such a table's rows stay, and are counted as failed, until a superuser vouches.
 `sweeps_fire_a_trigger_of_unknown_origin_only_once_it_is_vouched_for` replaces a test that expected those sweeps to go on.

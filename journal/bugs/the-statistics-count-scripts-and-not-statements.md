@@ -6,8 +6,8 @@
 
 **Cause.** Each script was recorded as it ended. One that was stopped has no results, which read as a failure of its first statement.
 
-**Fix.** A statement is recorded once, after its last transaction or piece. A script that is stopped from outside counts as an error of all its statements, since the client gets a result for none. Telling which one was running would take a new field in an abort's message.
+**Fix.** A statement is recorded once, after its last transaction or piece. At first a timeout then counted for all of a script's statements, since an abort's message does not say which was running. But all nodes' counts are added up, so now its coordinator counts it.
 
-**Test.** `a_statement_of_several_transactions_or_pieces_counts_once` and `a_timeout_counts_for_all_the_statements_that_it_left_unanswered`, in `server/tests/statistics.rs`.
+**Test.** `a_statement_of_several_transactions_or_pieces_counts_once` and `a_timeout_counts_for_the_statement_that_was_running`, in `server/tests/statistics.rs`.
 
-**Cost.** None.
+**Cost.** Several statements that time out before their coordinator has begun any, or at a coordinator of 0.4, count no error. Those that were not reached still count as calls.

@@ -58,6 +58,8 @@ pub struct Waiting {
 pub enum Description {
     /// Its client may know them.
     Fixed,
+    /// The same, but it has only just been parsed. So a change is a conflict, which is worth a retry.
+    Sent,
     Unsent,
     /// The answer to its Describe must be written again.
     Revised(Box<Prepared>),

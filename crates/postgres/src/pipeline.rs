@@ -42,11 +42,17 @@ impl<'a> Pipeline<'a> {
         let (start, mark) = (self.link.output.take_start_of_statement(), self.link.output.mark());
         let is_unsent =
             std::mem::take(&mut self.session.statements.is_unnamed_fresh) && start != mark;
+        let description = match self.session.statements.is_unnamed_new() {
+            _ if is_unsent => Description::Unsent,
+            true => Description::Sent,
+            false => Description::Fixed,
+        };
+        self.session.statements.unnamed_unrun_in = None;
         self.batch.waiting.push(Waiting {
             sink,
             start,
             mark,
-            description: if is_unsent { Description::Unsent } else { Description::Fixed },
+            description,
             status: self.session.transaction.status,
             statement_changes: self.session.statements.changes(),
             portals: self.session.portals.savepoint(),

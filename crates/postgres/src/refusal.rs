@@ -3,7 +3,7 @@
 //! 40001 is permission to run the transaction again, so it is given only for one that is known not
 //! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
 
-use shardline_sql::Reply;
+use shardline_sql::{ProcedurePart, Reply};
 use shardline_transaction::{Abort, Failure, OutcomeId};
 use shardline_value::{SqlError, SqlState};
 
@@ -129,10 +129,11 @@ pub fn of_part_in_doubt(error: SqlError, number: u64, is_last: bool) -> SqlError
         true => "It is the last, so the procedure is complete only if it commits.",
         false => "The rest was not run, so the procedure is incomplete even if it commits.",
     };
+    let id = format!("shardline_outcome('{}", ProcedurePart { number, is_last });
     let hint = format!(
-        "What the procedure committed earlier stays. This error and its id concern only \
+        "What the procedure committed earlier stays. This error concerns only \
          transaction {number} of the procedure. {rest} {}",
-        error.hint.as_deref().unwrap_or_default()
+        error.hint.as_deref().unwrap_or_default().replace("shardline_outcome('", &id)
     );
     let mut error = error.with_hint(hint);
     let message = format!("the procedure stopped at its transaction {number}, which is in doubt");

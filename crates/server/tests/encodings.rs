@@ -65,6 +65,17 @@ fn text_and_dates_are_read_and_written_as_the_client_says() {
 }
 
 #[test]
+fn the_escapes_of_a_copy_spell_utf8_in_any_encoding() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    ask(client, "CREATE TABLE t (name text)");
+    let mut copy = client.copy_in("COPY t FROM STDIN (ENCODING 'LATIN1')").unwrap();
+    copy.write_all(b"\xe9 \\303\\251\n").unwrap();
+    copy.finish().unwrap();
+    assert_eq!(ask(client, "TABLE t"), "é é");
+}
+
+#[test]
 fn copy_to_is_held_to_its_own_encoding_and_not_the_clients() {
     let cluster = Cluster::start(1);
     let client = &mut cluster.connect(0);

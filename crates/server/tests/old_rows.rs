@@ -57,6 +57,7 @@ fn a_row_in_a_definition_keeps_its_fields() {
         (table, view("(1, 2)::m"), "TABLE v", "0A000"),
         (table, view("'(1,2)'::m"), "TABLE v", "0A000"),
         (table, view("f(ROW(1, 2))"), "TABLE v", "0A000"),
+        (table, view("CASE WHEN (1, 2) IN ((1, 2)) THEN '(1,2,)' ELSE f(NULL) END"), "TABLE v", ""),
         (table, view("coalesce(f(NULL::m), '(1,2,)')"), "TABLE v", ""),
     ] {
         let (kind, part) = if made == ty { ("TYPE", "ATTRIBUTE") } else { ("TABLE", "COLUMN") };

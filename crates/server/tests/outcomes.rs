@@ -83,6 +83,7 @@ struct InDoubt {
     client: postgres::Client,
     hint: String,
     has_committed: bool,
+    outcome: String,
 }
 
 /// Many clients each run a first text, and then a second until it fails, as the other nodes are paused.
@@ -129,7 +130,7 @@ fn put_in_doubt(setup: &str, texts: &[(&str, &str)], check: impl Fn(usize, InDou
                 outcome != "40001"
             });
             let (kind, has_committed) = (key % texts.len(), outcome != "aborted");
-            if check(kind, InDoubt { key, client, hint, has_committed }) {
+            if check(kind, InDoubt { key, client, hint, has_committed, outcome }) {
                 unseen.remove(&kind);
             }
         }
@@ -165,7 +166,11 @@ fn doubt_about_a_call_says_if_it_is_unfinished_or_has_changed_its_session() {
     END $$";
     let calls = ["CALL pay(KEY, true)", "CALL pay(KEY, false)"].map(|call| (call, call));
     let warnings = ["transaction 1 of the procedure. The rest was not run", "will be closed"];
-    put_in_doubt(procedure, &calls, |kind, InDoubt { hint, has_committed, .. }| {
+    put_in_doubt(procedure, &calls, |kind, InDoubt { hint, has_committed, outcome, .. }| {
+        assert!(
+            !has_committed || outcome == ["incomplete after 1", "committed"][kind],
+            "{outcome}"
+        );
         let is_warned = hint.contains(warnings[kind]);
         assert!(is_warned || !has_committed, "{hint}");
         is_warned
@@ -176,10 +181,14 @@ fn doubt_about_a_call_says_if_it_is_unfinished_or_has_changed_its_session() {
 fn doubt_about_a_later_part_of_a_procedure_has_an_id_that_tells_where_to_resume() {
     let pay =
         "DO 'BEGIN FOR n IN 1..1e9 LOOP INSERT INTO paid VALUES (KEY, n); COMMIT; END LOOP; END'";
-    put_in_doubt("", &[("", pay)], |_, InDoubt { key, mut client, hint, has_committed }| {
+    put_in_doubt("", &[("", pay)], |_, InDoubt { key, mut client, hint, outcome, .. }| {
         let number: u32 = hint.split(' ').find_map(|word| word.parse().ok()).unwrap_or(1);
         let count = ask(&mut client, &format!("SELECT count(*) FROM paid WHERE id = {key}"));
-        assert_eq!(count, (number - u32::from(!has_committed)).to_string());
+        assert_eq!(
+            outcome.replace("aborted", "incomplete after 0"),
+            format!("incomplete after {count}")
+        );
+        assert!([number - 1, number].contains(&count.parse().unwrap()));
         number > 1
     });
 }

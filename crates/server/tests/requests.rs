@@ -154,6 +154,34 @@ fn an_unnamed_statement_is_described_by_the_schema_that_it_runs_in() {
 }
 
 #[test]
+fn new_columns_between_a_parse_and_its_first_run_are_a_conflict() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut wire) = (cluster.connect(0), Wire::log_in(cluster.sql_port(0)));
+    ask(&mut admin, "CREATE TABLE t (id int)");
+    let cases = [("Flush", "_", "40001"), ("Flush", "p", "40001"), ("Sync", "_", "0A000")];
+    for (number, (pause, portal, code)) in cases.into_iter().enumerate() {
+        wire.send(&["Parse _ : TABLE t", pause].map(encode).concat());
+        match pause {
+            "Sync" => drop(wire.receive_until_ready()),
+            _ => drop(wire.receive().unwrap()),
+        }
+        ask(&mut admin, &format!("ALTER TABLE t ADD c{number} int"));
+        let rest = [&*format!("Bind {portal} _"), &format!("Execute {portal}"), "Sync"];
+        wire.send(&rest.map(encode).concat());
+        let answer = wire.receive_until_ready().join(", ");
+        assert!(answer.contains(code), "{pause} {portal}: {answer}");
+    }
+}
+
+#[test]
+fn the_parameters_of_a_new_function_are_not_its_statements() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    client.execute("CREATE OR REPLACE FUNCTION f(int) RETURNS int RETURN $1 + 1", &[]).unwrap();
+    assert_eq!(ask(client, "SELECT f(1)"), "2");
+}
+
+#[test]
 fn no_timeout_cuts_off_the_rows_of_a_committed_write() {
     let cluster = Cluster::start(1);
     let mut wire = Wire::log_in(cluster.sql_port(0));

@@ -276,16 +276,20 @@ fn a_statement_of_several_transactions_or_pieces_counts_once() {
 }
 
 #[test]
-fn a_timeout_counts_for_all_the_statements_that_it_left_unanswered() {
+fn a_timeout_counts_for_the_statement_that_was_running() {
     let cluster = Cluster::start(1);
     let (mut holder, mut client) = (cluster.connect(0), cluster.connect(0));
     ask(&mut holder, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     ask(&mut holder, "BEGIN; UPDATE t SET id = 1 WHERE id = 1 RETURNING id");
     ask(&mut client, "SET statement_timeout = 200");
-    assert_eq!(ask(&mut client, "SELECT 1; DELETE FROM t WHERE id = 1 RETURNING id"), "57014");
+    for start in ["", "BEGIN"] {
+        ask(&mut client, start);
+        let three = "SELECT 1; DELETE FROM t WHERE id = 1 RETURNING id; INSERT INTO t VALUES (2)";
+        assert_eq!(ask(&mut client, three), "57014");
+    }
     ask(&mut holder, "ROLLBACK");
     assert_eq!(ask(&mut holder, "VALUES (1 / 0); TABLE t"), "22012");
-    let failed = "SELECT string_agg(left(query, 6), ' ' ORDER BY query) FROM pg_stat_statements
-        WHERE errors > 0";
-    assert_eq!(ask(&mut holder, failed), "DELETE SELECT VALUES");
+    let failed = "SELECT string_agg(left(query, 6) || errors, ' ' ORDER BY query)
+        FROM pg_stat_statements WHERE errors > 0";
+    assert_eq!(ask(&mut holder, failed), "DELETE2 VALUES1");
 }

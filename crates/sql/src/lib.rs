@@ -20,6 +20,7 @@ mod expiry;
 mod feed;
 mod full;
 mod job;
+mod procedure_part;
 mod reply;
 mod script;
 mod session;
@@ -30,6 +31,7 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use audit::{audit, turn_on_audit};
 pub use bind::Origin;
 pub use commit_room::set_room_for_commits;
+pub use ddl::unfinalized::may_be_new_sql;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
     review_old_tables,
@@ -49,6 +51,7 @@ pub use parse::{
     SlotSnapshot, Statement, boolean,
 };
 pub use plan::Tag;
+pub use procedure_part::ProcedurePart;
 pub use reply::{Notice, Outcome, Reply};
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
@@ -65,4 +68,4 @@ pub use shardline_planner::plpgsql::program::Severity;
 use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};
-pub use statistics::{Effort, Histogram, StatementTotals};
+pub use statistics::{Effort, Histogram, StatementTotals, Stoppage};

@@ -3,8 +3,6 @@
 //! A client may cut its data into messages anywhere, even inside a character or a quoted field. The
 //! [`Decoder`] keeps the unfinished row, and looks at each byte once however small the pieces are.
 
-use std::borrow::Cow;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{Context, Encoding, Result, SqlError, SqlState, Value};
@@ -180,22 +178,20 @@ impl Options {
         }
     }
 
-    fn split(&self, mut line: &[u8], nulls: &[Nulls]) -> Result<Vec<Option<String>>> {
-        let mut fields = Vec::new();
+    fn split(&self, line: &[u8], nulls: &[Nulls]) -> Result<Vec<Option<String>>> {
+        let decoded = self.encoding.unwrap_or_default().decode(line)?;
+        let (mut line, mut fields) = (decoded.as_bytes(), Vec::new());
         loop {
             let start = line;
             let field = match self.format {
                 Format::Text => self.take_escaped(&mut line)?,
                 Format::Csv => self.take_quoted(&mut line)?,
             };
-            let (encoding, written) =
-                (self.encoding.unwrap_or_default(), &start[..start.len() - line.len()]);
-            let text = match encoding.decode(&field)? {
-                Cow::Owned(text) => Some(text),
-                Cow::Borrowed(_) => String::from_utf8(field).ok(),
-            };
+            let written = &start[..start.len() - line.len()];
+            Encoding::Utf8.decode(&field)?;
+            let text = String::from_utf8(field).ok();
             let nulls = nulls.get(fields.len()).unwrap_or(&Nulls { quoted: false, unquoted: true });
-            let is_null = match *written == *encoding.encode(&self.null)? {
+            let is_null = match written == self.null.as_bytes() {
                 true => nulls.unquoted,
                 false => nulls.quoted && text.as_ref() == Some(&self.null),
             };

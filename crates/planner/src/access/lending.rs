@@ -8,10 +8,9 @@ use super::{Need, Rights};
 use crate::catalog::{Oid, Routine, Schema, View};
 use crate::{codec, error};
 
-fn view_lends_otherwise(old: &View, new: &View) -> bool {
-    let is_same =
-        (&old.query.source, &old.query.bindings) == (&new.query.source, &new.query.bindings);
-    !old.is_invoker && (new.is_invoker || !is_same)
+fn view_differs(old: &View, new: &View) -> bool {
+    (&old.query.source, &old.query.bindings, old.is_invoker)
+        != (&new.query.source, &new.query.bindings, new.is_invoker)
 }
 
 fn routine_differs(old: &Routine, new: &Routine) -> bool {
@@ -27,7 +26,9 @@ fn routine_differs(old: &Routine, new: &Routine) -> bool {
 pub struct Obsolete {
     /// See [`Schema::is_superseded`].
     pub superseded: BTreeSet<Oid>,
-    /// Those, and all else that could stand between a borrowed right and its user, as a mask does.
+    /// Those, and any other view or routine that differs. It may have become a mask.
+    pub redefined: BTreeSet<Oid>,
+    /// Those, and all whose names may now mean others.
     pub replaced: BTreeSet<Oid>,
 }
 
@@ -38,7 +39,7 @@ impl Schema {
         let views = self.views.get(&id).zip(later.views.get(&id));
         let routines = self.routines.get(&id).zip(later.routines.get(&id));
         self.contains(id) && !later.contains(id)
-            || views.is_some_and(|(old, new)| view_lends_otherwise(old, new))
+            || views.is_some_and(|(old, new)| !old.is_invoker && view_differs(old, new))
             || routines.is_some_and(|(old, new)| old.is_definer && routine_differs(old, new))
     }
 
@@ -78,10 +79,12 @@ impl Schema {
         let superseded = BTreeSet::from_iter(all.filter(|&id| self.is_superseded(id, later)));
         let differs =
             |old: &&Routine| later.routines.get(&old.id).is_some_and(|it| routine_differs(old, it));
-        let mut replaced = self.displaced_by(later);
-        replaced.extend(self.routines.values().filter(differs).map(|it| it.id));
-        replaced.extend(&superseded);
-        Obsolete { superseded, replaced }
+        let has_changed =
+            |old: &&View| later.views.get(&old.id).is_some_and(|it| view_differs(old, it));
+        let mut redefined = superseded.clone();
+        redefined.extend(self.routines.values().filter(differs).map(|it| it.id));
+        redefined.extend(self.views.values().filter(has_changed).map(|it| it.id));
+        Obsolete { superseded, replaced: &redefined | &self.displaced_by(later), redefined }
     }
 
     pub fn obsolete(&self, id: Oid) -> SqlError {
@@ -97,7 +100,7 @@ impl Schema {
     pub(crate) fn with_rights_of(
         &self,
         later: &Schema,
-        Obsolete { superseded, replaced }: &Obsolete,
+        Obsolete { superseded, replaced, .. }: &Obsolete,
     ) -> Option<Schema> {
         let (old, mut access) = (&self.access, later.access.clone());
         let is_dropped = |id| self.contains(id) && !later.contains(id);

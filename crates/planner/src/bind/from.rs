@@ -259,8 +259,8 @@ impl Binder<'_> {
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
             self.database.require(schema.access.owner_of(view.id), &needs)?;
             self.needs.extend(self.database.audited_among(&needs));
-            let superseded = &self.database.obsolete.superseded;
-            let beneath = needs.iter().filter(|it| superseded.contains(&it.0));
+            let redefined = &self.database.obsolete.redefined;
+            let beneath = needs.iter().filter(|it| redefined.contains(&it.0));
             self.needs.extend(beneath.map(|it| (it.0, Privilege::Nothing)));
         }
         self.needs.extend(&invokers);

@@ -208,6 +208,11 @@ impl Planned {
 }
 
 pub fn count_parameters(text: &str) -> usize {
+    // Those in a new routine's body are its own.
+    let kind = Lexer::new(text).find(|it| !it.is_any(&["create", "or", "replace"]));
+    if kind.is_some_and(|it| it.is_any(&["function", "procedure"])) {
+        return 0;
+    }
     let parameters = Lexer::new(text).filter(|token| token.kind == Kind::Parameter);
     let numbers = parameters.filter_map(|token| token.text[1..].parse().ok());
     numbers.filter(|&number| number <= MOST_PARAMETERS).max().unwrap_or(0)

@@ -8,13 +8,21 @@ use pg_raw_parse::walk::walk;
 use shardline_value::{Result, Type};
 
 use super::{Binding, Definition, Oid, Schema};
-use crate::parse::tree::Tree;
+use crate::parse::tree::{Tree, members};
 use crate::refuse;
 
+/// One that is only compared, as in `(a, b) > (1, 2)`, is never cast.
 fn has_row_constructor(definition: &Definition) -> Result<bool> {
-    let (tree, mut has) = (Tree::parse(&definition.source)?, false);
-    walk(tree.root(), |node| has |= matches!(node, Node::RowExpr(_)));
-    Ok(has)
+    let is_row = |node: &Node| matches!(node, Node::RowExpr(_));
+    let rows_in = |node| members(node).iter().chain([&node]).filter(|it| is_row(it)).count();
+    let (tree, mut rows, mut compared) = (Tree::parse(&definition.source)?, 0, 0);
+    walk(tree.root(), |node| match node {
+        Node::RowExpr(_) => rows += 1,
+        Node::A_Expr(it) => compared += rows_in(it.lexpr()) + rows_in(it.rexpr()),
+        Node::SubLink(it) => compared += rows_in(it.testexpr()),
+        _ => {}
+    });
+    Ok(rows > compared)
 }
 
 impl Schema {

@@ -146,6 +146,7 @@ fn open_portal(pipeline: &mut Pipeline, bind: &Bind) -> Result<bool> {
     pipeline.session.portals.add(bind.portal, portal)?;
     pipeline.session.statements.is_unnamed_fresh &=
         bind.statement.is_empty() && bind.portal.is_empty();
+    pipeline.session.statements.unnamed_unrun_in.take_if(|_| !bind.statement.is_empty());
     pipeline.link.output.signal(Signal::BindComplete);
     Ok(true)
 }

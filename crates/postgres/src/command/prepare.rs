@@ -62,10 +62,11 @@ fn is_run_at_once(pipeline: &Pipeline, name: &str) -> bool {
 
 fn complete(pipeline: &mut Pipeline, name: &str, parsed: Rc<Parsed>) -> Handled {
     if name.is_empty() {
-        let is_fresh =
-            is_run_at_once(pipeline, name) && matches!(parsed.statement, Some(Statement::Query(_)));
+        let is_query = matches!(parsed.statement, Some(Statement::Query(_)));
+        let is_fresh = is_query && is_run_at_once(pipeline, name);
         let statements = &mut pipeline.session.statements;
         (statements.is_unnamed_fresh, statements.is_unnamed_confirmed) = (is_fresh, !is_fresh);
+        statements.unnamed_unrun_in = is_query.then_some(statements.transaction);
     }
     pipeline.session.statements.add(name, parsed, &pipeline.session.retained)?;
     pipeline.link.output.signal(Signal::ParseComplete);
@@ -78,7 +79,7 @@ pub async fn confirm_unnamed(pipeline: &mut Pipeline<'_>, tells_types: bool) -> 
     let old = pipeline.session.statements.get("")?.clone();
     let declared = old.type_oids.iter().map(|&oid| declared_type(oid)).collect::<Result<_>>()?;
     let new = analyze(pipeline, old.statement.clone(), declared).await?;
-    if new.columns != old.columns && pipeline.session.statements.is_unnamed_fresh {
+    if new.columns != old.columns && pipeline.session.statements.is_unnamed_new() {
         return Err(refusal::schema_changed().into());
     } else if new.columns != old.columns {
         return Err(SqlError::result_type_changed().into());

@@ -20,8 +20,10 @@ impl Dispatch<'_, '_> {
     ) {
         while reply.error.as_ref().is_some_and(SqlError::is_result_type_changed) {
             let failed = reply.outcomes.len();
-            if waiting.get(failed).is_none_or(|it| matches!(it.description, Description::Fixed)) {
-                return;
+            match waiting.get(failed).map(|it| &it.description) {
+                None | Some(Description::Fixed) => return,
+                Some(Description::Sent) => return reply.error = Some(schema_changed()),
+                Some(Description::Unsent | Description::Revised(_)) => {}
             }
             match self.revise(script, waiting, failed).await {
                 Ok(false) => return,

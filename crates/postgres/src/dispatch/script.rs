@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shardline_sql::{Coordinator, Reply, Script, boxed};
+use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed, may_be_new_sql};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Failure};
 use shardline_value::{DateOrder, Result, SqlError, SqlState};
@@ -67,7 +67,7 @@ impl Dispatch<'_, '_> {
         let is_whole = self.is_whole(then);
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
         if let Err(error) = self.run_script(script, is_whole, reply).await {
-            (*reply, self.session.transaction.effort.is_cut_short) = (error.into(), true);
+            *reply = self.cut_short(script, error);
         }
         if then == Then::Commit && reply.error.is_none() && self.session.transaction.block.is_some()
         {
@@ -81,6 +81,20 @@ impl Dispatch<'_, '_> {
         {
             reply.outcomes = self.session.foresee(script, SETTERS_MAX.min(script.len() - 1)).1;
         }
+    }
+
+    /// The reply of a script that has been stopped from outside.
+    #[cold]
+    fn cut_short(&mut self, script: &Script, error: SqlError) -> Reply {
+        let is_timeout =
+            matches!(error.code, SqlState::QUERY_CANCELED | SqlState::LOCK_NOT_AVAILABLE);
+        self.session.transaction.effort.stoppage =
+            Some(match self.session.backend.statement.get() {
+                _ if !is_timeout || script.len() == 1 => Stoppage::OfAll,
+                Some(number) => Stoppage::At(number),
+                None => Stoppage::Counted,
+            });
+        error.into()
     }
 
     fn is_whole(&self, then: Then) -> bool {
@@ -114,7 +128,7 @@ impl Dispatch<'_, '_> {
             }
             self.session.transaction.has_run = false;
             if let Err(error) = self.run_script(script, self.is_whole(Then::Commit), reply).await {
-                (*reply, self.session.transaction.effort.is_cut_short) = (error.into(), true);
+                *reply = self.cut_short(script, error);
             }
         }
     }
@@ -143,6 +157,7 @@ impl Dispatch<'_, '_> {
             return Err(SqlError::unsupported("this DateStyle before the upgrade is finalized"));
         }
         backend.procedure.begin_attempt();
+        backend.statement.set(Some(0));
         let watch = &mut Watch::new(*peer, &backend, limit);
         if std::mem::replace(&mut session.request, Request::Running) == Request::Running
             || backend.is_canceled()
@@ -165,6 +180,7 @@ impl Dispatch<'_, '_> {
 
         if coordinator != Coordinator::Gateway {
             session.transaction.block = None;
+            backend.statement.set(None);
             let partition = coordinator.partition().unwrap_or_else(|| frontend.client.nearby());
             let result =
                 outcome_of(frontend.client.submit(partition, script.encode()), watch).await;
@@ -252,6 +268,8 @@ fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordin
         || backend.procedure.is_suspended()
         // Should its commit be in doubt, this node must know whether that was all of the statement.
         || script.len() == 1 && script.queries(0).any(|it| it.is_ddl() && it.may_backfill())
+        || client.cluster_version() < ClusterVersion::RELEASE_0_4
+            && script.queries(0).any(|it| may_be_new_sql(it.text()))
     {
         return Coordinator::Gateway;
     }

@@ -48,6 +48,8 @@ pub struct Statements {
     pub is_unnamed_confirmed: bool,
     /// Whether the next Execute is of a query that has just been parsed, and of which nothing has been sent.
     pub is_unnamed_fresh: bool,
+    /// The transaction that parsed the unnamed one, if nothing has been run since.
+    pub unnamed_unrun_in: Option<u64>,
 }
 
 /// The latest that each text was prepared as. The connections of a pool all prepare the same
@@ -162,6 +164,11 @@ impl Statements {
     #[inline]
     pub fn is_confirmed(&self, name: &str) -> bool {
         !name.is_empty() || self.is_unnamed_confirmed
+    }
+
+    /// Whether PostgreSQL would have kept others from changing the unnamed one's columns.
+    pub fn is_unnamed_new(&self) -> bool {
+        self.unnamed_unrun_in == Some(self.transaction)
     }
 
     pub fn remove_named(&mut self) {

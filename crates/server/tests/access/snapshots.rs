@@ -89,6 +89,7 @@ fn borrowed_rights_reach_nothing_that_has_been_replaced() {
         CREATE FUNCTION hook(text) RETURNS text LANGUAGE plpgsql
             AS $$ BEGIN EXECUTE 'SELECT s.c' || 'ut($1)' INTO $1 USING $1; RETURN $1; END $$;
         CREATE VIEW hooked AS SELECT hook(number) FROM cards;  CREATE VIEW top AS TABLE hooked;
+        CREATE VIEW own WITH (security_invoker) AS TABLE cards;
         CREATE VIEW namesake AS SELECT number AS cut FROM cards;  GRANT SELECT ON top, namesake TO guest";
     let new_view = "CREATE OR REPLACE VIEW lent AS SELECT * FROM cards LIMIT 0";
     let new_cut = "CREATE OR REPLACE FUNCTION cut(text, int = 1) RETURNS text LANGUAGE plpgsql
@@ -105,6 +106,11 @@ fn borrowed_rights_reach_nothing_that_has_been_replaced() {
         (&format!("ALTER FUNCTION cut RENAME TO old;  {new_cut}"), "TABLE s.top", "40001"),
         (new_cut, "TABLE s.namesake", "4111"),
         (new_cut, "SELECT s.cut(number) FROM s.granted", "4111"),
+        (
+            "CREATE OR REPLACE VIEW own WITH (security_invoker) AS TABLE cards LIMIT 0",
+            "SELECT s.run('TABLE s.own')",
+            "40001",
+        ),
         (swap, "SELECT s.lends()", "40001"),
         (swap, "TABLE s.above", "4111"),
         ("ALTER TABLE cards ADD pin int", "SELECT s.lends()", "4111"),

@@ -381,10 +381,10 @@ fn finalizing_names_the_partitioned_tables_that_could_not_be_made_now() {
 #[test]
 fn sweeps_fire_a_trigger_of_unknown_origin_only_once_it_is_vouched_for() {
     let source = open_and_rebuild("triggers");
-    source.run(&["finalize"]);
     let known = "CREATE TABLE t3 (at date) WITH (ttl_expiration_expression = 'at');
         CREATE TRIGGER it AFTER DELETE ON t3 FOR EACH ROW WHEN (note('known')) EXECUTE FUNCTION take()";
     assert_eq!(answer(&source, known), "");
+    // Only the copy is finalized.
     let clusters = [&source, &copy_of(&source)];
     for cluster in clusters {
         let inserts = (0..4).map(|n| format!("INSERT INTO t{n} VALUES ('2000-01-01');"));

@@ -104,6 +104,26 @@ fn nothing_is_stored_that_the_previous_release_could_not_use() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
+fn new_sql_is_not_sent_to_a_node_of_the_previous_release() {
+    let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
+    cluster.kill(1);
+    restart(&cluster, 1, Path::new(PROGRAM));
+    cluster.wait();
+    let client = &mut cluster.connect(1);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    for id in 0..24 {
+        for sql in [
+            "SELECT FROM pg_stat_statements, t",
+            "SELECT holder_pid FROM shardline_lock_waits, t",
+            "DO 'BEGIN PERFORM pg_blocking_pids(1); END'; SELECT FROM t",
+        ] {
+            assert_eq!(ask(client, &format!("{sql} WHERE id = {id}")), "", "{sql}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
 fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
     let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
     cluster.kill(1);

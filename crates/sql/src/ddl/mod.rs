@@ -47,7 +47,7 @@ mod table;
 mod temporary;
 mod trigger;
 mod types;
-mod unfinalized;
+pub(crate) mod unfinalized;
 mod view;
 
 use std::cell::{Cell, RefCell};

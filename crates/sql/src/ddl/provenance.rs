@@ -1,7 +1,7 @@
 //! Triggers whose author is not known, because an earlier release did not record it.
 //!
 //! Expiry fires triggers with the rights of the table's owner, so it must know who chose their
-//! arguments and conditions. Sweeps stop firing the old ones at `cluster finalize`, which names
+//! arguments and conditions. Sweeps do not fire the old ones, `cluster finalize` names
 //! them, and no new expiry may depend on one.
 
 use std::collections::BTreeSet;

@@ -18,6 +18,19 @@ const NEW_FUNCTIONS_AND_VIEWS: [&str; 8] = [
     "shardline_resume_expiry",
 ];
 
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric() && c != '_')
+}
+
+fn is_new(word: &&str) -> bool {
+    NEW_FUNCTIONS_AND_VIEWS.iter().any(|it| it.eq_ignore_ascii_case(word))
+}
+
+/// Whether a node of 0.3 may be unable to run a statement. One view has had columns added.
+pub fn may_be_new_sql(text: &str) -> bool {
+    words(text).any(|it| is_new(&it) || it.eq_ignore_ascii_case("shardline_lock_waits"))
+}
+
 fn is_unfinalized(run: &Run) -> bool {
     run.txn.cluster_version() < ClusterVersion::RELEASE_0_4
 }
@@ -36,12 +49,9 @@ pub fn check_definition(run: &Run, statement: Node, text: &str) -> Result<()> {
             | CreateTrigStmt(_)
             | ViewStmt(_)
     );
-    let mut words = text.split(|c: char| !c.is_alphanumeric() && c != '_');
-    let is_new =
-        |word: &&str| NEW_FUNCTIONS_AND_VIEWS.iter().any(|it| it.eq_ignore_ascii_case(word));
     if may_store_code
         && is_unfinalized(run)
-        && let Some(name) = words.find(is_new)
+        && let Some(name) = words(text).find(is_new)
     {
         refuse!("a definition that uses {name} before the upgrade is finalized");
     }

@@ -318,7 +318,7 @@ impl Run {
     #[inline(always)]
     async fn statement(&self, script: &mut Progress, step: &mut StatementStep<'_>) -> Flow<()> {
         let planned = self.plan_statement(script, step)?;
-        let partitions = self.charge_to(&planned);
+        let partitions = self.charge_to(script, &planned);
         if let Some(checks) = &planned.domain_checks {
             script.is_settled = false;
             Box::pin(self.check_domains(&planned, checks, step.values)).await?;
@@ -358,9 +358,12 @@ impl Run {
 
     /// See [`shardline_transaction::Txn::charge_to`].
     #[inline(always)]
-    fn charge_to(&self, planned: &Planned) -> usize {
+    fn charge_to(&self, script: &Progress, planned: &Planned) -> usize {
         let tally = self.tally(&planned.bookmark, &planned.text, true);
         let partitions = self.txn.charge_to(&tally.account);
+        if script.count > 1 && self.here.is_some() {
+            self.txn.count_timeout_in(&tally.errors);
+        }
         if crate::audit::is_on() {
             self.audit.get_or_init(Box::default).begin_statement(tally);
         }
@@ -374,6 +377,7 @@ impl Run {
         if let Some(backend) = self.session.backend() {
             script.size.asked = backend.rows_asked_of(script.number);
             backend.procedure.begin_statement(script.number);
+            backend.statement.set(Some(script.number));
         }
         let plan = || self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it));
         let mut planned = script.first.take().map_or_else(plan, Ok)?;

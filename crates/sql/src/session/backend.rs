@@ -39,6 +39,8 @@ pub struct Backend {
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
     pub procedure: Procedure,
+    /// Which of its script's statements is running, unless the script has gone to a coordinator.
+    pub statement: Cell<Option<usize>>,
     /// Of the script that is running.
     pub request: RefCell<LocalRequest>,
     pub reply: RefCell<LocalReply>,
@@ -251,6 +253,7 @@ impl Backend {
             transaction,
             exported: RefCell::default(),
             procedure: Procedure::default(),
+            statement: Cell::default(),
         };
         backend.report_settings(settings);
         backend

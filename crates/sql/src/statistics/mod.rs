@@ -48,7 +48,7 @@ pub struct Statistics {
 pub struct Tally {
     key: StatementKey,
     calls: Cell<u64>,
-    errors: Cell<u64>,
+    pub(crate) errors: Rc<Cell<u64>>,
     /// Of the calls that were timed.
     rows: Cell<u64>,
     pub(crate) account: Account,
@@ -72,10 +72,18 @@ pub struct StatementTotals {
 #[derive(Default)]
 pub struct Effort {
     pub time: Duration,
-    /// Whether they were stopped from outside, at an unknown one. Then all of them have failed.
-    pub is_cut_short: bool,
+    pub stoppage: Option<Stoppage>,
     /// Those of a `COPY`'s earlier pieces.
     rows: u64,
+}
+
+/// Whose error it is that a script was stopped from outside.
+#[derive(Clone, Copy)]
+pub enum Stoppage {
+    OfAll,
+    At(usize),
+    /// Only its coordinator knows, and has counted it.
+    Counted,
 }
 
 /// Times a function's statement until it is dropped.
@@ -154,8 +162,12 @@ impl Statistics {
             effort.rows += reply.outcomes.iter().map(|it| it.tag.count()).sum::<u64>();
             return;
         }
-        let Effort { time: took, is_cut_short, rows } = std::mem::take(effort);
-        let reached = if is_cut_short { usize::MAX } else { reply.outcomes.len() + 1 };
+        let Effort { time: took, stoppage, rows } = std::mem::take(effort);
+        let reached = match stoppage {
+            Some(Stoppage::OfAll | Stoppage::Counted) => usize::MAX,
+            Some(Stoppage::At(number)) => number + 1,
+            None => reply.outcomes.len() + 1,
+        };
         let (settings, ran) = (&script.session.settings, script.len().min(reached));
         let each = if ran > 1 { took / ran as u32 } else { took };
         for (number, query) in script.queries(0).take(ran).enumerate() {
@@ -165,11 +177,13 @@ impl Statistics {
                 (settings.role().id, settings.database),
                 true,
             );
-            let has_failed = is_cut_short || number + 1 == ran && reply.error.is_some();
-            tally.record(
-                each,
-                reply.outcomes.get(number).filter(|_| !has_failed).map(|it| rows + it.tag.count()),
-            );
+            let has_failed = match stoppage {
+                Some(Stoppage::OfAll) => true,
+                Some(Stoppage::Counted) => false,
+                Some(Stoppage::At(_)) | None => number + 1 == ran && reply.error.is_some(),
+            };
+            let count = reply.outcomes.get(number).map_or(0, |it| rows + it.tag.count());
+            tally.record(each, (!has_failed).then_some(count));
             if settings.log_min_duration.is_some_and(|least| took >= least) {
                 log_slow(script, &tally, took);
             }

@@ -162,10 +162,11 @@ async fn final_outcome(run: &Run, id: &str) -> Flow<Value> {
     let invalid = || {
         error!(INVALID_PARAMETER_VALUE, "\"{id}\" is not the id of a transaction of this cluster")
     };
+    let (part, id) = crate::ProcedurePart::split(id).ok_or_else(invalid)?;
     let outcome = run.txn.client().final_outcome(id.parse().map_err(|()| invalid())?).await;
     Ok(match outcome.ok_or_else(invalid)? {
-        Ok(FinalOutcome::Committed) => "committed".into(),
-        Ok(FinalOutcome::Aborted) => "aborted".into(),
+        Ok(FinalOutcome::Committed) => part.outcome(true).as_str().into(),
+        Ok(FinalOutcome::Aborted) => part.outcome(false).as_str().into(),
         Ok(FinalOutcome::Forgotten) => Value::Null,
         Err(_) => Err(error!(SERIALIZATION_FAILURE, "the outcome is not known yet")
             .with_hint("The partition that decides it did not answer. Ask again."))?,

@@ -1,5 +1,7 @@
 //! What a transaction does between one attempt and the next.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_replication::{PartitionId, Peer, Replication, Time};
@@ -70,6 +72,8 @@ pub(crate) struct Retries {
     /// The partition that it last lost, if that came back.
     regained: Option<PartitionId>,
     casualties: Casualties,
+    /// See `Txn::count_timeout_in`.
+    timeouts: Option<Rc<Cell<u64>>>,
 }
 
 impl Retries {
@@ -90,6 +94,7 @@ impl Retries {
             losing_since: None,
             regained: None,
             casualties: Casualties::default(),
+            timeouts: None,
         }
     }
 
@@ -166,6 +171,11 @@ impl Shared {
                 .for_each(|&it| state.offers.decline(it, now));
             attempt
         };
+        let latest = attempt.as_ref().and_then(|it| it.timeouts.clone());
+        retries.timeouts = latest.or(retries.timeouts.take());
+        if let (Abort::Canceled | Abort::LockTimeout, Some(count)) = (why, &retries.timeouts) {
+            count.update(|it| it + 1);
+        }
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));
         match why {

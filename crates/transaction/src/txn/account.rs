@@ -103,6 +103,11 @@ impl Txn {
         used.unwrap_or(0)
     }
 
+    /// Has a count go up if the transaction is canceled or gives up a wait, unless another is named first.
+    pub fn count_timeout_in(&self, count: &Rc<Cell<u64>>) {
+        _ = self.with_attempt(|attempt, _| attempt.timeouts = Some(count.clone()));
+    }
+
     /// Charges that account for the partitions that it has come to use since.
     #[inline]
     pub fn charge_partitions(&self, before: usize) {

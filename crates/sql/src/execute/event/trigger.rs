@@ -46,7 +46,7 @@ impl Run {
     async fn is_wanted(&self, firing: &Firing, width: usize, change: Change<'_>) -> Flow<bool> {
         let Some(condition) = &firing.condition else { return Ok(true) };
         if condition.waits() {
-            self.check_trusts_condition(&firing.trigger, condition)?;
+            self.check_trusts_condition(&firing.trigger)?;
         }
         let side = |row: Option<&[Value]>| {
             row.map_or(vec![Value::Null; width], |row| row[..width].to_vec())

@@ -6,7 +6,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use crate::access::{Need, Privilege, SUPERUSER_ID};
@@ -14,7 +13,6 @@ use crate::cache::Database;
 use crate::catalog::{CALLER, Definer, Oid, Routine, Trigger};
 use crate::execute::{Flow, Run};
 use crate::job::Step;
-use crate::plan::{Expr, Footprint};
 use crate::{bail, error};
 
 /// Gives the job another role's rights for as long as it lives.
@@ -76,14 +74,10 @@ impl Run {
         Ok(Some(self.restrict_to(owner)))
     }
 
-    /// Whether the role that made a trigger has another's rights. One that is not known is taken to
-    /// until the upgrade is finalized, which names its triggers.
+    /// Whether the role that made a trigger is known, and has another's rights.
     fn has_author_rights_of(&self, trigger: &Trigger, role: Oid) -> bool {
         let schema = &self.database().schema;
-        match schema.author_of(trigger) {
-            Some(author) => schema.access.has_rights_of(author, role),
-            None => self.txn.cluster_version() < ClusterVersion::RELEASE_0_4,
-        }
+        schema.author_of(trigger).is_some_and(|author| schema.access.has_rights_of(author, role))
     }
 
     /// Its arguments can steer a function that runs with more rights than their author has.
@@ -106,9 +100,8 @@ impl Run {
         Ok(())
     }
 
-    /// Whoever makes a trigger chooses what its `WHEN` calls. The previous release does not say who
-    /// that was, so its conditions may only read.
-    pub fn check_trusts_condition(&self, trigger: &Trigger, condition: &Expr) -> Result<()> {
+    /// Whoever makes a trigger chooses what its `WHEN` calls.
+    pub fn check_trusts_condition(&self, trigger: &Trigger) -> Result<()> {
         if !self.session.assigned().current.is_sweep {
             return Ok(());
         }
@@ -125,18 +118,6 @@ impl Run {
             return Err(error!(INSUFFICIENT_PRIVILEGE, "{message}").with_detail(
                 "Another role may have made it, or has the TRIGGER privilege on the table.",
             ));
-        } else if database.schema.author_of(trigger).is_none() {
-            let mut footprint = Footprint::default();
-            footprint.add_expr(&database, condition);
-            if footprint.writes {
-                let name = &trigger.name;
-                return Err(error!(
-                    INSUFFICIENT_PRIVILEGE,
-                    "expiry cannot fire trigger \"{name}\""
-                )
-                .with_detail("Its WHEN condition may write, and it is not known who made it.")
-                .with_hint("Make it again as the table's owner, once the upgrade is finalized."));
-            }
         }
         Ok(())
     }
@@ -282,7 +263,7 @@ impl Run {
         let (is_acting, is_under_view) = (is_other(role), self.view.has_used_view.get());
         // A view is bound to its relations, whatever has become of their names.
         let bears_on_view =
-            |id| schema.routines.contains_key(id) || obsolete.superseded.contains(id);
+            |id| schema.routines.contains_key(id) || obsolete.redefined.contains(id);
         let mut used = needs.iter().map(|it| &it.0).filter(|id| obsolete.replaced.contains(id));
         let refused = used.find(|&id| {
             (is_acting || is_under_view && bears_on_view(id)) && is_other(schema.owner_of(*id))

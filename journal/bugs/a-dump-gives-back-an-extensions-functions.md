@@ -9,10 +9,12 @@ After `REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC` and a round
 `pg_dump` looks for such rights in `pg_proc`, function by function. Here an extension's functions have their rights together.
 
 ## Fix
-An extension whose rights have been changed has one row in `pg_proc`, as `"all functions of pgcrypto"()`, which `GRANT` and `REVOKE` accept. A row for each real function would have made a grant of one into a grant of all.
+`pg_dump` alone is shown the functions of an extension whose rights have been changed. Each signature has a comment, by which a `GRANT` or a `REVOKE` here applies to them all. Without it, PostgreSQL's grant of one would become a grant of all.
+
+A first attempt showed everybody one made-up function. A tester found that PostgreSQL could not load such a dump (pauses-4).
 
 ## Test
 `a_dump_keeps_the_rights_to_an_extensions_functions`.
 
 ## Cost
-PostgreSQL and earlier releases give an error for those lines of a dump.
+Earlier releases refuse those `REVOKE`s.

@@ -308,6 +308,16 @@ fn a_dump_keeps_the_rights_to_an_extensions_functions() {
         },
     );
     assert_eq!(answers, ["42501", "f", "f"]);
+    assert_eq!(source.ask("SELECT count(*) FROM pg_proc WHERE proacl IS NOT NULL").trim(), "0");
+
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let theirs = Database::of_postgres(&postgres);
+    theirs.ask("CREATE ROLE guest; CREATE ROLE gate");
+    source.copy_to(&theirs, "plain");
+    let rights = "SELECT bool_and(has_function_privilege('gate', objid, 'EXECUTE')
+            AND NOT has_function_privilege('guest', objid, 'EXECUTE'))
+        FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE extname = 'pgcrypto'";
+    assert_eq!(theirs.ask(rights).trim(), "t");
 }
 
 #[test]

@@ -46,19 +46,6 @@ impl Schema {
         calls
     }
 
-    /// The extensions that have functions, each with the name of one that stands for them all in a
-    /// grant. `pg_dump` saves rights function by function, and here they are held together.
-    pub fn extension_functions(&self) -> impl Iterator<Item = (Oid, String)> {
-        let all = self.extensions.iter().filter(|(_, it)| it.has_functions());
-        all.map(|(&id, it)| (id, format!("all functions of {}", it.name)))
-    }
-
-    /// Those that the catalog shows, since their rights are not the usual ones.
-    pub fn granted_extension_functions(&self) -> impl Iterator<Item = (Oid, String)> {
-        self.extension_functions()
-            .filter(|it| self.access.grants.iter().any(|its| its.object == it.0))
-    }
-
     pub fn find_extension(&self, name: &str) -> Option<Oid> {
         self.all_extensions().find(|(_, own, _)| *own == name).map(|(id, ..)| id)
     }

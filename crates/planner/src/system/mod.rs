@@ -19,6 +19,7 @@ pub use builtin::{Builtin, Extent};
 pub use lock_mode::LockMode;
 pub use lookup::{NameOf, layout_as_names, set_columns, show_names};
 pub use pg_catalog::column_number;
+pub use pg_catalog::extension_rights;
 use postgres::PostgresRelation;
 pub use replication::Function as ReplicationFunction;
 pub use session::Function as SessionFunction;

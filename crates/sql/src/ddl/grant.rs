@@ -3,6 +3,7 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterDefaultPrivilegesStmt, GrantRoleStmt, GrantStmt, RoleSpec};
 use pg_raw_parse::raw::{GrantTargetType, ObjectType, RoleSpecType};
+use shardline_planner::system::extension_rights::WHOLE_EXTENSION;
 use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 
 use super::object::words;
@@ -27,9 +28,8 @@ impl Editor<'_> {
             {
                 refuse!("revoking the right to a built-in {noun}");
             } else if matches!(noun, "function" | "routine") {
-                let all = self.schema.extension_functions().map(|(id, _)| id);
-                let meant =
-                    all.filter(|id| namespaces.contains(&self.schema.extensions[id].namespace));
+                let all = self.schema.extensions.iter().filter(|it| it.1.has_functions());
+                let meant = all.filter(|it| namespaces.contains(&it.1.namespace)).map(|it| *it.0);
                 self.grant_extensions(meant.collect(), &roles, statement.is_grant)?;
             }
         }
@@ -233,8 +233,9 @@ impl Editor<'_> {
             match self.find_routine(kind, routine) {
                 Err(_)
                     if let name = tree::qualified(routine.objname())?.name
-                        && let Some((id, _)) =
-                            schema.extension_functions().find(|it| it.1 == name) =>
+                        && self.text.contains(WHOLE_EXTENSION)
+                        && let Some(extension) = Extension::with_function(name)
+                        && let Some(id) = schema.find_extension(extension.name) =>
                 {
                     routines.push(id)
                 }

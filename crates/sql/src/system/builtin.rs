@@ -155,8 +155,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
 /// PostgreSQL finds `citext`'s operators only on the path, and `USING`, `NULLIF` and rows have no place
 /// to name them. So their namespace is the answer. A dump qualifies every name that it could affect.
 fn path_of_pg_dump<'s>(run: &Run, schema: &'s Schema) -> Option<&'s str> {
-    // It always sets this, whereas its `application_name` may be any.
-    let is_dump = run.settings().show("synchronize_seqscans", run.modes).ok()?.1 == "off";
     let namespace = schema.namespace_name(schema.namespace_of(schema.extension_of(Type::CITEXT)?)?);
-    (is_dump && schema.path.0.is_empty() && namespace != PG_CATALOG).then_some(namespace)
+    (super::is_pg_dump(run) && schema.path.0.is_empty() && namespace != PG_CATALOG)
+        .then_some(namespace)
 }

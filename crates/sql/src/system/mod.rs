@@ -28,12 +28,23 @@ pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
     Ok(match table.source {
         Source::Schema(source) => {
             run.rely_on([Definer::Anything]);
-            run.database().system_rows(table.id, |schema| table.filled(source(schema)))
+            let database = run.database();
+            let rows = database.system_rows(table.id, |schema| table.filled(source(schema)));
+            if !is_pg_dump(run) {
+                return Ok(rows);
+            }
+            let more = table.filled(extension_rights::rows(table.name, &database.schema));
+            if more.is_empty() { rows } else { [rows, more].concat().into() }
         }
         Source::Live(Live::LockWaits) if !run.is_coordinator => waits::for_release_0_3(table, run),
         Source::Live(live) => table.filled(records(live, run).await?),
         Source::Query(_) => unreachable!("a view is bound as its query"),
     })
+}
+
+/// It always sets this, whereas its `application_name` may be any.
+fn is_pg_dump(run: &Run) -> bool {
+    run.settings().show("synchronize_seqscans", run.modes).is_ok_and(|it| it.1 == "off")
 }
 
 async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {

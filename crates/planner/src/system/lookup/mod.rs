@@ -157,7 +157,8 @@ static LOOKUPS: &[Lookup] = lookups! {
     pg_get_function_arguments(OID) -> TEXT =
         call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, true)));
     pg_get_function_identity_arguments(OID) -> TEXT =
-        call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, false)));
+        call.of_routine(|schema, it| Some(definition::of_arguments(schema, it, false)))
+            .or_else(|| super::extension_rights::arguments_of(call.oid()));
     pg_get_function_arg_default(OID, INT4) -> TEXT = call.parameter_default();
     pg_index_column_has_property(REGCLASS, INT4, TEXT) -> BOOL = call.element_property();
     pg_relation_is_updatable(REGCLASS, BOOL) -> INT4 = call.possible_writes();

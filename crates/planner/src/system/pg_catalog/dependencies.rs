@@ -15,9 +15,9 @@ const PG_CAST: Oid = Oid(2605);
 const PG_CLASS: Oid = Oid(1259);
 const PG_CONSTRAINT: Oid = Oid(2606);
 const PG_DATABASE: Oid = Oid(1262);
-const PG_EXTENSION: Oid = Oid(3079);
+pub(super) const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
-const PG_PROC: Oid = Oid(1255);
+pub(super) const PG_PROC: Oid = Oid(1255);
 const PG_PUBLICATION: Oid = Oid(6104);
 const PG_REWRITE: Oid = Oid(2618);
 const PG_TRIGGER: Oid = Oid(2620);
@@ -112,9 +112,6 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
     }
     for view in schema.all_views() {
         edges.insert(((PG_REWRITE, view.id, 0), (PG_CLASS, view.id, 0), "i"));
-    }
-    for (id, _) in schema.granted_extension_functions() {
-        edges.insert(((PG_PROC, id, 0), (PG_EXTENSION, id, 0), "e"));
     }
     if let Some(extension) = schema.extension_of(Type::CITEXT) {
         for ty in [Type::CITEXT, Type::CITEXT.array()] {

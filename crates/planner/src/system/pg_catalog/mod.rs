@@ -6,6 +6,7 @@
 //! The OIDs in the defaults are PostgreSQL's: 10 for the superuser, and 11 for `pg_catalog`.
 
 mod dependencies;
+pub mod extension_rights;
 mod partitions;
 mod publications;
 mod relations;

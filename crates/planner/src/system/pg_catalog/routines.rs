@@ -16,19 +16,7 @@ pub fn routines(schema: &Schema) -> Vec<Record> {
     let built_in = ["array_in", "array_recv"].into_iter().filter_map(PostgresRoutine::named);
     let built_in = built_in
         .map(|it| record! { oid: it.oid, proname: it.name, prosrc: it.name, prolang: INTERNAL });
-    let of_extensions = schema.granted_extension_functions().map(|(id, name)| {
-        record! {
-            oid: id, proname: name, pronamespace: schema.extensions[&id].namespace, prosrc: "",
-            prolang: INTERNAL, prorettype: Type::VOID.oid(), proacl: acl(schema, id, GrantKind::Routine),
-        }
-    });
-    schema
-        .routines
-        .values()
-        .map(|it| routine(schema, it))
-        .chain(built_in)
-        .chain(of_extensions)
-        .collect()
+    schema.routines.values().map(|it| routine(schema, it)).chain(built_in).collect()
 }
 
 /// The letter of `proargmodes`.

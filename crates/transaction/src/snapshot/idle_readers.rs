@@ -23,7 +23,7 @@ use crate::locks::Target;
 use crate::message::{Finish, Message, Op, ToCoordinator, encode};
 use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
-use crate::timeouts::{IDLE_READER, POLL};
+use crate::timeouts::{FAILOVER, IDLE_READER, POLL};
 use crate::{Abort, Halt, Txn};
 
 /// A client that keeps sending small queries is never idle for long, so its pauses add up too.
@@ -95,7 +95,7 @@ impl Attempt {
 
 impl Primary {
     /// Tells the readers that a writer waits for them. As in PostgreSQL, a change of a table's
-    /// definition just waits. So does a split, which changes no row.
+    /// definition just waits. So does a split, which changes no row, until a writer has long waited behind it.
     pub fn ask_readers_to_give_way(&mut self, node: &mut Replication, waiter: AttemptId) {
         let Some((target, mode)) = self.locks.wanted_by(waiter) else { return };
         let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
@@ -106,7 +106,12 @@ impl Primary {
             return;
         }
         let now = node.now();
-        for holder in self.locks.holders_blocking(waiter) {
+        let is_long =
+            self.branches[&waiter].wait.as_ref().is_some_and(|it| now - it.since > FAILOVER);
+        let split = self.splitter().filter(|&it| is_long && self.locks.is_barred_by(waiter, it));
+        for holder in
+            split.into_iter().chain([waiter]).flat_map(|it| self.locks.holders_blocking(it))
+        {
             if let Some(branch) = self.branches.get_mut(&holder)
                 && let Some(gateway) = branch.sender
                 && (branch.task.is_none() || now - branch.began_at >= IDLE_IN_ALL)

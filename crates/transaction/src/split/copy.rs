@@ -36,6 +36,10 @@ pub(super) fn all_rows() -> Target {
     Target::range(Key::new(FIRST_ENGINE_SPACE, &[]), Key::new(Space(SHADOWS), &[]))
 }
 
+fn shadows_key() -> Key {
+    Key::new(CATALOG_NAME, b"split")
+}
+
 fn clearing(rows: &Rows, from: Space) -> Batch {
     let mut batch = Batch::new();
     rows.spaces().filter(|&space| space >= from).for_each(|space| batch.clear_space(space));
@@ -63,6 +67,10 @@ pub(super) struct Split {
 }
 
 impl Primary {
+    pub fn splitter(&self) -> Option<AttemptId> {
+        self.locks.writer_of(&shadows_key())
+    }
+
     /// A pin that is still paused gets them too, since the commit that swaps them in may be before its cut.
     pub fn write_shadows(
         &mut self,
@@ -129,7 +137,7 @@ impl Primary {
 
 impl Txn {
     pub(crate) async fn lock_shadows(&self) -> Result<(), Abort> {
-        self.lock(Target::Key(Key::new(CATALOG_NAME, b"split")), Mode::Exclusive, None).await
+        self.lock(Target::Key(shadows_key()), Mode::Exclusive, None).await
     }
 
     pub(crate) fn clear_shadows(&self) -> Result<(), Abort> {

@@ -125,6 +125,36 @@ fn partitions_split_among_blocks_that_always_overlap() {
 }
 
 #[test]
+fn readers_give_way_to_a_block_that_a_split_has_long_kept_from_writing() {
+    let (cluster, length) = (&mut Cluster::start(), millis(8000));
+    for rank in 0..4 {
+        let (client, job) = (cluster.client(0), user_of(cluster, keys_of(rank), Mode::Shared));
+        cluster.spawn(async move {
+            client.rest(length * u32::from(rank) / 4).await;
+            loop {
+                let mut block = client.begin(None);
+                block.step(job.clone()).await.unwrap();
+                client.rest(length).await;
+                block.commit().await.unwrap();
+            }
+        });
+    }
+    cluster.run(length);
+    double(cluster);
+    let (pay, end) = (user_of(cluster, keys_of(9), Mode::Exclusive), cluster.now + 20 * length);
+    while mapped(cluster) < 2 * PARTITIONS {
+        let (mut block, pay) = (cluster.client(1).begin(None), pay.clone());
+        let payment = cluster.spawn(async move {
+            block.step(pay).await?;
+            block.commit().await
+        });
+        assert_eq!(cluster.wait(millis(1500), payment), Ok(()));
+        assert!(cluster.now < end);
+        cluster.run(millis(50));
+    }
+}
+
+#[test]
 fn a_lock_on_a_table_holds_up_no_payment_while_it_waits_for_blocks() {
     for (length, turns) in [(300, 3), (2000, 4), (30_000, 8)] {
         let (cluster, length) = (&mut Cluster::start(), millis(length));

@@ -1503,6 +1503,7 @@ fn any_consumers_table_is_paused_when_it_is_sent_in_another_way() {
         WITH (ttl_expiration_expression = 'at')";
     for [before, after] in [
         ["ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "ALTER PUBLICATION p SET TABLE t"],
+        ["ALTER PUBLICATION p SET TABLE t (at)", "ALTER PUBLICATION p SET TABLE t"],
         ["ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"],
         [anew, "ALTER PUBLICATION p ADD TABLE t, whole"],
         [anew, "ALTER TABLE whole ATTACH PARTITION t DEFAULT"],
@@ -1594,6 +1595,21 @@ fn an_earlier_publication_sends_nothing_that_the_named_one_withholds() {
         client.batch_execute(step).unwrap();
     }
     assert_eq!(reader.next_text(), "t(id=2)");
+}
+
+#[test]
+fn a_misspelt_start_does_not_hide_a_switch() {
+    let (cluster, mut client) = expiring_cluster(1);
+    client.batch_execute("CREATE PUBLICATION few FOR TABLE t WHERE (at IS NULL)").unwrap();
+    create_slot(&mut client, "p");
+    for (name, outcome) in [("few", Ok(())), ("misspelt", Err("42704".into())), ("p", Ok(()))] {
+        let mut reader = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || {
+            reader.0.block_on(reader.1.start("p", name, 0)).map_err(code) == outcome
+        });
+    }
+    insert_and_acknowledge(&mut client);
+    assert_paused(&mut client, "has not copied it");
 }
 
 #[test]

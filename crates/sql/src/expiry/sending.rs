@@ -24,6 +24,8 @@ struct Sending<'a> {
     label: Option<(Oid, &'a str, &'a str)>,
     /// Each publication's row filter, and whether it has inserts and updates.
     rows: BTreeSet<(Vec<u8>, [bool; 2])>,
+    /// Each one's column list.
+    columns: BTreeSet<Option<BTreeSet<&'a str>>>,
 }
 
 fn sending<'a>(
@@ -43,7 +45,14 @@ fn sending<'a>(
             [Operation::Insert, Operation::Update].map(|it| publication.operations.contains(&it)),
         )
     });
-    Some(Sending { label: is_named.then(|| label(schema, top)), rows: rows.collect() })
+    let columns = all.iter().map(|it| {
+        Some(BTreeSet::from_iter(it.shown_as.column_names(it.member?.columns.as_ref()?)))
+    });
+    Some(Sending {
+        label: is_named.then(|| label(schema, top)),
+        rows: rows.collect(),
+        columns: columns.collect(),
+    })
 }
 
 /// A row filter, in a form that does not depend on spaces, comments or the case of names.

@@ -66,6 +66,12 @@ pub async fn on_read(
     let Some(subscriber) = subscriber else { return Ok(edits) };
     let schema = schema_of(slots, slot).await?;
     if !subscriber.is_worker {
+        // A start that must fail is not recorded, or the next would have nothing to be compared with.
+        for name in publications.iter().filter(|it| !schema.knows_publication(it)) {
+            if slot.last_read().is_some_and(|it| !it.contains(name)) {
+                schema.publication_named(name)?;
+            }
+        }
         let mut earlier = slot.last_read().into_iter().flatten();
         if slot.may_pause() && earlier.all(|it| schema.knows_publication(it)) {
             edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, false)));

@@ -14,6 +14,9 @@ fn a_copy_leaves_out_generated_columns_though_there_are_no_others() {
     let mut rows = String::new();
     client.copy_out("COPY t TO STDOUT").unwrap().read_to_string(&mut rows).unwrap();
     assert_eq!(rows, "\n");
+    assert!(client.batch_execute("ALTER TABLE t ADD b int").is_ok());
+    let error = client.copy_out("COPY t (b, b) TO STDOUT").err().unwrap();
+    assert_eq!(error.code().unwrap().code(), "42701");
 }
 
 #[test]
@@ -58,6 +61,7 @@ fn a_row_in_a_definition_keeps_its_fields() {
         (table, view("'(1,2)'::m"), "TABLE v", "0A000"),
         (table, view("f(ROW(1, 2))"), "TABLE v", "0A000"),
         (table, view("CASE WHEN (1, 2) IN ((1, 2)) THEN '(1,2,)' ELSE f(NULL) END"), "TABLE v", ""),
+        (table, "FUNCTION f(m[] = '{}') RETURNS text RETURN '(1,2,)'".into(), "SELECT f()", ""),
         (table, view("coalesce(f(NULL::m), '(1,2,)')"), "TABLE v", ""),
     ] {
         let (kind, part) = if made == ty { ("TYPE", "ATTRIBUTE") } else { ("TABLE", "COLUMN") };

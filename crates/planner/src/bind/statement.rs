@@ -571,6 +571,12 @@ impl Binder<'_> {
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
         self.needs.push((table.id, Privilege::Select));
         let positions = copied_columns(table, copy, &[])?;
+        // This refuses a column that is named twice.
+        self.filler(
+            &Target::of_table(table),
+            positions.clone(),
+            OverridingKind::OVERRIDING_NOT_SET,
+        )?;
         let columns = positions.iter().map(|&position| &table.columns[position]);
         let columns =
             columns.map(|column| Column { name: column.name.clone(), ty: column.ty }).collect();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use pg_raw_parse::Node;
 use pg_raw_parse::walk::walk;
-use shardline_value::{Result, Type};
+use shardline_value::{Result, Type, Value};
 
 use super::{Binding, Definition, Oid, Schema};
 use crate::parse::tree::{Tree, members};
@@ -23,6 +23,10 @@ fn has_row_constructor(definition: &Definition) -> Result<bool> {
         _ => {}
     });
     Ok(rows > compared)
+}
+
+fn is_empty(value: &Value) -> bool {
+    matches!(value, Value::Array(elements) if elements.is_empty())
 }
 
 impl Schema {
@@ -44,8 +48,7 @@ impl Schema {
                     || routine.columns().iter().any(|it| is_concerned(it.ty))
             })
         };
-        let is_constant =
-            |it: &Binding| matches!(it, Binding::Constant(_, ty) if is_concerned(*ty));
+        let is_constant = |it: &Binding| matches!(it, Binding::Constant(value, ty) if is_concerned(*ty) && !is_empty(value));
         let may_cast = |binding: &Binding| match *binding {
             Binding::Type(ty) => self.type_with_oid(ty.0).is_some_and(is_concerned),
             Binding::Routine(routine) => is_used_by(routine),

@@ -20,3 +20,7 @@ Such a subquery of an `EXISTS` is read, and locked, even if the outer query has 
 
 ## It first made planning exponential
 It asked `Plan::reads_tables` of every subquery, and that went through each nested one twice. Sixty levels never finished, as `nesting_and_long_lists_cost_no_more_than_their_text` showed. That is now one pass.
+
+## It first raised needless errors
+A tester of this fix found that, turns-5. The join tests its inner rows with no outer one, so `1000 / count(*)` over an empty table failed. Now only a subquery that compares and aggregates is moved out.
+Any other runs once, when a row needs it, and its `EXISTS` runs for each row.

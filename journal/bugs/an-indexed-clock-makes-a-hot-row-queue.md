@@ -32,3 +32,10 @@ A time that a blind payment stores in a key is from before the hot row's lock, b
 
 ## What is left
 A payment that takes a value from the hot row, and then stores a later `clock_timestamp()` in a key or an index of another partition, still queues. See `a-timed-ledger-queues-for-its-hot-row.py`.
+
+## It first put times out of order
+A tester of this fix found two ways, turns-1 and turns-4. A second blind update stored the old time in the hot row, which went back in 1,500 of 4,800 payments.
+And entries that were numbered from another row, written only under the hot row's lock, were timed out of that order.
+
+So once the hot row is locked, every row that exists counts as hot, and to touch one after an old time has been given sends the job back to real locks. Such payments queue, as in 0.4.
+The first is now in `times_that_are_stored_with_a_hot_rows_values_follow_their_order`.

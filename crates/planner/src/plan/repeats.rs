@@ -1,7 +1,7 @@
 //! Subqueries that are run again, or written again.
 
 use super::slots::visit_slots;
-use super::{Expr, Op, Operator, Plan, Slot, Slots, SubqueryKind, only_reads};
+use super::{Expr, Op, Operator, Plan, Slot, Slots, Subquery, SubqueryKind, only_reads};
 use crate::cache::Database;
 
 /// What runs once although its query is run for each outer row, if it takes nothing from those rows.
@@ -79,6 +79,41 @@ fn keep_reads_of(database: &Database, slots: &mut Slots, expr: &mut Expr) {
             keep_reads(database, slots, &mut subquery.plan);
         }
     });
+}
+
+fn has_no_rows_to_spare(subquery: &Subquery) -> bool {
+    let mut top = &subquery.plan;
+    while let Operator::Project(_) = top.operator {
+        top = &top.inputs[0];
+    }
+    subquery.kind != SubqueryKind::Scalar
+        || matches!(&top.operator, Operator::Aggregate(it) if it.groups == 0)
+}
+
+/// A join tests its inner rows even if there is no outer one, and would then raise a needless error.
+fn cannot_fail(expr: &Expr) -> bool {
+    let Expr::Apply(Op::Subquery(subquery), _) = expr else { return false };
+    let mut is_safe = has_no_rows_to_spare(subquery);
+    subquery.plan.visit_exprs(&mut |part| {
+        if let Expr::Apply(Op::Subquery(inner), _) = part {
+            is_safe &= has_no_rows_to_spare(inner);
+        } else if let Expr::Apply(op, _) = part {
+            is_safe &= matches!(
+                op,
+                Op::Compare(_)
+                    | Op::And
+                    | Op::Or
+                    | Op::Not
+                    | Op::IsNull
+                    | Op::InSorted
+                    | Op::Coalesce
+            );
+        }
+    });
+    is_safe
+        && !subquery
+            .plan
+            .contains(&|it| matches!(it.operator, Operator::Order(_) | Operator::Expand(..)))
 }
 
 fn is_plain_read(database: &Database, expr: &Expr) -> bool {
@@ -202,7 +237,7 @@ impl Keeper<'_> {
 
     fn may_lift(&self, value: &Expr) -> bool {
         let read = if let Expr::Apply(Op::Once(_), kept) = value { &kept[0] } else { value };
-        is_plain_read(self.database, read) && !self.varies(value)
+        is_plain_read(self.database, read) && cannot_fail(read) && !self.varies(value)
     }
 
     fn keep_call(&mut self, call: &mut Plan) {

@@ -161,6 +161,8 @@ fn random_keys_are_the_same_however_earlier_work_was_sent() {
 fn times_that_are_stored_with_a_hot_rows_values_follow_their_order() {
     let bodies = [
         "v := post(1, n, 0); INSERT INTO timed VALUES (n, v)",
+        "UPDATE gates SET was = at WHERE id = 1; DECLARE t timestamptz := clock_timestamp(); BEGIN
+         INSERT INTO timed VALUES (n, 0, t); UPDATE gates SET was = at, at = t WHERE id = 1; END",
         "UPDATE pots SET balance = abs(balance) WHERE id = 1; INSERT INTO timed VALUES (n);
          PERFORM pg_sleep(n % 3 * 0.001); v := post(1, n, 0); UPDATE timed SET version = v WHERE id = n",
     ];

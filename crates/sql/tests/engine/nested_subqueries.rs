@@ -58,6 +58,12 @@ fn a_subquery_that_needs_no_outer_row_costs_no_round_trip_for_each() {
         // No row needs these, so they do not fail.
         (
             format!(
+                "{cards} WHERE id < 0 AND EXISTS (SELECT FROM wallets WHERE balance = c.id AND balance < (SELECT 1 / count(*) FROM fares WHERE id < 0))"
+            ),
+            "0",
+        ),
+        (
+            format!(
                 "{cards} WHERE id < 0 AND EXISTS ({wallet} AND balance > (SELECT price FROM fares))"
             ),
             "0",

@@ -7,6 +7,7 @@
 //! Those are from before the lock, as they would be if the hot row's update had been deferred. So they
 //! serve only a job that is *blind*: one that updates the row and takes nothing from it. Otherwise a
 //! ledger's times could be in another order than its balances. The update itself gets the real time.
+//! From that lock on the same goes for every older row, so an old time is stored only in new ones.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -16,8 +17,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use shardline_replication::PartitionId;
 use shardline_store::Space;
 
-use crate::Txn;
 use crate::locks::Target;
+use crate::{Mode, Txn};
 
 /// An engine's values may go to another thread with their source of times.
 #[derive(Clone)]
@@ -49,12 +50,16 @@ impl Replay {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub fn note_lock(&self, partition: PartitionId, target: &Target) {
+    /// Any older row may be one that is written only under the hot row's lock.
+    fn note_lock(&self, partition: PartitionId, target: &Target, is_old_row: bool) {
         let it = &mut *self.progress();
         let overlaps = |hot: &Target| hot.contains(target.start()) || target.contains(hot.start());
-        if it.hot.iter().any(|(at, hot)| *at == partition && overlaps(hot)) {
+        if it.has_locked && is_old_row
+            || it.hot.iter().any(|(at, hot)| *at == partition && overlaps(hot))
+        {
             it.has_locked = true;
-            match it.blind_in == Some(target.start().space()) {
+            // Even a blind update could store the old time over a later one.
+            match it.blind_in == Some(target.start().space()) && !it.has_replayed_under_lock {
                 true => it.is_updating = true,
                 false => it.has_seen = true,
             }
@@ -86,6 +91,13 @@ impl Txn {
     #[inline]
     pub(crate) fn replay(&self) -> Option<&Replay> {
         self.rerun.as_ref()?.replay.as_ref()
+    }
+
+    #[inline]
+    pub(crate) fn note_lock_for_replay(&self, target: &Target, mode: Mode) {
+        let Some(replay) = self.replay() else { return };
+        let is_new = matches!(target, Target::Key(key) if self.with_rows(|_, rows, _| rows.get(key.space(), key.bytes()).is_none()) == Ok(true));
+        replay.note_lock(self.partition(), target, !is_new && mode != Mode::Exists);
     }
 
     /// Whether the job must now say which of its updates are blind.

@@ -78,7 +78,7 @@ impl Txn {
 
     /// Makes it safe to read a target: locks it, or notes that a last agent will.
     pub(super) async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
-        self.replay().inspect(|it| it.note_lock(self.partition(), target));
+        self.note_lock_for_replay(target, mode);
         if self.is_shadow() {
             return self.require_in_shadow(target, mode);
         }
@@ -101,7 +101,7 @@ impl Txn {
 
     /// The same without a wait. Returns whether it has.
     fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
-        self.replay().inspect(|it| it.note_lock(self.partition(), target));
+        self.note_lock_for_replay(target, mode);
         if self.has_deferred_here()? {
             Ok(false)
         } else if self.is_shadow() {

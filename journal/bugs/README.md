@@ -660,3 +660,45 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [An old snapshot reads a replaced view through its owner's function](a-definer-lends-a-replaced-view.md)
 - [An original's position skips a restored cluster's deletes](an-originals-position-skips-a-delete.md)
 - [The mark of a missing witness refuses current disks](nodes-stopped-in-turn-wait-for-an-operator.md)
+- [One bulk write had others' inserts of 9 kB refused](a-bulk-write-refuses-smaller-ones.md)
+- [A copy ended a later pause, and a change of nothing began one](a-copy-ends-a-later-pause.md)
+- [A checkpoint that was cut short left a gap in the archive](a-cut-checkpoint-leaves-a-gap.md)
+- [A cycle through two lock queues was not found](a-cycle-through-two-queues-is-not-found.md)
+- [A deferred write waited twice its `lock_timeout`](a-deferred-write-waits-twice.md)
+- [A disk that missed the start of its rehearsal overwrote good rows](a-disk-that-missed-its-rehearsals-start-overwrites-rows.md)
+- [A dropped table loses its last rights](a-dropped-table-loses-its-last-rights.md)
+- [`pg_dump` loses the rows of a table whose columns are all generated](a-dump-loses-rows-that-are-all-generated.md)
+- [A failed index on an expression fails unrelated changes](a-failed-index-fails-unrelated-changes.md)
+- [A disk that was full to its last block stopped its node, which could not start again](a-full-disk-stops-its-node-for-good.md)
+- [A full node has no room to delete](a-full-node-has-no-room-to-delete.md)
+- [A new function's parameters count as its statement's](a-functions-parameters-count-as-its-statements.md)
+- [A feed that an unavailable partition held up filled a disk](a-held-up-feed-fills-the-disk.md)
+- [A hot row's time goes back](a-hot-rows-time-goes-back.md)
+- [A late segment outlived its volume](a-late-segment-outlives-its-volume.md)
+- [A disk that lists no peers serves old rows if it starts without `--join`](a-lone-disk-without-join-serves-old-rows.md)
+- [A misspelt start hid a switch, and a column list paused nothing](a-misspelt-start-hides-a-switch.md)
+- [`ADD FOREIGN KEY` holds up the table's writers (open)](a-new-foreign-key-holds-up-writers.md)
+- [A newer foreign key acts first](a-newer-foreign-key-acts-first.md)
+- [A promotion gave up on a crossing too soon, or never](a-promotion-misjudges-a-crossing.md)
+- [A reload took a stranger's archive, and one that was cut short failed a promotion](a-reload-takes-a-strangers-archive.md)
+- [A restart while an old cluster was being opened had a partition refused](a-restart-in-a-raise-has-a-partition-refused.md)
+- [A restored cluster's agent could pass for its original's](a-restored-agent-passes-for-its-original.md)
+- [A row in a definition shifts its fields](a-row-in-a-definition-shifts-its-fields.md)
+- [A block's running query held up writers](a-running-reader-holds-up-writers.md)
+- [A soak's memory grew](a-soaks-memory-grew.md)
+- [A split failed blocks that conflict with nobody](a-split-fails-blocks-that-conflict-with-nobody.md)
+- [A switch of publications skipped the backlog](a-switch-of-publications-skips-the-backlog.md)
+- [Batches of additions, or of locks, took nodes past their memory limit](additions-and-spread-locks-pass-the-memory-limit.md)
+- [A time in a key made payments queue for a hot row](an-indexed-clock-makes-a-hot-row-queue.md)
+- [Bad machines were misjudged beside other loss](bad-machines-are-misjudged-beside-loss.md)
+- [`COPY` reads escapes in the client's encoding](copy-reads-escapes-in-the-clients-encoding.md)
+- [Expiry deleted what was written while a table was unpublished](expiry-deletes-what-was-written-while-unpublished.md)
+- [Plain `cluster forget` can hide an old disk](forget-can-hide-an-old-disk.md)
+- [New SQL is sent to a node of 0.3](new-sql-is-sent-to-an-old-node.md)
+- [Overlapping blocks starved a split, and wide locks held up payments](overlapping-blocks-starve-a-split.md)
+- [Readers beside a split stalled payments that are blocks](readers-and-a-split-stall-payments.md)
+- [Rows waited for a consumer that had acknowledged them](rows-wait-for-a-quiet-consumer.md)
+- [Slow reports made each look-up by a local index wait 0.8 s](slow-reports-hold-up-small-reads.md)
+- [Small writers that outran the store left a gap](small-writers-leave-a-gap.md)
+- [`$1 BETWEEN n AND $2` takes its upper bound for text](sql-between-types-a-parameter-as-text.md)
+- [Two promotions at once split a standby](two-promotions-split-a-standby.md)

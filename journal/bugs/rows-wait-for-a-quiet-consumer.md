@@ -8,12 +8,16 @@ Debezium acknowledged 100 rows, and the writes stopped. All 100 were still there
 ## Cause
 Rows were held until every slot had passed the time of the sweep that found them. Debezium acknowledges only changes.
 
-## Fix
-The next sweep deletes those whose own changes are acknowledged, by the check that cascades use. The sweep's own check would not do: it sees only its partition's events, and so misses those from before a split or a rewrite.
-A slot that has never been read still holds all rows, since its consumer may be copying them.
+## A fix that was undone
+The next sweep deleted those whose own changes were acknowledged, by the check that cascades use. A tester of that fix broke it twice.
+
+- heirs-2: where updates are not published, a row whose key had been updated expired before its insert was acknowledged. All 200 did.
+- heirs-1: a consumer that was always 20 s behind stopped a partition's expiry for good, if one child row kept changing or 262,000 events were unacknowledged.
+
+Both are worse than a wait for the next write, so this is open.
 
 ## Test
-`a_row_expires_though_its_consumer_acknowledges_nothing_after_it`.
+`a_row_expires_though_its_consumer_acknowledges_nothing_after_it`, which is expected to fail.
 
 ## Cost
-While a slot is a sweep behind, each batch of deletes reads its partition's unacknowledged events.
+None.

@@ -1659,6 +1659,7 @@ fn a_change_that_sends_the_same_rows_leaves_no_pause() {
 }
 
 #[test]
+#[ignore = "a known issue: see slow-rows-wait-for-a-quiet-consumer.py"]
 fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use shardline_fiber::guard;
 use shardline_store::Space;
 use shardline_transaction::{Client, Failure, PartitionId};
-use shardline_value::{Context, Lsn, Result, SqlError, SqlState};
+use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, PERIOD, Pace};
@@ -97,8 +97,6 @@ struct Expiring {
     delivered: Option<Lsn>,
     /// The name of the slot with that position.
     slowest: String,
-    /// The same position among those that have never been read. Their consumers may be copying it.
-    unread: Option<Lsn>,
     /// Why none of its rows may be deleted, if so.
     pause: Option<SqlError>,
 }
@@ -122,9 +120,6 @@ struct Sweep<'a> {
     undeleted: u64,
     /// What the slots may lack. Each transaction goes on with the search from where the last ended.
     written: Written,
-    /// Whether a slot has yet to pass the time at which the held rows were found. Their changes may then
-    /// be from before a split or a rewrite, so they are checked as those of a cascade are.
-    is_early: bool,
 }
 
 impl Sweeps {
@@ -229,8 +224,6 @@ async fn find_delivered(
         });
         let readers =
             slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
-        let unread = readers.clone().filter(|it| it.last_read().is_none());
-        expiring.unread = unread.map(|it| it.position.unwrap_or_default()).min();
         if let Some(slot) = readers.min_by_key(|it| it.position) {
             expiring.delivered = Some(slot.position.unwrap_or_default());
             expiring.slowest = slot.name.clone();
@@ -269,7 +262,6 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                         .any(|it| schema.is_published(it)),
                     delivered: None,
                     slowest: String::new(),
-                    unread: None,
                     pause: None,
                 });
             }
@@ -321,7 +313,6 @@ impl<'a> Sweep<'a> {
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             undeleted: 0,
             written: Written::default(),
-            is_early: false,
         }
     }
 
@@ -343,23 +334,15 @@ impl<'a> Sweep<'a> {
             return None;
         }
         let delivered = self.expiring.delivered;
-        if self.expiring.unread.is_some_and(|it| it < self.held.until) {
-            self.note_wait();
+        if delivered.is_some_and(|it| it < self.held.until) {
+            let slot = &self.expiring.slowest;
+            self.progress.error =
+                Some(error!(OBJECT_IN_USE, "expiry is waiting for replication slot \"{slot}\""));
+            self.held.is_late = true;
             return None;
         }
-        // Some consumers acknowledge only changes, and so never pass the time of a sweep in a lull.
-        let (Held { batches, until, .. }, deleted) =
-            (std::mem::take(&mut self.held), self.progress.deleted);
-        self.is_early = delivered.is_some_and(|it| it < until);
-        for batch in &batches {
-            if !self.held.is_late {
-                self.delete(batch).await?;
-            }
-        }
-        let are_left =
-            self.progress.deleted - deleted < batches.iter().map(|it| it.len() as u64).sum();
-        if are_left && self.progress.error.is_none() && self.is_early {
-            self.note_wait();
+        for batch in std::mem::take(&mut self.held).batches {
+            self.delete(&batch).await?;
         }
         let (mut next, mut held) = (Some(std::mem::take(&mut self.progress.from)), 0);
         while let Some(from) = next {
@@ -382,13 +365,6 @@ impl<'a> Sweep<'a> {
             next = found.next;
         }
         Some(())
-    }
-
-    fn note_wait(&mut self) {
-        let slot = &self.expiring.slowest;
-        self.progress.error =
-            Some(error!(OBJECT_IN_USE, "expiry is waiting for replication slot \"{slot}\""));
-        self.held.is_late = true;
     }
 
     /// A batch of wide rows has fewer, and their size is known only on average.
@@ -414,10 +390,6 @@ impl<'a> Sweep<'a> {
                         .totals
                         .update(|it| ExpiryMetrics { deleted: it.deleted + count, ..it });
                     self.wait_for_trim().await;
-                }
-                Err(error) if self.is_early && error.code == SqlState::OBJECT_IN_USE => {
-                    self.note_wait();
-                    return Some(());
                 }
                 Err(error) if rows.len() == 1 => {
                     self.fail(1, error);
@@ -471,10 +443,7 @@ impl<'a> Sweep<'a> {
         let own = Context::default().clock();
         context.statement_start = self.sweeps.time.ahead_of(own).unwrap_or(own);
         context.now = self.now;
-        let mut settings = self.expiring.settings.clone();
-        if self.is_early {
-            Rc::make_mut(&mut settings).mark_as_sweep(None);
-        }
+        let settings = self.expiring.settings.clone();
         settings.configure(&mut context);
         let session = Session { context, settings, ..Session::default() };
         let script = Script::expiry(session, ExpiryStep { table: self.expiring.table, work });

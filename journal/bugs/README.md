@@ -702,3 +702,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Small writers that outran the store left a gap](small-writers-leave-a-gap.md)
 - [`$1 BETWEEN n AND $2` takes its upper bound for text](sql-between-types-a-parameter-as-text.md)
 - [Two promotions at once split a standby](two-promotions-split-a-standby.md)
+- [A bulk commit can skip the wait for the archive](a-bulk-block-skips-the-wait-for-the-archive.md)

@@ -14,6 +14,9 @@ The command inferred a crossing from the nodes' reports. It took one failed load
 The command has the first node load at once, and again after each failure, four times in all. It refuses, naming the node, if one runs a release that cannot cross.
 A node reports an instant beyond a gap only if it has fetched a byte of a base in the last 8 s. The command goes on once none has for 4 s.
 
+A tester of this fix found two faults in it. With a second for each request, one look at the archive took over 8 s, so no gap was ever crossed (heirs-4). Twice the time of the last look is now added,
+which `a_slow_store_is_not_taken_for_a_silent_one` checks. And a node with an older copy kept the command waiting though the store had failed (heirs-3). It now stops once all nodes have errors, and names that node.
+
 To go by the load's own progress was rejected: a piece has 8 MB, so a slow link would look like a dead store, and cost the commits beyond the gap.
 
 ## Test

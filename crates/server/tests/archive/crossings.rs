@@ -75,6 +75,24 @@ fn a_promotion_at_a_gap_gives_up_on_a_store_that_fails() {
     }
 }
 
+#[test]
+fn a_slow_store_is_not_taken_for_a_silent_one() {
+    let (bucket, standby) = at_a_gap();
+    bucket.set_faults(|_, _, _| Some(Fault::Delay(Duration::from_millis(1500))));
+    start(&bucket, &standby);
+    let knows = || {
+        let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+        status["standby"]["node-0"]["standby"]["beyond_gap"].is_object()
+    };
+    eventually("it knows of the later commits", knows);
+    // So that no crossing can begin.
+    (1..3).for_each(|node| standby.kill(node));
+    for _ in 0..20 {
+        sleep(Duration::from_millis(700));
+        assert!(knows());
+    }
+}
+
 /// As if another command had reached it a moment sooner.
 #[test]
 fn no_node_is_given_a_decision_that_the_first_does_not_take() {

@@ -103,6 +103,7 @@ fn await_crossing(target: &Target) -> Result<()> {
             failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
         }
         if BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
+            && reports().any(|it| it.errors.is_empty())
             || reports().any(|it| it.beyond_gap.is_some())
         {
             patience = Deadline::after(PATIENCE);

@@ -43,7 +43,7 @@ const PROMOTION: &str = "promotion";
 const PROMOTED: &str = "it has been promoted";
 /// A leader that has finished no reading for so long may have lost its own way to the archive.
 const OUTLOOK_LIFE: Duration = Duration::from_secs(3);
-/// A store that has not shown the bases beyond a gap for so long has fallen silent.
+/// A store that has not shown the bases beyond a gap for so long, besides its usual time, has fallen silent.
 const BEYOND_GAP_LIFE: Duration = Duration::from_secs(8);
 
 #[derive(Deserialize, Serialize)]
@@ -104,7 +104,7 @@ pub struct Standby {
     leader: Mutex<Option<String>>,
     /// This node's last reading of the archive, for as long as it goes on reading.
     outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
-    saw_beyond_gap_at: Mutex<Instant>,
+    beyond_gap_due_at: Mutex<Instant>,
     crossing_error: Mutex<Option<String>>,
     /// A promotion waits for the next crossing.
     is_hurried: AtomicBool,
@@ -152,7 +152,7 @@ pub fn await_promotion(
         report: Mutex::new(report),
         leader: Mutex::default(),
         outlook: Mutex::default(),
-        saw_beyond_gap_at: Mutex::new(Instant::now()),
+        beyond_gap_due_at: Mutex::new(Instant::now()),
         crossing_error: Mutex::default(),
         is_hurried: AtomicBool::new(false),
         was_asked_to_hold: AtomicBool::new(false),
@@ -184,7 +184,7 @@ fn contain(work: impl FnOnce() -> Result<()>) -> Result<()> {
 impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
-        report.beyond_gap.take_if(|_| self.saw_beyond_gap_at.lock().elapsed() > BEYOND_GAP_LIFE);
+        report.beyond_gap.take_if(|_| self.beyond_gap_due_at.lock().elapsed() > BEYOND_GAP_LIFE);
         if let Some(error) = self.crossing_error.lock().clone() {
             report.errors.entry(Task::Apply).or_insert(error);
         }

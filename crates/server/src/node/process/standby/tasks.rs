@@ -102,6 +102,7 @@ impl Standby {
     }
 
     async fn fetch(&self, beyond_gap: &mut Option<Point>) -> Result<()> {
+        let began = Instant::now();
         let (archive, mut cache) =
             (Archive::open_impatiently(&self.plan.source).await?, Cache::default());
         archive.require_id(self.plan.point.archive)?;
@@ -124,7 +125,8 @@ impl Standby {
                 let outlook = Outlook::read(&archive, &mut cache).await?;
                 if let Some(point) = outlook.beyond_gap(&position, is_own) {
                     outlook.probe_bases(&archive, point).await?;
-                    (*beyond_gap, *self.saw_beyond_gap_at.lock()) = (Some(point), Instant::now());
+                    *beyond_gap = Some(point);
+                    *self.beyond_gap_due_at.lock() = Instant::now() + 2 * began.elapsed();
                 }
             }
             let is_latest = fetched?;

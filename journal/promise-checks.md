@@ -802,3 +802,17 @@ Three testers judged these by records on real processes, by the numbers of the l
 | Core | 34 to 36 nodes with aggregators; 17 busy primaries parted; shedding; 51 splits and 290 index builds under cuts and lost zones; commits of up to 9 MB | 1, 4–7, 10, 11, 13, 14, 16–23, 25–28, 47, 54, 58–60, 63, 64, 66, 67, 92, 97, 99, 149; in part 8, 41–43, 46, 86 | 70, 75 (ledger-1); 71 (ledger-2); 87, 168 (ledger-3) | 89, 138, 139 |
 | Feed and clients | 222,000 payments to PostgreSQL 15 and 18, Debezium and `pg_recvlogical`, through faults and changes of schema; 2,800 slots' snapshots; psycopg, asyncpg and pgbouncer. No cuts and no TLS | 51, 85, 94, 98, 100–102, 104, 115, 150, 161 | 29, 151 (streams-4); 96, 106–108 (streams-1 to -3, and -5) | |
 | Operators | 19 upgrades from 0.4 and back, with cuts and bad disks; 45 runs of a standby under faults; backups of 30 schemas; the package, but not under systemd | 39, 110, 111, 117, 121–123, 130, 131, 133, 137, 155 | 34, 37 (standby-7); 38, 44 (standby-4); 114, 118 (standby-2); 124–127, 129, 141 (standby-1, -3, -5, -6) | |
+
+## The rig and the seeds, at bb81df2a and just before
+
+The fault rig's plans `one-machine`, `delay`, `outages`, `schema`, `splits` and `short-disks` held all 24 verdicts with seed 1, over 62 acts and 860,799 acknowledged transactions.
+At fb696cc6, `delay` had broken `whole-again`: after a storm on five nodes, a mark of `log/unwitnessed` kept a partition refused.
+
+Of 42,000 new seeds, 500 from each theme at offsets of 51 and 52 million, six failed.
+
+| Seeds | What happened | Now |
+|---|---|---|
+| 801051000100, 802051000128, 807051000086 | [A gap in the archive](bugs/a-cut-checkpoint-leaves-a-gap.md) | Fixed |
+| 8052000399, at 7e56a9c6 | A commit was called lost, though the next transaction read it. It began after the audit: `Session::work` does not look again whether the workload has closed, once `inquire` returns. | The check is wrong, and not yet mended |
+| 8052000174, at 7e56a9c6 | The system partition kept 5,093 bytes with no tables left, where 4,000 are allowed. Not traced. | Open |
+| 400051000009, at 7959322a | A wait of 540 ms in a move, where 500 are allowed. Not traced. | Open |

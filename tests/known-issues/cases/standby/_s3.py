@@ -48,7 +48,7 @@ class Store:
                 if name.startswith(prefix) and slash and "delimiter" in query:
                     items[folder] = f"<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>"
                 elif name.startswith(prefix):
-                    items[name] = (f"<Contents><Key>{name}</Key><Size>{len(body)}</Size><ETag>{tag(body)}</ETag>"
+                    items[name] = (f"<Contents><Key>{name}</Key><Size>{len(stored)}</Size><ETag>{tag(stored)}</ETag>"
                                    "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>")
             return 200, f"<ListBucketResult>{''.join(items.values())}</ListBucketResult>".encode(), {}
         if (body := self.objects.get(key)) is None:
@@ -102,7 +102,7 @@ def cluster(nodes, offset=0, partitions=12, flags=()):
 def tool(verb, target, *words):
     """Whether `shardline VERB` succeeded, and what it said."""
     address = [f"127.0.0.1:{target.port}"] if target else []
-    done = subprocess.run([BINARY, verb, *address, *map(str, words)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=100)
+    done = subprocess.run([BINARY, verb, *address, *map(str, words)], check=False, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=100)
     return done.returncode == 0, done.stdout.strip()
 
 

@@ -816,3 +816,30 @@ Of 42,000 new seeds, 500 from each theme at offsets of 51 and 52 million, six fa
 | 8052000399, at 7e56a9c6 | A commit was called lost, though the next transaction read it. It began after the audit: `Session::work` does not look again whether the workload has closed, once `inquire` returns. | The check is wrong, and not yet mended |
 | 8052000174, at 7e56a9c6 | The system partition kept 5,093 bytes with no tables left, where 4,000 are allowed. Not traced. | Open |
 | 400051000009, at 7959322a | A wait of 540 ms in a move, where 500 are allowed. Not traced. | Open |
+
+### The tests that were changed since fb696cc6
+
+A reader who had not written the changes judged them.
+
+| Change | Judgement |
+|---|---|
+| `slow-failures-that-are-met-late.py` drops five tests | **Weaker** for `a_report_in_a_large_cluster_waits_once_for_one_failure`: it is still `#[ignore]`, so nothing runs it. The other four now always run. |
+| `reverts.rs`: the slight revert takes 0.4 s, not none | **Weaker:** it no longer shows that a revert of under 0.35 s loses no commit, which is now a known issue. Stricter in roles, clocks and new epochs. |
+| The storms of the simulator and of `tests/faults` may vouch for disks | **Weaker:** they no longer show recovery with no operator. The simulator never sets `Disk::is_spoilt`, so it vouches for replaced disks too; the rig's excuse never expires within a storm. |
+| Deleted case `slow-a-range-update-waits-among-blocks` | **Weaker:** its successor allows a simulated table lock 1.1 s beside blocks of 0.3 s. The case allowed a real range `UPDATE` a median of 0.8 s beside blocks of up to 0.4 s. |
+| A drain's grace for a role without rights: 6 s, not 10 s | **Weaker,** on purpose: work of 6 to 10 s may fail. The deleted drain case's successor allows 7.5 s, not 8 s, but its block writes, where the case's was read-only. |
+| `feed.rs` awaits the last count of `expiry_waits_for_a_slots_earlier_publication…` | **Slightly weaker:** it no longer shows expiry within two sweeps. The cause of the failure behind this was not shown. |
+| `types.rs` stops its last node, and removes no marks | **Slightly weaker:** that node no longer recovers from a kill. Stricter in needing no operator. |
+| Deleted cases on splits (two), a rebuild's full disk and a reset beside a crash | As strict in what is asserted, but simulated: real processes, disks and sockets no longer show it. |
+| The other nine deleted cases | As strict or stricter: each has a regular test. |
+| Four cases now show only what is left of their bugs | As strict: regular tests cover the fixed parts (change in doubt, indexed clock, idle blocks, `ROLLBACK TO`). |
+| A full disk no longer stops its node (`limits.rs`, `full_disk`) | Reversed on purpose. No payment may fail, and a start on such a disk must still exit with 74. |
+| Nodes killed in turn need no operator; a monitor sees no constants; a timeout counts for one statement; one 42501 is 40001 | Reversed on purpose, and as exact. The refusal is still tested for nodes that crash together. |
+| The checker's storm, `rivals.rs`, `outcomes.rs`, `backlogs.rs`, `flaws.rs`, `subscribing.rs`, `random_losses.rs`, the rig's missing votes | Stricter: less vouching, and more assertions and seeds. |
+| The clone and full-store tests, the engine's test clock, the epochs' model, mutants, moved tests | As strict. The clone test now clears its spool, but also bounds the manifests. |
+| `docs/promises.md` | Wider for stopped nodes. The old-disk exception now also names a "drained or too slow" arbiter: **narrower in words,** though both were known issues. |
+
+Read from fb696cc6 to c0922282. Nothing was run.
+The test in the first row now runs, and the case of a change in doubt is back as it was.
+
+After that reading, `sweep_twice` in `feed.rs` got a third round, since a test had failed once in CI. By reading, a sweep takes its time of day after it has read the slots, so the first that empties `private` may go by old positions.

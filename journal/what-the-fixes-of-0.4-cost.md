@@ -14,3 +14,16 @@ c15f16f2 and e75e3896 ran in turn three times, on a virtual machine with 32 core
 
 The books were right after each run. No difference is beyond the noise, which follows the waits for the host.
 Not measured: the audit log's synchronous writes, the confirmations of the catalog for new statements and for roles that are no superuser, and reports beside each other.
+
+## At c0922282
+
+The same method, on a quieter host: the CPUs waited under 2 s in each run.
+
+| | c15f16f2 | c0922282 |
+|---|---|---|
+| Flat out, tx/s | 278,238; 297,105; 302,978 | 296,244; 284,950; 286,943 |
+| Its cross-shard p99, ms | 18.8; 18.8; 19.2 | 18.3; 35.1; 31.5 |
+| Cross-shard p99 with 220,000 offered, ms | 9.0; 7.3; 6.9 | 6.9; 6.3; 7.0 |
+| `production` flat out, tx/s | 204,244; 213,274; 220,087 | 209,897; 204,292; 217,520 |
+
+The books were right after each run. The p99 flat out was worse in two runs of three. One run of `production` also had 1,069 retries for "a partition is overloaded", which 0.4 never had. Neither was traced.

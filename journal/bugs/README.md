@@ -703,3 +703,5 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [`$1 BETWEEN n AND $2` takes its upper bound for text](sql-between-types-a-parameter-as-text.md)
 - [Two promotions at once split a standby](two-promotions-split-a-standby.md)
 - [A bulk commit can skip the wait for the archive](a-bulk-block-skips-the-wait-for-the-archive.md)
+- [A restart in an accepted loss leaves a partition refused](a-restart-in-an-accepted-loss-refuses-a-partition.md)
+- [Full disks and old marks still keep partitions from serving](full-disks-and-marks-still-refuse-partitions.md)

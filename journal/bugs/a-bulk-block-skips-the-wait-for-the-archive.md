@@ -9,7 +9,7 @@ One client committed 2 MB at a time, to a healthy store that took 3 MB a second.
 The wait goes by a guess of the commit's size, from the coordinator's own branch (`Txn::archive_toll`). That may be small, or not yet written.
 
 ## Fix
-Not fixed. Since [small writers are slowed](small-writers-leave-a-gap.md), one of the two forms has passed once. The participants should report what they have written.
+The block has passed since [small writers are slowed](small-writers-leave-a-gap.md). The other form is open. The participants should report what they have written.
 
 ## Test
 `tests/known-issues/cases/standby/a-bulk-commit-outruns-a-slow-store.py` shows it.

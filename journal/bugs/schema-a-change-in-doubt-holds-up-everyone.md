@@ -28,16 +28,10 @@ On five processes, with one paused for 0.2 s at a time beside constant changes, 
 One request for each transaction or step that meets a slow change. A block that passes a change, and only then uses what that redefines, gets `40001` later, as one that began a moment earlier does.
 `Body::IsUndecided` is new in cluster version 3.
 
-## When the coordinator is what hesitates
-Everyone still waited then, or while its backup was slow to log the decision. A review of the known issues listed that, as listed-50.
-
-Once a change has been in a partition for two commit times, a client's statements now pass it without asking (`Txn::passes_change`). They are validated as before, so one that relies on anything that the change redefines is run again, and waits.
-Any other gives the same answer under both schemas. What the definers leave out still waits or asks: sessions with temporary objects, logins, expiry, backfills and the feed.
-
-The test is `only_those_who_use_its_definitions_wait_for_a_change_whose_coordinator_is_silent`. The simulator's programs pass too, unless they read the schema itself.
-
-The cost is a wasted run for a statement that the change does concern, and with it perhaps a gap in a sequence. No format changed.
-
 ## What is left
-Statements that come in a change's first two commit times wait those out. Sessions with temporary objects, statements of over 16 KiB, and a block's steps that reach no table still wait for a coordinator that hesitates; see `a-change-in-doubt-holds-up-temporary-tables.py`.
-`tests/faults/run neighbours` has not been run again.
+Everyone still waits if the node that hesitates is the change's coordinator, or is its backup while the decision is logged; see `a-change-in-doubt-holds-up-everyone.py`. `tests/faults/run neighbours` has not been run again.
+
+## A fix that was undone
+
+For listed-50, 17f0e908 let a statement pass a change that had long been in doubt, and ran it again only if it relied on what that redefined. A tester of the fix showed that statements do not name all that they rely on (doubt-1 to doubt-4).
+After an acknowledged `GRANT` had opened a schema on the search path, an `INSERT` committed in the old table. Catalogs, a new role and a type that hides a built-in one were missed too. A wait is better than that.

@@ -1076,7 +1076,8 @@ fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
 
 /// The second sweep begins only when the first has ended. Each core sweeps by itself, so each gets rows.
 fn sweep_twice(client: &mut postgres::Client) {
-    for _ in 0..2 {
+    // One that has already read the slots may yet take these rows, and does not count.
+    for _ in 0..3 {
         let restart = "INSERT INTO private SELECT now() FROM generate_series(1, 100);
             ALTER TABLE private SET (ttl_expiration_expression = 'at')";
         client.batch_execute(restart).unwrap();

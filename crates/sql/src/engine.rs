@@ -683,10 +683,6 @@ fn halt_with(error: SqlError) -> Halt {
 }
 
 impl Engine for SqlEngine {
-    fn names_its_definers(&self, job: &[u8]) -> bool {
-        execute::names_its_definers(self, job) == Some(true)
-    }
-
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let job = match execute::Edits::from_job(job) {
             Ok(edits) => return boxed(|| edits.serve(txn)),

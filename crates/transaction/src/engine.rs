@@ -23,12 +23,6 @@ pub trait Engine {
     /// It awaits only futures that `txn` gave it. A job from a peer may be malformed.
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>>;
 
-    /// Whether a job tells [`Txn::rely_on`] of all that it uses in the schema, so that it need not wait
-    /// for a change of anything else.
-    fn names_its_definers(&self, _job: &[u8]) -> bool {
-        false
-    }
-
     /// Answers a [`crate::Client::rpc`], at once. It may be malformed or duplicated.
     fn respond(&self, _request: &[u8]) -> Vec<u8> {
         Vec::new()

@@ -56,19 +56,6 @@ impl Engine for Interpreter {
         })
     }
 
-    fn names_its_definers(&self, job: &[u8]) -> bool {
-        fn reads_schema(step: &Step) -> bool {
-            match step {
-                Step::ReadCatalog | Step::ReadSchema => true,
-                Step::Try { steps, .. } | Step::Defer(_, steps) => steps.iter().any(reads_schema),
-                Step::Visit(visits) => visits.iter().flat_map(|it| &it.1).any(reads_schema),
-                _ => false,
-            }
-        }
-        let Job { steps, .. } = decode(job);
-        !steps.iter().any(reads_schema)
-    }
-
     fn distribution(&self, _: &Catalog, _: Space) -> Option<Distribution> {
         Some(Box::new(|key| key[0].into()))
     }

@@ -42,7 +42,7 @@ pub use remote::access::Access;
 pub(crate) use remote::edits::Edits;
 pub use remote::gather::stop;
 pub use sequence::SequenceBlocks;
-pub use serve::{names_its_definers, run_job};
+pub use serve::run_job;
 pub use shardline_fiber::ITEM_STEPS;
 use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};

@@ -70,23 +70,6 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     result
 }
 
-/// Whether a job is a client's statements, or part of one. The definers leave out temporary objects.
-pub fn names_its_definers(engine: &SqlEngine, job: &[u8]) -> Option<bool> {
-    // This is read outside any fiber.
-    const MOST_BYTES: usize = 16 << 10;
-    let mut body = Reader(Some(job).filter(|it| it.len() <= MOST_BYTES)?);
-    let settings = engine.settings(Header::read(&mut body)?.settings).ok()?;
-    let is_statement = match *body.0.first()? {
-        job::SCRIPT => {
-            let mut script = ScriptJob::default();
-            script.read(body, Vec::new)?;
-            script.pid != 0 && matches!(script.steps.first()?, job::Step::Statement { .. })
-        }
-        kind => matches!(kind, job::PIECE | job::NAMED_PIECE | job::CALL),
-    };
-    Some(is_statement && settings.temporary.is_none() && !settings.is_sweep)
-}
-
 #[cold]
 pub(super) fn halt(txn: &Txn, stop: impl Into<Stop>) -> Halt {
     match stop.into() {

@@ -82,29 +82,6 @@ impl Txn {
         self.with_attempt(|it, _| it.catalog.base.clone()).unwrap_or_else(|_| self.catalog.clone())
     }
 
-    /// Whether work may go by the old schema beside a change that has long been in doubt, whose coordinator
-    /// may be what is slow. If it proves to rely on anything that the change redefines it is run again,
-    /// and otherwise it cannot tell.
-    async fn passes_change(&self, job: Option<&[u8]>) -> Result<bool, Abort> {
-        let patience = self.with_primary(|primary, node| {
-            let change = &primary.branches[&primary.locks.schema_changer()?];
-            Some((2 * commit_time(node)).saturating_sub(node.now() - change.since))
-        })?;
-        let Some((patience, job)) = patience.zip(job) else { return Ok(false) };
-        let engine = self.shared.state().engine.clone();
-        if !engine.names_its_definers(job) || self.check_definitions().is_err() {
-            return Ok(false);
-        }
-        let target = Target::Key(Key::schema_commit());
-        match Box::pin(self.lock_for_an_instant(target, Mode::Shared, Some(patience))).await {
-            Err(Abort::LockTimeout) => {
-                self.shared.state().replication.count("unrelated_change_passed")
-            }
-            ended => ended?,
-        }
-        Ok(true)
-    }
-
     /// Waits until the partition's schema is known to have been the latest at some instant of the call.
     /// A change that is in doubt here may have been acknowledged. But if its votes are slow, its
     /// coordinator can say that it has not, and then this is like any attempt that began before it.
@@ -145,12 +122,9 @@ impl Txn {
     /// At a coordinator: starts from its partition's catalog, once that is known to be current.
     pub(crate) async fn start_from_current_catalog(
         &mut self,
-        job: &[u8],
         was_stale: bool,
     ) -> Result<(), Abort> {
-        if was_stale || !self.passes_change(Some(job)).await? {
-            self.wait_for_schema(|| was_stale).await?;
-        }
+        self.wait_for_schema(|| was_stale).await?;
         let version = self.with_primary(|primary, replication| {
             primary.is_mapped(replication).then_some(primary.catalog.version)
         })?;
@@ -290,20 +264,16 @@ impl Txn {
     pub(crate) async fn adopt_catalog(
         &mut self,
         &Versions { base, draft, must_be_latest, .. }: &Versions,
-        ops: &[Op],
+        runs_jobs: bool,
         sender: Address,
     ) -> Result<(), Abort> {
-        let is_job =
-            |op: &Op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_));
-        let runs_jobs = ops.iter().any(is_job);
-        let job = if let [.., Op::Job(job)] = ops { Some(&job.0[..]) } else { None };
         let is_snapshot =
             self.with_branch(|branch| matches!(branch.state, BranchState::Snapshot(_)))?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
             // If it wrote here before the partition heard of its schema, the old one could meet its rows.
             if self.with_primary(|it, _| it.catalog.version < base)? {
                 Box::pin(self.wait_for_writer(Key::schema_commit())).await?;
-            } else if must_be_latest && !self.passes_change(job).await? {
+            } else if must_be_latest {
                 self.wait_for_schema(|| self.check_definitions().is_err()).await?;
             }
             let is_stale = self.with_primary(|primary, _| {

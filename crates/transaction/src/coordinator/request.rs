@@ -402,8 +402,7 @@ impl RequestContext {
                     Some(scope) => Box::pin(txn.begin_snapshot(scope)).await?,
                     None if has_started => {}
                     None => {
-                        Box::pin(txn.start_from_current_catalog(job, retries.has_been_stale()))
-                            .await?
+                        Box::pin(txn.start_from_current_catalog(retries.has_been_stale())).await?
                     }
                 }
                 let engine = self.shared.state().engine.clone();

@@ -211,12 +211,16 @@ impl Txn {
         sender: &Address,
         is_settled: bool,
     ) -> Result<Vec<u8>, Halt> {
+        let is_job =
+            |op: &Op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_));
         let mut reply = Ok(Vec::new());
-        if !is_settled
-            && let Err(abort) =
-                Box::pin(self.adopt_catalog(&work.catalog, &work.ops, *sender)).await
-        {
-            reply = Err(Halt::Abort(abort));
+        if !is_settled {
+            let runs_jobs = work.ops.iter().any(is_job);
+            if let Err(abort) =
+                Box::pin(self.adopt_catalog(&work.catalog, runs_jobs, *sender)).await
+            {
+                reply = Err(Halt::Abort(abort));
+            }
         }
         let mut ops_left = work.ops.len();
         for op in take(&mut work.ops) {

@@ -34,16 +34,12 @@ pub fn millis(count: u64) -> Duration {
 
 /// A job is the number of its closure. A row's first byte is its counter.
 #[derive(Default)]
-pub(crate) struct Closures(RefCell<Vec<Closure>>, std::cell::Cell<bool>);
+pub(crate) struct Closures(RefCell<Vec<Closure>>);
 
 impl Engine for Closures {
     fn run(&self, txn: Txn, job: Job) -> Task<Result<Vec<u8>, Halt>> {
         let body = self.0.borrow()[usize::from_le_bytes(job.try_into().unwrap())].clone();
         body(txn)
-    }
-
-    fn names_its_definers(&self, _: &[u8]) -> bool {
-        self.1.get()
     }
 
     fn distribution(&self, _: &Catalog, _: Space) -> Option<Distribution> {
@@ -322,10 +318,6 @@ impl Cluster {
             Box::pin(async move { body(&txn).await })
         }));
         (all.len() - 1).to_le_bytes().into()
-    }
-
-    pub fn let_jobs_name_definers(&self) {
-        self.engine.1.set(true);
     }
 
     /// A job that runs others, one by one, and replies with all their replies.

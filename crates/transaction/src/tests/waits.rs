@@ -401,7 +401,6 @@ fn a_report_that_comes_late_to_a_failed_node_does_not_wait_for_it_anew() {
 
 /// The same from a node that shares no partition with the failed one, and so does not watch it.
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
 fn a_report_in_a_large_cluster_waits_once_for_one_failure() {
     let mut longest = millis(0);
     for gateway in NODES..12 {
@@ -427,7 +426,7 @@ fn a_report_in_a_large_cluster_waits_once_for_one_failure() {
         assert_eq!(cluster.wait(millis(5000), report), Ok(Vec::new()));
         longest = longest.max(cluster.now - failed_at);
     }
-    assert!(longest <= millis(1000), "known issue: a report waited {longest:?}");
+    assert!(longest <= millis(1000), "a report waited {longest:?}");
 }
 
 #[test]
@@ -696,43 +695,4 @@ fn nobody_passes_a_change_of_schema_that_may_have_its_stamp() {
     cluster.held.clear();
     cluster.wait(millis(1000), changed).unwrap();
     assert_eq!(cluster.wait(millis(1000), seen).unwrap(), b"new");
-}
-
-#[test]
-fn only_those_who_use_its_definitions_wait_for_a_change_whose_coordinator_is_silent() {
-    let cluster = &mut Cluster::start();
-    cluster.let_jobs_name_definers();
-    let change = cluster.job(async |txn| {
-        let mut changes = shardline_store::Batch::new();
-        changes.put(SPACE, b"definition", b"new");
-        txn.change_schema(changes, &[])?;
-        txn.redefine([1])?;
-        Ok(Vec::new())
-    });
-    let here = cluster.partition_on(1);
-    let silent = (1..NODES).find(|it| !cluster.roles_in(here)[..2].contains(it)).unwrap();
-    let changed = cluster.submit(cluster.partition_on(silent), change);
-    cluster.until(millis(1000), |it| {
-        let client = it.client(1);
-        let primary = &client.0.state().primaries[&here];
-        primary.locks.schema_changer().is_some_and(|id| primary.branches[&id].is_prepared())
-    });
-    cluster.paused = Some(silent);
-
-    let whole = cluster.submit(here, cluster.putter(b"whole", b""));
-    let step = cluster.send_step(None, here, cluster.putter(b"step", b""));
-    let user = cluster.job(async |txn| {
-        txn.rely_on(&[1]);
-        Ok(txn.catalog().rows.get(SPACE, b"definition").unwrap_or_default().to_vec())
-    });
-    let users = (cluster.submit(here, user.clone()), cluster.send_step(None, here, user));
-    cluster.run(millis(100));
-    assert!(whole.is_done() && step.is_done());
-    let late = cluster.submit(here, cluster.putter(b"late", b""));
-    cluster.wait(millis(15), late).unwrap();
-    assert!(!users.0.is_done() && !users.1.is_done());
-    cluster.paused = None;
-    cluster.wait(millis(1000), changed).unwrap();
-    assert_eq!(cluster.wait(millis(1000), users.0).unwrap(), b"new");
-    assert_eq!(cluster.wait(millis(1000), users.1).1.unwrap(), b"new");
 }

@@ -9,7 +9,7 @@ from _nodes import CONTROL
 from _s3 import PLACE, Store, instant, need, tool, within
 from harness import Cluster, must, verdict
 
-way, link = os.environ.get("WAY", "block"), threading.Lock()
+way, link = os.environ.get("WAY", "elsewhere"), threading.Lock()
 UPDATE = "UPDATE t SET pad = gen_random_bytes(1000) || gen_random_bytes(1000)" + " WHERE tenant = 7" * (way == "elsewhere")
 steps = [UPDATE] if CONTROL else {"block": ["BEGIN", UPDATE, "COMMIT"], "elsewhere": [f"UPDATE job SET at = now() WHERE id = 1; {UPDATE}"]}[way]
 

@@ -1,18 +1,16 @@
 """A change of schema should cost other transactions a few round trips at most (promise 5).
 
 Seen: only a change's coordinator can say that it has not been decided. So beside frequent changes, that node holds up
-payments that do not need it if it hesitates, if their session has a temporary object.
+payments that do not need it if it hesitates.
 """
-import threading
-
 from harness import *
+import threading
 
 PAUSE = 0.2
 
 with Cluster(5, start=["--partitions", 16]) as c:
     changer, payer, is_over = c.connect(3), c.connect(0), False
     must(payer, "CREATE TABLE a (id int PRIMARY KEY, n int)", "INSERT INTO a SELECT generate_series(1, 200), 0")
-    must(payer, "CREATE TEMPORARY TABLE scratch (n int)")
     (row,), = must(payer, """SELECT min(id) FROM a JOIN shardline_partitions ON partition = shardline_share(id, 16)
         WHERE primary_node = 'node-0' AND 'node-3' NOT IN (backup_node, arbiter_node)""")
     (system,) = must(payer, "SELECT primary_node, backup_node FROM shardline_partitions WHERE partition = 0")

@@ -705,3 +705,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A bulk commit can skip the wait for the archive](a-bulk-block-skips-the-wait-for-the-archive.md)
 - [A restart in an accepted loss leaves a partition refused](a-restart-in-an-accepted-loss-refuses-a-partition.md)
 - [Full disks and old marks still keep partitions from serving](full-disks-and-marks-still-refuse-partitions.md)
+- [A role ends a session by a right that it has just lost](a-role-ends-a-session-by-a-lost-right.md)

@@ -9,17 +9,19 @@ A subscriber that was behind was given a new publication of the same table. What
 A stream decodes each change by the schema of its time, in which the new publication had no tables. Expiry compared the two in the present schema, where they were alike.
 
 ## Fix
-For the backlog, an earlier publication stands in for a named one if it then had the table with the filter, and under the name, that the named one has now. It sends only the named one's operations and columns (`feed/switch.rs`).
+For the backlog, an earlier publication stands in for a named one. It sends the rows and operations that both have, with the named one's columns and under the name that it gives the table (`feed/switch.rs`).
+At first it stood in only if the two had the same filter and name, so a narrower publication was sent none of its backlog.
+To go by the named filter alone would send rows that the consumer may have had through another slot, as when shares are merged.
 
 The first try compared the two in the present schema, once for the stream's life. A tester of the fixes found that it sent expiry's deletes to an archive that had since turned them off (pauses-1),
 sent withheld rows and columns (pauses-2), and still skipped the backlog if either publication had been altered.
 To refuse the start, as PostgreSQL 15 does, would also stop a subscriber that is a second behind.
 
 ## Test
-`a_consumer_that_switches_publications_is_sent_its_backlog` and `an_earlier_publication_sends_nothing_that_the_named_one_withholds`.
+`a_consumer_that_switches_publications_is_sent_its_backlog`, `a_backlog_is_sent_by_the_filter_and_the_name_of_the_new_publication` and `an_earlier_publication_sends_nothing_that_the_named_one_withholds`.
 
 ## Cost
 None.
 
 ## What is left
-If the new publication has another filter or sends another name, what was written before it had the table is not sent. That table's expiry is paused.
+A change is not sent if the new filter reads a column that has since been added or given another type, or if its table has since been attached to the root whose name is sent. That table's expiry is paused.

@@ -14,10 +14,14 @@ The next sweep deleted those whose own changes were acknowledged, by the check t
 - heirs-2: where updates are not published, a row whose key had been updated expired before its insert was acknowledged. All 200 did.
 - heirs-1: a consumer that was always 20 s behind stopped a partition's expiry for good, if one child row kept changing or 262,000 events were unacknowledged.
 
-Both are worse than a wait for the next write, so this is open.
+## Fix
+Nothing is judged row by row. A stream knows when its consumer has acknowledged the last message, and how far it has since found nothing to send.
+Every 2 s in which no more is acknowledged, it stores that position beside the slot, and expiry goes by it. It is the position that a PostgreSQL subscriber would have acknowledged.
+
+To move the slot itself would be simpler, but a consumer may refuse a slot that is ahead of its own offset. The note goes when the slot gets another reader, who may name other publications.
 
 ## Test
-`a_row_expires_though_its_consumer_acknowledges_nothing_after_it`, which is expected to fail.
+`a_row_expires_though_its_consumer_acknowledges_nothing_after_it`. Its earlier form also had a row expire while a later transaction was sent and never acknowledged. Such a consumer is stalled, and rows still wait for it.
 
 ## Cost
-None.
+A small write every 2 s for each such slot. It needs cluster version 5.

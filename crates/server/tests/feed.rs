@@ -462,8 +462,11 @@ fn rows_expire_only_once_they_are_delivered() {
         ask(client, "SELECT count(*) FROM t")
     };
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
-    let advance =
-        |slot| format!("SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn())");
+    let advance = |slot| {
+        format!(
+            "SELECT pg_replication_slot_advance('{slot}', pg_current_wal_lsn()), shardline_resume_expiry('t')"
+        )
+    };
     for _ in 0..2 {
         assert_eq!(sweep(client), "2");
         client.batch_execute(&advance("mirror")).unwrap();
@@ -557,6 +560,7 @@ fn expiry_waits_after(published: &str, change: &str) {
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{change}");
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
+    client.batch_execute(resume).unwrap();
     sweep_twice(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "0", "{change}");
 }
@@ -658,7 +662,7 @@ fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
         sweep_twice(client);
         assert_eq!(ask(client, "SELECT count(*) FROM log"), expected);
         client
-            .batch_execute("SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())")
+            .batch_execute("SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('log')")
             .unwrap();
     }
 }
@@ -1006,6 +1010,7 @@ fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() 
     client.batch_execute("INSERT INTO t VALUES (10, 'infinity')").unwrap();
     client.batch_execute("INSERT INTO t VALUES (0, '2000-01-01')").unwrap();
     client.batch_execute("ALTER TABLE t ALTER id TYPE int USING id + 1").unwrap();
+    client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
     let mut reader = Reader::of(&cluster, 0, "p", 0);
     let [first, _] = [(); 2].map(|()| reader.next().unwrap().end);
     reader.acknowledge(first);
@@ -1225,13 +1230,73 @@ fn assert_paused(client: &mut postgres::Client, why: &str) {
     await_expiry(client);
 }
 
+/// The rows of `t` go, with no pause but the one that its slots' advance leaves.
 fn await_expiry(client: &mut postgres::Client) {
     let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())
         FROM pg_replication_slots";
     eventually("the row has expired", || {
         sweep_twice(client);
+        if why_paused(client, "t").split("Also").all(|it| it.contains("advanced past")) {
+            client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
+        }
         client.batch_execute(advance).is_ok() && ask(client, "SELECT count(*) FROM t") == "0"
     });
+}
+
+#[test]
+fn rows_that_a_slot_is_advanced_past_do_not_expire() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    insert_and_acknowledge(client);
+    assert_paused(client, "advanced past");
+    // One that stops short of a row leaves it to the stream.
+    let before = ask(client, "SELECT pg_current_wal_lsn()");
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    client.batch_execute(&format!("SELECT pg_replication_slot_advance('p', '{before}')")).unwrap();
+    await_expiry_by_stream(&cluster, client);
+}
+
+/// The rows of `t` go with no resume, once a stream of the slot `p` has acknowledged them.
+fn await_expiry_by_stream(cluster: &Cluster, client: &mut postgres::Client) {
+    let mut reader = Reader::of(cluster, 0, "p", 0);
+    eventually("the rows have expired", || {
+        reader.acknowledge(u64::MAX);
+        sweep_twice(client);
+        ask(client, "SELECT count(*) FROM t") == "0"
+    });
+}
+
+#[test]
+fn rows_that_a_change_of_schema_gives_new_values_do_not_expire() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    client.batch_execute("ALTER TABLE t ADD n int DEFAULT 1").unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    for change in [
+        "ALTER TABLE t ALTER n TYPE bigint USING n * 100",
+        "ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()",
+        "ALTER TABLE t ALTER n TYPE int USING -n; ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
+    ] {
+        client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+        client.batch_execute(change).unwrap();
+        let mut reader = Reader::of(&cluster, 0, "p", 0);
+        sweep_twice(client);
+        reader.acknowledge(u64::MAX);
+        sweep_twice(client);
+        drop(reader);
+        assert_paused(client, "values from ALTER TABLE");
+    }
+    for step in [
+        "ALTER TABLE t ALTER n TYPE int USING n + 1",
+        "INSERT INTO t VALUES (now())",
+        "ALTER TABLE t ALTER n TYPE text USING n::text, ADD same int DEFAULT 5",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    await_expiry_by_stream(&cluster, client);
 }
 
 #[test]
@@ -1262,12 +1327,21 @@ fn a_slot_that_is_temporary_or_has_caught_up_leaves_no_pause() {
         "INSERT INTO t VALUES (now())",
         "BEGIN; SELECT pg_drop_replication_slot('p'); ROLLBACK",
         "DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t",
-        "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    sweep_twice(&mut client);
+    assert!(!why_paused(&mut client, "t").contains("paused"));
+    for step in [
+        "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('t')",
         "SELECT pg_drop_replication_slot('p'), pg_drop_replication_slot('brief')",
     ] {
         client.batch_execute(step).unwrap();
     }
-    await_expiry(&mut client);
+    eventually("the row has expired", || {
+        sweep_twice(&mut client);
+        ask(&mut client, "SELECT count(*) FROM t") == "0"
+    });
 }
 
 #[test]
@@ -1599,6 +1673,43 @@ fn an_earlier_publication_sends_nothing_that_the_named_one_withholds() {
 }
 
 #[test]
+fn a_backlog_is_sent_by_the_filter_and_the_name_of_the_new_publication() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE whole (id int PRIMARY KEY, n int, secret int) PARTITION BY RANGE (id);
+        CREATE TABLE t (secret int, n int, id int PRIMARY KEY); ALTER TABLE whole ATTACH PARTITION t DEFAULT;
+        CREATE PUBLICATION p FOR TABLE t WHERE (id <> 2)";
+    client.batch_execute(schema).unwrap();
+    let read = |slot, name| {
+        let mut reader = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || reader.0.block_on(reader.1.start(slot, name, 0)).is_ok());
+        reader
+    };
+    let switches = [
+        ("narrow", "t (id) WHERE (id > 1)", "t(id=3) t(id=4)"),
+        ("wide", "t (id)", "t(id=1) t(id=3) t(id=4)"),
+        (
+            "root",
+            "whole (id, m) WHERE (m < 40) WITH (publish_via_partition_root)",
+            "whole(id=1,n=10) whole(id=3,n=30)",
+        ),
+    ];
+    for (slot, ..) in switches {
+        create_slot(client, slot);
+        drop(read(slot, "p"));
+    }
+    client
+        .batch_execute("INSERT INTO whole VALUES (1, 10, 0), (2, 20, 0), (3, 30, 0), (4, 40, 0)")
+        .unwrap();
+    client.batch_execute("ALTER TABLE whole RENAME n TO m").unwrap();
+    for (name, tables, backlog) in switches {
+        client.batch_execute(&format!("CREATE PUBLICATION {name} FOR TABLE {tables}")).unwrap();
+        client.batch_execute("INSERT INTO whole SELECT max(id) + 1, 0 FROM whole").unwrap();
+        assert_eq!(read(name, name).next_text(), backlog);
+    }
+}
+
+#[test]
 fn a_misspelt_start_does_not_hide_a_switch() {
     let (cluster, mut client) = expiring_cluster(1);
     client.batch_execute("CREATE PUBLICATION few FOR TABLE t WHERE (at IS NULL)").unwrap();
@@ -1660,23 +1771,29 @@ fn a_change_that_sends_the_same_rows_leaves_no_pause() {
 }
 
 #[test]
-#[ignore = "a known issue: see slow-rows-wait-for-a-quiet-consumer.py"]
 fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;
+    client.batch_execute("ALTER PUBLICATION p SET (publish = 'insert')").unwrap();
     create_slot(client, "p");
     let mut reader = Reader::of(&cluster, 0, "p", 0);
     client.batch_execute("INSERT INTO t VALUES ('2020-01-01')").unwrap();
-    let position = ask(client, "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap();
+    let end = reader.next().unwrap().end;
+    eventually("the first has expired", || {
+        reader.acknowledge(end);
+        sweep_twice(client);
+        ask(client, "SELECT count(*) FROM t") == "0"
+    });
+    let saved = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots";
+    assert_eq!(ask(client, saved), end.to_string());
     let later = "INSERT INTO t SELECT now() - n * interval '1 s' FROM generate_series(1, 30) n";
     client.batch_execute(later).unwrap();
-    (0..2).for_each(|_| drop(reader.next().unwrap()));
-    eventually("the first has expired", || {
-        reader.acknowledge(position);
+    client.batch_execute("UPDATE t SET at = at - interval '1 day'").unwrap();
+    let last_row = reader.next().unwrap().changes[29].lsn;
+    for _ in 0..3 {
+        reader.acknowledge(last_row);
         sweep_twice(client);
-        ask(client, "SELECT count(*) FROM t WHERE at < '2021-01-01'") == "0"
-    });
-    sweep_twice(client);
+    }
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "30");
     eventually("the rest wait", || {
         why_paused(client, "t").contains("waiting for replication slot")

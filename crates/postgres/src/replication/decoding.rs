@@ -28,6 +28,8 @@ pub struct Chunk {
     pub messages: Output,
     /// That of a consumer who has dealt with them.
     pub position: Lsn,
+    /// That of the stream's last message so far.
+    pub last_message: Lsn,
 }
 
 enum Request {
@@ -67,20 +69,24 @@ impl Decoding {
         let (mut feed, mut encoder) =
             (FeedStream::new(self.start)?, Encoder::new(self.context, self.is_binary));
         feed.takes_messages = self.has_messages;
-        let mut output = Output::default();
+        let (mut output, mut last_message) = (Output::default(), Lsn::default());
         loop {
             let batch = feed.next_batch()?;
             guard(|| {
                 batch.messages.iter().for_each(|(lsn, it)| encoder.write(&mut output, *lsn, it))
             })?;
             shardline_fiber::end_reservations();
+            last_message = batch.messages.last().map_or(last_message, |it| it.0);
             // Where a filter passes nothing, the consumer must still hear how far the feed is.
             if batch.is_last
                 || batch.messages.is_empty() && shard.capacity() == CHUNKS_AHEAD
                 || output.bytes().len() >= CHUNK_BYTES
             {
-                let chunk =
-                    Chunk { messages: std::mem::take(&mut output), position: batch.position };
+                let chunk = Chunk {
+                    messages: std::mem::take(&mut output),
+                    position: batch.position,
+                    last_message,
+                };
                 shard.send(Request::Send(Ok(chunk))).await.map_err(|_| gone())?;
             } else if shard.is_closed() {
                 return Err(gone());

@@ -37,6 +37,8 @@ struct Sender<'a> {
     /// All before this position is in the output or has gone.
     position: Lsn,
     acknowledged: &'a Cell<Lsn>,
+    /// There has been nothing to send between these two positions.
+    quiet: &'a Cell<[Lsn; 2]>,
     heard_at: Instant,
     /// `wal_sender_timeout`.
     timeout: Option<Duration>,
@@ -80,9 +82,10 @@ pub async fn stream_changes(
         let switch = claimed.switch_to(&publications, now);
         let feed =
             FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
-        Ok((slot, position, feed))
+        Ok((slot, claimed.position.unwrap_or_default(), position, feed))
     };
-    let (slot, position, start) = wait(&mut watch(pipeline.link, backend, settings), start).await?;
+    let (slot, saved, position, start) =
+        wait(&mut watch(pipeline.link, backend, settings), start).await?;
     let engine = &pipeline.session.frontend.engine;
     let context = pipeline.session.display_context();
     let decoding = Decoding { start, context, is_binary, has_messages };
@@ -99,12 +102,13 @@ pub async fn stream_changes(
     });
 
     pipeline.link.output.copy_response(Direction::Both, Format::Text, 0);
-    let acknowledged = Cell::default();
+    let (acknowledged, quiet) = (Cell::new(saved), Cell::new([position; 2]));
     let mut sender = Sender {
         link: pipeline.link,
         written: 0,
         position,
         acknowledged: &acknowledged,
+        quiet: &quiet,
         heard_at: Instant::now(),
         timeout: settings.wal_sender_timeout,
     };
@@ -114,7 +118,7 @@ pub async fn stream_changes(
         let both = async {
             tokio::select! {
                 ended = sender.run(batches) => ended,
-                error = save_positions(&slot, &acknowledged) => Err(error.into()),
+                error = save_positions(&slot, &acknowledged, &quiet) => Err(error.into()),
                 () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
             }
         };
@@ -131,13 +135,27 @@ pub async fn stream_changes(
 }
 
 /// Returns why the slot can no longer be used.
-async fn save_positions(slot: &HeldSlot<'_>, acknowledged: &Cell<Lsn>) -> SqlError {
+async fn save_positions(
+    slot: &HeldSlot<'_>,
+    acknowledged: &Cell<Lsn>,
+    quiet: &Cell<[Lsn; 2]>,
+) -> SqlError {
     let (mut saved, mut saved_at) = (Lsn::default(), Instant::now());
     loop {
         sleep(TICK).await;
         let position = acknowledged.get();
         if position > saved || saved_at.elapsed() > CHECK_INTERVAL {
-            match slot.advance(position).await.map_err(SqlError::from) {
+            let [start, end] = quiet.get();
+            let save = async {
+                slot.advance(position).await?;
+                // Some consumers acknowledge only changes, and never a keepalive.
+                if position == saved && (start..end).contains(&position) {
+                    slot.note_quiet(end).await
+                } else {
+                    Ok(())
+                }
+            };
+            match save.await.map_err(SqlError::from) {
                 Ok(()) => (saved, saved_at) = (position, Instant::now()),
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {}
                 Err(error) if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {}
@@ -166,9 +184,10 @@ impl Sender<'_> {
             if self.poll_send(cx)?.is_ready()
                 && let Poll::Ready(Some(batch)) = batches.poll_next_unpin(cx)
             {
-                let Chunk { messages, position } = batch?;
+                let Chunk { messages, position, last_message } = batch?;
                 self.link.output.append(messages);
                 self.position = position;
+                self.quiet.update(|[start, _]| [start.max(last_message), position]);
                 // The node's other work has a turn after each batch.
                 cx.waker().wake_by_ref();
             }

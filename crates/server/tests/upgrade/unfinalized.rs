@@ -52,7 +52,8 @@ fn a_subscription_is_not_taken_to_have_copied_any_table() {
     }
     client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
     eventually("the one that was resumed expires", || {
-        let sweep = "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn()); COMMIT;
+        let sweep = "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn());
+            SELECT shardline_resume_expiry('t'); COMMIT;
             ALTER TABLE later SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(1)";
         client.batch_execute(sweep).is_ok() && ask(&mut client, "SELECT count(*) FROM t") == "0"
     });

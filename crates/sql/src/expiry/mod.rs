@@ -23,7 +23,7 @@ pub(crate) use pause::{
     Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_restored, set_paused,
     why_paused,
 };
-pub(crate) use sending::{Baseline, filter_of, pause_changed, pause_switched};
+pub(crate) use sending::{Baseline, filter_of, pause_changed, pause_rewritten, pause_switched};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

@@ -16,6 +16,9 @@ use crate::execute::{Flow, Run};
 use crate::session::{Slot, Slots};
 use crate::{Sessions, bail, error, refuse};
 
+/// How many causes of one table's pause `shardline_expiry` gives.
+const MOST_REASONS: usize = 8;
+
 /// A database has at most one for each cause. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Pause {
@@ -30,7 +33,7 @@ pub struct Pause {
 pub enum PauseCause {
     /// This slot has been invalidated.
     Lost(String),
-    /// This slot was dropped before it had delivered every change.
+    /// This slot was dropped before it had delivered every change, or was advanced past some.
     Undelivered(String),
     /// This slot was made with a snapshot to copy from. It ends when a slot of that name is read.
     Copying(String),
@@ -121,8 +124,12 @@ pub fn why_paused(
         let why = "it is or was published, and the upgrade is not finalized";
         return schema.has_been_published(table).then(|| paused(table, why));
     };
-    let stored = pauses.iter().find(|it| it.covers(schema, table)).map(|it| it.cause.clone());
-    Some(stored.or_else(|| implied_causes(schema, table, slots, pauses).pop())?.explain(table))
+    let stored = pauses.iter().filter(|it| it.covers(schema, table)).map(|it| it.cause.clone());
+    // A resume ends them all, so one must not hide another.
+    let all = stored.chain(implied_causes(schema, table, slots, pauses));
+    let mut reasons = Vec::from_iter(all.take(MOST_REASONS).map(|it| it.reason()));
+    reasons.dedup();
+    (!reasons.is_empty()).then(|| paused(table, &reasons.join(". Also, ")))
 }
 
 /// For an act that would make these edits before cluster version 4, which cannot store them. Nothing
@@ -175,12 +182,16 @@ fn implied_causes(
 impl PauseCause {
     /// For `shardline_expiry`.
     pub fn explain(&self, table: &Table) -> SqlError {
+        paused(table, &self.reason())
+    }
+
+    fn reason(&self) -> String {
         const RESUME: &str = "once its consumers have every row, call shardline_resume_expiry";
-        let why = match self {
+        match self {
             PauseCause::Lost(slot) => format!("replication slot \"{slot}\" was lost; {RESUME}"),
             PauseCause::Undelivered(slot) => {
                 format!(
-                    "replication slot \"{slot}\" was dropped with undelivered changes; {RESUME}"
+                    "replication slot \"{slot}\" was dropped with undelivered changes, or advanced past them; {RESUME}"
                 )
             }
             PauseCause::Copying(slot) => format!(
@@ -205,14 +216,14 @@ impl PauseCause {
             }
             PauseCause::Republished(name) => {
                 format!(
-                    "it was out of publication \"{name}\" for a time, or is now sent in another way; {RESUME}"
+                    "it was out of publication \"{name}\" for a time, is now sent in another way, \
+                     or got values from ALTER TABLE that were not sent; {RESUME}"
                 )
             }
             PauseCause::Requested => {
                 format!("an operator or a restore called shardline_pause_expiry; {RESUME}")
             }
-        };
-        paused(table, &why)
+        }
     }
 }
 

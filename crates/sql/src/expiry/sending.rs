@@ -204,6 +204,34 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
     Ok(())
 }
 
+/// For a change of schema that has given a table's rows new values in these columns. No slot is sent those.
+pub async fn pause_rewritten(run: &Run, table: Oid, columns: &[usize]) -> Flow<()> {
+    let schema = &run.database().schema;
+    let table = schema.table(table)?;
+    let is_needed = !columns.is_empty() && schema.is_published(table);
+    let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
+    let (slots, names) = (Slots::new(&sessions, None).list().await?, table.column_names(columns));
+    let is_affected = |it: &Published| {
+        let sent = it.shown_as.column_names(&it.shown_as.published_columns(it.member));
+        let is_read =
+            |slot: &Slot| !slot.is_transient() && slot.may_follow(schema, &it.publication.name);
+        slots.iter().any(is_read) && names.iter().any(|name| sent.contains(name))
+    };
+    let mut edits = Vec::new();
+    for Published { publication, .. } in schema.publications_of(table).filter(is_affected) {
+        let cause = PauseCause::Republished(publication.name.clone());
+        // No later change in this transaction may take it back.
+        run.with_deferred(|it| {
+            if let Some(baseline) = &mut it.baseline {
+                baseline.edited.entry(table.id).or_default().insert(cause.clone(), None);
+            }
+        });
+        let tables = [table.id].into();
+        edits.push(PauseEdit::Add(Pause { database: schema.database, cause, tables }));
+    }
+    Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await
+}
+
 impl Change<'_> {
     fn edit(&mut self, edit: fn(Pause) -> PauseEdit, cause: PauseCause, table: Oid) {
         self.edits.push(edit(Pause {

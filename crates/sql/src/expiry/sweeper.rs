@@ -211,7 +211,7 @@ async fn find_delivered(
 ) -> Result<()> {
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
-    let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
+    let (slots, pauses) = Slots::new(&sessions, None).deliveries_with_pauses().await?;
     let has_pauses = Slots::new(&sessions, None).has_pauses();
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;

@@ -1,4 +1,4 @@
-//! Whether a slot that is being dropped, or read from a later position, leaves rows undelivered.
+//! Whether a slot that is being dropped, advanced or read from a later position, leaves rows undelivered.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -21,18 +21,29 @@ const PARTITIONS_AT_ONCE: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Whether no row of these tables has been written since a position. In doubt it says no.
-pub async fn is_caught_up(client: &Client, position: Lsn, tables: &BTreeSet<Oid>) -> bool {
+/// Whether no row of these tables has been written between a position and `end`, or else now.
+/// In doubt it says no.
+pub async fn is_caught_up(
+    client: &Client,
+    position: Lsn,
+    end: Option<Lsn>,
+    tables: &BTreeSet<Oid>,
+) -> bool {
     let selection = &Selection(tables.iter().map(|&table| (table, None)).collect());
     let search = async {
-        let end = Position::after(Operation::now(client).await.ok()?);
+        let last = end.map(timestamp_before);
+        let is_missed = |it: &Entry| it.writes_row() && last.is_none_or(|last| it.key.0 <= last);
+        let end = Position::after(match last {
+            Some(last) => last,
+            None => Operation::now(client).await.ok()?,
+        });
         let has_none = async |partition| {
             let mut after = Position::after(timestamp_before(position));
             while after < end {
                 let read =
                     Operation::read(client, (partition, after), PAGE_BYTES, selection.clone());
                 let mut page = read.await.ok()???;
-                if page.take_all().ok()?.iter().any(Entry::writes_row) {
+                if page.take_all().ok()?.iter().any(is_missed) {
                     return None;
                 }
                 after = page.through;

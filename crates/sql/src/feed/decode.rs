@@ -7,8 +7,9 @@ use std::rc::Rc;
 use shardline_value::{Context, Lsn, Result, SqlError, Type};
 
 use super::page::{Selection, Share};
+use super::switch::StandIn;
 use crate::cache::{Database, Relation};
-use crate::catalog::{Member, Oid, Operation, Publication, Published, Schema, Table};
+use crate::catalog::{Oid, Operation, Published, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
@@ -81,8 +82,8 @@ struct Sent {
 struct Rule {
     operations: Vec<Operation>,
     has_expiry: bool,
-    /// Over the stored row.
-    filter: Option<Expr>,
+    /// Over the stored row, which must pass them all.
+    filters: Vec<Expr>,
 }
 
 impl Decoder {
@@ -91,26 +92,28 @@ impl Decoder {
     pub fn new(
         database: Rc<Database>,
         publications: &[Oid],
-        stand_in: impl Fn(&Schema, &Table, &Published) -> Vec<(Publication, Member)>,
+        stand_in: impl Fn(&Database, &Table, &Published) -> Result<Vec<StandIn>>,
     ) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
-            let (mut all, others): (Vec<_>, Vec<_>) = schema
-                .publications_of(table)
-                .partition(|it| publications.contains(&it.publication.id));
-            let others = Vec::from_iter(others.iter().flat_map(|other| {
-                stand_in(schema, table, other).into_iter().map(|it| (it, other.shown_as))
-            }));
-            for ((publication, member), shown_as) in &others {
+            let (mut all, mut others) = (Vec::new(), Vec::new());
+            for published in schema.publications_of(table) {
+                match publications.contains(&published.publication.id) {
+                    true => all.push((published, &[][..])),
+                    false => others.extend(stand_in(&database, table, &published)?),
+                }
+            }
+            for StandIn { publication, member, filters } in &others {
+                let shown_as = schema.table(member.object)?;
                 let other = Published { publication, shown_as, member: Some(member) };
                 let shape =
                     |it: &Published| (it.shown_as.id, it.shown_as.published_columns(it.member));
-                all.retain(|it| shape(it) == shape(&other));
-                all.push(other);
+                all.retain(|(it, _)| shape(it) == shape(&other));
+                all.push((other, filters));
             }
-            all.retain(|it| it.publication.is_via_root || table.partitioning.is_none());
+            all.retain(|(it, _)| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table decide.
-            let depth = |it: &Published| schema.ancestry(it.shown_as).count();
+            let depth = |(it, _): &(Published, _)| schema.ancestry(it.shown_as).count();
             let Some(least) = all.iter().map(depth).min() else { continue };
             all.retain(|it| depth(it) == least);
             tables.insert(table.id, Sent::new(&database, table, &all)?);
@@ -192,21 +195,19 @@ impl Decoder {
 }
 
 impl Sent {
-    fn new(database: &Database, table: &Table, all: &[Published]) -> Result<Sent> {
-        let (schema, shown) = (&database.schema, all[0].shown_as);
-        let listed = shown.published_columns(all[0].member);
-        if all.iter().any(|it| shown.published_columns(it.member) != listed) {
+    /// Each publication comes with any filters besides its own.
+    fn new(database: &Database, table: &Table, all: &[(Published, &[Expr])]) -> Result<Sent> {
+        let (schema, shown) = (&database.schema, all[0].0.shown_as);
+        let listed = shown.published_columns(all[0].0.member);
+        if all.iter().any(|(it, _)| shown.published_columns(it.member) != listed) {
             refuse!("using different column lists for table \"{}\"", shown.name);
         }
         let stored_as = |column: usize| table.find_column(&shown.columns[column].name);
-        let rule = |it: &Published| {
-            let filter = it.member.and_then(|member| member.filter.as_ref());
-            let filter = filter.map(|it| bind::row_filter(database, shown, it)).transpose()?;
-            let moved = |column| stored_as(column).map_or(Expr::NULL, Expr::Column);
+        let rule = |(it, others): &(Published, &[Expr])| {
             Ok(Rule {
                 operations: it.publication.operations.clone(),
                 has_expiry: it.publication.has_expiry,
-                filter: filter.map(|it| it.with_columns(moved)),
+                filters: filter_over(database, table, it)?.iter().chain(*others).cloned().collect(),
             })
         };
         // A partitioned table without an identity of its own goes by that of each partition.
@@ -251,13 +252,13 @@ impl Sent {
     ) -> Result<Option<Row>> {
         let mut values = self.stored.decode_whole(key, row);
         for rule in &self.rules {
-            let passes = |filter| {
+            let passes = || {
                 let context = RefCell::new(Context::default());
-                Frame::new(&context, Vec::new()).holds(std::slice::from_ref(filter), &values)
+                Frame::new(&context, Vec::new()).holds(&rule.filters, &values)
             };
             if rule.operations.contains(&operation)
                 && (rule.has_expiry || !is_expired)
-                && rule.filter.as_ref().map_or(Ok(true), passes)?
+                && (rule.filters.is_empty() || passes()?)
             {
                 if self.columns.iter().copied().eq(0..values.len()) {
                     return Ok(Some(values));
@@ -271,8 +272,10 @@ impl Sent {
 
     /// The share that its filter confines it to.
     fn share(&self) -> Option<Share> {
-        let [Rule { filter: Some(filter), .. }] = &self.rules[..] else { return None };
-        let (share, Comparison::Equal, number) = filter.readings().next()? else { return None };
+        let [Rule { filters, .. }] = &self.rules[..] else { return None };
+        let (share, Comparison::Equal, number) = filters.first()?.readings().next()? else {
+            return None;
+        };
         let [column, count] = arguments(share, "shardline_share")? else { return None };
         let constant = |it: &Expr| match it {
             Expr::Constant(value) => u32::try_from(value.as_int()?).ok(),
@@ -281,6 +284,18 @@ impl Sent {
         let is_placed_by = column.as_column()? == self.stored.table.distribution_column()?;
         is_placed_by.then_some(Share { number: constant(number)?, count: constant(count)? })
     }
+}
+
+/// A publication's row filter, over the rows of the table that stores them.
+pub(super) fn filter_over(
+    database: &Database,
+    table: &Table,
+    by: &Published,
+) -> Result<Option<Expr>> {
+    let Some(filter) = by.member.and_then(|it| it.filter.as_ref()) else { return Ok(None) };
+    let stored_as = |column: usize| table.find_column(&by.shown_as.columns[column].name);
+    let filter = bind::row_filter(database, by.shown_as, filter)?;
+    Ok(Some(filter.with_columns(|column| stored_as(column).map_or(Expr::NULL, Expr::Column))))
 }
 
 fn arguments<'a>(call: &'a Expr, name: &str) -> Option<&'a [Expr]> {

@@ -96,11 +96,12 @@ impl Publications {
             (self.named.ids_in(&database.schema), self.earlier.ids_in(&database.schema));
         let names = self.named.0.iter().map(|it| it.0.clone()).collect();
         let present = self.present.as_ref().map(|it| it.schema(database.schema.database));
-        let successors = present.transpose()?.map(|schema| Successors { schema, names });
-        let stand_in = |then: &Schema, table: &Table, other: &Published| {
+        let successors =
+            present.transpose()?.map(|it| Successors { database: Database::draft(&it), names });
+        let stand_in = |then: &Database, table: &Table, other: &Published| {
             let successors =
                 successors.as_ref().filter(|_| earlier.contains(&other.publication.id));
-            successors.map_or(Vec::new(), |it| it.stand_ins(then, table, other))
+            successors.map_or(Ok(Vec::new()), |it| it.stand_ins(then, table, other))
         };
         Decoder::new(database, &named, stand_in)
     }

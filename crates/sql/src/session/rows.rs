@@ -15,8 +15,8 @@ use shardline_transaction::replication::NodeId;
 use shardline_transaction::{
     Abort, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
 };
-use shardline_value::Result;
 use shardline_value::key::distribution_hash;
+use shardline_value::{Lsn, Result};
 
 use super::lease::Lease;
 use super::notify::Notification;
@@ -46,6 +46,8 @@ enum Key<'a> {
     Slots,
     /// Followed by a database and a cause. Since cluster version 4.
     Pauses,
+    /// Followed by a slot's name. Since cluster version 5.
+    Quiet,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -89,6 +91,11 @@ pub enum Operation {
     EditPauses(Vec<PauseEdit>),
     /// As `SwapSlot`, and makes the edits if that succeeds. Since cluster version 4.
     SwapSlotAndPauses(String, Box<[Option<Slot>; 2]>, Vec<PauseEdit>),
+    /// Says that a slot's holder has had nothing to send between its position and this one.
+    /// Since cluster version 5.
+    NoteQuiet(String, Entry, Lsn),
+    /// As `PeekSlots`, but their positions pass what `NoteQuiet` has said. Since cluster version 5.
+    PeekDelivered,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -161,6 +168,22 @@ impl Operation {
             }
             Operation::PeekSlots => job::encode(&rows.peek::<Slot>(Key::Slots).await?),
             Operation::PeekPauses => job::encode(&rows.peek::<Pause>(Key::Pauses).await?),
+            Operation::NoteQuiet(name, holder, end) => {
+                let slot =
+                    rows.get::<Slot>(&job::encode(&(Key::Slots, &name)), Mode::Shared).await?;
+                if slot.is_some_and(|it| it.is_held_by(holder)) {
+                    rows.set(&job::encode(&(Key::Quiet, &name)), Some(&(&name, end))).await?;
+                }
+                Vec::new()
+            }
+            Operation::PeekDelivered => {
+                // In this order, a note is never older than its slot's reader.
+                let mut slots = rows.peek::<Slot>(Key::Slots).await?;
+                for (name, end) in rows.peek::<(String, Lsn)>(Key::Quiet).await? {
+                    slots.iter_mut().filter(|it| it.name == name).for_each(|it| it.pass_quiet(end));
+                }
+                job::encode(&slots)
+            }
             Operation::EditPauses(edits) => rows.edit_pauses(edits).await.map(|()| Vec::new())?,
             Operation::SwapSlot(name, versions) => {
                 job::encode(&rows.swap_slot(&name, *versions, Vec::new()).await?)
@@ -286,6 +309,9 @@ impl Rows<'_> {
         let is_as_expected = self.get(&key, Mode::Exclusive).await? == old;
         if is_as_expected {
             self.set(&key, new.as_ref()).await?;
+            if !old.zip(new).is_some_and(|(old, new)| old.has_reader_of(&new)) {
+                self.delete(&job::encode(&(Key::Quiet, name))).await?;
+            }
             self.edit_pauses(edits).await?;
         }
         Ok(is_as_expected)

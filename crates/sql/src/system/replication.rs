@@ -53,7 +53,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
                 slot.end_inheritance().await?;
             }
             let position = saved.max(wanted.min(now().await?));
-            slot.advance(position).await.map(|()| row(position))?
+            slot.skip_to(position).await.map(|()| row(position))?
         }
     })
 }

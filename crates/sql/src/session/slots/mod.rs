@@ -64,6 +64,21 @@ impl Slot {
         self.is_temporary || self.position.is_none()
     }
 
+    pub(super) fn is_held_by(&self, holder: Entry) -> bool {
+        self.holder == holder
+    }
+
+    pub(super) fn has_reader_of(&self, other: &Slot) -> bool {
+        self.holder == other.holder && self.publications == other.publications
+    }
+
+    /// Its stream has had nothing to send up to `end`. That says nothing of earlier publications.
+    pub(super) fn pass_quiet(&mut self, end: Lsn) {
+        if self.last_read() == self.publications.as_deref() {
+            self.position = self.position.map(|it| it.max(end));
+        }
+    }
+
     /// Those that it was last read with. `None` if it has never been read.
     pub fn last_read(&self) -> Option<&[String]> {
         self.publications.as_ref()?.split(String::is_empty).next()
@@ -183,6 +198,16 @@ impl<'a> Slots<'a> {
     /// In this order, a slot that is dropped meanwhile is seen either as itself or as its pause.
     pub(crate) async fn list_with_pauses(self) -> Flow<(Vec<Slot>, Vec<Pause>)> {
         Ok((self.list().await?, self.pauses().await?))
+    }
+
+    /// The same for expiry: each slot's position is as far as its consumer is known to lack nothing.
+    pub(crate) async fn deliveries_with_pauses(self) -> Flow<(Vec<Slot>, Vec<Pause>)> {
+        let peek = if self.notes_quiet() { Operation::PeekDelivered } else { Operation::PeekSlots };
+        Ok((self.run(peek).await?, self.pauses().await?))
+    }
+
+    fn notes_quiet(self) -> bool {
+        self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_5
     }
 
     pub(crate) async fn edit_pauses(self, edits: Vec<PauseEdit>) -> Flow<()> {
@@ -366,6 +391,21 @@ impl HeldSlot<'_> {
     pub async fn begin_copy(&self, position: Lsn) -> Flow<()> {
         let pause = async |slot: &Slot| pauses::on_copy(self.slots, slot).await;
         self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
+    }
+
+    /// The same, for a position that no stream has acknowledged.
+    pub async fn skip_to(&self, position: Lsn) -> Flow<()> {
+        let pause = async |slot: &Slot| pauses::on_skip(self.slots, slot, position).await;
+        self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
+    }
+
+    /// Its consumer has acknowledged all that it was sent before `end`. The slot's own position stays,
+    /// since a consumer may refuse a slot that is ahead of it.
+    pub async fn note_quiet(&self, end: Lsn) -> Flow<()> {
+        if !self.slots.notes_quiet() {
+            return Ok(());
+        }
+        self.slots.run(Operation::NoteQuiet(self.name.clone(), self.holder, end)).await
     }
 
     fn advanced(&self, slot: &Slot, position: Lsn) -> Result<Option<Slot>> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use shardline_fiber::guard;
-use shardline_value::SqlError;
+use shardline_value::{Lsn, SqlError};
 
 use super::{Slot, Slots, Subscriber};
 use crate::catalog::{Oid, Schema};
@@ -224,7 +224,7 @@ async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
     if pause.tables.is_empty() {
         return Ok(Vec::new());
     } else if matches!(pause.cause, PauseCause::Undelivered(_))
-        && feed::is_caught_up(&slots.sessions.client, position, &pause.tables).await
+        && feed::is_caught_up(&slots.sessions.client, position, None, &pause.tables).await
     {
         if slot.last_read().is_none() {
             return Ok(Vec::new());
@@ -233,6 +233,17 @@ async fn left_by(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {
         pause.cause = PauseCause::Dropped(slot.name.clone());
     }
     Ok(vec![PauseEdit::Add(pause)])
+}
+
+/// For `pg_replication_slot_advance`. Whoever calls that may never have been sent what it passes.
+pub async fn on_skip(slots: Slots<'_>, slot: &Slot, end: Lsn) -> Flow<Vec<PauseEdit>> {
+    let Some(position) = slot.position.filter(|&it| it < end && slot.may_pause()) else {
+        return Ok(Vec::new());
+    };
+    let pause = pause_for(slots, slot, PauseCause::Undelivered).await?;
+    let is_needless = pause.tables.is_empty()
+        || feed::is_caught_up(&slots.sessions.client, position, Some(end), &pause.tables).await;
+    Ok(Vec::from_iter((!is_needless).then_some(PauseEdit::Add(pause))))
 }
 
 async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {

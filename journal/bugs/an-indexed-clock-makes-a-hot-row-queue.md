@@ -38,4 +38,4 @@ A tester of this fix found two ways, turns-1 and turns-4. A second blind update 
 And entries that were numbered from another row, written only under the hot row's lock, were timed out of that order.
 
 So once the hot row is locked, every row that exists counts as hot, and to touch one after an old time has been given sends the job back to real locks. Such payments queue, as in 0.4.
-The first is now in `times_that_are_stored_with_a_hot_rows_values_follow_their_order`.
+Both are now in `times_that_are_stored_with_a_hot_rows_values_follow_their_order`. Without the rule about rows that exist, the second's case has 638 rows whose time went back.

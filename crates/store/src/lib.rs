@@ -11,6 +11,7 @@
 
 mod batch;
 mod cache;
+mod clock_order;
 mod image;
 mod lookups;
 mod mode;
@@ -23,6 +24,7 @@ pub use batch::{
     Batch, Change, SlotChange, changes, clock_header, clock_of, is_valid, split_staged,
 };
 pub use cache::prefetch;
+pub use clock_order::{ClockOrder, ClockStep};
 pub use image::Image;
 pub use lookups::{LedgerStep, Lookups, PlannedLookups};
 pub use mode::Mode;

@@ -5,6 +5,8 @@
 //! After the draw it also changes the position's table. The planner works this out for a statement, and
 //! a transaction joins up its statements.
 
+use crate::{ClockOrder, ClockStep};
+
 /// How far work has come towards the point from which its lookups matter.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 enum Stage {
@@ -47,30 +49,42 @@ struct TableUse {
     is_changed: bool,
 }
 
-/// The [`Lookups`] of some work, for each stage at which it may begin.
+/// The [`Lookups`] of some work, and its readings of the clock, which are joined up along with them.
 #[derive(Clone, Debug)]
-pub struct PlannedLookups([Lookups; 3]);
+pub struct PlannedLookups {
+    /// For each stage at which it may begin.
+    by_stage: [Lookups; 3],
+    pub clock: ClockOrder,
+}
 
 impl Default for PlannedLookups {
     fn default() -> PlannedLookups {
         let stages = [Stage::Start, Stage::Added, Stage::Drawn];
-        PlannedLookups(stages.map(|stage| Lookups { stage, ..Lookups::default() }))
+        let by_stage = stages.map(|stage| Lookups { stage, ..Lookups::default() });
+        PlannedLookups { by_stage, clock: ClockOrder::default() }
     }
 }
 
 impl PlannedLookups {
     pub fn add_step(&mut self, step: LedgerStep) {
-        self.0.iter_mut().for_each(|it| it.add_step(step));
+        self.by_stage.iter_mut().for_each(|it| it.add_step(step));
+        if matches!(step, LedgerStep::Dynamic) {
+            self.clock.add_step(ClockStep::Dynamic);
+        }
     }
 
     pub fn add_later(&mut self, later: &PlannedLookups) {
-        self.0.iter_mut().for_each(|it| it.add_later(later));
+        self.by_stage.iter_mut().for_each(|it| it.add_later(later));
+        self.clock.add_later(&later.clock);
     }
 
     /// Whether doing it twice could count for more than doing it once.
     pub fn counts_again(&self) -> bool {
-        let [start, added, drawn] = &self.0;
-        start.stage != Stage::Start || added.stage != Stage::Added || drawn.stores
+        let [start, added, drawn] = &self.by_stage;
+        start.stage != Stage::Start
+            || added.stage != Stage::Added
+            || drawn.stores
+            || self.clock.locks
     }
 
     /// After a loop's first round. Each of a ledger's four steps may come in a round of its own.
@@ -88,7 +102,7 @@ impl Lookups {
 
     #[inline]
     pub fn add_later(&mut self, later: &PlannedLookups) {
-        let later = &later.0[self.stage as usize];
+        let later = &later.by_stage[self.stage as usize];
         if later.stores {
             self.note_store();
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use std::mem::take;
 
-use shardline_store::LedgerStep;
+use shardline_store::{ClockOrder, ClockStep, LedgerStep};
 use shardline_value::{Type, Value, Volatility};
 
 use super::distribute::first_new_value;
@@ -135,6 +135,14 @@ impl Footprint {
         matches!(self.reach(), Reach::Nowhere) && !self.writes
     }
 
+    pub fn clock_order(&self) -> &ClockOrder {
+        &self.ledger_use.lookups.clock
+    }
+
+    fn add_clock_step(&mut self, step: ClockStep) {
+        self.ledger_use.lookups.clock.add_step(step);
+    }
+
     pub fn needs_coordinator(&mut self) {
         self.roams = true;
     }
@@ -206,6 +214,9 @@ impl Footprint {
                 self.reads_zone |= function.volatility() == Volatility::Stable
                     && ZONED_FUNCTIONS.contains(&function.name())
                     && !is_epoch;
+                if function.name() == "clock_timestamp" {
+                    self.add_clock_step(ClockStep::Read);
+                }
                 self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
             }
             // It goes only where its scans have been.
@@ -263,11 +274,19 @@ impl Footprint {
                 self.scatters = scattered;
             }
         }
+        // An update locks its row before it works out the values, and an insert afterwards.
+        self.add_locks(plan, |write| !write.inserts());
         self.add_calls(database, plan);
+        self.add_locks(plan, Write::inserts);
         match &plan.operator {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
+                if scan.locks_explicitly() {
+                    self.add_clock_step(ClockStep::Lock);
+                } else if scan.searches(table) && !table.is_reference() {
+                    self.add_clock_step(ClockStep::Search);
+                }
                 if scan.searches(table) {
                     self.ledger_use.add_search(scan.table, false);
                 } else if !fed.is_some_and(|it| it.parts().any(|part| part.table == scan.table)) {
@@ -309,6 +328,17 @@ impl Footprint {
             Operator::System(_) => self.roams = true,
             Operator::Triggers(_) => (self.roams, self.writes) = (true, true),
             _ => {}
+        }
+    }
+
+    fn add_locks(&mut self, plan: &Plan, is_due: impl Fn(&Write) -> bool) {
+        let Operator::Write(write) = &plan.operator else { return };
+        for part in write.parts().filter(|it| is_due(it)) {
+            self.add_clock_step(match part.escrow {
+                Some(_) => ClockStep::Add,
+                None if part.inserts() && part.assignments.is_empty() => ClockStep::Insert,
+                None => ClockStep::Lock,
+            });
         }
     }
 
@@ -456,6 +486,7 @@ pub fn wait_for_clocks(database: &Database, plan: &mut Plan) {
             let mut footprint = Footprint::default();
             footprint.add_plan(database, piece);
             gather.reads_clock = footprint.reads_clock;
+            gather.only_adds = !footprint.clock_order().locks;
         }
     });
 }

@@ -37,6 +37,9 @@ pub struct Gather {
     pub credit: Credit,
     #[serde(skip)]
     pub reads_clock: bool,
+    /// Whether all its writes are escrow updates.
+    #[serde(skip)]
+    pub only_adds: bool,
     /// Whether it has been the last work that its transactions sent anywhere.
     #[serde(skip)]
     pub finality: Rc<Credit>,
@@ -110,6 +113,7 @@ impl Gather {
             code: OnceCell::new(),
             credit: Credit::default(),
             reads_clock: false,
+            only_adds: false,
             finality: Rc::default(),
         }
     }

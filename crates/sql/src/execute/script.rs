@@ -323,6 +323,9 @@ impl Run {
             script.is_settled = false;
             Box::pin(self.check_domains(&planned, checks, step.values)).await?;
         }
+        if planned.footprint.clock_order().reads {
+            Box::pin(self.txn.lock_before_clock()).await?;
+        }
         self.announce(&planned)?;
         let columns = planned.columns.as_ref().filter(|_| step.shape.is_none());
         let may_call = matches!(planned.tag, Tag::Other(_));

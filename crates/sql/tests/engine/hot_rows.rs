@@ -28,7 +28,8 @@ const LEDGER: &str = "
     CREATE TABLE timed (id bigint PRIMARY KEY, version bigint, at timestamptz DEFAULT clock_timestamp());
     CREATE INDEX ON timed (at);
     CREATE TABLE keyed (id text PRIMARY KEY, version bigint);
-    CREATE TABLE gates (id int PRIMARY KEY, at timestamptz, was timestamptz CHECK (was <= at));
+    CREATE TABLE gates (id int PRIMARY KEY, at timestamptz, was timestamptz CHECK (was <= at),
+        went_back bool, passes int DEFAULT 0);
     CREATE TABLE tills (id int PRIMARY KEY, sales bigint, at timestamptz);
     CREATE FUNCTION note_sale() RETURNS trigger LANGUAGE plpgsql AS $$
     BEGIN INSERT INTO keyed VALUES (concat(NEW.id, random(), clock_timestamp())); RETURN NEW; END $$;
@@ -36,7 +37,12 @@ const LEDGER: &str = "
     CREATE TABLE receipts (person int, id uuid DEFAULT gen_random_uuid(), PRIMARY KEY (person, id));
     CREATE FUNCTION issue(person int) RETURNS int LANGUAGE plpgsql AS $$
     BEGIN INSERT INTO receipts VALUES (person); INSERT INTO receipts VALUES (person); RETURN 2; END $$;
-    INSERT INTO gates VALUES (1);
+    CREATE FUNCTION stamp(gate int, t timestamptz) RETURNS void LANGUAGE sql AS
+        'UPDATE gates SET went_back = went_back OR t < at, was = NULL, at = t WHERE id = gate';
+    CREATE FUNCTION slow_time(n bigint) RETURNS timestamptz LANGUAGE plpgsql AS $$
+    DECLARE t timestamptz := clock_timestamp();
+    BEGIN FOR i IN 1..n % 3 * 4 LOOP PERFORM FROM people WHERE id = -i; END LOOP; RETURN t; END $$;
+    INSERT INTO gates SELECT generate_series(1, 999);
     INSERT INTO tills VALUES (1, 0);
     INSERT INTO pots SELECT generate_series(1, 8), 1000000, 0;
     INSERT INTO people SELECT generate_series(0, 999), 0;
@@ -63,6 +69,7 @@ const BOOKS: &str = "
          WHERE version <> rank
         UNION ALL SELECT FROM (SELECT at, lag(at) OVER (ORDER BY version) AS before FROM timed WHERE version > 0) t
          WHERE at < before
+        UNION ALL SELECT FROM gates WHERE went_back
         UNION ALL SELECT WHERE (SELECT sum(balance) FROM pots) + (SELECT sum(balance) FROM people) <> 8000000
     ) wrong";
 
@@ -165,8 +172,62 @@ fn times_that_are_stored_with_a_hot_rows_values_follow_their_order() {
          INSERT INTO timed VALUES (n, 0, t); UPDATE gates SET was = at, at = t WHERE id = 1; END",
         "UPDATE pots SET balance = abs(balance) WHERE id = 1; INSERT INTO timed VALUES (n);
          PERFORM pg_sleep(n % 3 * 0.001); v := post(1, n, 0); UPDATE timed SET version = v WHERE id = n",
+        // The second gate is not hot, but is written only under the first one's lock.
+        "v := charge(me, 0); UPDATE gates SET was = at, at = clock_timestamp() WHERE id = 1;
+         DECLARE t timestamptz := slow_time(n); BEGIN
+         INSERT INTO timed VALUES (n, 0, t); PERFORM stamp((2 + n / 3 % 900)::int, t); END",
     ];
     bodies.into_iter().for_each(|body| assert!(commits_a_round_trip(body) > 0.05));
+}
+
+/// Whether any of many such transactions sets a gate's time back. `$n` differs in each.
+fn sets_a_time_back(function: &str, text: &str) -> bool {
+    let node = TestNode::with_peers(32, 3);
+    let function = format!(
+        "CREATE FUNCTION work(n bigint) RETURNS void LANGUAGE plpgsql AS $$
+         DECLARE t timestamptz; BEGIN {function}; END $$"
+    );
+    [LEDGER, &function].into_iter().for_each(|text| assert_eq!(node.run(text).error, None));
+    // The first are too few to make a row hot.
+    [3, 24].into_iter().any(|count| {
+        let text = |it: u64| text.replace("$n", &(count as u64 * 1_000_000 + it).to_string());
+        let mut clients = Clients::new(&node, count, &text);
+        assert!(clients.commits_a_round_trip(SPAN) > 0.01, "{function}");
+        assert_eq!(clients.failures, 0, "{function}");
+        let books = clients.until(100 * SPAN, submit(&node, BOOKS)).expect("the report starved");
+        reply(books).outcomes[0].rows != [[0.into()]]
+    })
+}
+
+#[test]
+fn a_time_that_is_read_after_a_write_follows_the_order_of_its_lock() {
+    let locks = [
+        "UPDATE gates SET was = at WHERE id = 1",
+        "UPDATE pots SET balance = abs(balance) WHERE id = 4",
+        "INSERT INTO gates VALUES (2) ON CONFLICT (id) DO UPDATE SET was = NULL",
+        "UPDATE gates SET passes = passes + 1 WHERE id = 3",
+        "INSERT INTO keyed VALUES ('lease'); DELETE FROM keyed WHERE id = 'lease'",
+    ];
+    let mut wrong = Vec::new();
+    for lock in locks {
+        let (first, stamp) = ("PERFORM FROM people WHERE id = n % 1000", "stamp(1, slow_time(n))");
+        let bodies = [
+            format!(
+                "{first}; {lock}; INSERT INTO timed VALUES (n) RETURNING at INTO t; PERFORM stamp(1, t)"
+            ),
+            format!("{first}; {lock}; PERFORM {stamp}"),
+            format!(
+                "{first}; FOR i IN 1..2 LOOP IF i = 2 THEN PERFORM {stamp}; ELSE {lock}; END IF; END LOOP"
+            ),
+            format!(
+                "{first}; {lock}; EXECUTE 'SELECT slow_time($1)' INTO t USING n; PERFORM stamp(1, t)"
+            ),
+        ];
+        wrong.extend(bodies.into_iter().filter(|it| sets_a_time_back(it, "SELECT work($n)")));
+        let batch = format!("SELECT charge($n % 1000, 0); {lock}; SELECT stamp(1, slow_time($n))");
+        wrong.extend(sets_a_time_back("NULL", &batch).then_some(batch));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]

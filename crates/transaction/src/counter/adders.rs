@@ -5,7 +5,7 @@
 //! draws and then searches a table that could hold such numbers must have had its rows to itself since
 //! the draw. If the search is foreseen, it upgrades its escrow locks before it draws. Otherwise it does
 //! so before it answers, and aborts if it has shared one of them. The same goes for one that takes its
-//! position from another row, by key; see [`Lookups`].
+//! position from another row, by key; see [`Lookups`]. For times in place of numbers, see [`super::clock`].
 //!
 //! For a while afterwards an addition to such a row takes an exclusive lock at once, so that a retry
 //! neither aborts again nor deadlocks with another upgrade.
@@ -18,6 +18,7 @@ use shardline_replication::{PartitionId, Time};
 use shardline_store::{Lookups, PlannedLookups};
 use smallvec::SmallVec;
 
+use super::clock::Readings;
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target};
 use crate::message::Op;
@@ -99,6 +100,7 @@ pub(super) struct Exclusion {
     searched: Ids,
     has_searched_numbered: Cell<bool>,
     lookups: RefCell<Lookups>,
+    pub readings: Readings,
     /// How many ops each participant had been given by its last upgrade.
     done: RefCell<FxHashMap<PartitionId, (AttemptId, u32)>>,
 }
@@ -125,6 +127,7 @@ impl Txn {
     /// Before each statement, but not again for the functions that it calls.
     #[inline]
     pub fn expect_lookups(&self, planned: &PlannedLookups) {
+        self.expect_readings(&planned.clock);
         let Exclusion { lookups, has_searched_numbered, .. } = &self.progress.exclusion;
         let mut lookups = lookups.borrow_mut();
         lookups.add_later(planned);
@@ -158,6 +161,7 @@ impl Txn {
     pub async fn validate_searches(&self) -> Result<(), Abort> {
         let Exclusion { written, searched, has_searched_numbered, .. } = &self.progress.exclusion;
         if !has_searched_numbered.get()
+            && !self.has_read_clock_in_escrow()
             && !searched.0.borrow().iter().any(|&it| written.contains(it))
         {
             return Ok(());
@@ -166,7 +170,9 @@ impl Txn {
         // The attempt would outlive a timeout, and with it what the job has made of its search.
         Box::pin(self.upgrade_escrow_locks())
             .await
-            .map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })
+            .map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })?;
+        self.note_upgrade_for_readings();
+        Ok(())
     }
 
     pub(super) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
@@ -184,8 +190,8 @@ impl Txn {
             )
         })?;
         let partitions = self.here().into_iter().chain(due.iter().map(|it| it.0));
-        let kind =
-            if self.has_drawn_in_escrow() { Upgrade::AfterDraw } else { Upgrade::BeforeDraw };
+        let is_late = self.has_drawn_in_escrow() || self.has_read_clock_in_escrow();
+        let kind = if is_late { Upgrade::AfterDraw } else { Upgrade::BeforeDraw };
         let upgrade = |partition| {
             self.do_op(partition, Op::Lock(Vec::new(), kind.mode(), self.lock_timeout()))
         };

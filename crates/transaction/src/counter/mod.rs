@@ -6,6 +6,7 @@
 
 pub mod adders;
 pub mod attest;
+pub mod clock;
 pub mod draw;
 pub mod owner;
 pub mod trips;

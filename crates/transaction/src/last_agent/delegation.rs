@@ -129,7 +129,8 @@ impl Txn {
         self.all_answered().await?;
 
         let Some(barrier) = barrier else {
-            if lenders.is_empty() && self.validate().await? {
+            // Another may have held the lock since, and read a later time, without writing the row.
+            if lenders.is_empty() && !self.reads_clock_under_lock() && self.validate().await? {
                 return Ok(None);
             }
             let delegation = self.delegation(job, request, agent, registration)?;

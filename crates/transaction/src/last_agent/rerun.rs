@@ -3,7 +3,7 @@
 //! The job cannot tell. It starts where it did before, at its coordinator, and each call that it
 //! makes runs here, against that partition's *shadow*.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -32,6 +32,8 @@ pub(crate) struct Rerun {
     pub shadows: RefCell<Vec<Shadow>>,
     calls: RefCell<Calls>,
     pub replay: Option<Replay>,
+    /// Whether it is to take no escrow locks.
+    pub adds_alone: Cell<bool>,
 }
 
 /// A call runs when it, or a later one, is awaited. So calls run in the order made.
@@ -185,7 +187,7 @@ impl Rerun {
         replay: Option<Replay>,
     ) -> Rc<Rerun> {
         let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
-        Rc::new(Rerun { agent, attempt, shadows, calls, replay })
+        Rc::new(Rerun { agent, attempt, shadows, calls, replay, adds_alone: Cell::default() })
     }
 
     pub fn call(

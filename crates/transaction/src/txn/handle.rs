@@ -136,7 +136,8 @@ impl Txn {
             {
                 if hot_rows == HotRows::SpeculateWithoutEscrow
                     || *mode == Mode::Escrow
-                        && primary.counters.upgraded.contains(target.start(), node.now())
+                        && (primary.counters.upgraded.contains(target.start(), node.now())
+                            || self.rerun.as_ref().is_some_and(|it| it.adds_alone.get()))
                 {
                     *mode = without_claims(*mode);
                 }

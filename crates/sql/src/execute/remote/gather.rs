@@ -407,7 +407,7 @@ impl Run {
         let Some((gather, hash)) = self.remote_write(frame, plan)? else { return Ok(false) };
         let (partition, input) = (self.map.partition_of(hash), &plan.inputs[0]);
         let (parcel, version) = (self.parcel(frame, gather, input)?, self.txn.cluster_version());
-        if gather.reads_clock || !self.may_defer(&gather.credit) {
+        if gather.reads_clock || !self.may_defer_write(&gather.credit, gather.only_adds) {
             parcel.naming.doubt(partition);
             return Ok(false);
         }
@@ -503,7 +503,10 @@ impl Run {
         }
         self.note_sent_work(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
-        if !is_result_needed && !function.footprint.reads_clock && self.may_defer(&function.credit)
+        let only_adds = !function.footprint.clock_order().locks;
+        if !is_result_needed
+            && !function.footprint.reads_clock
+            && self.may_defer_write(&function.credit, only_adds)
         {
             self.defer(partition, None, &job);
             function.credit.record(true);
@@ -606,7 +609,14 @@ impl Run {
     }
 
     pub(crate) fn may_defer(&self, credit: &Credit) -> bool {
-        self.remote.deferrals_left.get() > 0 && credit.is_good() && self.txn.may_defer()
+        self.may_defer_write(credit, false)
+    }
+
+    fn may_defer_write(&self, credit: &Credit, only_adds: bool) -> bool {
+        self.remote.deferrals_left.get() > 0
+            && credit.is_good()
+            && self.txn.may_defer()
+            && (only_adds || !self.txn.reads_clock_under_lock())
     }
 
     pub(crate) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {

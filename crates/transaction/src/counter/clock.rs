@@ -1,0 +1,102 @@
+//! Keeps a job's readings of the clock in step with its locks, as [`super::draw`] does its numbers.
+//!
+//! A reading cannot wait, so this is done as each statement begins. One that reads the clock under a
+//! lock defers nothing but additions. If its time could be belied by the turn that it takes after
+//! those (see [`ClockOrder`]), it takes no escrow locks. Where it cannot ask for that, as in a block,
+//! it upgrades them before it answers, and aborts if it has shared one.
+
+use std::cell::Cell;
+
+use shardline_store::ClockOrder;
+
+use crate::message::HotRows;
+use crate::{Abort, Txn};
+
+/// An attempt's part.
+#[derive(Default)]
+pub(super) struct Readings {
+    /// Of its statements so far, the running one included.
+    order: Cell<ClockOrder>,
+    /// How many of its deferred jobs have been waited for.
+    awaited: Cell<usize>,
+    is_in_escrow: Cell<bool>,
+}
+
+impl Txn {
+    fn readings(&self) -> &Readings {
+        &self.progress.exclusion.readings
+    }
+
+    #[inline]
+    pub fn reads_clock_under_lock(&self) -> bool {
+        self.readings().order.get().reads_after_lock
+    }
+
+    pub(super) fn has_read_clock_in_escrow(&self) -> bool {
+        self.readings().is_in_escrow.get()
+    }
+
+    /// Between statements. Its additions so far now count as any other lock.
+    pub(super) fn note_upgrade_for_readings(&self) {
+        let mut order = ClockOrder::default();
+        order.locks = true;
+        self.readings().order.set(order);
+        self.readings().is_in_escrow.set(false);
+    }
+
+    /// Before a statement that reads the clock. It spares a retry if earlier ones have deferred work.
+    pub async fn lock_before_clock(&self) -> Result<(), Abort> {
+        if self.readings().order.get().locks && self.may_defer() {
+            self.verify_assumptions().await?;
+            self.readings().awaited.set(self.with_attempt(|it, _| it.deferred.count())?);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn expect_readings(&self, planned: &ClockOrder) {
+        let earlier = self.readings().order.get();
+        let mut all = earlier;
+        all.add_later(planned);
+        self.readings().order.set(all);
+        if all.reads
+            && self.leads
+            && let Err(why) = self.prepare_for_readings(earlier, planned)
+        {
+            self.shared.state().abort(self.attempt, why);
+        }
+    }
+
+    #[cold]
+    fn prepare_for_readings(&self, earlier: ClockOrder, planned: &ClockOrder) -> Result<(), Abort> {
+        let Readings { order, awaited, is_in_escrow } = self.readings();
+        let adds_alone = order.get().must_add_alone();
+        if let Some(rerun) = &self.rerun {
+            rerun.adds_alone.set(adds_alone);
+            return Ok(());
+        }
+        let forgoes_escrow = self.with_attempt(|attempt, _| {
+            if planned.reads && earlier.locks && attempt.deferred.count() > awaited.get()
+                || adds_alone && attempt.deferred.has_assumed()
+            {
+                return Err(Abort::Mispredicted);
+            } else if !adds_alone {
+                return Ok(false);
+            }
+            attempt.deferred.allow(false);
+            match attempt.policy.hot_rows {
+                HotRows::Speculate if earlier.adds || !attempt.participants.is_empty() => {
+                    return Err(Abort::Diverged);
+                }
+                HotRows::Speculate => attempt.policy.hot_rows = HotRows::SpeculateWithoutEscrow,
+                HotRows::SpeculateWithoutEscrow => return Ok(false),
+                HotRows::Lock | HotRows::LockForWhole => is_in_escrow.set(true),
+            }
+            Ok(!is_in_escrow.get())
+        })??;
+        if forgoes_escrow {
+            self.with_branch(|it| it.policy.hot_rows = HotRows::SpeculateWithoutEscrow)?;
+        }
+        Ok(())
+    }
+}

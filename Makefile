@@ -151,13 +151,14 @@ test-s3: packages
 	minio=$$(scripts/minio) && MINIO=$$minio \
 	    scripts/nextest run $(TESTS) --test cluster --run-ignored only -E 'test(/^archive::s3::/)' $(ARGS)
 
-# Builds the previous release from its commit, and rolls a loaded cluster to this one and back.
+# Builds the last two releases from their commits, rolls a loaded cluster to this one and back, and opens an older one.
 test-upgrade: packages
-	previous=$$(scripts/previous-release build) && { [ -z "$$previous" ] || \
-	    PREVIOUS_RELEASE=$$previous scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
+	previous=$$(scripts/previous-release build) && older=$$(scripts/previous-release build 3) && { [ -z "$$older" ] || \
+	    PREVIOUS_RELEASE=$$previous OLDER_RELEASE=$$older scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
 
 previous-release: packages
 	scripts/previous-release build
+	scripts/previous-release build 3
 
 # A case for each known issue, which is expected to fail. Needs root.
 test-known-issues: build-quick previous-release

@@ -175,6 +175,11 @@ fn previous_release() -> PathBuf {
     std::env::var_os("PREVIOUS_RELEASE").expect("the path of its binary").into()
 }
 
+/// The one before that, which cannot run beside this release.
+fn older_release() -> PathBuf {
+    std::env::var_os("OLDER_RELEASE").expect("the path of its binary").into()
+}
+
 fn restart(cluster: &Cluster, node: u16, program: &Path) {
     succeed(&mut cluster.command_by(program, &["restart", "--node", &node.to_string()]));
 }
@@ -232,7 +237,7 @@ fn a_loaded_cluster_rolls_forward_and_back_and_is_finalized() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn a_lost_slot_that_holds_expiry_is_not_dropped_until_it_can_leave_a_pause() {
+fn a_lost_slot_that_is_dropped_before_finalizing_leaves_a_pause() {
     let flags = ["--partitions", "2", "--", "--max-feed-bytes", "200KiB"];
     let cluster = Cluster::start_by(&previous_release(), 1, &flags);
     cluster.run(&["stop"]);
@@ -246,19 +251,31 @@ fn a_lost_slot_that_holds_expiry_is_not_dropped_until_it_can_leave_a_pause() {
         client.batch_execute("INSERT INTO t VALUES (now(), repeat('x', 5000))").unwrap();
         ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
     });
-    let drop = "SELECT pg_drop_replication_slot('s')";
-    if cluster.run(&["status"]).contains("cluster finalize") {
-        assert_eq!(ask(client, drop), "55000");
-        cluster.run(&["finalize"]);
-    }
-    client.batch_execute(drop).unwrap();
+    client.batch_execute("SELECT pg_drop_replication_slot('s')").unwrap();
+    let rows = ask(client, "SELECT count(*) FROM t");
+    cluster.run(&["finalize"]);
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    eventually("it is paused", || {
+        ask(client, "SELECT max(error) FROM shardline_expiry").contains("shardline_resume_expiry")
+    });
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), rows);
 }
 
-/// `PREVIOUS_RELEASE` may name any earlier release for this.
 #[test]
 #[ignore = "run by make test-upgrade"]
 fn a_cluster_that_was_killed_under_load_is_opened_by_this_release_alone() {
-    let (old, own) = (&previous_release(), Release::default());
+    open_after_a_kill(&previous_release());
+}
+
+/// `OLDER_RELEASE` may name any earlier release for this.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_older_cluster_is_not_joined_but_is_opened_after_a_kill() {
+    open_after_a_kill(&older_release());
+}
+
+fn open_after_a_kill(old: &Path) {
+    let own = Release::default();
     let mut test = Upgrade::start(old);
     if test.versions()[0] < own.oldest.0.into() {
         test.under_load(1, |cluster| {

@@ -4,6 +4,7 @@
 //! `SEEDS=10..20` tries others.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::process::Command;
 
 use postgres::{Client, NoTls};
@@ -12,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use shardline_oracle::Reference;
 
 use crate::harness::{Cluster, ask, eventually, succeed};
-use crate::previous_release;
+use crate::{older_release, previous_release};
 
 const STEPS: usize = 24;
 const STEPS_BETWEEN_REPAIRS: usize = 8;
@@ -32,8 +33,8 @@ struct History {
 }
 
 impl History {
-    fn start(postgres: &Reference) -> History {
-        let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
+    fn start(postgres: &Reference, old: &Path) -> History {
+        let cluster = Cluster::start_by(old, 1, &["--partitions", "2"]);
         let (mut ours, mut theirs) = (cluster.connect(0), postgres.connect().unwrap());
         let tables = format!(
             "CREATE TABLE fares {COLUMNS}; CREATE TABLE ledger {COLUMNS} PARTITION BY LIST (part)"
@@ -269,7 +270,8 @@ fn ids(client: &mut Client) -> BTreeSet<i32> {
 
 fn run(seed: u64) {
     let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
-    let (mut history, dice) = (History::start(&postgres), &mut StdRng::seed_from_u64(seed));
+    let old = if seed.is_multiple_of(2) { older_release() } else { previous_release() };
+    let (mut history, dice) = (History::start(&postgres, &old), &mut StdRng::seed_from_u64(seed));
     if dice.random_bool(0.7) {
         history.subscribe("copy_data");
     }
@@ -299,7 +301,7 @@ fn run(seed: u64) {
 #[test]
 #[ignore = "run by make test-upgrade"]
 fn no_row_is_ever_in_neither_database() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..4".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     std::thread::scope(|scope| {
         for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {

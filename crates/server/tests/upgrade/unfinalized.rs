@@ -5,21 +5,14 @@ use std::path::Path;
 use shardline_client::feed::Consumer;
 
 use crate::harness::{Cluster, PROGRAM, ask, eventually};
-use crate::{previous_release, restart};
+use crate::{older_release, previous_release, restart};
 
-/// One node, which runs this release.
-fn unfinalized() -> Cluster {
-    let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
-    cluster.run(&["stop"]);
-    cluster.run(&["start"]);
-    cluster
-}
-
-/// Its table `t` expires, and is in the publication `p`. A subscription's worker has read the slot `s`.
-fn subscribed() -> (Cluster, postgres::Client) {
-    let cluster = unfinalized();
+/// Its table `t` expires, and is in the publication `p`. A subscription's worker has read the slot `s`
+/// on the old release. Its one node now runs this release.
+fn subscribed(old: &Path) -> (Cluster, postgres::Client) {
+    let cluster = Cluster::start_by(old, 1, &["--partitions", "2"]);
     let mut client = cluster.connect(0);
-    let schema = "CREATE TABLE t (at date PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+    let schema = "CREATE TABLE t (at date PRIMARY KEY);
         CREATE PUBLICATION p FOR TABLE t; INSERT INTO t VALUES ('2020-01-01')";
     client.batch_execute(schema).unwrap();
     client.batch_execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").unwrap();
@@ -29,6 +22,11 @@ fn subscribed() -> (Cluster, postgres::Client) {
         let mut worker = Consumer::connect(&address, "shardline", "shardline").await.unwrap();
         worker.start("s", "\"p\"", 0).await.unwrap();
     });
+    drop(runtime);
+    cluster.run(&["stop"]);
+    cluster.run(&["start"]);
+    let mut client = cluster.connect(0);
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     (cluster, client)
 }
 
@@ -41,8 +39,12 @@ fn assert_paused(client: &mut postgres::Client, table: &str, why: &str) {
 #[test]
 #[ignore = "run by make test-upgrade"]
 fn a_subscription_is_not_taken_to_have_copied_any_table() {
-    let (cluster, mut client) = subscribed();
-    assert_paused(&mut client, "t", "the upgrade is not finalized");
+    [older_release(), previous_release()].iter().for_each(|it| check_nothing_counts_as_copied(it));
+}
+
+fn check_nothing_counts_as_copied(old: &Path) {
+    let (cluster, mut client) = subscribed(old);
+    assert_paused(&mut client, "t", "slot \"s\" has not copied it");
     cluster.run(&["finalize"]);
     let add = "CREATE TABLE later (at date PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
         ALTER PUBLICATION p ADD TABLE later; INSERT INTO later TABLE t";
@@ -62,50 +64,19 @@ fn a_subscription_is_not_taken_to_have_copied_any_table() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn what_would_pause_expiry_is_refused() {
-    const DROP_SLOT: &str = "SELECT pg_drop_replication_slot('s')";
-    let (cluster, mut client) = subscribed();
-    eventually("the slot is free", || ask(&mut client, DROP_SLOT) != "55006");
-    let acts = ["ALTER PUBLICATION p DROP TABLE t", "DROP PUBLICATION p", DROP_SLOT];
-    for act in acts {
-        assert_eq!(ask(&mut client, act), "55000", "{act}");
-    }
-    cluster.run(&["finalize"]);
+fn a_pause_outlasts_finalizing() {
+    let (cluster, mut client) = subscribed(&previous_release());
+    let drop = "SELECT pg_drop_replication_slot('s')";
+    let acts = ["ALTER PUBLICATION p DROP TABLE t", "DROP PUBLICATION p", drop];
     acts.into_iter().for_each(|act| client.batch_execute(act).unwrap());
+    cluster.run(&["finalize"]);
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     assert_paused(&mut client, "t", "call shardline_resume_expiry");
 }
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn nothing_is_stored_that_the_previous_release_could_not_use() {
-    const NEW: [&str; 11] = [
-        "ALTER DATABASE postgres SET DateStyle = 'ISO, DMY'",
-        "ALTER ROLE gate SET DateStyle = 'NonEuro'",
-        "ALTER ROLE gate SET log_lock_waits = on",
-        "ALTER ROLE gate SET log_min_duration_statement = 100",
-        "ALTER ROLE gate SET client_encoding = 'LATIN1'",
-        "CREATE FUNCTION f() RETURNS int LANGUAGE sql SET DateStyle = 'DMY' AS 'SELECT 1'",
-        "GRANT USAGE ON SCHEMA public TO pg_signal_backend",
-        "CREATE VIEW slow AS SELECT query FROM pg_stat_statements",
-        "CREATE TABLE waits (pids int[] DEFAULT pg_blocking_pids(1))",
-        "CREATE FUNCTION beat() RETURNS void LANGUAGE plpgsql
-            AS $$BEGIN PERFORM pg_logical_emit_message(true, 'a', 'b'); END$$",
-        "DO $$BEGIN PERFORM set_config('DateStyle', 'DMY', true); END$$",
-    ];
-    let cluster = unfinalized();
-    let client = &mut cluster.connect(0);
-    let old = "CREATE ROLE gate; ALTER ROLE gate SET DateStyle = 'ISO, US';
-        ALTER ROLE gate SET client_encoding = 'utf-8'; CREATE EXTENSION pg_stat_statements";
-    client.batch_execute(old).unwrap();
-    assert_eq!(NEW.map(|sql| ask(client, sql)), ["0A000"; NEW.len()]);
-    cluster.run(&["finalize"]);
-    NEW.into_iter().for_each(|sql| client.batch_execute(sql).unwrap());
-}
-
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn new_sql_is_not_sent_to_a_node_of_the_previous_release() {
+fn the_views_of_waits_work_beside_the_previous_release() {
     let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
     cluster.kill(1);
     restart(&cluster, 1, Path::new(PROGRAM));

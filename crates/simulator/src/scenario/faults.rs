@@ -283,6 +283,7 @@ impl Scenario {
         let mut world = self.world();
         world.stop(host, Death::PowerLoss);
         world.hosts[host.0].disk.contents = contents;
+        world.hosts[host.0].disk.is_spoilt = true;
     }
 
     /// Breaks connections again and again, or only says that they broke.

@@ -35,6 +35,10 @@ impl Session {
                 continue;
             }
             self.inquire().await;
+            // The audit may have begun meanwhile.
+            if workload.closed.get() {
+                return;
+            }
             let draft = repertoire.draft(&self.rng);
             if matches!(&draft.parts[..], [part] if matches!(part[..], [Step::ReadCatalog])) {
                 self.read_catalog().await;

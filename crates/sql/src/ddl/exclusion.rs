@@ -48,12 +48,7 @@ impl Editor<'_> {
         }
         if !tree::is_absent(constraint.where_clause()) {
             let text = self.expression_after("where", constraint.location, usize::MAX);
-            columns.push(self.derive(
-                id,
-                "predicate",
-                first_group(&text),
-                self.predicate_presence(),
-            )?);
+            columns.push(self.derive(id, "predicate", first_group(&text), Presence::Predicate)?);
         }
         if self.calls_function(id, width)? {
             refuse!(

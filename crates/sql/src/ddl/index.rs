@@ -70,7 +70,7 @@ impl Editor<'_> {
         }
         if !tree::is_absent(create.where_clause()) {
             let text = tree::text_after(self.text, "where");
-            columns.push(self.derive(id, "predicate", text, self.predicate_presence())?);
+            columns.push(self.derive(id, "predicate", text, Presence::Predicate)?);
         }
         let calls_function = self.calls_function(id, width)?;
         if calls_function && create.unique {
@@ -81,9 +81,7 @@ impl Editor<'_> {
             self.schema.tables[&id].columns[column].has_terms()
                 && classes.contains(&options.operator_class.as_deref())
         };
-        let is_inverted = method == "gin"
-            && self.has_new_indexes()
-            && columns.iter().zip(&options).all(has_terms);
+        let is_inverted = method == "gin" && columns.iter().zip(&options).all(has_terms);
         let is_unused = is_unused && !is_inverted;
         let kind = if create.unique {
             IndexKind::Unique

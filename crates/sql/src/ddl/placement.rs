@@ -1,31 +1,22 @@
 //! Choosing where an index keeps its entries. The defaults are in [`Placement`]'s module.
 
 use pg_raw_parse::nodes::DefElem;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
 use super::constraint::Consequence;
+use crate::bail;
 use crate::catalog::hint::hinted_placement;
-use crate::catalog::{Index, IndexKind, Oid, Placement, Presence, Schema, Table};
+use crate::catalog::{Index, IndexKind, Oid, Placement, Schema, Table};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 use crate::system::Extent;
-use crate::{bail, error};
 
 /// Rebuilding an index holds up the table's writers, so a bigger table's are left where they are.
 const MOST_BYTES_REINDEXED: i64 = 1 << 20;
 
 impl Editor<'_> {
-    pub(super) fn has_new_indexes(&self) -> bool {
-        self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4
-    }
-
-    pub(super) fn predicate_presence(&self) -> Presence {
-        if self.has_new_indexes() { Presence::Predicate } else { Presence::Condition }
-    }
-
     /// What a `CREATE INDEX` asks for: by a parameter, which this takes out, or by a dump's comment.
     pub(super) fn chosen_placement(
         &self,
@@ -36,19 +27,13 @@ impl Editor<'_> {
             parameters.extract_if(.., |it| tree::parameter_name(it) == Placement::PARAMETER);
         let Some(parameter) = given.next() else {
             let mut pairs = Lexer::new(self.text).zip(Lexer::new(self.text).skip(1));
-            let pair = pairs.find(|(_, next)| next.is("using")).filter(|_| self.has_new_indexes());
+            let pair = pairs.find(|(_, next)| next.is("using"));
             return Ok(
                 pair.and_then(|(last, next)| hinted_placement(&self.text[last.end()..next.start]))
             );
         };
         let placement = Placement::named(&tree::option_text(parameter)?)?;
-        if !self.has_new_indexes() {
-            return Err(error!(
-                FEATURE_NOT_SUPPORTED,
-                "an index's placement needs cluster version 4"
-            )
-            .with_hint("Run \"shardline cluster finalize\"."));
-        } else if is_unique && placement == Placement::Local {
+        if is_unique && placement == Placement::Local {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "a unique index is local only if it begins with the distribution column, and takes no placement"
@@ -61,7 +46,7 @@ impl Editor<'_> {
     pub(super) fn place_new_index(&mut self, id: Oid) {
         let table = &self.schema.tables[&id];
         let last = table.indexes.len() - 1;
-        if self.has_new_indexes() && should_be_local(&self.schema, table, &table.indexes[last]) {
+        if should_be_local(&self.schema, table, &table.indexes[last]) {
             self.table(id).indexes[last].kind = IndexKind::Placed(Placement::Local);
         }
     }
@@ -73,8 +58,7 @@ impl Editor<'_> {
         let was_due =
             |id| before.index(id).is_some_and(|(table, it)| should_be_local(before, table, it));
         let due = self.schema.indexes().filter(|(table, index)| {
-            self.has_new_indexes()
-                && index.is_valid
+            index.is_valid
                 && index.space.is_some()
                 && should_be_local(&self.schema, table, index)
                 && !was_due(index.id)

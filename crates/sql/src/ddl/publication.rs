@@ -11,7 +11,6 @@ use pg_raw_parse::nodes::{
     ReplicaIdentityStmt,
 };
 use pg_raw_parse::raw::{AlterPublicationAction as Action, PublicationObjSpecType as Spec};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result};
 
 use super::Editor;
@@ -135,12 +134,6 @@ impl Editor<'_> {
             "publish_expiry" => publication.has_expiry = tree::option_is_on(option)?,
             "real_time_order" if tree::option_is_on(option)? => {
                 self.schema.feed.without_tickets.remove(&id);
-            }
-            "real_time_order" if self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 => {
-                bail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "real_time_order cannot be turned off until the cluster is finalized"
-                )
             }
             "real_time_order" => _ = self.schema.feed.without_tickets.insert(id),
             other => bail!(SYNTAX_ERROR, "unrecognized publication parameter: \"{other}\""),

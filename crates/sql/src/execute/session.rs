@@ -4,8 +4,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_transaction::replication::ClusterVersion;
-use shardline_value::{Context, DateOrder, Result, Value};
+use shardline_value::{Context, Result, Value};
 
 use super::{Flow, Frame, Run};
 use crate::catalog::{DEFAULT_SEARCH_PATH, Routine};
@@ -198,12 +197,6 @@ impl Run {
         let mut assigned = self.session.assigned.borrow().clone();
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
-        // A node of 0.3 would run its part of the statement with the month first.
-        if assigned.current.date_order != DateOrder::Mdy
-            && self.txn.cluster_version() < ClusterVersion::RELEASE_0_4
-        {
-            crate::refuse!("this DateStyle before the upgrade is finalized");
-        }
         if !is_local {
             assigned.lasting.retain(|earlier| earlier.name() != assignment.name());
             assigned.lasting.push(assignment);

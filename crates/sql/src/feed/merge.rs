@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use shardline_transaction::feed::{Position, Timestamp};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Result, SqlError};
 
@@ -20,8 +19,6 @@ use super::Operation;
 use super::page::{Entry, Key, Pages, Selection};
 use crate::error;
 
-/// Between polls of a partition that had nothing more, before cluster version 4.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A reader that has caught up rests this long for each request of a round.
 const REST_A_REQUEST: Duration = Duration::from_micros(100);
 const REQUESTS_AT_ONCE: usize = 256;
@@ -202,20 +199,12 @@ impl FeedRound {
     /// Asks the shards once. A partition that is unavailable holds the feed up, and no more.
     pub async fn fetch(self, client: &Client) -> Result<FeedPages> {
         let (groups, most_bytes) = (self.groups(client), self.most_bytes);
-        let can_pull = client.cluster_version() >= ClusterVersion::RELEASE_0_4;
         if !self.is_behind {
-            let interval = if can_pull { Duration::ZERO } else { POLL_INTERVAL };
-            client.sleep(interval + REST_A_REQUEST * groups.len() as u32).await;
+            client.sleep(REST_A_REQUEST * groups.len() as u32).await;
         }
         let answers = stream::iter(groups).map(async |cursors| {
-            let ((first, after), selection) = (cursors[0], self.selection.clone());
-            if can_pull {
-                return Operation::Pull { cursors, most_bytes, selection }
-                    .submit(client, first)
-                    .await;
-            }
-            let page = Operation::read(client, (first, after), most_bytes, selection).await?;
-            Ok(page.map(|page| Pages(None, vec![(first, page)])))
+            let (first, selection) = (cursors[0].0, self.selection.clone());
+            Operation::Pull { cursors, most_bytes, selection }.submit(client, first).await
         });
         let (mut answers, mut all) = (answers.buffer_unordered(REQUESTS_AT_ONCE), Vec::new());
         while let Some(answer) = answers.next().await {

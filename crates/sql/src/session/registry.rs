@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::{ClusterVersion, NodeId, ShardId};
+use shardline_transaction::replication::{NodeId, ShardId};
 use shardline_transaction::{Catalog, Client, PartitionId, Task};
 use shardline_value::Result;
 
@@ -288,14 +288,13 @@ impl Sessions {
         node: NodeId,
         request: &Request,
     ) -> Option<Vec<T>> {
-        let count_shards = async || match self.client.cluster_version() {
-            version if version < ClusterVersion::RELEASE_0_4 => Some(1),
-            _ => self.ask((node, ShardId::FIRST), &Request::CountShards, RESPONSE_TIMEOUT).await,
+        let count_shards = async || {
+            self.ask((node, ShardId::FIRST), &Request::CountShards, RESPONSE_TIMEOUT).await
         };
         let count: u16 = count_shards().await?;
         let ask = |shard| self.ask((node, ShardId(shard)), request, RESPONSE_TIMEOUT);
         let answers = join_all((0..count).map(ask)).await.into_iter().collect::<Option<_>>()?;
-        // Meanwhile it may have restarted with another number, or have told this node of version 4.
+        // Meanwhile it may have restarted with another number.
         (count_shards().await? == count).then_some(answers)
     }
 

@@ -36,7 +36,6 @@ pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
             let more = table.filled(extension_rights::rows(table.name, &database.schema));
             if more.is_empty() { rows } else { [rows, more].concat().into() }
         }
-        Source::Live(Live::LockWaits) if !run.is_coordinator => waits::for_release_0_3(table, run),
         Source::Live(live) => table.filled(records(live, run).await?),
         Source::Query(_) => unreachable!("a view is bound as its query"),
     })

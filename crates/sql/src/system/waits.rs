@@ -9,8 +9,8 @@ use shardline_transaction::{Blocked, LockWait, Mode, PartitionId};
 use shardline_value::Value;
 
 use super::cluster::interval;
-use super::table::{Record, SystemTable, record};
-use crate::execute::{Flow, Row, Run};
+use super::table::{Record, record};
+use crate::execute::{Flow, Run};
 use crate::session::{Activity, Waits};
 
 /// The longest so many are shown.
@@ -67,15 +67,6 @@ pub async fn blocking_pids(run: &Run, pid: u32) -> Flow<Value> {
         pids.extend(holders.map(|it| it.pid));
     }
     Ok(Value::Array(pids.into_iter().map(|pid| Value::Int(pid.into())).collect()))
-}
-
-/// Before cluster version 4, `shardline_lock_waits` was read in each partition, and had only the
-/// columns of [`wait_record`].
-pub fn for_release_0_3(table: &SystemTable, run: &Run) -> Rc<[Row]> {
-    const COLUMNS: usize = 6;
-    let activity = run.txn.activity();
-    let records = activity.lock_waits.iter().map(|wait| wait_record(run, activity.partition, wait));
-    table.filled(records.collect()).iter().map(|row| row[..COLUMNS].into()).collect()
 }
 
 fn wait_record(run: &Run, partition: PartitionId, wait: &LockWait) -> Record {

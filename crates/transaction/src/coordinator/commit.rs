@@ -13,8 +13,8 @@ use super::participants::Participant;
 use super::readers::UnloggedReaders;
 use crate::snapshot::Stamp;
 
+use crate::feed::Timestamp;
 use crate::feed::width::FEW_EVENTS;
-use crate::feed::{Span, Timestamp};
 
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
@@ -322,10 +322,7 @@ impl Txn {
         let own = self.with_branch(|branch| branch.event_count())?;
         self.with_attempt(|attempt, _| {
             let others = attempt.participants.values().map(|it| it.events.max(FEW_EVENTS));
-            // The oracle then stamps it, and leaves as much room as before version 4.
-            let least =
-                if attempt.participants.may_omit_counts { Span::MOST_EVENTS + 1 } else { 0 };
-            others.fold(own, u32::saturating_add).max(least)
+            others.fold(own, u32::saturating_add)
         })
     }
 

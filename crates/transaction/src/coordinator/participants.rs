@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Index;
 use std::rc::Rc;
 
-use shardline_replication::{Address, ClusterVersion, PartitionId, Peer, Replication, Time};
+use shardline_replication::{Address, PartitionId, Peer, Replication, Time};
 use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
@@ -33,8 +33,6 @@ pub(crate) struct Participants {
     pub(super) have_published: bool,
     /// The length of the jobs that they have been called with.
     pub called_bytes: usize,
-    /// Whether any was sent work before cluster version 4, and so may not say how much it published.
-    pub(super) may_omit_counts: bool,
     pub need: Need,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,
@@ -290,8 +288,7 @@ impl Attempt {
         self.policy.is_degraded = self.tries.is_none() && self.is_slowed(node, partition);
         let (catalog, breadth) = (self.catalog.versions(&self.schema), self.participants.len());
         let place = self.participants.make_place(partition);
-        let Participants { all, unanswered, flow_control, may_omit_counts, .. } =
-            &mut self.participants;
+        let Participants { all, unanswered, flow_control, .. } = &mut self.participants;
         let participant = &mut *all[place].1;
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
@@ -303,9 +300,7 @@ impl Attempt {
         (participant.heard_at, participant.poll_at) =
             (node.now(), node.now() + POLL + fan_out(breadth));
         let (attempt, age, mut policy, breadth) = (self.id, self.age, self.policy, breadth as u32);
-        if node.version() < ClusterVersion::RELEASE_0_4 {
-            *may_omit_counts = true;
-        } else if policy.hot_rows == HotRows::Lock && self.tries.is_some() {
+        if policy.hot_rows == HotRows::Lock && self.tries.is_some() {
             policy.hot_rows = HotRows::LockForWhole;
         }
         let cut = self.snapshot.cut().map(|cut| cut.id);

@@ -3,10 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use shardline_replication::{ClusterVersion, Release};
-
-use super::cluster::{Cluster, Job, NODES, PARTITIONS, SPACE, add, millis, put};
-use crate::feed::{Position, Span, Timestamp};
+use super::cluster::{Cluster, Job, NODES, SPACE, add, millis, put};
+use crate::feed::{Position, Timestamp};
 use crate::{Mode, PartitionId, Txn};
 
 pub(super) fn publisher(cluster: &Cluster, key: &'static [u8]) -> Job {
@@ -232,34 +230,4 @@ fn a_node_with_little_memory_has_room_for_events_only_after_a_trim() {
     cluster.transact(partition, trim);
     cluster.run(millis(3000));
     assert!(has_room(cluster));
-}
-
-#[test]
-fn events_that_were_voted_on_before_the_cluster_was_finalized_have_room() {
-    let mut releases = vec![Release::default(); NODES];
-    releases[0] = Release::new("old", ClusterVersion(3));
-    let cluster = &mut Cluster::of_releases(&releases, PARTITIONS);
-    cluster.nodes[0] = cluster.empty_node(0);
-    cluster.run(millis(2000));
-    cluster.until(millis(60_000), Cluster::is_whole);
-    let [coordinator, prompt, late] = [1, 2, 3].map(|rank| cluster.partition_on(rank));
-    let many = cluster.job(async |txn| {
-        put(txn, b"row", b"new").await?;
-        (0..=Span::MOST_EVENTS).for_each(|_| txn.publish(b"event"));
-        Ok(Vec::new())
-    });
-    let one = publisher(cluster, b"row");
-    let job = cluster.job(async move |txn| {
-        txn.defer(prompt, many.clone());
-        txn.defer(late, one.clone());
-        Ok(Vec::new())
-    });
-    cluster.held.push((3, 1));
-    let commit = cluster.submit(coordinator, job);
-    cluster.run(millis(20));
-    cluster.nodes[1].finalize().unwrap();
-    cluster.held.clear();
-    cluster.wait(millis(1000), commit).unwrap();
-    cluster.run(millis(100));
-    assert!(Span::of(fed_at(cluster, prompt)).is_none());
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use shardline_replication::timeouts::HEARTBEAT;
-use shardline_replication::{ClusterVersion, Outlook, Resilience};
+use shardline_replication::{Outlook, Resilience};
 
 use super::progress::Deadline;
 use super::survey::Survey;
@@ -15,11 +15,10 @@ use crate::text::count;
 /// The placement driver goes by reports, so it may be this far behind a survey.
 const LAG: Duration = Duration::from_secs(2);
 
-/// None without a placement driver, or before the cluster is finalized.
+/// None without a placement driver.
 pub fn ask(api: &Api, survey: &Survey, is_whole: bool) -> Option<Resilience> {
     let present = survey.answers.iter().filter(|status| !survey.has_left(&status.profile.name));
-    let drivers = (present.clone())
-        .filter(|it| it.moves_wanted.is_some() && it.version >= ClusterVersion::RELEASE_0_4);
+    let drivers = (present.clone()).filter(|it| it.moves_wanted.is_some());
     let addresses = Vec::from_iter(drivers.filter_map(|it| survey.address_of(&it.profile.name)));
     let (answered, deadline) = (present.count(), Deadline::after(LAG));
     let agrees = |it: &Resilience| it.nodes_heard == answered && (it.unready == 0 || !is_whole);

@@ -1,7 +1,6 @@
 //! Defers the insert of a row that belongs in another partition, or has index entries or parents there.
 
 use shardline_planner::code::{Code, NewRow};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Abort, PartitionId};
 use shardline_value::key;
 use smallvec::SmallVec;
@@ -27,7 +26,6 @@ impl Machine<'_> {
         matches!(&plan.operator, Operator::Gather(gather) if run.may_defer(&gather.credit))
             && run.here.is_some()
             && !run.modes.read_only
-            && run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4
             && run.is_planned_for(&self.frame)
             && !run.has_older_references()
             && !self.has_unusual_upkeep()
@@ -99,10 +97,7 @@ impl Machine<'_> {
         else {
             return Ok(());
         };
-        if !run.may_defer(&row.credit)
-            || run.txn.cluster_version() < ClusterVersion::RELEASE_0_4
-            || self.has_unusual_upkeep()
-        {
+        if !run.may_defer(&row.credit) || self.has_unusual_upkeep() {
             return Ok(());
         }
         run.check_current(&self.frame, table.id)?;

@@ -6,7 +6,6 @@
 //! which is named after where its scan begins. The scan then takes all its usual locks.
 
 use shardline_transaction::Mode;
-use shardline_transaction::replication::ClusterVersion;
 
 use super::scan::AFTER_ALL;
 use crate::execute::remote::access::{Access, Place, Spot, Verb};
@@ -60,7 +59,6 @@ impl Run {
         if scans.is_empty()
             || is_whole && (!self.is_coordinator || self.txn.is_cheap_to_retry())
             || self.modes.read_only
-            || self.txn.cluster_version() < ClusterVersion::RELEASE_0_4
         {
             return Ok(());
         }

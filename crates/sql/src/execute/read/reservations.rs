@@ -11,7 +11,6 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Value;
 
 use super::scan::KeyRange;
@@ -67,8 +66,7 @@ impl Run {
             && scan.wait == Wait::Skip
             && scan.mode.is_exclusive()
             && scan.is_driven_by_coordinator(table)
-            && scan.rejects_no_entry(table)
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
+            && scan.rejects_no_entry(table);
         if !is_fit {
             return Ok(None);
         }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardline_store::{Space, Tree};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, PartitionId, Span, Stretch, Txn};
 use shardline_value::{Result, SqlState, Value, key};
 
@@ -633,7 +632,7 @@ impl Run {
             && scan.index.is_some_and(|index| is_range(&table.indexes[index]))
             && (!scan.conditions.is_empty() || scan.declared_lock().is_none())
             && !table.is_reference();
-        match may_reject && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
+        match may_reject {
             true => Verb::Examine(mode),
             false => Verb::Read(mode),
         }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_store::{Batch, Space, Tree, changes};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{CommandId, Mode, PartitionId};
 use shardline_value::{Result, SqlError, Value};
 use smallvec::SmallVec;
@@ -363,10 +362,7 @@ impl Run {
 
     /// A partition's share of a small insert, in the form that spares it a job.
     fn as_edits(&self, accesses: &[Access], (count, bytes): (usize, usize)) -> Option<Edits> {
-        let is_allowed = count <= MOST_EDITS
-            && bytes <= MOST_BYTES_OF_EDITS
-            && !self.is_in_block()
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        let is_allowed = count <= MOST_EDITS && bytes <= MOST_BYTES_OF_EDITS && !self.is_in_block();
         let mut edits = is_allowed.then(|| Edits::new(&self.txn))?;
         for Access { space, key, verb } in accesses {
             let (edit, value) = match verb {

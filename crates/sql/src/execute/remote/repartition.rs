@@ -6,7 +6,6 @@
 use std::mem::take;
 
 use shardline_fiber::ITEM_STEPS;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Call, PartitionId};
 use shardline_value::{Result, Value, row};
 
@@ -155,10 +154,7 @@ impl Run {
     }
 
     async fn is_large(&self, frame: &Frame<'_>, large: &Plan) -> Flow<bool> {
-        if self.txn.cluster_version() < ClusterVersion::RELEASE_0_4
-            || self.map.count() == 1
-            || self.has_older_references()
-        {
+        if self.map.count() == 1 || self.has_older_references() {
             return Ok(false);
         }
         // Tests compare this route with the others on small tables.

@@ -15,7 +15,6 @@ mod upsert;
 use std::cell::Cell;
 
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, Value};
 
 use super::event::Cause;
@@ -336,8 +335,7 @@ impl Run {
             relation.append_row(new, &mut stored);
             let spot = Spot::of_row(self, relation, new);
             self.check_size(spot.key.len() + stored.len())?;
-            let replaces = (change.old.is_some() || self.session.assigned().current.is_sweep)
-                && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4;
+            let replaces = change.old.is_some() || self.session.assigned().current.is_sweep;
             let insert = if replaces { Verb::Reinsert } else { Verb::Insert };
             let verb = if change.alters(&table.key) { insert(stored) } else { Verb::Put(stored) };
             edits.push(spot, verb, new, Guard::Key);

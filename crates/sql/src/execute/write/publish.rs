@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde_bytes::Bytes;
 use shardline_transaction::feed::Room;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, CommandId, PartitionId};
 use shardline_value::Value;
 
@@ -169,9 +168,7 @@ impl Run {
         changes: &[Change<'_>],
         is_expiry: bool,
     ) -> Flow<Vec<(Place, Access)>> {
-        // Release 0.3 changes `publish_expiry` without waiting for the writers.
         if is_expiry
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4
             && changes.iter().all(|it| it.new.is_none())
             && !self.view.unscoped().schema.publishes_expiry(&relation.table)
         {

@@ -3,16 +3,23 @@
 Found by a tester of the fix for changes in doubt, doubt-6.
 
 ## How it showed
-A proxy kept a change's outcome from one node for 0.1 s. After `NOSUPERUSER` or a revoked membership had committed, a bare `SELECT pg_terminate_backend(pid)` there still ended the session, in 12 of 12 trials, and answered `false`. 0.4 does so too. With no proxy it showed in none of 40.
+A proxy kept a change's outcome from one node for 0.1 s. After `NOSUPERUSER` or a revoked membership had committed, a bare `SELECT pg_terminate_backend(pid)` there still ended the session, in 12 of 12 trials, and answered `false`. 0.4 does so too.
+A node that wakes from a pause did the same, and also reset the statistics, and ended sessions for `DROP DATABASE … WITH (FORCE)`.
 
 ## Cause
-Probably it acts under the gateway's old catalog, and is only then found stale and run again.
+A step at its gateway runs under that node's schema, which is confirmed only as the step ends. A stale step is undone and run again, but these effects cannot be undone.
 
 ## Fix
-None has been tried.
+Each now first calls `Run::confirm_rights`, which fetches the latest schema. The step is run again if that answers its question otherwise, or redefines something that it has used, such as a definer.
+Other changes do not count, or a session could escape its end by changing its own password in a loop.
+
+Slots, `setval` and the pauses of expiry are part of their transaction, and the replication protocol already asked for the latest schema.
+`nextval` in a block confirms its right only where the node has no settled schema, since it is on the path of payments. So a node that has just woken can still skip numbers for a role that has lost the right, though it shows none.
+
+A read-only transaction's `DROP DATABASE … WITH (FORCE)` also ended the sessions before it was refused. It is now refused first.
 
 ## Test
-`tests/known-issues/cases/doubt/a-role-uses-a-right-that-it-has-lost.py` shows it.
+`a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction`, in `server/tests/access/woken.rs`.
 
 ## Cost
-None.
+A round trip for each signal or reset. Another for a block's statement that draws from a sequence beside a change of schema, or on a shard that leads no partition.

@@ -88,12 +88,12 @@ impl Query {
         self.source.is_lock
     }
 
-    /// Whether it builds an index or validates a constraint, which may take several transactions.
+    /// Whether it builds an index or checks a constraint, which may take several transactions.
     pub fn may_backfill(&self) -> bool {
         let mut words = Lexer::new(self.text());
         match words.next() {
             Some(verb) if verb.is("create") => words.take(2).any(|it| it.is("index")),
-            Some(verb) if verb.is("alter") => words.any(|it| it.is("validate")),
+            Some(verb) if verb.is("alter") => words.any(|it| it.is_any(&["foreign", "validate"])),
             _ => false,
         }
     }

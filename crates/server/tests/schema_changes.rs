@@ -265,6 +265,20 @@ fn a_change_of_schema_gives_up_at_its_lock_timeout() {
 }
 
 #[test]
+fn a_migration_that_catches_a_lock_timeout_waits_once() {
+    let cluster = Cluster::start(1);
+    let [mut user, mut admin] = [(); 2].map(|()| cluster.connect(0));
+    admin.batch_execute("CREATE TABLE t AS SELECT 1 AS n; CREATE SEQUENCE waits").unwrap();
+    user.batch_execute("BEGIN; SELECT FROM t FOR UPDATE").unwrap();
+    admin.batch_execute("SET lock_timeout = 200").unwrap();
+    let migration = "DO $$ BEGIN
+        BEGIN DELETE FROM t; EXCEPTION WHEN lock_not_available THEN PERFORM nextval('waits'); END;
+        SET lock_timeout = 0; CREATE TABLE later (); END $$";
+    admin.batch_execute(migration).unwrap();
+    assert_eq!(ask(&mut admin, "SELECT nextval('waits')"), "2");
+}
+
+#[test]
 fn an_index_whose_statement_is_ended_or_whose_node_dies_does_not_stay() {
     const CREATE: &str = "CREATE UNIQUE INDEX IF NOT EXISTS once ON t (request)";
     const UNFINISHED: &str = "pg_index WHERE NOT indisvalid";
@@ -524,4 +538,33 @@ fn a_migration_that_catches_a_refusal_outlasts_changes_of_other_tables() {
         admin.batch_execute(&others).unwrap();
         block.batch_execute("INSERT INTO seen VALUES (1); COMMIT").expect(change);
     }
+}
+
+#[test]
+fn the_older_foreign_key_acts_first_though_it_was_made_beside_another_change() {
+    let cluster = Cluster::start(1);
+    let [mut admin, mut other] = [(); 2].map(|()| cluster.connect(0));
+    let setup = "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+        CREATE TABLE child AS TABLE parent";
+    admin.batch_execute(setup).unwrap();
+    let add = "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent";
+    other.batch_execute("BEGIN; CREATE TABLE unrelated ()").unwrap();
+    admin.batch_execute(&format!("{add} ON DELETE CASCADE")).unwrap();
+    other.batch_execute("COMMIT").unwrap();
+    admin.batch_execute(&format!("{add}; {add}")).unwrap();
+    assert_eq!(ask(&mut admin, "DELETE FROM parent RETURNING id"), "1");
+}
+
+#[test]
+fn a_foreign_key_that_fails_on_a_big_table_does_not_stay() {
+    let cluster = Cluster::start(2);
+    let mut admin = cluster.connect(0);
+    let setup = "CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (0);
+        CREATE TABLE t AS SELECT i / 2000 AS parent, repeat('x', 1000) FROM generate_series(1, 2000) i";
+    admin.batch_execute(setup).unwrap();
+    let add = "ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (parent) REFERENCES parents";
+    let (orphan, mend) = ("INSERT INTO t VALUES (1)", "DELETE FROM t WHERE parent = 1");
+    let is_valid = "SELECT convalidated FROM pg_constraint WHERE conname = 'known'";
+    let answers = [add, orphan, mend, add, orphan, is_valid].map(|it| ask(&mut admin, it));
+    assert_eq!(answers, ["23503", "", "", "", "23503", "t"]);
 }

@@ -11,11 +11,11 @@ use shardline_value::{Context, Result, Value};
 
 use crate::access::{Need, Privilege};
 use crate::catalog::Oid;
-use crate::error;
 use crate::execute::Run;
 use crate::parse::lexer::Lexer;
 use crate::parse::redacted_within;
 use crate::statistics::Tally;
+use crate::{Backend, Settings, error};
 
 /// Writes one line, of the fields that are not null.
 type Writer = Box<dyn Fn(&[(&str, Value)]) -> std::io::Result<()> + Send + Sync>;
@@ -48,6 +48,18 @@ pub(crate) fn is_on() -> bool {
 pub fn audit(fields: &[(&str, Value)]) -> Result<()> {
     let Some(write) = WRITER.get() else { return Ok(()) };
     write(fields).map_err(|why| error!(IO_ERROR, "could not write the audit log: {why}"))
+}
+
+impl Backend {
+    /// For what can cost a consumer its changes, or give another a slot to read.
+    pub fn audit_slot(&self, event: &str, slot: &str, settings: &Settings) -> Result<()> {
+        audit(&[
+            ("event", event.into()),
+            ("user", (*settings.login().name).into()),
+            ("pid", Value::Int(self.pid.into())),
+            ("object", slot.into()),
+        ])
+    }
 }
 
 impl AuditState {

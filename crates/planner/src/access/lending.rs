@@ -6,7 +6,7 @@ use shardline_value::SqlError;
 
 use super::{Need, Rights};
 use crate::catalog::{Oid, Routine, Schema, View};
-use crate::{codec, error};
+use crate::{Column, codec, error};
 
 fn view_differs(old: &View, new: &View) -> bool {
     (&old.query.source, &old.query.bindings, old.is_invoker)
@@ -26,7 +26,9 @@ fn routine_differs(old: &Routine, new: &Routine) -> bool {
 pub struct Obsolete {
     /// See [`Schema::is_superseded`].
     pub superseded: BTreeSet<Oid>,
-    /// Those, and any other view or routine that differs. It may have become a mask.
+    /// Those of them that have been dropped, and whose last rights are known.
+    with_last_rights: BTreeSet<Oid>,
+    /// The superseded ones, and any other view or routine that differs. It may have become a mask.
     pub redefined: BTreeSet<Oid>,
     /// Those, and all whose names may now mean others.
     pub replaced: BTreeSet<Oid>,
@@ -34,7 +36,7 @@ pub struct Obsolete {
 
 impl Schema {
     /// Whether a later schema's grants say nothing about an object as it is here. It has been dropped,
-    /// and its last grants with it, or it no longer lends its owner's rights in the same way.
+    /// or it no longer lends its owner's rights in the same way.
     fn is_superseded(&self, id: Oid, later: &Schema) -> bool {
         let views = self.views.get(&id).zip(later.views.get(&id));
         let routines = self.routines.get(&id).zip(later.routines.get(&id));
@@ -73,10 +75,32 @@ impl Schema {
         displaced
     }
 
+    /// The relations that have lost their name, or one of their columns' names, in a later schema.
+    fn renamed_by(&self, later: &Schema) -> impl Iterator<Item = Oid> {
+        let tables = self.tables.values().filter(|old| {
+            later.tables.get(&old.id).is_some_and(|new| {
+                let is_kept = |it: &Column| old.find_column(&it.name) == new.find_column(&it.name);
+                (&old.name, old.namespace) != (&new.name, new.namespace)
+                    || !std::ptr::eq(*old, new) && !old.row_type().iter().all(is_kept)
+            })
+        });
+        let views = self.views.values().filter(|old| {
+            later.views.get(&old.id).is_some_and(|new| {
+                (&old.name, old.namespace) != (&new.name, new.namespace)
+                    || old.columns.iter().zip(&new.columns).any(|(old, new)| old.name != new.name)
+            })
+        });
+        tables.map(|it| it.id).chain(views.map(|it| it.id))
+    }
+
     pub(crate) fn obsolete_in(&self, later: &Schema) -> Obsolete {
         let granted = self.access.grants.iter().map(|it| &it.object);
         let all = self.views.keys().chain(self.routines.keys()).chain(granted).copied();
-        let superseded = BTreeSet::from_iter(all.filter(|&id| self.is_superseded(id, later)));
+        let mut superseded = BTreeSet::from_iter(all);
+        superseded.retain(|&id| self.is_superseded(id, later));
+        let mut with_last_rights = BTreeSet::from_iter(self.holders_dropped_by(later));
+        superseded.extend(&with_last_rights);
+        with_last_rights.retain(|id| later.last_rights.contains_key(id));
         let differs =
             |old: &&Routine| later.routines.get(&old.id).is_some_and(|it| routine_differs(old, it));
         let has_changed =
@@ -84,7 +108,9 @@ impl Schema {
         let mut redefined = superseded.clone();
         redefined.extend(self.routines.values().filter(differs).map(|it| it.id));
         redefined.extend(self.views.values().filter(has_changed).map(|it| it.id));
-        Obsolete { superseded, replaced: &redefined | &self.displaced_by(later), redefined }
+        let mut replaced = &redefined | &self.displaced_by(later);
+        replaced.extend(self.renamed_by(later));
+        Obsolete { superseded, with_last_rights, redefined, replaced }
     }
 
     pub fn obsolete(&self, id: Oid) -> SqlError {
@@ -96,14 +122,17 @@ impl Schema {
     }
 
     /// The same objects with a later schema's roles and grants, unless that makes no difference.
-    /// What is superseded keeps its owner. What is dropped keeps its grants too, but only to be shown.
+    /// What is dropped has its last rights, if they are known. Whatever else is superseded keeps its
+    /// owner, and if it is dropped its grants too, but only to be shown.
     pub(crate) fn with_rights_of(
         &self,
         later: &Schema,
-        Obsolete { superseded, replaced, .. }: &Obsolete,
+        Obsolete { superseded, with_last_rights, replaced, .. }: &Obsolete,
     ) -> Option<Schema> {
         let (old, mut access) = (&self.access, later.access.clone());
-        let is_dropped = |id| self.contains(id) && !later.contains(id);
+        let is_dropped =
+            |id| !with_last_rights.contains(&id) && self.contains(id) && !later.contains(id);
+        let superseded = superseded - with_last_rights;
         let grants = old.grants.difference(&later.access.grants);
         access.grants.extend(grants.filter(|it| is_dropped(it.object)).cloned());
         access.owners.retain(|id, _| !superseded.contains(id));
@@ -111,6 +140,7 @@ impl Schema {
             .owners
             .extend(old.owners.iter().filter(|it| superseded.contains(it.0) || is_dropped(*it.0)));
         access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
+        with_last_rights.iter().for_each(|id| access.revive(*id, &later.last_rights[id]));
         (!replaced.is_empty() || codec::encode(&access) != codec::encode(old)).then(|| {
             let mut schema = self.clone();
             schema.access = access;
@@ -118,15 +148,18 @@ impl Schema {
         })
     }
 
-    /// A superseded object is left only to its owner, who could undo any revoke, and to those who
-    /// can reach its rows through a table above it.
-    pub(crate) fn rights_without(&self, role: Oid, superseded: &BTreeSet<Oid>) -> Rights {
+    /// A superseded view or routine is left only to its owner, to whom it lends nothing. A table whose
+    /// last rights are unknown may have been given away, so it is left only to those who can reach its
+    /// rows through a table above it.
+    pub(crate) fn rights_without(&self, role: Oid, obsolete: &Obsolete) -> Rights {
+        let superseded = &obsolete.superseded - &obsolete.with_last_rights;
         let mut rights = self.access.rights_of(role);
         if let (Rights::Granted(held), false) = (&mut rights, superseded.is_empty()) {
             let doubtful = Vec::from_iter(held.extract_if(.., |it| superseded.contains(&it.0)));
             let stays = |&(id, privilege): &Need| {
                 let mut above = self.tables.get(&id).into_iter().flat_map(|it| self.ancestry(it));
-                self.access.has_rights_of(role, self.owner_of(id))
+                let has_data = self.tables.contains_key(&id) || self.sequences.contains_key(&id);
+                !has_data && self.access.has_rights_of(role, self.owner_of(id))
                     || above.any(|it| held.contains(&(it.id, privilege)))
             };
             let kept = Vec::from_iter(doubtful.into_iter().filter(stays));

@@ -3,12 +3,14 @@
 //!
 //! A view, a foreign key's action and a `SECURITY DEFINER` function act with their owner's rights.
 
+mod last_rights;
 mod lending;
 mod owner;
 mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use last_rights::LastRights;
 pub use lending::Obsolete;
 pub use owner::{DefaultGrant, GrantKind};
 use serde::{Deserialize, Serialize};

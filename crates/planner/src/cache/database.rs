@@ -282,7 +282,7 @@ impl Database {
         let mut known = self.rights.borrow_mut();
         known
             .entry(role)
-            .or_insert_with(|| Rc::new(self.schema.rights_without(role, &self.obsolete.superseded)))
+            .or_insert_with(|| Rc::new(self.schema.rights_without(role, &self.obsolete)))
             .clone()
     }
 

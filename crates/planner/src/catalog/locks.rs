@@ -168,6 +168,7 @@ impl Locker<'_> {
             | Part::Builder
             | Part::Author
             | Part::EnabledKeys
+            | Part::KeyGeneration
             | Part::Publication
             | Part::WithoutTickets
             | Part::ReplicaIdentity
@@ -210,6 +211,8 @@ impl Locker<'_> {
                 self.object(grant.creator, Mode::Shared);
                 self.role(&grant.role);
             }
+            // Only its object's drop writes it, and any number of changes may delete it.
+            Part::LastRights => {}
             // Its range was locked before the statement began.
             Part::Used => {}
             // `Lock::Publications` covers it.

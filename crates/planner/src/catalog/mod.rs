@@ -12,6 +12,7 @@ mod extension;
 mod former_names;
 pub mod hint;
 mod ids;
+mod key_ages;
 mod key_hash;
 mod lent_path;
 mod locks;
@@ -58,7 +59,7 @@ pub use tables::Tables;
 pub use trigger::{Operation, Timing, Trigger, TriggerState};
 pub use types::{Domain, TypeBody, UserCast, UserType, named_by};
 
-use crate::access::Access;
+use crate::access::{Access, LastRights};
 pub use crate::parse::{PG_TEMP, names_in};
 use crate::{Column, codec};
 
@@ -113,12 +114,16 @@ pub struct Schema {
     pub feed: Feed,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
     pub being_rewritten: BTreeSet<Oid>,
-    /// The indexes that a plain `CREATE INDEX` has yet to finish, each with the pid of its session.
+    /// What a plain `CREATE INDEX` or an `ADD FOREIGN KEY` has yet to finish, with its session's pid.
     pub builders: BTreeMap<Oid, u32>,
     /// The triggers that no superuser made, each with the role that did.
     pub authors: BTreeMap<Oid, Oid>,
     /// For a table that [ignores foreign keys](Table::ignores_foreign_keys), any that it does not.
     pub enabled_keys: BTreeMap<Oid, BTreeSet<KeyEnd>>,
+    /// Those of the objects that were dropped lately.
+    pub last_rights: BTreeMap<Oid, LastRights>,
+    /// For the foreign keys that are not of the first; see [`Schema::key_age`].
+    pub key_generations: BTreeMap<Oid, u32>,
     /// The other databases.
     others: Rc<rows::Rows>,
     /// By range of ids.
@@ -310,6 +315,11 @@ impl Schema {
         self.tables
             .values()
             .find_map(|table| Some((table, table.foreign_keys.iter().find(|key| key.id == id)?)))
+    }
+
+    /// A table's foreign keys, but for one whose statement may yet fail.
+    pub fn shown_keys<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a ForeignKey> {
+        table.foreign_keys.iter().filter(|key| !self.builders.contains_key(&key.id))
     }
 
     pub fn deferral_of(&self, constraint: Oid) -> Deferral {

@@ -63,6 +63,10 @@ pub(super) enum Part {
     Departure,
     /// Since cluster version 4.
     WithoutTickets,
+    /// Since cluster version 5.
+    LastRights,
+    /// Since cluster version 5.
+    KeyGeneration,
 }
 
 /// A row that differs between two schemas.
@@ -88,6 +92,8 @@ impl RowChange {
             | Part::DefaultGrant
             | Part::Used
             | Part::Author
+            | Part::LastRights
+            | Part::KeyGeneration
             | Part::Departure => return false,
             Part::Namespace => self.new.as_deref().or(self.old.as_deref()).unwrap_or_default(),
             Part::Temporary
@@ -128,7 +134,7 @@ macro_rules! parts {
             is_restoring: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
             casts, extensions, comments, inherited, being_rewritten, builders, authors, enabled_keys,
-            access, used, feed,
+            last_rights, key_generations, access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, departures, history, without_tickets } = feed;
@@ -150,6 +156,8 @@ macro_rules! parts {
             (own, Part::Builder, builders),
             (own, Part::Author, authors),
             (own, Part::EnabledKeys, enabled_keys),
+            (own, Part::LastRights, last_rights),
+            (own, Part::KeyGeneration, key_generations),
             (own, Part::Publication, publications),
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),

@@ -20,7 +20,7 @@ pub fn constraints(schema: &Schema) -> impl Iterator<Item = (&Table, Constraint<
     schema.tables.values().flat_map(|table| {
         let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(Constraint::Key);
         let checks = table.checks.iter().map(Constraint::Check);
-        let foreign_keys = table.foreign_keys.iter().map(Constraint::Foreign);
+        let foreign_keys = schema.shown_keys(table).map(Constraint::Foreign);
         keys.chain(checks).chain(foreign_keys).map(move |constraint| (table, constraint))
     })
 }

@@ -56,6 +56,7 @@ impl Replication {
             };
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).into());
         }
+        let (backend, settings) = (&pipeline.session.backend, &pipeline.session.settings.current);
         let tag = match command {
             ReplicationCommand::IdentifySystem => {
                 let mut watch = watch(
@@ -78,10 +79,12 @@ impl Replication {
                 "IDENTIFY_SYSTEM"
             }
             ReplicationCommand::CreateSlot { name, plugin, is_temporary, snapshot } => {
+                backend.audit_slot("create_slot", &name, settings)?;
                 self.create_slot(pipeline, name, plugin, is_temporary, snapshot).await?;
                 "CREATE_REPLICATION_SLOT"
             }
             ReplicationCommand::DropSlot { name, may_wait } => {
+                backend.audit_slot("drop_slot", &name, settings)?;
                 let held = pipeline.session.backend.hold_slot(
                     &name,
                     may_wait,

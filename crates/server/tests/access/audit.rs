@@ -115,3 +115,25 @@ fn the_start_of_a_stream_and_of_an_archive_is_logged() {
     succeed(shardline().args(words).arg(cluster.dir().join("vault")));
     assert!(has_line(&cluster, &["\"archive\"", "vault"]));
 }
+
+#[test]
+fn what_is_done_to_a_slot_is_logged() {
+    let (cluster, mut admin) = audited_cluster();
+    let calls = "SELECT pg_create_logical_replication_slot('by_sql', 'pgoutput');
+        SELECT pg_replication_slot_advance('by_sql', pg_current_wal_lsn());
+        SELECT pg_drop_replication_slot('by_sql')";
+    calls.split(';').for_each(|call| admin.batch_execute(call).unwrap());
+    let target =
+        format!("host=127.0.0.1 port={} user=shardline replication=database", cluster.sql_port(0));
+    for command in
+        ["CREATE_REPLICATION_SLOT by_command LOGICAL pgoutput", "DROP_REPLICATION_SLOT by_command"]
+    {
+        succeed(std::process::Command::new("psql").args([&target, "-Xc", command]));
+    }
+    for event in ["create_slot", "drop_slot"] {
+        assert!(
+            has_line(&cluster, &[event, "by_sql"]) && has_line(&cluster, &[event, "by_command"])
+        );
+    }
+    assert!(has_line(&cluster, &["advance_slot", "by_sql"]));
+}

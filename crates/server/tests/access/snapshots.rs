@@ -114,6 +114,19 @@ fn borrowed_rights_reach_nothing_that_has_been_replaced() {
         (swap, "SELECT s.lends()", "40001"),
         (swap, "TABLE s.above", "4111"),
         ("ALTER TABLE cards ADD pin int", "SELECT s.lends()", "4111"),
+        (
+            "ALTER TABLE cards RENAME number TO hidden;  ALTER TABLE cards ADD number text",
+            "SELECT s.run('SELECT number FROM s.cards')",
+            "40001",
+        ),
+        ("ALTER TABLE granted DROP number", "SELECT s.run('TABLE s.granted')", "40001"),
+        (
+            "ALTER VIEW lent RENAME number TO n",
+            "SELECT s.run('SELECT number FROM s.lent')",
+            "40001",
+        ),
+        ("ALTER TABLE cards RENAME TO old", "SELECT s.lends()", "40001"),
+        ("ALTER TABLE cards RENAME number TO hidden", "TABLE s.above", "4111"),
     ];
     for mut owner in [app, cluster.connect(0)] {
         let answers = cases.map(|(change, query, _)| {
@@ -126,4 +139,48 @@ fn borrowed_rights_reach_nothing_that_has_been_replaced() {
         });
         assert_eq!(answers, cases.map(|(.., expected)| expected));
     }
+}
+
+#[test]
+fn a_snapshot_goes_by_the_rights_that_a_table_had_as_it_was_dropped() {
+    let cluster = Cluster::start(3);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE USER guest PASSWORD '{PASSWORD}';  CREATE TABLE stops ();  GRANT SELECT ON stops TO guest;
+         CREATE ROLE staff"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let mut guest = log_in(&cluster, "guest", PASSWORD).unwrap();
+    let more = "CREATE TABLE owned AS TABLE cards;  ALTER TABLE owned OWNER TO guest;
+        CREATE SEQUENCE numbers START 4111;  GRANT SELECT ON numbers TO public;
+        CREATE TABLE shared AS TABLE cards;  GRANT SELECT ON shared TO staff;  GRANT staff TO guest";
+    let cases = [
+        ("DROP TABLE granted", "TABLE s.granted", "4111"),
+        ("DROP TABLE shared", "TABLE s.shared", "4111"),
+        ("DROP SEQUENCE numbers", "TABLE s.numbers", "4111"),
+        ("DROP SCHEMA s CASCADE", "TABLE s.granted", "4111"),
+        ("DROP SCHEMA s CASCADE", "TABLE s.cards", "40001"),
+        ("REVOKE ALL ON SCHEMA s FROM guest;  DROP SCHEMA s CASCADE", "TABLE s.granted", "42501"),
+        ("ALTER TABLE owned OWNER TO shardline;  DROP TABLE owned", "TABLE s.owned", "40001"),
+        (
+            "ALTER TABLE granted ENABLE ROW LEVEL SECURITY;  DROP TABLE granted",
+            "TABLE s.granted",
+            "40001",
+        ),
+        ("DROP TABLE shared;  REVOKE staff FROM guest", "TABLE s.shared", "40001"),
+        (
+            "DROP TABLE shared;  DROP ROLE staff;  CREATE ROLE staff;  GRANT staff TO guest",
+            "TABLE s.shared",
+            "40001",
+        ),
+    ];
+    let answers = cases.map(|(change, query, _)| {
+        admin.batch_execute(&format!("{SCHEMA};  {more}")).unwrap();
+        guest.batch_execute("BEGIN READ ONLY;  TABLE stops").unwrap();
+        admin.batch_execute(change).unwrap();
+        let answer = ask(&mut guest, query);
+        guest.batch_execute("ROLLBACK").unwrap();
+        answer
+    });
+    assert_eq!(answers, cases.map(|(.., expected)| expected));
 }

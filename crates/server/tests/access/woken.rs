@@ -101,3 +101,40 @@ fn an_unnamed_statement_takes_no_type_from_before_a_migration() {
     }
     assert_eq!(ask(&mut admin, "SELECT min(ends) FROM passes"), "2025-03-05 18:30:00");
 }
+
+#[test]
+fn a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE EXTENSION pg_stat_statements;
+         CREATE USER clerk SUPERUSER PASSWORD '{PASSWORD}';  CREATE USER other PASSWORD '{PASSWORD}'"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let mut config = postgres::Config::new();
+    config.host("127.0.0.1").port(cluster.sql_port(1)).user("other").password(PASSWORD);
+    let mut others =
+        ["shardline", "postgres"].map(|it| config.dbname(it).connect(postgres::NoTls).unwrap());
+    let pid = ask(&mut others[0], "SELECT pg_backend_pid()");
+    let acts = [
+        &format!("SELECT pg_terminate_backend({pid})"),
+        "SELECT pg_stat_statements_reset()",
+        "DROP DATABASE postgres WITH (FORCE)",
+    ];
+    let mut clerks = acts.map(|_| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    clerks.iter_mut().for_each(|it| it.batch_execute("BEGIN").unwrap());
+    change_behind_its_back(&cluster, &mut admin, "ALTER ROLE clerk NOSUPERUSER");
+    scope(|scope| {
+        for (clerk, act) in clerks.iter_mut().zip(acts) {
+            scope.spawn(move || {
+                let answer = ask(clerk, act);
+                assert!(["42501", "40001"].contains(&&*answer), "{act}: {answer}");
+            });
+        }
+        sleep(Duration::from_millis(100));
+        cluster.signal(1, Signal::CONT);
+    });
+    cluster.wait();
+    let counted = "SELECT count(*) FROM pg_stat_statements WHERE query = 'SELECT pg_backend_pid()'";
+    assert_eq!(others.each_mut().map(|it| ask(it, counted)), ["1", "1"]);
+}

@@ -1,4 +1,5 @@
-//! A plain `CREATE INDEX` that has failed, or whose node has died, must leave no index behind.
+//! A plain `CREATE INDEX` or an `ADD FOREIGN KEY` that has failed, or whose node has died, must leave
+//! nothing behind.
 //!
 //! The schema names the session that is building each. That one drops it if it can, and otherwise the
 //! primary of the system partition does. To drop it too soon is safe: its statement then fails.
@@ -8,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::select;
-use pg_raw_parse::nodes::IndexStmt;
+use pg_raw_parse::nodes::{AlterTableStmt, IndexStmt};
 use shardline_fiber::guard;
 use shardline_transaction::{Abort, Client, PartitionId, SchemaLocks, SchemaPriority};
 use shardline_value::Result;
@@ -28,7 +29,7 @@ const MISSES_IF_ACTIVE: u32 = 60;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 impl Backfill {
-    /// Drops the index, whatever limits or interruptions its session has.
+    /// Drops the index or the key, whatever limits or interruptions its session has.
     pub async fn undo(self, client: &Client, session: &Session) {
         self.undo_in(client, session.settings.database).await;
     }
@@ -72,8 +73,8 @@ fn builds(engine: &SqlEngine, client: &Client) -> Result<Vec<(Oid, Backfill, u32
     let (catalog, mut builds) = (client.catalog(), Vec::new());
     for &id in engine.database(&catalog, DATABASE_ID)?.schema.access.databases.values() {
         let schema = &engine.database(&catalog, id)?.schema;
-        builds.extend(schema.builders.iter().filter_map(|(&index, &pid)| {
-            Some((id, Backfill::of_index(schema.index(index)?.0, index), pid))
+        builds.extend(schema.builders.iter().filter_map(|(&object, &pid)| {
+            Some((id, Backfill::of_unfinished(schema, object)?, pid))
         }));
     }
     Ok(builds)
@@ -86,6 +87,22 @@ pub(super) async fn await_builder(run: &Run, create: &IndexStmt, is_alone: bool)
     let table = schema.table_named(tree::relation_name(create.relation())?).ok();
     let index = table.and_then(|table| schema.relation_in(table.namespace, name));
     let Some(index) = index.filter(|id| schema.builders.contains_key(id)) else { return Ok(()) };
+    await_outcome(run, index, is_alone).await?;
+    bail!(OBJECT_IN_USE, "index \"{name}\" is being built by another session")
+}
+
+/// The same for a change of a table that has an unfinished foreign key.
+pub(super) async fn await_new_key(run: &Run, alter: &AlterTableStmt, is_alone: bool) -> Flow<()> {
+    let schema = &run.database().schema;
+    let table = tree::relation_name(alter.relation()).and_then(|it| schema.table_named(it));
+    let mut keys = table.iter().flat_map(|it| &it.foreign_keys);
+    let Some(key) = keys.find(|it| schema.builders.contains_key(&it.id)) else { return Ok(()) };
+    await_outcome(run, key.id, is_alone).await?;
+    bail!(OBJECT_IN_USE, "constraint \"{}\" is being added by another session", key.name)
+}
+
+/// Ends with an abort, unless it gives up.
+async fn await_outcome(run: &Run, object: Oid, is_alone: bool) -> Flow<()> {
     let mut waited = Duration::ZERO;
     while is_alone || waited < LONGEST_WAIT {
         if run.txn.lock_timeout().is_some_and(|limit| waited >= limit) {
@@ -94,18 +111,21 @@ pub(super) async fn await_builder(run: &Run, create: &IndexStmt, is_alone: bool)
         run.sleep(POLL).await?;
         waited += POLL;
         let latest = run.txn.lock_schema(SchemaLocks::default()).await?;
-        let latest = run.engine.merged_database(&latest, schema.database)?;
-        if !latest.schema.builders.contains_key(&index) {
+        let latest = run.engine.merged_database(&latest, run.settings().database)?;
+        if !latest.schema.builders.contains_key(&object) {
             return Err(Abort::StaleCatalog.into());
         }
     }
-    bail!(OBJECT_IN_USE, "index \"{name}\" is being built by another session")
+    Ok(())
 }
 
 impl Editor<'_> {
-    /// Nobody reads an invalid index, so this need not wait for those who use its table.
-    pub(super) async fn discard_index(mut self, id: Oid) -> Flow<()> {
-        if self.schema.index(id).is_none_or(|(_, index)| index.is_valid) {
+    /// Nobody reads an invalid index or relies on an unfinished key, so this need not wait for those
+    /// who use its table.
+    pub(super) async fn discard_unfinished(mut self, id: Oid) -> Flow<()> {
+        let is_key =
+            self.schema.builders.contains_key(&id) && self.schema.foreign_key(id).is_some();
+        if !is_key && self.schema.index(id).is_none_or(|(_, index)| index.is_valid) {
             return Ok(());
         }
         let doomed = self.schema.doomed_by(&[Object::Whole(id)]);

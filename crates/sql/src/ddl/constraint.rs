@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use pg_raw_parse::nodes::Constraint;
 use pg_raw_parse::raw::ConstrType;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Cast, Coercion, Result, Type};
 
 use super::Editor;
@@ -385,7 +386,7 @@ impl Editor<'_> {
                 "number of referencing and referenced columns for foreign key disagree"
             );
         }
-        let (parent, parent_index, id) = (parent.id, index.id, self.schema.new_oid());
+        let (parent, parent_index, id) = (parent.id, index.id, self.new_key_id());
         let (on_delete, on_update) =
             (reaction(constraint.fk_del_action as u8), reaction(constraint.fk_upd_action as u8));
         let sets = |it| matches!(it, Reaction::SetNull | Reaction::SetDefault);
@@ -411,6 +412,14 @@ impl Editor<'_> {
         check_key_types(&self.schema.tables[&table], &self.schema.tables[&parent], &key)?;
         self.table(table).foreign_keys.push(key);
         Ok(id)
+    }
+
+    pub(super) fn new_key_id(&mut self) -> Oid {
+        let id = self.schema.new_oid();
+        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+            self.schema.make_youngest(id);
+        }
+        id
     }
 }
 

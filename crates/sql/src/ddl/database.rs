@@ -9,7 +9,7 @@ use pg_raw_parse::nodes::{
 use shardline_value::Result;
 
 use super::Editor;
-use crate::access::{DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
+use crate::access::{Access, DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
 use crate::catalog::{Oid, Table};
 use crate::execute::Flow;
 use crate::parse::tree;
@@ -78,6 +78,7 @@ impl Editor<'_> {
             Err(error) => return Ok(self.object(error, drop.missing_ok)?),
         };
         self.check_disposable(id, "drop")?;
+        self.run.check_writable("DROP DATABASE")?;
         self.await_departures(id, !drop.options().is_empty()).await?;
         let doomed = self.schema.in_database(id)?;
         self.dropped.extend(doomed.tables.values().flat_map(Table::spaces));
@@ -96,7 +97,7 @@ impl Editor<'_> {
 
     /// Gives a database's sessions time to end, since they may only just have been closed.
     async fn await_departures(&self, database: Oid, is_forced: bool) -> Flow<()> {
-        let sessions = self.run.sessions()?;
+        let (sessions, name) = (self.run.sessions()?, self.schema.kind_and_name(database).1);
         for _ in 0..DEPARTURE_CHECKS {
             let (mut others, _) = sessions.list(None).await;
             others.retain(|(_, session)| session.database == database);
@@ -104,6 +105,13 @@ impl Editor<'_> {
                 return Ok(());
             }
             for (node, session) in others.iter().filter(|_| is_forced) {
+                let grounds = |access: &Access| {
+                    let roles = [session.role, access.owner_of(database), self.caller];
+                    let has =
+                        |role| (access.has_rights_of(self.caller, role), access.is_superuser(role));
+                    (access.databases.get(name).copied(), roles.map(has))
+                };
+                self.run.confirm_rights(grounds).await?;
                 if !self.acts_for(session.role)
                     || self.schema.access.is_superuser(session.role)
                         && !self.schema.access.is_superuser(self.caller)
@@ -117,7 +125,6 @@ impl Editor<'_> {
             }
             self.run.sleep(DEPARTURE_INTERVAL).await?;
         }
-        let name = self.schema.kind_and_name(database).1;
         bail!(OBJECT_IN_USE, "database \"{name}\" is being accessed by other users")
     }
 

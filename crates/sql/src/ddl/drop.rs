@@ -178,6 +178,7 @@ impl Editor<'_> {
                 schema.access.forget(id);
                 schema.inherited.remove(&id);
                 schema.builders.remove(&id);
+                schema.key_generations.remove(&id);
                 schema.temporaries.remove(&id);
                 schema.namespaces.0.retain(|_, own| *own != id);
                 schema.views.remove(&id);

@@ -331,12 +331,13 @@ impl Editor<'_> {
                 .foreign_keys
                 .iter()
                 .filter(|own| own.columns == columns && rules(own) == rules(key))
+                .filter(|own| !self.schema.builders.contains_key(&own.id))
                 // A copy goes with its original, so it cannot stand for another key too.
                 .filter(|own| self.schema.inherited.get(&own.id).is_none_or(|it| *it == key.id))
                 // An earlier release has let a copy be deferred by itself.
                 .filter(|own| own.deferral == key.deferral || self.run.is_restoring())
                 .min_by_key(|own| (!self.is_copy(own.id), own.deferral != key.deferral));
-            let copy = own.map_or_else(|| self.schema.new_oid(), |own| own.id);
+            let copy = own.map_or_else(|| self.new_key_id(), |own| own.id);
             if own.is_none() {
                 let is_taken = child.has_constraint(&key.name);
                 let name = if is_taken {

@@ -64,6 +64,7 @@ use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 pub use trigger::{restore_author, restore_key};
@@ -122,8 +123,10 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         if !owner::checks_own_rights(tree.root()) {
             run.require_superuser("change the schema")?;
         }
-        if let Node::IndexStmt(create) = tree.root() {
-            abandoned::await_builder(run, create, is_alone).await?;
+        match tree.root() {
+            Node::IndexStmt(create) => abandoned::await_builder(run, create, is_alone).await?,
+            Node::AlterTableStmt(alter) => abandoned::await_new_key(run, alter, is_alone).await?,
+            _ => {}
         }
         let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
         if may_make_objects(tree.root()) {
@@ -314,6 +317,9 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
+        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+            self.schema.note_last_rights(&self.run.database().schema);
+        }
         let mut baseline = Baseline::take(self.run)?;
         self.note_departures(&mut baseline).await?;
 

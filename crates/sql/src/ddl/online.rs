@@ -1,21 +1,23 @@
-//! Building an index or validating a constraint beside the traffic, in steps as in F1.
+//! Building an index or checking a constraint beside the traffic, in steps as in F1.
 //!
 //! 1. The statement commits the index as *invalid*: writers maintain it, and no plan reads it. A
-//!    `NOT VALID` constraint is in that state already. The commit waits for those who use the table,
-//!    so no writer is ever a version behind.
+//!    `NOT VALID` constraint is in that state already, and a new foreign key is put in it. The commit
+//!    waits for those who use the table, so no writer is ever a version behind.
 //! 2. Each partition's rows are gone through in batches, each a transaction that locks only its own
 //!    range. A row that is written meanwhile is seen to by its writer. A batch can be repeated, and
 //!    the next is named by a key, so a failover or a move costs only the batch that is in flight.
 //!    A partition that is split off meanwhile is gone through from its start.
 //! 3. The index or constraint is marked valid. Plans made earlier stay right, so nobody waits.
 //!
-//! The session's connection submits the transactions of 2 and 3. For what becomes of an index if it
-//! fails or dies, see `abandoned`.
+//! The session's connection submits the transactions of 2 and 3. For what becomes of a new index or
+//! key if it fails or dies, see `abandoned`.
 
 use pg_raw_parse::Node;
-use pg_raw_parse::raw::AlterTableType;
+use pg_raw_parse::nodes::AlterTableCmd;
+use pg_raw_parse::raw::{AlterTableType, ConstrType};
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, SchemaPriority};
 use shardline_value::{Result, Value};
 
@@ -49,6 +51,8 @@ pub(crate) enum BackfillKind {
     Index,
     ConcurrentIndex,
     Constraint,
+    /// Since cluster version 5.
+    NewForeignKey,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -56,7 +60,7 @@ pub enum BackfillStep {
     /// Goes through some of its coordinator's rows, from this key on.
     Batch(Vec<u8>),
     Finish,
-    /// Drops the index.
+    /// Drops the index or the key.
     Undo,
 }
 
@@ -69,13 +73,17 @@ pub struct BatchDone {
 }
 
 impl Backfill {
-    pub(super) fn of_index(table: &Table, index: Oid) -> Backfill {
-        Backfill { table: table.id, object: index, kind: BackfillKind::Index, space: table.space }
+    pub(super) fn of_unfinished(schema: &Schema, object: Oid) -> Option<Backfill> {
+        let (table, kind) = match schema.index(object) {
+            Some((table, _)) => (table, BackfillKind::Index),
+            None => (schema.foreign_key(object)?.0, BackfillKind::NewForeignKey),
+        };
+        Some(Backfill { table: table.id, object, kind, space: table.space })
     }
 
     /// Whether a failure must leave nothing behind.
     pub fn needs_undo(&self) -> bool {
-        self.kind == BackfillKind::Index
+        matches!(self.kind, BackfillKind::Index | BackfillKind::NewForeignKey)
     }
 
     /// From a batch's reply.
@@ -101,6 +109,9 @@ impl Backfill {
             }
             Some(_) => bail!(OBJECT_IN_USE, "a table was rewritten by another session"),
             // It may have been taken for abandoned.
+            None if self.kind == BackfillKind::NewForeignKey => {
+                bail!(SERIALIZATION_FAILURE, "the key was dropped while it was being checked")
+            }
             None if self.needs_undo() => {
                 bail!(SERIALIZATION_FAILURE, "the index was dropped while it was being built")
             }
@@ -121,7 +132,7 @@ impl Backfill {
                 editor.schema.builders.remove(&self.object);
                 run.save_schema(&editor.schema, &[], &[], SchemaPriority::Normal).await?;
             }
-            BackfillStep::Undo => Editor::new(run, "").discard_index(self.object).await?,
+            BackfillStep::Undo => Editor::new(run, "").discard_unfinished(self.object).await?,
         }
         Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
     }
@@ -209,6 +220,16 @@ fn places(schema: &Schema, table: &Table, object: Oid) -> Space {
     Space(table.space.0 ^ parents.wrapping_mul(0x9E37_79B9))
 }
 
+fn kind_of_check(command: &AlterTableCmd) -> Option<BackfillKind> {
+    match (command.subtype, command.def()) {
+        (AlterTableType::AT_ValidateConstraint, _) => Some(BackfillKind::Constraint),
+        (AlterTableType::AT_AddConstraint, Node::Constraint(added)) => {
+            (added.contype == ConstrType::CONSTR_FOREIGN).then_some(BackfillKind::NewForeignKey)
+        }
+        _ => None,
+    }
+}
+
 impl Editor<'_> {
     /// Takes the work on rows out of this transaction, if the statement allows and is `alone` in it.
     pub(super) async fn leave_backfill(&mut self, statement: Node<'_>, is_alone: bool) -> Flow<()> {
@@ -218,15 +239,21 @@ impl Editor<'_> {
             Node::AlterTableStmt(alter)
                 if alter.cmds().len() == 1
                     && let Some(Node::AlterTableCmd(command)) = alter.cmds().first()
-                    && command.subtype == AlterTableType::AT_ValidateConstraint =>
+                    && let Some(kind) = kind_of_check(command) =>
             {
-                (BackfillKind::Constraint, alter.relation())
+                (kind, alter.relation())
             }
             _ => return Ok(()),
         };
         let schema = &self.run.database().schema;
         let Ok(old) = schema.table_named(tree::relation_name(relation)?) else { return Ok(()) };
         if !self.pending.keys().eq([&old.id]) || old.is_reference() || schema.is_temporary(old.id) {
+            return Ok(());
+        }
+        if kind == BackfillKind::NewForeignKey
+            && (old.partitioning.is_some()
+                || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_5)
+        {
             return Ok(());
         }
         if kind == BackfillKind::ConcurrentIndex && !is_alone {
@@ -246,6 +273,7 @@ impl Editor<'_> {
             BackfillKind::Index | BackfillKind::ConcurrentIndex => {
                 new.indexes.last().map(|it| it.id)
             }
+            BackfillKind::NewForeignKey => new.foreign_keys.last().map(|it| it.id),
             BackfillKind::Constraint => new
                 .constraints()
                 .map(|(id, _)| id)
@@ -254,11 +282,13 @@ impl Editor<'_> {
         if let Some(object) = object {
             self.pending.clear();
             self.set_validity(old.id, object, false);
-            if kind == BackfillKind::Index {
+            let checked = if kind == BackfillKind::NewForeignKey { &self.schema } else { schema };
+            let space = places(checked, &checked.tables[&old.id], object);
+            let backfill = Backfill { table: old.id, object, kind, space };
+            if backfill.needs_undo() {
                 self.schema.builders.insert(object, self.run.session.pid());
             }
-            let space = places(schema, old, object);
-            self.run.script.leave_backfill(Backfill { table: old.id, object, kind, space });
+            self.run.script.leave_backfill(backfill);
         }
         Ok(())
     }

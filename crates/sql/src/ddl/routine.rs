@@ -28,12 +28,21 @@ pub async fn run_block(run: &Run, block: &DoStmt) -> Flow<Tag> {
         bail!(FEATURE_NOT_SUPPORTED, "language \"sql\" does not support inline code execution");
     }
     let function = Rc::new(Function::compile(&run.database(), &routine)?);
-    if function.footprint.needs_session && run.calls.awaits_procedure() {
+    if function.footprint.needs_session && run.calls.awaits_procedure()
+        || may_outlast_lock_timeout(run, &routine.body)
+    {
         run.go_to_session()?;
     }
     run.plan_statements_draws(&function.footprint);
     run.invoke(function, Vec::new()).await?;
     Ok("DO".into())
+}
+
+/// If such a block then turned out to need its session, it would wait there a second time.
+fn may_outlast_lock_timeout(run: &Run, body: &str) -> bool {
+    let mut pairs = Lexer::new(body).zip(Lexer::new(body).skip(1));
+    (run.txn.lock_timeout().is_some() || body.to_ascii_lowercase().contains("lock_timeout"))
+        && pairs.any(|(first, next)| first.is("exception") && next.is("when"))
 }
 
 pub(super) fn blank(id: Oid, name: &str) -> Routine {

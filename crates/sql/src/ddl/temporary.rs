@@ -33,6 +33,8 @@ pub fn is_wanted(statement: Node) -> Result<bool> {
 pub fn without_temporaries(run: &Run) -> Schema {
     let mut editor = Editor::new(run, "");
     editor.drop_quietly(editor.schema.temporaries.keys().copied().collect());
+    let unfinished = editor.schema.builders.keys().copied();
+    editor.drop_quietly(unfinished.filter(|&id| editor.schema.foreign_key(id).is_some()).collect());
     editor.schema
 }
 

@@ -253,6 +253,9 @@ impl Run {
             self.remember(sequence, number);
             return Ok(number);
         }
+        if self.is_schema_in_doubt() && self.draws.with(sequence, |own| own.last.is_none()) {
+            Box::pin(self.confirm_rights(|_| ())).await?;
+        }
         self.pay_owed(|it| it.counter == sequence.counter).await?;
         let number = sequence.number(match sequence.cache {
             1 => self.draw_in_order(sequence).await?,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardline_value::{Type, Value};
 
 use super::lookup::{self};
-use super::{Builtin, SessionFunction, replication, session};
+use super::{Builtin, ReplicationFunction, SessionFunction, replication, session};
 use crate::access::Privilege;
 use crate::catalog::{Definer, KeyEnd, Oid, PG_CATALOG, Schema};
 use crate::execute::{Flow, Run};
@@ -62,6 +62,9 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         }
         Builtin::Session(function) => Box::pin(session::call(function, run, arguments)).await?,
         Builtin::Replication(function) => {
+            if let Some(event) = audited_as(function) {
+                run.backend()?.audit_slot(event, text(0), &run.settings())?;
+            }
             Box::pin(replication::call(function, run, arguments)).await?
         }
         Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
@@ -149,6 +152,15 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             "".into()
         }
     })
+}
+
+fn audited_as(function: ReplicationFunction) -> Option<&'static str> {
+    match function {
+        ReplicationFunction::CreateSlot => Some("create_slot"),
+        ReplicationFunction::DropSlot => Some("drop_slot"),
+        ReplicationFunction::AdvanceSlot => Some("advance_slot"),
+        _ => None,
+    }
 }
 
 /// `pg_dump` empties its search path, asks what that then is, and has its dump restored with the answer.

@@ -10,6 +10,7 @@ use shardline_value::{Result, Type, Value};
 
 use super::table::{Record, record};
 use super::{LockMode, SessionFunction as Function, waits};
+use crate::access::Access;
 use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
@@ -88,6 +89,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::BlockingPids => return waits::blocking_pids(run, first as u32).await,
         Function::Outcome => return final_outcome(run, text(0)).await,
         Function::ResetStatistics => {
+            run.confirm_rights(|access| access.is_superuser(run.current_role())).await?;
             run.require_superuser("reset the statistics")?;
             warn_of_silence(run, "statistics", run.sessions()?.reset_statistics().await)?;
         }
@@ -131,9 +133,11 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let (verb, done) =
         if terminates { ("terminate", "terminated") } else { ("cancel", "canceled") };
     let what = if terminates { "process" } else { "query" };
-    run.follow_rights().await?;
+    let is_above =
+        |it: &Access| it.is_superuser(target.role) && !it.is_superuser(run.current_role());
+    run.confirm_rights(|it| (is_above(it), it.may_signal(run.current_role(), target.role))).await?;
     let access = &run.database().schema.access;
-    if access.is_superuser(target.role) && !access.is_superuser(run.current_role()) {
+    if is_above(access) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");
     } else if !access.may_signal(run.current_role(), target.role) {
         bail!(
@@ -246,7 +250,7 @@ fn index_progress(run: &Run, session: &Activity) -> Option<Record> {
     let command = match progress.backfill.kind {
         BackfillKind::Index => "CREATE INDEX",
         BackfillKind::ConcurrentIndex => "CREATE INDEX CONCURRENTLY",
-        BackfillKind::Constraint => return None,
+        BackfillKind::Constraint | BackfillKind::NewForeignKey => return None,
     };
     let database = access.databases.iter().find(|(_, id)| **id == session.database);
     Some(record! {

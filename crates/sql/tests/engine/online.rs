@@ -189,3 +189,53 @@ fn a_foreign_key_is_not_marked_valid_if_its_parent_has_changed_meanwhile() {
         assert_eq!(ask(&node, orphans), "0", "{change}");
     }
 }
+
+const KNOWN: &str = "SELECT count(*) FROM pg_constraint WHERE conname = 'known'";
+const ADD_KNOWN: &str =
+    "ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (parent) REFERENCES parents ON DELETE CASCADE";
+
+fn with_unfinished_key() -> (TestNode, Backfill) {
+    let node = TestNode::start(PARTITIONS);
+    node.run(
+        "CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1), (2);
+        CREATE TABLE t (id int PRIMARY KEY, parent int, pad text);
+        INSERT INTO t SELECT i, 1, repeat('x', 1000) FROM generate_series(1, 1200) i",
+    );
+    let backfill = begin(&node, ADD_KNOWN);
+    (node, backfill)
+}
+
+#[test]
+fn a_new_foreign_key_is_checked_among_writes_and_shown_once_it_holds() {
+    let (node, backfill) = with_unfinished_key();
+    let error = finish(&node, backfill, || {
+        assert_eq!(node.run("UPDATE t SET pad = '' WHERE id = 1").error, None);
+        assert_eq!(node.run("INSERT INTO t VALUES (0, 3)").error.unwrap().code.as_str(), "23503");
+        assert_eq!(ask(&node, KNOWN), "0");
+    });
+    assert_eq!((error, &*ask(&node, &format!("{KNOWN} AND convalidated"))), (None, "1"));
+}
+
+#[test]
+fn a_new_foreign_key_acts_only_once_its_statement_has_succeeded() {
+    for succeeds in [false, true] {
+        let (node, backfill) = with_unfinished_key();
+        let delete = "DELETE FROM parents WHERE id = 1";
+        let mut block = open(&node, "DELETE FROM parents WHERE id = 2");
+        let refusal = node.wait(node.step(&mut block, delete)).error.unwrap();
+        assert_eq!(refusal.code.as_str(), "40001");
+        drop(block);
+        let mut waiting = [delete, ADD_KNOWN].map(|it| node.submit(&node.script(it).unwrap()));
+        assert!(waiting.iter_mut().all(|it| node.wait_at_most(A_WHILE, it).is_none()));
+        let [deleting, adding] = waiting;
+        if succeeds {
+            assert_eq!(finish(&node, backfill, || ()), None);
+            assert_eq!(reply(node.wait(adding)).error.unwrap().code.as_str(), "42710");
+        } else {
+            adding.cancel();
+            node.wait(backfill.undo(&node.node.client(), &Session::default()));
+        }
+        assert_eq!(reply(node.wait(deleting)).error, None);
+        assert_eq!(ask(&node, "SELECT count(*) FROM t"), if succeeds { "0" } else { "1200" });
+    }
+}

@@ -124,7 +124,7 @@ pub fn dependencies(schema: &Schema) -> Vec<Record> {
     for (_, key) in schema.indexes().filter(|(_, index)| index.is_constraint()) {
         edges.insert(((PG_CLASS, key.id, 0), (PG_CONSTRAINT, key.id, 0), "i"));
     }
-    for key in schema.tables.values().flat_map(|table| &table.foreign_keys) {
+    for key in schema.tables.values().flat_map(|table| schema.shown_keys(table)) {
         for &column in &key.parent_columns {
             let parent = (PG_CLASS, key.parent, column_number(schema, key.parent, column));
             edges.insert(((PG_CONSTRAINT, key.id, 0), parent, "n"));

@@ -5,7 +5,7 @@
 //! statement on the child table, so it is planned, cached and locked like any other.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_transaction::Mode;
+use shardline_transaction::{Abort, Mode};
 use shardline_value::{Result, SqlError, Type, Value};
 
 use super::{Cause, Event};
@@ -15,7 +15,7 @@ use crate::execute::remote::access::{Answer, Spot, Verb};
 use crate::execute::{Change, Flow, Row, Run};
 use crate::parse::lexer::quote_name;
 use crate::plan::Operator;
-use crate::{error, refuse};
+use crate::{bail, error, refuse};
 
 impl Run {
     /// The access that fails unless the parent has this key. A key with a NULL in it needs none.
@@ -142,7 +142,7 @@ impl Run {
         let mut keys =
             Vec::from_iter(keys.filter(|key| !database.schema.inherited.contains_key(&key.id)));
         // As in PostgreSQL, the oldest key acts first, whichever table is older.
-        keys.sort_unstable_by_key(|key| key.id);
+        keys.sort_unstable_by_key(|key| database.schema.key_age(key.id));
         for key in keys {
             let key_of =
                 |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
@@ -250,6 +250,20 @@ impl Run {
             (Reaction::Cascade, None) => Some((Action::Delete, old.clone())),
             (Reaction::Cascade, Some(new)) => Some((Action::Follow, [&old[..], new].concat())),
         };
+        // The statement that adds the key may yet fail, and an action could not be taken back.
+        if action.is_some() && database.schema.builders.contains_key(&key.id) {
+            // That statement may need this one's locks, so it waits without them, between attempts.
+            if !self.is_in_block() && self.txn.lock_timeout().is_none() {
+                return Err(Abort::Deadlock.into());
+            } else if act(Action::Find, old.clone()).await? {
+                let name = &key.name;
+                bail!(
+                    SERIALIZATION_FAILURE,
+                    "constraint \"{name}\" is being added by another session"
+                );
+            }
+            return Ok(());
+        }
         if let Some((action, values)) = action {
             let is_update = !matches!(action, Action::Delete);
             if is_update {

@@ -6,9 +6,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use shardline_transaction::Abort;
 use shardline_value::Result;
 
-use crate::access::{Need, Privilege, SUPERUSER_ID};
+use crate::access::{Access, Need, Privilege, SUPERUSER_ID};
 use crate::cache::Database;
 use crate::catalog::{CALLER, Definer, Oid, Routine, Trigger};
 use crate::execute::{Flow, Run};
@@ -161,6 +162,39 @@ impl Run {
             self.reload_schema()?;
         }
         Ok(())
+    }
+
+    /// Must precede the check of the right to an effect that no rollback undoes, since a step's schema
+    /// is otherwise confirmed only as it ends. The statement is run again if the latest schema gives
+    /// other `grounds`, or redefines what it has used. No other change can keep it from acting.
+    pub async fn confirm_rights<T: PartialEq>(&self, grounds: impl Fn(&Access) -> T) -> Flow<()> {
+        self.backend()?;
+        if self.txn.reads_snapshot() {
+            return self.follow_rights().await;
+        }
+        let latest = Box::pin(self.sessions()?.current_catalog()).await?;
+        let (own, database) = (self.txn.committed_catalog(), self.settings().database);
+        if latest.version > own.version {
+            let own = &self.engine.database(&own, database)?.schema;
+            let latest = &self.engine.database(&latest, database)?.schema;
+            let is_used = |it| it != Definer::Anything.number() && self.view.relies_on(it);
+            if grounds(&own.access) != grounds(&latest.access)
+                || own.redefined_by(latest).into_iter().any(is_used)
+            {
+                return Err(Abort::StaleCatalog.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a step may go by a right that is gone, as far as its node can tell by itself.
+    #[inline]
+    pub(crate) fn is_schema_in_doubt(&self) -> bool {
+        self.here.is_none()
+            && self.session.backend().is_some()
+            && self.session_role() != SUPERUSER_ID
+            && (self.txn.settled_catalog())
+                .is_none_or(|it| it.version > self.txn.committed_catalog().version)
     }
 
     /// Whether a script only reads, among other things a table, for a user who has nothing to write to.

@@ -97,7 +97,8 @@ pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
     }
     // The oldest key acts first, so they keep their order. A copy still comes before its original.
     keys.sort_by_key(|(_, key)| {
-        std::iter::successors(Some(key.id), |id| schema.inherited.get(id).copied()).min()
+        let originals = std::iter::successors(Some(key.id), |id| schema.inherited.get(id).copied());
+        originals.map(|id| schema.key_age(id)).min()
     });
     for (table, key) in keys {
         rows.push(row("after", add_constraint(schema, table, Constraint::Foreign(key))));

@@ -36,6 +36,7 @@ mod membership;
 mod metrics;
 mod old_rows;
 mod outcomes;
+mod procedures;
 mod protocol;
 mod requests;
 mod restarts;

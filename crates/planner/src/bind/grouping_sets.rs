@@ -7,6 +7,7 @@ use shardline_value::{Result, Type};
 
 use super::select::{Targets, position_in, target_position};
 use super::{Binder, Typed};
+use crate::cache::Database;
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::{bail, refuse};
 
@@ -105,8 +106,8 @@ pub fn add_groupings(keys: &mut Vec<Expr>, exprs: &[&mut Expr]) {
 }
 
 /// Makes a grouping by all the `keys` into one by each set of them, in which the others are NULL.
-pub fn by_sets(mut grouped: Plan, keys: &[Expr], sets: &Sets) -> Result<Plan> {
-    if sets.len() > 1 && !grouped.is_repeatable() {
+pub fn by_sets(database: &Database, mut grouped: Plan, keys: &[Expr], sets: &Sets) -> Result<Plan> {
+    if sets.len() > 1 && !grouped.is_stable(database) {
         refuse!("grouping sets over a query that is volatile");
     }
     if sets.len() > 1

@@ -54,6 +54,9 @@ impl Binder<'_> {
             );
         }
         let both = [own, theirs.clone()].concat();
+        // A subquery that takes nothing from the rows runs once, when one first needs it.
+        let level = self.level();
+        (level.has_rows, level.is_conditional) = (true, true);
         let conditions =
             self.seeing(&both, |binder| binder.conditions("JOIN/ON", merge.join_condition()))?;
         let clauses = Vec::from_iter(merge.merge_when_clauses());

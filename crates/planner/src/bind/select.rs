@@ -185,7 +185,7 @@ impl Binder<'_> {
             add_groupings(&mut keys, &all);
             plan = group(plan, keys.clone(), all, &self.level().names)?;
             if sets.len() > 1 || sets[0].len() < keys.len() {
-                plan = by_sets(plan, &keys, &sets)?;
+                plan = by_sets(self.database, plan, &keys, &sets)?;
             }
         }
         let repeat = |keys: &mut [Expr], targets: &Targets| {

@@ -95,7 +95,7 @@ impl Binder<'_> {
         let ((rows, captures), position) = (self.subselect(link)?, number as usize - 1);
         if rows.columns.len() != count as usize {
             bail!(SYNTAX_ERROR, "number of columns does not match number of values");
-        } else if !rows.plan.is_repeatable() {
+        } else if !rows.plan.is_stable(self.database) {
             refuse!("assigning several columns from a volatile subquery");
         }
         let plan = rows.plan.project(vec![Expr::Column(position)]);

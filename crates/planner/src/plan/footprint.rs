@@ -13,7 +13,7 @@ use shardline_value::{Type, Value, Volatility};
 use super::distribute::first_new_value;
 use super::ledger::LedgerUse;
 use super::locking::Touch;
-use super::{Action, Expr, Op, Operator, Plan, Route, Slot, Write};
+use super::{Action, Expr, Op, Operator, Plan, Route, Slot, Wait, Write};
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Oid};
 use crate::plpgsql::Function;
@@ -282,6 +282,10 @@ impl Footprint {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
+                // It reads without locks, so its answer depends on its moment, as the clock's does.
+                if scan.wait == Wait::Skip {
+                    self.add_clock_step(ClockStep::Read);
+                }
                 if scan.locks_explicitly() {
                     self.add_clock_step(ClockStep::Lock);
                 } else if scan.searches(table) && !table.is_reference() {

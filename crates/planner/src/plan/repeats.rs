@@ -177,6 +177,16 @@ pub fn has_volatile_call(database: &Database, plan: &Plan) -> bool {
     found
 }
 
+impl Plan {
+    /// Whether it is repeatable, if users' functions are as stable as they were declared.
+    pub fn is_stable(&self, database: &Database) -> bool {
+        self.is_repeatable()
+            || !self.writes_or_locks()
+                && !has_volatile_call(database, self)
+                && only_reads(database, self)
+    }
+}
+
 struct Keeper<'a> {
     database: &'a Database,
     slots: &'a mut Slots,

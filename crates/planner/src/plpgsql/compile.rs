@@ -55,12 +55,14 @@ pub struct Function {
     assumed_shapes: BTreeMap<usize, Vec<(Slot, Option<i64>)>>,
     pub opening_reads: Vec<FragmentId>,
     pub received: Received,
+    /// For each query that is [outdated](Function::outdating), how its earlier rows are stored.
+    pub earlier_stores: BTreeMap<usize, Vec<(Slot, Expr)>>,
     /// The version that [`Function::receiving`] made last, since the next call is likely to need it.
     successor: RefCell<Option<Rc<Function>>>,
 }
 
-/// The columns that have come to each fragment whose purpose is to receive rows.
-type Received = BTreeMap<usize, Rc<[Column]>>;
+/// The columns that have come to each fragment whose purpose is to receive rows, or that is outdated.
+pub type Received = BTreeMap<usize, Rc<[Column]>>;
 
 /// A planned fragment.
 pub struct Unit {
@@ -88,6 +90,51 @@ impl Function {
 
     pub fn compiled_again(&self, database: &Database) -> Result<Function> {
         self.version(database, self.received.clone())
+    }
+
+    /// The version in which these queries cannot run, since the call still has rows with the columns
+    /// that they gave before. What follows each is planned for those.
+    pub fn outdating(&self, database: &Database, mut queries: Received) -> Result<Function> {
+        queries.extend(self.received.clone());
+        self.version(database, queries)
+    }
+
+    /// If a query is outdated, the version in which it can run, as can the others that fill its variables.
+    pub fn updating(&self, database: &Database, query: FragmentId) -> Result<Option<Function>> {
+        let filled = |at: usize| match &self.program.fragments[at].purpose {
+            Purpose::Store(targets) => targets.first().map(|it| it.slot),
+            _ => None,
+        };
+        if !self.received.contains_key(&query.0) || filled(query.0).is_none() {
+            return Ok(None);
+        }
+        let mut received = self.received.clone();
+        received.retain(|&at, _| filled(at) != filled(query.0));
+        self.version(database, received).map(Some)
+    }
+
+    /// The queries that may have given a `record` the fields that it has in these variables.
+    pub fn fillers_of(&self, variables: &[Value]) -> Received {
+        let filler = |(at, unit): (usize, &Result<Unit>)| {
+            let (Purpose::Store(targets), Ok(unit)) = (&self.program.fragments[at].purpose, unit)
+            else {
+                return None;
+            };
+            let [Target { slot, field: None }] = targets[..] else { return None };
+            let variable = &self.variables[slot.0];
+            (variable.is_record() && variable.row_type.is_none()).then_some(())?;
+            let held = variables[slot.0].as_array()?.first()?.as_int()?;
+            (held == shape_digest(&unit.columns)).then(|| (at, unit.columns[..].into()))
+        };
+        self.units.iter().enumerate().filter_map(filler).collect()
+    }
+
+    /// Those that a record has, if it holds this digest.
+    pub fn fields_with_digest<'a>(&'a self, of: &'a Variable, digest: i64) -> Option<&'a [Column]> {
+        let last = if let Shape::Record(fields) = &of.shape { fields.as_deref() } else { None };
+        let given = self.units.iter().flatten().map(|unit| &unit.columns[..]);
+        let mut all = last.into_iter().chain(given).chain(self.received.values().map(|it| &**it));
+        all.find(|fields| shape_digest(fields) == digest)
     }
 
     fn version(&self, database: &Database, received: Received) -> Result<Function> {
@@ -174,7 +221,8 @@ impl Function {
             first_fills: BTreeMap::new(),
             mixed: BTreeMap::new(),
         };
-        let Planning { mut units, assumed_shapes, .. } = compiler.plan_all(&received);
+        let Planning { mut units, assumed_shapes, earlier_stores, .. } =
+            compiler.plan_all(&received);
         let is_known = known_slots(routine, &program, &units);
         let footprint = compiler.footprint(&mut units, &is_known);
         let opening_reads = opening_reads(&program, &units, is_known);
@@ -200,6 +248,7 @@ impl Function {
             assumed_shapes,
             opening_reads,
             received,
+            earlier_stores,
             successor: RefCell::default(),
         };
         function.code = Code::of_function(database, &function);
@@ -249,6 +298,10 @@ impl Function {
     pub fn errors(&self) -> impl Iterator<Item = &SqlError> {
         self.units.iter().filter_map(|unit| unit.as_ref().err())
     }
+}
+
+pub fn columns_have_changed() -> SqlError {
+    error!(OBJECT_IN_USE, "the columns of a loop's query have changed").unlike_postgresql()
 }
 
 /// Tells the arguments that keep their values throughout a call.
@@ -356,6 +409,7 @@ struct Compiler<'a> {
 struct Planning {
     units: Vec<Result<Unit>>,
     assumed_shapes: BTreeMap<usize, Vec<(Slot, Option<i64>)>>,
+    earlier_stores: BTreeMap<usize, Vec<(Slot, Expr)>>,
     /// The records that were used above whatever fills them.
     used_early: BTreeSet<Slot>,
     first_shapes: BTreeMap<Slot, Shape>,
@@ -409,9 +463,15 @@ impl<'a> Compiler<'a> {
             planning.used_early.extend(shapes.iter().filter(|it| it.1.is_none()).map(|it| it.0));
             let unit = match &fragment.purpose {
                 Purpose::Receive(targets) => self.receiver(fragment, targets, received.get(&at)),
+                Purpose::Store(targets) if let Some(columns) = received.get(&at) => {
+                    let earlier = self.receiver(fragment, targets, Some(columns));
+                    planning.earlier_stores.extend(earlier.map(|it| (at, it.stores)));
+                    Err(columns_have_changed())
+                }
                 _ => self.unit(fragment),
             };
-            for (slot, _) in unit.iter().flat_map(|unit| &unit.stores) {
+            let stores = unit.as_ref().ok().map(|it| &it.stores);
+            for (slot, _) in stores.or(planning.earlier_stores.get(&at)).into_iter().flatten() {
                 if let shape @ Shape::Record(Some(_)) = &self.variables[slot.0].shape {
                     planning.first_shapes.entry(*slot).or_insert_with(|| shape.clone());
                 }

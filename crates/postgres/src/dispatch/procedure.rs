@@ -43,7 +43,9 @@ pub async fn finish_procedure(
             *reply = SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into();
         } else {
             reply.clear();
+            let began = script.session.context.statement_start;
             script.session = dispatch.session.for_job();
+            script.session.context.statement_start = began;
             dispatch.run_transaction(script, Then::Commit, reply).await;
         }
     };

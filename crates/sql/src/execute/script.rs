@@ -381,6 +381,9 @@ impl Run {
             script.size.asked = backend.rows_asked_of(script.number);
             backend.procedure.begin_statement(script.number);
             backend.statement.set(Some(script.number));
+            if let Some(planned) = backend.procedure.suspended_statement() {
+                return Ok(planned);
+            }
         }
         let plan = || self.database().plan(key).inspect_err(|it| self.note_failed_plan(key, it));
         let mut planned = script.first.take().map_or_else(plan, Ok)?;
@@ -460,7 +463,7 @@ impl Run {
     /// One that has no code, or is not simply to be run from its start to its end.
     async fn general_statement(
         &self,
-        planned: &Planned,
+        planned: &Rc<Planned>,
         step: &mut StatementStep<'_>,
         size: &mut ReplySize,
     ) -> Flow<Outcome> {
@@ -472,7 +475,10 @@ impl Run {
         let may_call = matches!(planned.tag, Tag::Other(_));
         self.calls.begin_statement(may_call);
         let resumed = match self.session.backend().filter(|_| may_call) {
-            Some(backend) => Box::pin(backend.procedure.resume(self)).await?,
+            Some(backend) => {
+                backend.procedure.statement.replace(Some(planned.clone()));
+                Box::pin(backend.procedure.resume(self)).await?
+            }
             None => None,
         };
         Ok(match resumed {

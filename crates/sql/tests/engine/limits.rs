@@ -149,3 +149,20 @@ fn a_prepared_statement_is_refused_once_its_columns_have_changed() {
     assert_eq!(run_after("CREATE INDEX ON t (id)"), None);
     assert_eq!(run_after("ALTER TABLE t ADD more int"), Some(SqlState::FEATURE_NOT_SUPPORTED));
 }
+
+#[test]
+fn a_subquerys_large_result_goes_to_many_partitions_in_waves() {
+    let node = TestNode::with_peers(256, 2);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, request text);
+        INSERT INTO t SELECT n, repeat(md5(n::text), 32) FROM generate_series(1, 2000) n";
+    assert_eq!(node.run(setup).error, None);
+    let others = "request NOT IN (SELECT request FROM t WHERE id > 500)";
+    for (query, expected) in [
+        (format!("SELECT count(*) FROM t WHERE {others}"), "500\n"),
+        (format!("SELECT id FROM t WHERE {others} ORDER BY -id LIMIT 1 OFFSET 99"), "401\n"),
+        (format!("SELECT 1 FROM t WHERE {others} LIMIT 1"), "1\n"),
+        (format!("DELETE FROM t WHERE {others}"), "DELETE 500\n"),
+    ] {
+        assert_eq!(crate::render(&node.run(&query)), expected, "{query}");
+    }
+}

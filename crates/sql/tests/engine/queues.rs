@@ -499,3 +499,25 @@ fn a_job_is_canceled_beside_a_worker(layout: &str) {
     node.wait(holder.commit()).unwrap();
     assert_eq!(render(&node.wait(next)).trim(), "2");
 }
+
+#[test]
+fn a_worker_looks_for_jobs_only_once_it_has_its_earlier_locks() {
+    for lock in ["taken = 0", "taken = taken - 1"] {
+        let node = jobs(&format!(
+            "CREATE FUNCTION settle(flag int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+                 PERFORM FROM queues WHERE id = 1; UPDATE jobs SET {lock} WHERE id = flag;
+                 DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE queue = 2 FOR UPDATE SKIP LOCKED);
+             END $$"
+        ));
+        for flag in 1..9 {
+            let raise = format!("UPDATE jobs SET taken = taken + 1 WHERE id = {flag}");
+            let mut producer = open(&node, &raise, "UPDATE 1");
+            let mut worker = node.submit(&node.script(&format!("SELECT settle({flag})")).unwrap());
+            assert!(node.wait_at_most(A_MOMENT, &mut worker).is_none(), "{lock}");
+            ask(&node, &mut producer, &format!("INSERT INTO jobs VALUES (-{flag}, 2)"));
+            node.wait(producer.commit()).unwrap();
+            assert_eq!(reply(node.wait(worker)).error, None);
+            assert_eq!(render(&node.run("SELECT count(*) FROM jobs WHERE queue = 2")), "0\n");
+        }
+    }
+}

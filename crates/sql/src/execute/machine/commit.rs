@@ -7,12 +7,13 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use shardline_planner::code::{Instruction, Other};
 use shardline_value::{Result, SqlError, Value};
 
 use super::Machine;
 use super::control::Control;
-use super::loops::{Loop, Progress};
+use super::loops::{Loop, Progress, loop_at, query_of_loop};
+use crate::bind::Planned;
+use crate::cache::Database;
 use crate::execute::{Flow, Run};
 use crate::plpgsql::compile::{Function, is_plain_procedure};
 use crate::{bail, refuse};
@@ -30,10 +31,14 @@ pub struct Procedure {
     reached: RefCell<Option<Rc<Suspended>>>,
     /// Where each attempt at the present transaction starts.
     start: RefCell<Option<Rc<Suspended>>>,
+    /// The latest statement that may have called one. Its names may since mean something else.
+    pub(crate) statement: RefCell<Option<Rc<Planned>>>,
 }
 
 pub(super) struct Suspended {
     function: Rc<Function>,
+    /// What its values were made under.
+    database: Rc<Database>,
     variables: Vec<Value>,
     mark: usize,
     /// The outermost first.
@@ -57,12 +62,20 @@ impl Procedure {
     #[inline]
     pub fn goes_on(&self, has_committed: bool) -> bool {
         self.start.replace(self.reached.take().filter(|_| has_committed));
+        if !self.is_suspended() {
+            self.statement.take();
+        }
         self.is_suspended()
     }
 
     #[inline]
     pub fn is_suspended(&self) -> bool {
         self.start.borrow().is_some()
+    }
+
+    #[inline]
+    pub(crate) fn suspended_statement(&self) -> Option<Rc<Planned>> {
+        self.is_suspended().then(|| self.statement.borrow().clone())?
     }
 
     pub(crate) fn begin_statement(&self, number: usize) {
@@ -79,8 +92,13 @@ impl Procedure {
     pub(crate) async fn resume(&self, run: &Run) -> Flow<Option<Value>> {
         self.begin_attempt();
         let Some(suspended) = self.start.borrow().clone() else { return Ok(None) };
-        let function = Rc::new(suspended.function.compiled_again(&run.database())?);
-        let variables = suspended.variables.clone();
+        let Suspended { function, database, open, .. } = &*suspended;
+        let loops = open.iter().filter_map(|open| {
+            let Open::Loop(Progress { held: Some(held), .. }) = open else { return None };
+            Some((query_of_loop(function, held.mark)?, held.columns.clone()))
+        });
+        let mut variables = suspended.variables.clone();
+        let function = run.migrate(function, &database.schema, &mut variables, loops.collect())?;
         Box::pin(run.run_function(function, variables, Some(&suspended))).await.map(Some)
     }
 }
@@ -112,27 +130,22 @@ impl Machine<'_> {
             Control::Handler(error) => Open::Handler(error),
             Control::Try { .. } => unreachable!("it may not commit there"),
         });
-        let suspended = Suspended { function, variables, mark, open: open.collect() };
+        let (open, database) = (open.collect(), self.call.basis.database.clone());
+        let suspended = Suspended { function, database, variables, mark, open };
         self.run.backend()?.procedure.reached.replace(Some(Rc::new(suspended)));
         Ok(())
     }
 
     /// Goes to where a call has left its last transaction. The schema may have changed since.
     pub(super) fn resume(&mut self, suspended: &Suspended) -> Result<()> {
-        self.follow_types();
         for open in &suspended.open {
             let control = match open {
                 Open::Handler(error) => Control::Handler(error.clone()),
                 Open::Loop(progress @ Progress { held: Some(held), .. }) => {
-                    let code = &self.function().clone().code;
-                    self.call.position = code.marks[held.mark];
-                    let rows = match &code.instructions[self.call.position] {
-                        Instruction::Other(it) if let Other::Loop(iteration) = &**it => {
-                            Some(self.targets(iteration, held.columns.clone())?)
-                        }
-                        _ => unreachable!("all versions have the same loops"),
-                    };
-                    Control::Loop(Loop { progress: progress.clone(), rows })
+                    let function = self.function().clone();
+                    self.call.position = function.code.marks[held.mark];
+                    let rows = self.targets(loop_at(&function, held.mark), held.columns.clone())?;
+                    Control::Loop(Loop { progress: progress.clone(), rows: Some(rows) })
                 }
                 Open::Loop(progress) => {
                     Control::Loop(Loop { progress: progress.clone(), rows: None })

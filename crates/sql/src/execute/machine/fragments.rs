@@ -10,8 +10,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::advance::check_count;
 use super::registers::extend;
 use super::{Body, Machine};
-use crate::bind::Shape;
-use crate::catalog::{Language, Oid};
+use crate::catalog::Language;
 use crate::execute::{Flow, Row, ShortRow, breathe};
 use crate::plan::{Expr, Plan, Slot};
 use crate::plpgsql::compile::{Function, Unit};
@@ -56,7 +55,7 @@ impl Machine<'_> {
         is_tallied: bool,
     ) -> Flow<()> {
         breathe!(self.run, 0);
-        if self.follow_schema()? {
+        if self.follow_schema()? || self.update_query(FragmentId(fragment as usize))? {
             return Ok(());
         }
         self.unit(self.function(), FragmentId(fragment as usize))?;
@@ -73,8 +72,8 @@ impl Machine<'_> {
         if self.run.still_has(&self.call.basis, &self.frame) {
             return Ok(false);
         }
-        let was = std::mem::replace(&mut self.call.basis, self.run.basis()).scope();
-        let is = self.call.basis.scope();
+        let earlier = std::mem::replace(&mut self.call.basis, self.run.basis());
+        let (was, is) = (earlier.scope(), self.call.basis.scope());
         self.call.settled = Settled::NOTHING;
         // PostgreSQL resolves all the names of a function in SQL before it runs any of it.
         let has_moved = match self.function().routine.language {
@@ -84,8 +83,10 @@ impl Machine<'_> {
         if !(self.run.has_outdated(&self.frame) || has_moved) {
             return Ok(false);
         }
-        self.change_version(Rc::new(self.function().compiled_again(&self.run.database())?));
-        self.follow_types();
+        let (function, loops) = (self.function().clone(), self.open_queries());
+        let variables = self.frame.registers_mut();
+        let function = self.run.migrate(&function, &earlier.database.schema, variables, loops)?;
+        self.change_version(function);
         Ok(true)
     }
 
@@ -104,18 +105,13 @@ impl Machine<'_> {
         Ok(self.function().clone())
     }
 
-    /// A value carries its enum's labels, and they may have been renamed.
-    pub(super) fn follow_types(&self) {
-        let schema = &self.run.database().schema;
-        for variable in &self.function().variables {
-            if let Shape::Scalar(ty) = variable.shape
-                && ty.user_oid().is_some_and(|id| schema.types.contains_key(&Oid(id)))
-                && let Ok(layout) = schema.layout(ty)
-                && let Ok(value) = layout.read(&self.frame.get(variable.slot), &self.run.context())
-            {
-                self.frame.set(variable.slot, value);
-            }
+    /// Lets a query run that has been outdated, and says whether it was.
+    pub(super) fn update_query(&mut self, query: FragmentId) -> Result<bool> {
+        if self.function().units[query.0].is_ok() {
+            return Ok(false);
         }
+        let updated = self.function().updating(&self.run.database(), query)?;
+        Ok(updated.map(|it| self.change_version(Rc::new(it))).is_some())
     }
 
     /// A fragment that is about to run.

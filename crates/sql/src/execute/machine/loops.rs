@@ -3,18 +3,22 @@
 use std::ops::Deref;
 use std::rc::Rc;
 
-use shardline_planner::code::Register;
+use shardline_planner::code::{Instruction, Other, Register};
 use shardline_value::{Result, Value};
 
 use super::Machine;
 use super::control::Control;
 use super::dynamic::has_no_rows;
-use crate::bind::Planned;
+use super::migration::Migration;
+use crate::bind::{Planned, Shape};
+use crate::cache::Database;
+use crate::catalog::Oid;
 use crate::execute::operators::lazy::Portal;
 use crate::execute::{Buffer, Flow, Row, breathe};
 use crate::plan::{Expr, Plan, Slot};
+use crate::plpgsql::compile::{Function, Received, columns_have_changed};
 use crate::plpgsql::program::{FragmentId, Iteration, Source};
-use crate::{Column, bail, error};
+use crate::{Column, bail};
 
 /// A round costs about as much as reading this many rows.
 pub(super) const ROWS_A_ROUND: usize = 8;
@@ -31,6 +35,8 @@ pub(super) struct Progress {
     pub rounds: i64,
     /// The first value of a counter, its last, and its step.
     range: [i64; 3],
+    /// What its rows were made under, if they have a user's type.
+    database: Option<Rc<Database>>,
     pub held: Option<HeldRows>,
 }
 
@@ -42,6 +48,18 @@ pub(super) struct HeldRows {
     pub columns: Rc<[Column]>,
     rows: Rc<[Row]>,
     next: usize,
+}
+
+pub(super) fn loop_at(function: &Function, mark: usize) -> &Iteration {
+    match &function.code.instructions[function.code.marks[mark]] {
+        Instruction::Other(it) if let Other::Loop(iteration) = &**it => iteration,
+        _ => unreachable!("all versions have the same loops"),
+    }
+}
+
+/// The number of its fragment, if that also stores the rows.
+pub(super) fn query_of_loop(function: &Function, mark: usize) -> Option<usize> {
+    if let Iteration::Rows(query) = loop_at(function, mark) { Some(query.0) } else { None }
 }
 
 pub(super) struct Rows<'a> {
@@ -118,7 +136,30 @@ impl<'a> Machine<'a> {
         is_within
     }
 
+    /// Those of its open loops.
+    pub(super) fn open_queries(&mut self) -> Received {
+        let function = self.function().clone();
+        let query = |control: &Control| {
+            let Control::Loop(Loop { rows: Some(rows), .. }) = control else { return None };
+            Some((query_of_loop(&function, rows.mark)?, rows.columns.clone()))
+        };
+        self.rare().controls.iter().filter_map(query).collect()
+    }
+
+    /// Whether a row of these columns would put each value into the field of its name, if its variable
+    /// has declared fields.
+    fn keeps_names(&self, stores: &[(Slot, Expr)], columns: &[Column]) -> bool {
+        let [(slot, _)] = stores else { return true };
+        let variable = &self.function().variables[slot.0];
+        let ty = if let Shape::Scalar(ty) = variable.shape { Some(ty) } else { variable.row_type };
+        let fields = ty.and_then(|it| self.run.database().schema.fields_of(Oid(it.oid())).ok());
+        fields.is_none_or(|it| it.iter().zip(columns).all(|(own, given)| own.name == given.name))
+    }
+
     pub(super) async fn open_loop(&mut self, iteration: &Iteration) -> Flow<()> {
+        if let Iteration::Rows(query) | Iteration::Elements(query) = iteration {
+            self.update_query(*query)?;
+        }
         let (run, function) = (self.run, self.function().clone());
         if let Iteration::Dynamic { cursor: Some(cursor), .. } = iteration
             && let Some(name) = self.frame.get(*cursor).as_str()
@@ -152,6 +193,8 @@ impl<'a> Machine<'a> {
         }
         rows.portal = Some(portal);
         self.open_plain_loop(true);
+        let has_user_type = rows.columns.iter().any(|it| it.ty.user_oid().is_some());
+        self.innermost().progress.database = has_user_type.then(|| run.database());
         self.innermost().rows = Some(rows);
         Ok(())
     }
@@ -164,11 +207,17 @@ impl<'a> Machine<'a> {
     ) -> Result<Box<Rows<'a>>> {
         let are_elements = matches!(iteration, Iteration::Elements(_));
         let (stores, unset) = match iteration {
+            Iteration::Rows(query)
+                if let Some(stores) = self.function().earlier_stores.get(&query.0)
+                    && self.function().received[&query.0] == columns
+                    && self.keeps_names(stores, &columns) =>
+            {
+                (stores.clone(), None)
+            }
             Iteration::Rows(query) | Iteration::Elements(query) => {
                 let unit = self.unit(self.function(), *query)?;
                 if *unit.columns != *columns {
-                    let error = error!(OBJECT_IN_USE, "the columns of a loop's query have changed");
-                    return Err(error.unlike_postgresql());
+                    return Err(columns_have_changed());
                 }
                 (unit.stores.clone(), unit.unset.clone().filter(|_| are_elements))
             }
@@ -193,13 +242,20 @@ impl<'a> Machine<'a> {
                 held.rows.get(held.next - 1).cloned()
             }),
         };
-        let Some(row) = row else {
+        let Some(mut row) = row else {
             if rounds == 0 && !rows.are_elements {
                 Box::pin(self.store_missing(&rows.stores, rows.columns.len())).await?;
             }
             self.call.position = end.position();
             return Ok(());
         };
+        if let Some(then) = self.innermost().progress.database.clone()
+            && let now = self.run.database()
+            && !Rc::ptr_eq(&then, &now)
+        {
+            let (before, after, context) = (&then.schema, &now.schema, &self.run.context());
+            row = Migration { before, after, context }.row(&row, &rows.columns)?;
+        }
         match rows.unset.as_ref().filter(|_| row.last().and_then(Value::as_bool) == Some(true)) {
             Some((slot, unset)) => {
                 self.check_nullable(*slot)?;

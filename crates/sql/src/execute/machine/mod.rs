@@ -11,6 +11,7 @@ mod control;
 mod dynamic;
 mod fragments;
 mod loops;
+mod migration;
 mod raise;
 mod registers;
 mod rows;

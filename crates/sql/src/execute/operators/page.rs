@@ -3,6 +3,7 @@
 use shardline_transaction::PartitionId;
 use shardline_value::Value;
 
+use crate::execute::remote::gather::in_waves;
 use crate::execute::{Buffer, Flow, Frame, Run, Sink, breathe};
 use crate::plan::{Gather, Plan, Span, Top, Walk};
 
@@ -98,7 +99,9 @@ impl Run {
         input: &Plan,
     ) -> Flow<Buffer> {
         let remote = Vec::from_iter(self.partitions().filter(|&it| Some(it) != self.here));
-        let calls = self.send_to_each(&remote, &self.piece_job(frame, gather, input, false)?)?;
+        let job = self.piece_job(frame, gather, input, false)?;
+        let mut waves = in_waves(&remote, &job)?;
+        let calls = self.send_to_each(waves.next().unwrap_or_default(), &job)?;
         let mut rows = Buffer::default();
         let mut keep = |row: &[Value], from: PartitionId| {
             rows.push(row.iter().cloned().chain([Value::Int(from.0.into())]).collect());
@@ -108,7 +111,11 @@ impl Run {
             Some(here) => self.stream(frame, input, &mut |row| keep(row, here)).await.map(drop),
             None => Ok(()),
         };
-        for (reply, from) in self.finish_calls(calls, own).await?.iter().zip(remote) {
+        let mut replies = self.finish_calls(calls, own).await?;
+        for wave in waves {
+            replies.extend(self.finish_calls(self.send_to_each(wave, &job)?, Ok(())).await?);
+        }
+        for (reply, from) in replies.iter().zip(remote) {
             self.unpack(self.take_events(reply)?, input.width, &mut |row| keep(row, from)).await?;
         }
         Ok(rows)

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::slice::Chunks;
 use std::time::Duration;
 
 use shardline_transaction::replication::ClusterVersion;
@@ -22,8 +23,10 @@ use crate::plan::{
     Credit, Expr, Gather, Op, Operator, Parcel, Plan, Reach, Repartition, Route, Stake,
 };
 
-/// What the copies of one piece may weigh together, with their values.
+/// What the copies of one piece that are sent at once may weigh together, with their values.
 const MOST_SCATTERED_BYTES: usize = 256 << 20;
+/// A heavier piece goes in waves of this weight, unless a single copy has more.
+const WAVE_BYTES: usize = 32 << 20;
 
 /// A table is read this many partitions at a time, so that all of it need not fit on one node.
 const PARTITIONS_AT_ONCE: usize = 32;
@@ -207,8 +210,19 @@ impl Run {
             return self.gather_one(frame, (gather, input), partition, sink).await;
         }
         let job = self.piece_job(frame, gather, input, false)?;
-        let calls = self.send_to_each(partitions, &job)?;
-        self.gather_replies(frame, input, calls.len() < partitions.len(), calls, sink).await
+        let mut wants_more = true;
+        for wave in in_waves(partitions, &job)? {
+            let calls = self.send_to_each(wave, &job)?;
+            let includes_here = calls.len() < wave.len();
+            if wants_more {
+                wants_more = self.gather_replies(frame, input, includes_here, calls, sink).await?;
+            } else {
+                // As with one wave, every partition does its part.
+                let ignore = &mut |_: &[Value]| Ok(true);
+                Box::pin(self.gather_replies(frame, input, includes_here, calls, ignore)).await?;
+            }
+        }
+        Ok(wants_more)
     }
 
     /// For a partition other than this one.
@@ -233,7 +247,6 @@ impl Run {
     /// Leaves out this partition.
     pub(crate) fn send_to_each(&self, partitions: &[PartitionId], job: &Job) -> Result<Vec<Call>> {
         if partitions.len() > 1 {
-            check_scatter(job::encode(job).len(), partitions.len())?;
             // However many partitions there are, a full node must let a table be read and emptied.
             const CALL_BYTES: usize = 2 << 10;
             shardline_fiber::allow(CALL_BYTES * partitions.len());
@@ -661,6 +674,16 @@ fn values_of(parcel: &Parcel, frame: &Frame) -> SmallVec<[Value; 4]> {
     let mut values = SmallVec::new();
     parcel.values(&frame.registers()).for_each(|value| values.push(value.clone()));
     values
+}
+
+/// The partitions that can be sent a job at once.
+pub(crate) fn in_waves<'a>(all: &'a [PartitionId], job: &Job) -> Result<Chunks<'a, PartitionId>> {
+    let bytes = if all.len() > 1 { job::encode(job).len() } else { 0 };
+    if bytes > WAVE_BYTES {
+        check_scatter(bytes, all.len())?;
+    }
+    let is_heavy = bytes * all.len() > MOST_SCATTERED_BYTES;
+    Ok(all.chunks(if is_heavy { WAVE_BYTES / bytes } else { usize::MAX }))
 }
 
 fn check_scatter(bytes: usize, partitions: usize) -> Result<()> {

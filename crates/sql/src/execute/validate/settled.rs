@@ -16,7 +16,7 @@ const MOST_ROLES: usize = 8;
 /// All that a job's rights, and the meanings of its names, depend on.
 #[derive(Clone)]
 pub struct Basis {
-    database: Rc<Database>,
+    pub database: Rc<Database>,
     settings: Rc<Settings>,
     acting: Option<Oid>,
 }

@@ -38,19 +38,35 @@ impl Scenario {
         self.heal().await
     }
 
-    /// Until the finalize, every replica is on its node's first shard.
+    /// Begins at the version of one of the last two releases.
     pub(super) async fn bootstrap_and_finalize(&self, machines: &[usize]) -> Result<(), Violation> {
-        self.world().release = Release::new("old", ClusterVersion::RELEASE_0_3);
+        let is_raised = machines.len().is_multiple_of(2);
+        let version = ClusterVersion(Release::default().oldest.0 - u16::from(is_raised));
+        self.world().release = Release::new("old", version);
         self.bootstrap(machines).await?;
 
         let hosts = self.world().present();
         hosts.iter().for_each(|&host| self.start_with(&Release::default(), host));
+        if is_raised {
+            self.restart_the_misled(&hosts).await;
+        }
         self.until_whole(PATIENCE).await?;
         self.rush();
         let finalized = self.world().command(hosts[0], |node| node.finalize());
         finalized.expect("it is running").map_err(|it| Violation::Stuck(it.to_string()))?;
         self.count("finalized under load");
         self.until_whole(PATIENCE).await
+    }
+
+    /// A node stops if an old node's last greeting reaches it late, and is then started again.
+    async fn restart_the_misled(&self, hosts: &[HostId]) {
+        self.sleep(seconds(1)).await;
+        for &host in hosts {
+            let old = self.world().node(host).and_then(|it| it.running_predecessor());
+            if old.is_some() {
+                self.start_with(&Release::default(), host);
+            }
+        }
     }
 
     async fn cut_power_under_load(&self, hosts: &[HostId]) {

@@ -1,4 +1,4 @@
-# Open: LSNs go back in a big transaction from before finalizing
+# LSNs go back in a big transaction from before finalizing
 
 Found by a reader of the known bugs, listed-28.
 
@@ -9,7 +9,8 @@ A consumer that keeps each row's highest LSN may keep the older of two values th
 ## Cause
 0.3 gives a commit one microsecond, which has room for 4,094 rows. Wider commits are a format of version 4.
 
-## Why it is not fixed
+## It can no longer occur
+It was not fixed: [no node runs at version 3](../cluster-version-5.md) any more. A transaction that was committed at that version keeps its LSNs.
 None of these was built.
 
 | Option | Against |
@@ -21,4 +22,7 @@ None of these was built.
 It ends at `cluster finalize`. So, once no node runs 0.3, does the lack of order in a sequence's numbers, which that release never promised.
 
 ## Test
-`tests/known-issues/cases/upgrade/lsns-go-back-before-finalizing.py`.
+`an_older_cluster_is_not_joined_but_is_opened_after_a_kill`. The bug's own case passed on clusters from 0.3 and 0.4, and was deleted.
+
+## Cost
+A cluster of 0.3 must stop for the upgrade.

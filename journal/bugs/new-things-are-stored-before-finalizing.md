@@ -21,3 +21,6 @@ Until then, a definition is refused even if a new function's name is only in its
 ## What is left
 A plain query that calls a new function is not gated. It works if a new node coordinates it, and fails with 0.3's error otherwise, having saved nothing.
 A `DateStyle` that 0.4 has already stored is undone by `SET DateStyle = 'MDY'` and then the `RESET`, or by finalizing.
+
+## Since cluster version 5
+It can no longer occur, since [0.3 cannot run beside this release](../cluster-version-5.md). The refusals and their test were deleted.

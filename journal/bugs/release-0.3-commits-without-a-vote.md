@@ -25,5 +25,6 @@ That now answers `Diverged`, which 0.3 knows, and so the attempt runs again.
 None once no node runs 0.3.
 
 ## What is left
-It can still happen where the branch is on a node of 0.3 or 0.4. Put off bulk writes that use a hot row until no node runs 0.3.
+Beside this release it can no longer occur, since [0.3 cannot run there](../cluster-version-5.md): `an_older_cluster_is_not_joined_but_is_opened_after_a_kill`.
+It still can on 0.3, and between 0.3 and 0.4. So the manual tells users of 0.3 to upgrade all at once.
 A primary on 0.3 also has [no witness while its backup is copied](no-witness-while-a-backup-is-copied.md).

@@ -282,7 +282,6 @@ impl Primary {
             }
         }
         let (_, epoch) = replication.term(self.partition).expect("a primary has a term");
-        let are_many = rows.tree(FORGOTTEN_REPLIES).range(&[], None).count() > 3 * TOMBSTONES_KEPT;
         merge_tombstones(rows, epoch, &mut batch);
         for (&gateway, &number) in &forgotten {
             replication.count("replies_forgotten");
@@ -294,7 +293,9 @@ impl Primary {
         }
         if !batch.is_empty() {
             self.append(replication, batch, false);
-        } else if are_many {
+        }
+        let tombstones = self.rows(replication).tree(FORGOTTEN_REPLIES).range(&[], None).count();
+        if tombstones > 3 * TOMBSTONES_KEPT {
             // None is old enough to be merged.
             replication.renew_epoch(self.partition);
         }
@@ -315,6 +316,7 @@ impl Primary {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tests::cluster::{Cluster, millis};
 
     #[test]
     fn a_saved_reply_of_either_version_reads_back() {
@@ -332,6 +334,36 @@ mod tests {
             let row = stored.get(&rows, &key).unwrap();
             assert_eq!((number_in(row), reply_in(row)), (number, Some(reply)));
         }
+    }
+
+    #[test]
+    fn many_gateways_that_have_gone_are_forgotten_in_four_sweeps() {
+        let (cluster, partition) = (&mut Cluster::start(), crate::PartitionId(1));
+        let node = cluster.client(cluster.primary_of(partition)).0;
+        let mut tombstones = Vec::new();
+        for gateways in [1..61, 0..0, 0..0, 0..0] {
+            {
+                let state = &mut *node.state();
+                let (primary, node) =
+                    (state.primaries.get_mut(&partition).unwrap(), &mut state.replication);
+                for id in gateways {
+                    let gateway = Peer { node: NodeId(id), incarnation: Incarnation(id) };
+                    let mut batch = Batch::new();
+                    primary.record_reply(
+                        node,
+                        &mut batch,
+                        RequestId { gateway, slot: 0, number: 1 },
+                        b"",
+                    );
+                    primary.append(node, batch, false);
+                }
+                primary.sweep_replies(node);
+                tombstones
+                    .push(primary.rows(node).tree(FORGOTTEN_REPLIES).range(&[], None).count());
+            }
+            cluster.run(millis(500));
+        }
+        assert_eq!(tombstones, [0, 60, 60, TOMBSTONES_KEPT + 1]);
     }
 
     #[test]

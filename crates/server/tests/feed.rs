@@ -1874,6 +1874,37 @@ fn a_renamed_publications_table_is_paused_when_another_takes_the_name() {
 }
 
 #[test]
+fn a_renamed_publication_is_not_followed_again_once_another_has_had_its_name() {
+    for end in ["DROP PUBLICATION p", "ALTER PUBLICATION p RENAME TO twin; DROP PUBLICATION twin"] {
+        let (cluster, mut client) = expiring_cluster(1);
+        create_slot(&mut client, "p");
+        drop(Reader::of(&cluster, 0, "p", 0));
+        for step in ["ALTER PUBLICATION p RENAME TO old", "CREATE PUBLICATION p FOR TABLE t", end] {
+            client.batch_execute(step).unwrap();
+        }
+        sweep_twice(&mut client);
+        eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
+    }
+}
+
+#[test]
+fn a_renamed_publications_backlog_is_sent_after_another_has_taken_its_name() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("ALTER PUBLICATION p RENAME TO old").unwrap();
+    acknowledge_after_a_sweep(&mut client);
+    for step in [
+        "INSERT INTO t VALUES ('-infinity')",
+        "CREATE PUBLICATION p FOR TABLE t",
+        "INSERT INTO t VALUES ('infinity')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_eq!(Reader::of(&cluster, 0, "p", 0).next_text(), "t(at=-infinity)");
+}
+
+#[test]
 fn an_old_subscriber_pauses_expiry_even_with_a_slot_that_another_has_read() {
     const LIST: &str = "SELECT DISTINCT t.schemaname, t.tablename
         FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN ('p')";

@@ -8,6 +8,9 @@ use shardline_value::Lsn;
 
 use super::{Oid, Publication, Schema};
 
+/// The value of an entry whose name another publication has since taken.
+const TAKEN: Lsn = Lsn(1);
+
 fn entry(name: &str, publication: Oid) -> String {
     format!("{name}\0{}", publication.0)
 }
@@ -15,9 +18,17 @@ fn entry(name: &str, publication: Oid) -> String {
 impl Schema {
     /// The publications that were renamed from this, whether or not they still exist.
     fn formerly_named(&self, name: &str) -> impl Iterator<Item = Oid> {
+        self.renames_from(name).map(|it| it.0)
+    }
+
+    /// The same, each with whether it was the last to have the name.
+    fn renames_from(&self, name: &str) -> impl Iterator<Item = (Oid, bool)> {
+        let is_dropped = self.feed.departures.contains_key(&(self.database, name.into()));
         let [start, end] = ['\0', '\x01'].map(|next| (self.database, format!("{name}{next}")));
         let entries = self.feed.departures.range(start..end);
-        entries.filter_map(|((_, entry), _)| entry.rsplit_once('\0')?.1.parse().ok().map(Oid))
+        entries.filter_map(move |((_, entry), &value)| {
+            Some((Oid(entry.rsplit_once('\0')?.1.parse().ok()?), value != TAKEN && !is_dropped))
+        })
     }
 
     /// Whether a publication has this name, or is known to have had it.
@@ -31,7 +42,7 @@ impl Schema {
     pub fn is_followed_as(&self, publication: &Publication, names: &[String]) -> bool {
         names.iter().any(|name| match self.find_publication(name) {
             Some(named) => named.id == publication.id,
-            None => self.formerly_named(name).any(|id| id == publication.id),
+            None => self.renames_from(name).any(|it| it == (publication.id, true)),
         })
     }
 
@@ -45,6 +56,7 @@ impl Schema {
     /// publication has taken the name by which they followed a renamed one.
     pub fn note_former_names(&mut self, old: &Schema) -> Vec<(Oid, String)> {
         let (mut left, mut renamed, mut superseded) = (Vec::new(), Vec::new(), Vec::new());
+        let mut taken = Vec::new();
         for (&id, publication) in &self.feed.publications {
             let name = &publication.name;
             match old.feed.publications.get(&id) {
@@ -57,6 +69,7 @@ impl Schema {
                     superseded.push(entry(name, former));
                     continue;
                 };
+                taken.push(entry(name, former.id));
                 let lost = self.tables.values().filter(|table| {
                     self.published_by(former, table).is_some()
                         && self.published_by(publication, table).is_none()
@@ -67,8 +80,8 @@ impl Schema {
         for entry in superseded {
             self.feed.departures.remove(&(self.database, entry));
         }
-        for entry in renamed {
-            self.feed.departures.insert((self.database, entry), Lsn::default());
+        for (entries, value) in [(renamed, Lsn::default()), (taken, TAKEN)] {
+            self.feed.departures.extend(entries.into_iter().map(|it| ((self.database, it), value)));
         }
         left
     }

@@ -85,7 +85,7 @@ impl RowChange {
     /// Whether a reader of the change feed may need it: it is about neither rights nor temporary
     /// objects. Takes the schemas before and after.
     pub fn bears_on_feed(&self, schemas: [&Schema; 2]) -> bool {
-        let Ok(((_, part), key)) = split_key(&self.key) else { return true };
+        let Ok(((database, part), key)) = split_key(&self.key) else { return true };
         let object = match part {
             Part::Grant
             | Part::Owner
@@ -93,8 +93,9 @@ impl RowChange {
             | Part::Used
             | Part::Author
             | Part::LastRights
-            | Part::KeyGeneration
-            | Part::Departure => return false,
+            | Part::KeyGeneration => return false,
+            // Those of the database itself are its publications' former names.
+            Part::Departure => return key.starts_with(&codec::encode(&database)),
             Part::Namespace => self.new.as_deref().or(self.old.as_deref()).unwrap_or_default(),
             Part::Temporary
             | Part::Table

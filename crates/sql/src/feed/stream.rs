@@ -49,7 +49,10 @@ struct Followed(Vec<(String, Oid)>);
 impl Followed {
     fn ids_in(&mut self, schema: &Schema) -> Vec<Oid> {
         for (name, id) in &mut self.0 {
-            *id = schema.publication_named(name).map_or(*id, |it| it.id);
+            // Expiry goes by this rule too. It does not know of an earlier release's renames.
+            let mut all = schema.feed.publications.values();
+            let followed = all.find(|it| schema.is_followed_as(it, std::slice::from_ref(name)));
+            *id = followed.map_or(*id, |it| it.id);
         }
         self.0.iter().map(|it| it.1).collect()
     }
@@ -78,14 +81,9 @@ impl Publications {
             let id = then.publication_named(name).or(now.publication_named(name))?.id;
             Ok((name.clone(), id))
         };
-        let find_earlier = |name: &[String]| {
-            let mut all = then.feed.publications.values();
-            let found = all.find(|it| then.is_followed_as(it, name));
-            (name[0].clone(), found.map_or(Oid::default(), |it| it.id))
-        };
         Ok(Publications {
             named: Followed(names.iter().map(find).collect::<Result<_>>()?),
-            earlier: Followed(earlier.chunks(1).map(find_earlier).collect()),
+            earlier: Followed(earlier.iter().map(|name| (name.clone(), Oid::default())).collect()),
             present: (!earlier.is_empty()).then_some(present),
             until,
         })

@@ -1,0 +1,20 @@
+# A stream and expiry followed different publications
+
+Found by a tester of the clients, callers-9.
+
+## How it showed
+`p` was renamed under a live subscriber, and another `p` was made and dropped. All later rows expired unsent: 100 of 100.
+And a subscriber that came back after another publication had taken the name was not sent what the renamed one had published meanwhile.
+
+## Cause
+Two rules said which publication a name means. Expiry took every one that had ever been renamed from it. A stream took the last that it had itself seen under that name.
+
+## Fix
+Both now ask `is_followed_as`, of the schema of the change's time. It gives the last publication to have had the name, since a rename's record is marked when another takes that.
+Those records are now part of the feed's history of the schema.
+
+## Tests
+`a_renamed_publication_is_not_followed_again_once_another_has_had_its_name` and `a_renamed_publications_backlog_is_sent_after_another_has_taken_its_name`.
+
+## Cost
+None.

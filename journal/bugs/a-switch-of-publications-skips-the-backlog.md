@@ -12,6 +12,7 @@ A stream decodes each change by the schema of its time, in which the new publica
 For the backlog, an earlier publication stands in for a named one. It sends the rows and operations that both have, with the named one's columns and under the name that it gives the table (`feed/switch.rs`).
 At first it stood in only if the two had the same filter and name, so a narrower publication was sent none of its backlog.
 To go by the named filter alone would send rows that the consumer may have had through another slot, as when shares are merged.
+Columns are matched by position, since by name a renamed one arrived as NULL (callers-6). A detached partition goes by its former root (callers-8).
 
 The first try compared the two in the present schema, once for the stream's life. A tester of the fixes found that it sent expiry's deletes to an archive that had since turned them off (pauses-1),
 sent withheld rows and columns (pauses-2), and still skipped the backlog if either publication had been altered.

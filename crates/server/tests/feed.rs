@@ -1611,6 +1611,9 @@ fn a_subscription_that_lists_other_publications_has_forgotten_its_tables() {
     await_expiry(&mut client);
     refresh(&mut client, "other");
     assert_paused(&mut client, "has not copied it");
+    client.batch_execute("ALTER PUBLICATION p RENAME TO old").unwrap();
+    refresh(&mut client, "p");
+    assert_paused(&mut client, "has not copied it");
 }
 
 #[test]
@@ -1707,6 +1710,10 @@ fn a_backlog_is_sent_by_the_filter_and_the_name_of_the_new_publication() {
         client.batch_execute("INSERT INTO whole SELECT max(id) + 1, 0 FROM whole").unwrap();
         assert_eq!(read(name, name).next_text(), backlog);
     }
+    let detach = "ALTER TABLE whole DETACH PARTITION t; CREATE TABLE u PARTITION OF whole DEFAULT;
+        INSERT INTO whole VALUES (9, 9)";
+    client.batch_execute(detach).unwrap();
+    assert_eq!(read("root", "root").next_text(), switches[2].2);
 }
 
 #[test]

@@ -44,12 +44,13 @@ impl Successors {
         earlier: &Published,
     ) -> Result<Vec<StandIn>> {
         let (now, mut all) = (&self.database.schema, Vec::new());
-        // A partition that has been dropped since goes by the table that it was part of.
-        let kept =
-            then.schema.ancestry(table).find_map(|it| now.tables.get(&it.id)).unwrap_or(table);
-        for named in
-            now.publications_of(kept).filter(|it| now.is_followed_as(it.publication, &self.names))
-        {
+        let named_for = |table| {
+            now.publications_of(table).filter(|it| now.is_followed_as(it.publication, &self.names))
+        };
+        // A partition that has been dropped or detached since goes by the table that it was part of.
+        let kept = then.schema.ancestry(table).filter_map(|it| now.tables.get(&it.id));
+        let kept = kept.min_by_key(|&it| named_for(it).next().is_none()).unwrap_or(table);
+        for named in named_for(kept) {
             let top = if named.publication.is_via_root { named.shown_as.id } else { table.id };
             let Some(top) = then.schema.ancestry(table).find(|it| it.id == top) else { continue };
             // A column keeps its position in its own table, and has one name in all of a family.

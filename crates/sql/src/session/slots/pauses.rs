@@ -169,10 +169,13 @@ pub async fn on_listing(
     all.retain(|it| {
         Pause::find(&pauses, database, &Pause::read_by(it, &subscriber.name).cause).is_some()
     });
-    if all.iter().all(|it| it.last_read() != Some(publications)) {
-        for slot in &all {
-            let schema = schema_of(slots, slot).await?;
-            edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, true)));
+    for slot in &all {
+        let schema = schema_of(slots, slot).await?;
+        // A former name lists no tables, though the stream still follows it.
+        let listed = publications.iter().filter(|it| schema.publication_named(it).is_ok());
+        let listed = &Vec::from_iter(listed.cloned())[..];
+        if all.iter().all(|it| it.last_read() != Some(listed)) {
+            edits.push(PauseEdit::Add(pause_switched(&schema, slot, listed, true)));
         }
     }
     slots.edit_pauses(edits).await

@@ -31,7 +31,6 @@ pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use audit::{audit, turn_on_audit};
 pub use bind::Origin;
 pub use commit_room::set_room_for_commits;
-pub use ddl::unfinalized::may_be_new_sql;
 pub use ddl::{
     Backfill, BackfillStep, BatchDone, drop_abandoned_indexes_for_ever, rebuild_outdated_tables,
     review_old_tables,

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::{ITEM_STEPS, step};
 use shardline_transaction::Halt;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::codec::{Put, Reader};
 use shardline_value::{Column, SqlError, Value};
 
@@ -80,14 +79,14 @@ pub struct Reply {
 
 impl Reply {
     /// Encodes one that has an error.
-    pub(crate) fn to_halt(&self, version: ClusterVersion) -> Halt {
-        self.halt_from(job::encode(self), version)
+    pub(crate) fn to_halt(&self) -> Halt {
+        self.halt_from(job::encode(self))
     }
 
     /// Since cluster version 4 the error's schema follows the reply.
-    fn halt_from(&self, encoded: Vec<u8>, version: ClusterVersion) -> Halt {
+    fn halt_from(&self, encoded: Vec<u8>) -> Halt {
         let schema = self.error.as_ref().and_then(|error| error.schema.as_ref());
-        Halt::Error(match schema.filter(|_| version >= ClusterVersion::RELEASE_0_4) {
+        Halt::Error(match schema {
             Some(schema) => job::append(schema, encoded),
             None => encoded,
         })
@@ -242,10 +241,7 @@ impl ReplyWriter {
 
     /// For a reply that has only outcomes.
     #[inline]
-    pub fn finish(&mut self, version: ClusterVersion) -> Vec<u8> {
-        if version < ClusterVersion::RELEASE_0_4 {
-            self.bytes.extend_from_slice(&NOTHING_ELSE);
-        }
+    pub fn finish(&mut self) -> Vec<u8> {
         self.take_with_count()
     }
 
@@ -264,12 +260,12 @@ impl ReplyWriter {
     }
 
     /// Takes all of the reply but its outcomes.
-    pub fn finish_with(&mut self, rest: &Reply, version: ClusterVersion) -> Result<Vec<u8>, Halt> {
+    pub fn finish_with(&mut self, rest: &Reply) -> Result<Vec<u8>, Halt> {
         self.bytes.truncate(self.end);
         self.bytes.put_any(rest);
         assert_eq!(self.bytes.remove(self.end), 0);
         let bytes = self.take_with_count();
-        if rest.error.is_some() { Err(rest.halt_from(bytes, version)) } else { Ok(bytes) }
+        if rest.error.is_some() { Err(rest.halt_from(bytes)) } else { Ok(bytes) }
     }
 }
 
@@ -369,8 +365,8 @@ mod tests {
                 writer.push((tag, tag.count()), columns.as_ref(), rows, notices);
             }
             let written = match rest.has_deferred_events {
-                true => writer.finish_with(&rest, ClusterVersion::RELEASE_0_4).unwrap(),
-                false => writer.finish(ClusterVersion(3)),
+                true => writer.finish_with(&rest).unwrap(),
+                false => [&writer.finish()[..], &NOTHING_ELSE].concat(),
             };
             assert_eq!(written, job::encode(&Reply { outcomes, ..rest }));
             let mut read = Reply::decode(&written);

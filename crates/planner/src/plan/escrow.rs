@@ -151,22 +151,6 @@ impl Escrow {
         Ok(Escrow { pinned: read, ..escrow })
     }
 
-    /// That release claims nothing for a premise. So it gets limits and pins, or else no escrow.
-    pub(super) fn for_release_0_3(mut self, table: &Table) -> Option<Escrow> {
-        let changed = Vec::from_iter(self.columns());
-        let is_fixed = |expr: &Expr| expr.uses_only(|column| !changed.contains(&column));
-        for premise in std::mem::take(&mut self.premises) {
-            let others = premise.columns().into_iter().filter(|it| !changed.contains(it));
-            self.pinned
-                .extend(others.filter(|&it| it < table.columns.len() && table.is_counter(it)));
-            match is_fixed(&premise) {
-                true => self.premises.push(premise),
-                false => self.limits.push(as_limit(&premise, true, &is_fixed)?),
-            }
-        }
-        Some(self)
-    }
-
     /// Its own copies of parts of its write's assignments and guards.
     pub(super) fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         fn amounts(sum: &mut Sum) -> impl Iterator<Item = &mut Expr> {

@@ -4,12 +4,10 @@ use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::ClusterVersion;
 use shardline_value::Value;
 
 use super::{
-    Expr, Footprint, Intent, Naming, Op, Operator, Plan, Repartition, Slot, Slots, Top, ValueRange,
-    Walk,
+    Expr, Footprint, Naming, Op, Operator, Plan, Repartition, Slot, Slots, Top, ValueRange, Walk,
 };
 use crate::access::Need;
 use crate::cache::Database;
@@ -27,7 +25,7 @@ pub struct Gather {
     needs: Rc<[Need]>,
     /// One for each [`Packing`].
     #[serde(skip)]
-    parcels: [OnceCell<Parcel>; 3],
+    parcels: [OnceCell<Parcel>; 2],
     /// With the number of the schema that they were found in.
     #[serde(skip)]
     searched: OnceCell<(u64, Rc<[Oid]>)>,
@@ -86,7 +84,6 @@ pub struct Parcel {
 enum Packing {
     WithFields,
     WithWholeRows,
-    ForRelease03,
 }
 
 impl Parcel {
@@ -147,16 +144,7 @@ impl Gather {
     }
 
     #[inline]
-    pub fn parcel(
-        &self,
-        schema: &Schema,
-        input: &Plan,
-        version: ClusterVersion,
-        variables: &[Value],
-    ) -> &Parcel {
-        if version < ClusterVersion::RELEASE_0_4 {
-            return self.packed(schema, input, Packing::ForRelease03);
-        }
+    pub fn parcel(&self, schema: &Schema, input: &Plan, variables: &[Value]) -> &Parcel {
         let parcel = self.packed(schema, input, Packing::WithFields);
         // A field that cannot be read is an error only if the piece comes to use it.
         match parcel.fields.iter().all(|it| it.field_in(variables).is_some()) {
@@ -177,19 +165,6 @@ impl Gather {
 
     fn pack(&self, schema: &Schema, input: &Plan, packing: Packing) -> Parcel {
         let mut input = input.clone();
-        if packing == Packing::ForRelease03 {
-            input.visit_plans_mut(&mut |plan| {
-                if let Operator::Scan(scan) = &mut plan.operator {
-                    scan.mode = scan.mode.for_release_0_3();
-                    if matches!(scan.intent, Intent::KeyShare | Intent::Table) {
-                        scan.intent = Intent::Read;
-                    }
-                } else if let Operator::Write(write) = &mut plan.operator {
-                    let table = &schema.tables[&write.table];
-                    write.escrow = write.escrow.take().and_then(|it| it.for_release_0_3(table));
-                }
-            });
-        }
         let mut slots = Slots::after(&mut input);
         let share = match &self.route {
             Route::Several(list, width) => {

@@ -4,10 +4,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed, may_be_new_sql};
-use shardline_transaction::replication::ClusterVersion;
+use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed};
 use shardline_transaction::{Catalog, Failure};
-use shardline_value::{DateOrder, Result, SqlError, SqlState};
+use shardline_value::{Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
 use super::pass::Pass;
@@ -151,11 +150,6 @@ impl Dispatch<'_, '_> {
         let Dispatch { session, peer } = self;
         let (frontend, backend) = (session.frontend, session.backend.share());
         session.transaction.check_not_lost()?;
-        if session.settings.current.date_order != DateOrder::Mdy
-            && frontend.client.cluster_version() < ClusterVersion::RELEASE_0_4
-        {
-            return Err(SqlError::unsupported("this DateStyle before the upgrade is finalized"));
-        }
         backend.procedure.begin_attempt();
         backend.statement.set(Some(0));
         let watch = &mut Watch::new(*peer, &backend, limit);
@@ -268,8 +262,6 @@ fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordin
         || backend.procedure.is_suspended()
         // Should its commit be in doubt, this node must know whether that was all of the statement.
         || script.len() == 1 && script.queries(0).any(|it| it.is_ddl() && it.may_backfill())
-        || client.cluster_version() < ClusterVersion::RELEASE_0_4
-            && script.queries(0).any(|it| may_be_new_sql(it.text()))
     {
         return Coordinator::Gateway;
     }

@@ -47,7 +47,6 @@ mod table;
 mod temporary;
 mod trigger;
 mod types;
-pub(crate) mod unfinalized;
 mod view;
 
 use std::cell::{Cell, RefCell};
@@ -99,7 +98,6 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
         }
         tree::check_options_differ(tree.root())?;
-        unfinalized::check_definition(run, tree.root(), text)?;
         let caller = run.current_role();
         let is_open = is_open_to_caller(run, tree.root());
         let priority = match tree.root() {

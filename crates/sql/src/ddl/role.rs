@@ -5,7 +5,6 @@ use pg_raw_parse::nodes::{
     AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, RoleSpec,
 };
 use pg_raw_parse::raw::{RoleSpecType, RoleStmtType};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
@@ -162,10 +161,6 @@ impl Editor<'_> {
     pub(super) fn add_member(&mut self, group: &str, member: &str) -> Result<()> {
         if is_predefined(member) {
             refuse!("making the predefined role {member} a member");
-        } else if is_predefined(group)
-            && self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_4
-        {
-            refuse!("granting {group} before the upgrade is finalized");
         }
         self.administered_members(group)?;
         if self.schema.access.groups_of(group).contains(member) {
@@ -234,7 +229,6 @@ impl Editor<'_> {
             Node::AccessPriv(role) => role.priv_name().unwrap_or_default(),
             _ => "",
         };
-        super::unfinalized::check_role(self.run, name)?;
         match self.schema.access.roles.contains_key(name) {
             true => Ok(name.into()),
             false => Err(no_such_role(name)),

@@ -70,7 +70,6 @@ pub fn edit_stored(
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
     }
     settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
-    value.iter().try_for_each(|it| super::unfinalized::check_setting(run, &name, it))?;
     stored.retain(|(known, _)| *known != name);
     stored.extend(value.map(|value| (name, value)));
     // Any role may store settings for itself, and every node keeps many copies of the schema.

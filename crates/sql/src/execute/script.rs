@@ -144,19 +144,18 @@ fn guarded<F: Future<Output = Flow<()>>>(mut work: Pin<&mut F>) -> impl Future<O
 impl Run {
     #[inline(always)]
     pub(super) async fn script(&self, job: &mut ScriptJob<'_>) -> Result<Vec<u8>, Halt> {
-        let halt = |stop: Stop| halt(&self.txn, stop);
         // A fresh snapshot's own rights will do, and a later grant would not fit its rows.
         if self.may_have_old_rights() && !self.txn.has_fresh_snapshot() {
             Box::pin(self.follow_rights()).await.map_err(halt)?;
         }
         if self.here.is_none() && job.steps.is_empty() && !job.is_only_step && !job.commits {
             Box::pin(self.validate_in_turn()).await.map_err(halt)?;
-            return Ok(ReplyWriter::new().finish(self.txn.cluster_version()));
+            return Ok(ReplyWriter::new().finish());
         }
         if let Some(backend) = self.session.backend() {
             if !backend.restart_step() {
                 let message = "could not run the statement again, since it has released a lock";
-                return Err(halt(error!(SERIALIZATION_FAILURE, "{message}").into()));
+                return Err(halt(error!(SERIALIZATION_FAILURE, "{message}")));
             }
             backend.note_attempt(self.txn.name());
         }
@@ -204,7 +203,7 @@ impl Run {
         if !is_whole {
             self.resume_deferred();
             if self.rely_on_uses() {
-                Box::pin(self.validate_uses()).await.map_err(|it| halt(&self.txn, it))?;
+                Box::pin(self.validate_uses()).await.map_err(halt)?;
             }
         }
         while script.number < script.count
@@ -670,8 +669,8 @@ impl Run {
             self.txn.show_reads();
         }
         let reply = match &script.rest {
-            None => script.outcomes.finish(self.txn.cluster_version()),
-            Some(rest) => script.outcomes.finish_with(rest, self.txn.cluster_version())?,
+            None => script.outcomes.finish(),
+            Some(rest) => script.outcomes.finish_with(rest)?,
         };
         // A commit can outlast its reply. The gateway must then still have rows that were too big to
         // save, and know that its session's settings are in doubt.

@@ -24,16 +24,15 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     step(bytes.len());
     let (header, body) = {
         let mut reader = Reader(&bytes);
-        (Header::read(&mut reader).ok_or_else(|| halt(&txn, malformed()))?, reader)
+        (Header::read(&mut reader).ok_or_else(|| halt(malformed()))?, reader)
     };
     let Header { context, settings, acting, modes, is_assumed, order, .. } = header;
     let is_coordinator = body.0.first() == Some(&job::SCRIPT);
-    let settings = engine.settings(settings).map_err(|it| halt(&txn, it))?;
+    let settings = engine.settings(settings).map_err(halt)?;
     txn.set_command(header.command);
     txn.set_lock_timeout(settings.lock_timeout);
     txn.set_nowait(header.is_nowait);
-    let database =
-        engine.database(&txn.catalog(), settings.database).map_err(|it| halt(&txn, it))?;
+    let database = engine.database(&txn.catalog(), settings.database).map_err(halt)?;
     let mut context = context.into_owned();
     txn.replayed_times().into_iter().for_each(|next| context.replay_times(next));
     let mut run = Run {
@@ -59,21 +58,21 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let result = if is_coordinator {
         let mut script = ScriptJob::default();
         let read = script.read(body, || run.engine.pool().registers());
-        read.ok_or_else(|| halt(&run.txn, malformed()))?;
+        read.ok_or_else(|| halt(malformed()))?;
         let find = || run.engine.sessions()?.find(script.pid);
         run.session.identify(script.pid, run.here.is_none().then(find).flatten());
         run.script(&mut script).await
     } else {
-        run.serve(body, is_assumed).await.map_err(|it| halt(&run.txn, it))
+        run.serve(body, is_assumed).await.map_err(halt)
     };
     run.context().recorded_times().inspect(|times| run.txn.remember_times(times));
     result
 }
 
 #[cold]
-pub(super) fn halt(txn: &Txn, stop: impl Into<Stop>) -> Halt {
+pub(super) fn halt(stop: impl Into<Stop>) -> Halt {
     match stop.into() {
-        Stop::Error(error) => Reply::from(error).to_halt(txn.cluster_version()),
+        Stop::Error(error) => Reply::from(error).to_halt(),
         Stop::Abort(abort) => Halt::Abort(abort),
     }
 }

@@ -20,8 +20,7 @@ use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{
-    Pause, PauseCause, PauseEdit, check_no_pause_needed, held_tables, pause_restored, set_paused,
-    why_paused,
+    Pause, PauseCause, PauseEdit, held_tables, pause_restored, set_paused, why_paused,
 };
 pub(crate) use sending::{Baseline, filter_of, pause_changed, pause_rewritten, pause_switched};
 use serde::{Deserialize, Serialize};

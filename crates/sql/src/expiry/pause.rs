@@ -5,16 +5,14 @@
 //! beside the slots, so one transaction can drop a slot and leave a pause in its place.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::ClusterVersion;
-use shardline_value::{Result, SqlError};
+use shardline_value::SqlError;
 
 use crate::catalog::{Oid, Published, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::{Slot, Slots};
-use crate::{Sessions, bail, error, refuse};
+use crate::{bail, error};
 
 /// How many causes of one table's pause `shardline_expiry` gives.
 const MOST_REASONS: usize = 8;
@@ -112,43 +110,19 @@ impl Pause {
     }
 }
 
-/// Why a table is paused, if it is. `pauses` is `None` before cluster version 4, when nothing records
-/// what a consumer lacks.
+/// Why a table is paused, if it is.
 pub fn why_paused(
     schema: &Schema,
     table: &Table,
     slots: &[Slot],
-    pauses: Option<&[Pause]>,
+    pauses: &[Pause],
 ) -> Option<SqlError> {
-    let Some(pauses) = pauses else {
-        let why = "it is or was published, and the upgrade is not finalized";
-        return schema.has_been_published(table).then(|| paused(table, why));
-    };
     let stored = pauses.iter().filter(|it| it.covers(schema, table)).map(|it| it.cause.clone());
     // A resume ends them all, so one must not hide another.
     let all = stored.chain(implied_causes(schema, table, slots, pauses));
     let mut reasons = Vec::from_iter(all.take(MOST_REASONS).map(|it| it.reason()));
     reasons.dedup();
     (!reasons.is_empty()).then(|| paused(table, &reasons.join(". Also, ")))
-}
-
-/// For an act that would make these edits before cluster version 4, which cannot store them. Nothing
-/// would be left of a pause once the upgrade is finalized, so the act is refused if one is needed.
-pub fn check_no_pause_needed(schema: &Schema, edits: &[PauseEdit], act: &str) -> Result<()> {
-    let pauses = Vec::from_iter(edits.iter().filter_map(|edit| match edit {
-        PauseEdit::Add(pause) => Some(pause),
-        PauseEdit::Remove(_) => None,
-    }));
-    let is_paused = |table: &&Table| pauses.iter().any(|it| it.covers(schema, table));
-    let mut expiring = schema.tables.values().filter(|it| it.expiry.is_some());
-    let Some(Table { name, .. }) =
-        expiring.find(|it| schema.cascades_from(it).iter().any(is_paused))
-    else {
-        return Ok(());
-    };
-    Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot {act} before the upgrade is finalized")
-        .with_detail(format!("Expiry of table \"{name}\" could delete rows that a consumer lacks."))
-        .with_hint("Finalize the upgrade first, or reset the table's ttl_expiration_expression."))
 }
 
 fn paused(table: &Table, why: &str) -> SqlError {
@@ -235,8 +209,6 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
     run.check_writable("a change of expiry")?;
     if !schema.access.has_rights_of(run.current_role(), schema.owner_of(table.id)) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be owner of table {}", table.name);
-    } else if run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
-        refuse!("pausing or resuming expiry before the upgrade is finalized");
     }
     run.audit_change_of(table.id)?;
     if is_paused {
@@ -297,23 +269,14 @@ pub async fn pause_restored(run: &Run, schema: &Schema) -> Flow<()> {
     let tables = BTreeSet::from_iter(reached.filter(|it| schema.is_published(it)).map(|it| it.id));
     let pause = Pause { database: schema.database, cause: PauseCause::Requested, tables };
     let edit = (!pause.tables.is_empty()).then_some(PauseEdit::Add(pause));
-    store_or_refuse(run, schema, Vec::from_iter(edit), "restore a published table's expiry").await
+    store(run, Vec::from_iter(edit)).await
 }
 
-pub(super) async fn store_or_refuse(
-    run: &Run,
-    schema: &Schema,
-    edits: Vec<PauseEdit>,
-    act: &str,
-) -> Flow<()> {
-    match sessions_with_pauses(run) {
-        Some(sessions) => Slots::new(&sessions, Some(&run.txn)).edit_pauses(edits).await,
-        None => Ok(check_no_pause_needed(schema, &edits, act)?),
+pub(super) async fn store(run: &Run, edits: Vec<PauseEdit>) -> Flow<()> {
+    if edits.is_empty() {
+        return Ok(());
     }
-}
-
-fn sessions_with_pauses(run: &Run) -> Option<Rc<Sessions>> {
-    run.engine.sessions().filter(|_| run.txn.cluster_version() >= ClusterVersion::RELEASE_0_4)
+    Slots::new(&run.sessions()?, Some(&run.txn)).edit_pauses(edits).await
 }
 
 /// The tables that a restore must pause: it brings back no slot, and so nothing else would keep their

@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_transaction::WorkMark;
-use shardline_transaction::replication::ClusterVersion;
 
-use super::pause::store_or_refuse;
+use super::pause::store;
 use super::{Pause, PauseCause, PauseEdit};
 use crate::cache::Database;
 use crate::catalog::{Member, Oid, Operation, Publication, Published, Schema, Table};
@@ -186,7 +185,7 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
     }
     let edited = change.edits.iter().map(|(PauseEdit::Add(it) | PauseEdit::Remove(it))| it.clone());
     let edited = Vec::from_iter(edited);
-    store_or_refuse(run, after, change.edits, "change how a slot is sent a table").await?;
+    store(run, change.edits).await?;
     // Those rows are locked now, so nobody else can be adding the same.
     let committed = Slots::new(&sessions, None).pauses().await?;
     for Pause { database, cause, tables } in edited {
@@ -258,11 +257,7 @@ impl Change<'_> {
         let Some((top, ..)) = now.label.filter(|_| then.as_ref() != Some(&now)) else {
             return Ok(());
         };
-        // Until the upgrade is finalized, no subscription counts as having copied any name.
         let is_same_name = then.as_ref().is_some_and(|it| it.label == now.label);
-        if !is_same_name && self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
-            return Ok(());
-        }
         let senders = consumer.senders(self.after, id);
         let is_subscribed = slot.may_be_subscribed(&self.pauses);
         if is_subscribed && top == id {

@@ -212,7 +212,6 @@ async fn find_delivered(
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
     let (slots, pauses) = Slots::new(&sessions, None).deliveries_with_pauses().await?;
-    let has_pauses = Slots::new(&sessions, None).has_pauses();
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
@@ -220,7 +219,7 @@ async fn find_delivered(
         expiring.pause = reached.iter().find_map(|table| {
             let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
             let lost = lost.map(|it| PauseCause::Lost(it.name.clone()).explain(table));
-            lost.or_else(|| why_paused(schema, table, &slots, has_pauses.then_some(&pauses)))
+            lost.or_else(|| why_paused(schema, table, &slots, &pauses))
         });
         let readers =
             slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));

@@ -1,6 +1,5 @@
 //! The views and functions of replication slots. Unlike in PostgreSQL, the functions are transactional.
 
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Value};
 
 use super::ReplicationFunction as Function;
@@ -61,10 +60,8 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
 async fn emit_message(run: &Run, prefix: &str, content: &[u8]) -> Flow<()> {
     run.check_writable("pg_logical_emit_message()")?;
     let (database, role) = (run.database(), run.current_role());
-    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_4 {
-        refuse!("pg_logical_emit_message before the upgrade is finalized");
     // Enough messages would cost the slots their changes.
-    } else if !database.schema.access.may_replicate(role) && !database.may_write(role) {
+    if !database.schema.access.may_replicate(role) && !database.may_write(role) {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to emit messages");
     } else if prefix.len() + content.len() > LONGEST_MESSAGE {
         bail!(PROGRAM_LIMIT_EXCEEDED, "a message cannot exceed {LONGEST_MESSAGE} bytes");

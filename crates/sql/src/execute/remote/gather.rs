@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::slice::Chunks;
 use std::time::Duration;
 
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Call, Halt, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
@@ -419,13 +418,13 @@ impl Run {
     ) -> Result<bool> {
         let Some((gather, hash)) = self.remote_write(frame, plan)? else { return Ok(false) };
         let (partition, input) = (self.map.partition_of(hash), &plan.inputs[0]);
-        let (parcel, version) = (self.parcel(frame, gather, input)?, self.txn.cluster_version());
+        let parcel = self.parcel(frame, gather, input)?;
         if gather.reads_clock || !self.may_defer_write(&gather.credit, gather.only_adds) {
             parcel.naming.doubt(partition);
             return Ok(false);
         }
-        let (piece, may_name) = (&parcel.bytes[..], version >= ClusterVersion::RELEASE_0_4);
-        let name = match may_name.then(|| parcel.naming.defer(piece, partition)).flatten() {
+        let piece = &parcel.bytes[..];
+        let name = match parcel.naming.defer(piece, partition) {
             None => (None, piece),
             Some((digest, true)) => (Some(&digest[..]), &[][..]),
             Some((digest, false)) => {
@@ -565,8 +564,7 @@ impl Run {
     fn parcel<'a>(&self, frame: &Frame, gather: &'a Gather, input: &Plan) -> Result<&'a Parcel> {
         self.check_plan_current(frame, input)?;
         self.note_sent_piece(gather, input);
-        let version = self.txn.cluster_version();
-        Ok(gather.parcel(&self.view.unscoped().schema, input, version, &frame.registers()))
+        Ok(gather.parcel(&self.view.unscoped().schema, input, &frame.registers()))
     }
 
     pub(super) fn send(&self, partition: PartitionId, job: &Job) -> Result<Call> {

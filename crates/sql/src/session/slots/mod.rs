@@ -187,12 +187,8 @@ impl<'a> Slots<'a> {
         }
     }
 
-    pub(crate) fn has_pauses(self) -> bool {
-        self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_4
-    }
-
     pub(crate) async fn pauses(self) -> Flow<Vec<Pause>> {
-        if self.has_pauses() { self.run(Operation::PeekPauses).await } else { Ok(Vec::new()) }
+        self.run(Operation::PeekPauses).await
     }
 
     /// In this order, a slot that is dropped meanwhile is seen either as itself or as its pause.
@@ -342,11 +338,6 @@ impl HeldSlot<'_> {
     }
 
     pub async fn remove(&self) -> Flow<()> {
-        if !self.slots.has_pauses()
-            && let Some(slot) = self.slots.find(&self.name).await?
-        {
-            Box::pin(pauses::check_drop_without_pause(self.slots, &slot)).await?;
-        }
         if self
             .edit_with(|_| Ok(None), async |slot| pauses::on_drop(self.slots, slot).await)
             .await?
@@ -443,8 +434,7 @@ impl HeldSlot<'_> {
                 bail!(UNDEFINED_OBJECT, "replication slot \"{}\" does not exist", self.name)
             };
             let versions = [Some(old.clone()), change(&old)?];
-            let edits =
-                if self.slots.has_pauses() { Box::pin(pauses(&old)).await? } else { Vec::new() };
+            let edits = Box::pin(pauses(&old)).await?;
             if self.slots.swap_with(&self.name, versions, edits).await? {
                 return Ok(old);
             }

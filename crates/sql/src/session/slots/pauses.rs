@@ -12,7 +12,7 @@ use shardline_value::{Lsn, SqlError};
 use super::{Slot, Slots, Subscriber};
 use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
-use crate::expiry::{Pause, PauseCause, PauseEdit, check_no_pause_needed, pause_switched};
+use crate::expiry::{Pause, PauseCause, PauseEdit, pause_switched};
 use crate::{error, feed};
 
 impl Slot {
@@ -162,7 +162,7 @@ pub async fn on_listing(
     let (mut all, pauses) = slots.list_with_pauses().await?;
     all.retain(|it| it.database == database && it.last_read().is_some() && !it.is_transient());
     let mut edits = Vec::new();
-    for slot in all.iter().filter(|_| slots.has_pauses()) {
+    for slot in &all {
         edits.push(PauseEdit::Add(Pause::marker(database, PauseCause::Offered(slot.name.clone()))));
     }
     // Subscriptions in different databases may share a name.
@@ -192,16 +192,6 @@ fn awaited_tables(schema: &Schema, is_read: impl Fn(&String) -> bool) -> BTreeSe
         .filter(|it| it.publication.is_via_root || it.shown_as.partitioning.is_none())
         .map(|it| it.shown_as.id)
         .collect()
-}
-
-/// For a cluster version before 4. A subscription's main slot holds what its tablesync slots leave.
-pub async fn check_drop_without_pause(slots: Slots<'_>, slot: &Slot) -> Flow<()> {
-    if slot.is_tablesync() {
-        return Ok(());
-    }
-    let (schema, edits) = (schema_of(slots, slot).await?, left_by(slots, slot).await?);
-    let act = format!("drop replication slot \"{}\"", slot.name);
-    Ok(check_no_pause_needed(&schema, &edits, &act)?)
 }
 
 pub async fn on_drop(slots: Slots<'_>, slot: &Slot) -> Flow<Vec<PauseEdit>> {

@@ -20,7 +20,8 @@ which `a_slow_store_is_not_taken_for_a_silent_one` checks. And a node with an ol
 To go by the load's own progress was rejected: a piece has 8 MB, so a slow link would look like a dead store, and cost the commits beyond the gap.
 
 ## Test
-`a_promotion_outlasts_a_load_that_is_cut_short` and `a_promotion_at_a_gap_gives_up_on_a_store_that_fails`, in `server/tests/archive/crossings.rs`. Both were seen to fail. The refusal beside 0.4 has no test in the project.
+`a_promotion_outlasts_a_load_that_is_cut_short` and `a_promotion_at_a_gap_gives_up_on_a_store_that_fails`, in `server/tests/archive/crossings.rs`. Both were seen to fail.
+`a_promotion_names_a_node_that_cannot_cross_a_gap` has the refusal beside 0.4, and `a_promotion_names_a_node_that_has_missed_a_crossing_if_the_store_is_lost` the older copy.
 
 ## Cost
 At a gap, two more small requests a second from each node. A store that falls silent there costs a promotion about 20 s.

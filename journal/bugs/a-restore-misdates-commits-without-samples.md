@@ -28,9 +28,13 @@ The samples of a long outage were halved again and again, which left minutes bet
 `a_time_whose_samples_went_with_the_disks_is_refused`, and the two `a_split_is_found_though_…` in `timeline/tests.rs`.
 A time in an outage whose samples are all lost can no longer be restored if commits follow it in that outage. A time in doubt costs the reading of its segments, up to the first commit.
 
-## What is left
+## The ends of the gap
 
-Any epoch from within the gap counts as new. One try counted only those whose records are all within 2 s of the gap's end. On an archive of the checker's, with right clocks and nodes that returned one by one,
-that refused 8 of 30 instants where none had been, so it was undone.
-A commit that a fast clock has put there still passes for that of a power cut. To refuse it would refuse every power cut under load, unless each volume said that it was sampled before its first commit, which is a new format.
-The case is `tests/known-issues/cases/slow-a-restore-is-early-after-a-fast-clock.py`.
+At first any epoch from within the gap counted as new, so a commit that a fast clock had put in its last 2 s passed for that of a power cut. One try counted only epochs whose records are all that late.
+On an archive of the checker's, with right clocks and nodes that returned one by one, that refused 8 of 30 instants where none had been, so it was undone.
+
+Since cluster version 5, a manifest says when its writer began to lead each partition, by both the time of day and the monotonic time. A commit at the end of a gap is spared only if such a term,
+in its epoch or an earlier one, began after the time asked for, or if a process that shipped its epoch has outlived the gap. One at the start is spared only for the gap's first second.
+
+The tests are `a_commit_at_the_end_of_a_gap_is_undated_if_its_epoch_began_by_a_fast_clock` and `a_commit_at_the_start_of_a_gap_is_undated_from_a_second_on`.
+A volume of version 4 has no terms, so a time in a power cut is refused if a commit came before the next first sample. So it is if that commit's primary died before it shipped anything.

@@ -12,11 +12,18 @@ Only commits of over 256 kB waited, and only from a fixed eighth of the memory, 
 Congestion has two degrees, both measured against the memory that is left. At the first, bulk writers wait as before. At the second, every writer's answer is held for 1 ms for each 8 bytes.
 That slows a client to 8 kB/s, and bounds a payment's wait even if the store is silent, which [an unbounded wait](a-silent-store-holds-up-payments.md) did not. A late store counts as away only with under a sixteenth of the memory left.
 
+Held answers bound nothing if clients are very many, or do not wait. So at a third degree the primary holds writes before they are logged, also if its backup replica says that it is full (`BacklogsFull`).
+Small ones may add a quarter of what the last round shipped, or one huge commit would stop all payments beside a fast store. A change of the catalog is never held, since it may be the order to stop archiving.
+A primary's backlog is then no longer dropped for its size. And a store is late only after twice the time of its last full round.
+
 ## Test
+`writers_that_do_not_wait_for_answers_are_held_and_a_block_still_commits`, `archiving_can_be_stopped_while_writers_are_held`, `a_store_that_is_as_slow_as_before_is_not_late`,
 `small_writers_are_slowed_by_a_store_that_they_outrun`, and `a_late_store_costs_records_only_if_memory_is_tight`.
 
 ## Cost
 Payments did not wait for the archive at all. Now one of 800 bytes is answered about 0.1 s late where a gap was about to open.
+Where they outrun the store even so, they wait for it with their locks. If it has fallen silent just then, that can last a minute.
 
 ## What is left
-Clients so many that 8 kB/s each outruns the store still cause a gap. The other choice is to refuse their payments. A writer is slowed only by its coordinator's node.
+A store that takes over 3 s longer than twice its usual time cannot be told from a silent one. On a node with under a sixteenth of its memory left, it costs a gap, where waiting would have payments refused.
+Before cluster version 5, a backup replica with several busy primaries may drop its copy, which is a gap if one of them then dies.

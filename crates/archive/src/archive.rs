@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode, coalesce_ranges,
+};
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterId;
 
@@ -104,6 +108,12 @@ impl Archive {
         Ok(Archive { place, client, patience, label, key })
     }
 
+    /// Has it add the bytes that it reads to a count, as they arrive.
+    pub fn counting_in(mut self, received: Arc<AtomicU64>) -> Archive {
+        self.client.received = received;
+        self
+    }
+
     pub fn cluster(&self) -> ClusterId {
         self.label.cluster
     }
@@ -120,6 +130,16 @@ impl Archive {
     /// Writes would succeed in a directory that has been emptied, or is no longer mounted.
     pub(crate) async fn check_presence(&self) -> Result<()> {
         self.require_id(read_label(&self.client, &self.place, self.patience).await?.id)
+    }
+
+    /// Has release 0.4 say why it cannot read on. It would call a later version's manifests damaged.
+    pub(crate) async fn label_as_versioned(&self) -> Result<()> {
+        let mut label = read_label(&self.client, &self.place, self.patience).await?;
+        self.require_id(label.id)?;
+        if !std::mem::replace(&mut label.is_versioned, true) {
+            self.put(LABEL, label.encode()).await?;
+        }
+        Ok(())
     }
 
     pub fn require_id(&self, id: u64) -> Result<()> {
@@ -147,19 +167,15 @@ impl Archive {
 
     /// Up to so many bytes from its start, and its size.
     pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<(Bytes, u64)> {
-        let (path, options) = (Path::from(name), GetOptions::new().with_range(Some(0..bytes)));
+        let path = Path::from(name);
         let get = || async {
             let store = &self.client.reader;
-            match store.get_opts(&path, options.clone()).await {
-                Ok(got) => {
-                    let size = got.meta.size;
-                    Ok((got.bytes().await?, size))
-                }
+            match self.client.get(&path, Some(0..bytes)).await {
                 // An empty object has no range.
                 Err(_) if store.head(&path).await.is_ok_and(|it| it.size == 0) => {
                     Ok((Bytes::new(), 0))
                 }
-                Err(error) => Err(error),
+                outcome => outcome,
             }
         };
         self.retry(name, get).await
@@ -177,7 +193,8 @@ impl Archive {
     /// They must lie within the object.
     pub(crate) async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let path = Path::from(name);
-        self.retry(name, || self.client.reader.get_ranges(&path, ranges)).await
+        let get = |range| self.client.get(&path, Some(range)).map_ok(|it| it.0);
+        self.retry(name, || coalesce_ranges(ranges, get, OBJECT_STORE_COALESCE_DEFAULT)).await
     }
 
     /// What `pick` makes of the names in a folder and those within it.
@@ -231,7 +248,7 @@ impl Archive {
 }
 
 async fn read(client: &Client, place: &Place, name: &str, patience: Duration) -> Result<Bytes> {
-    let get = || async { client.reader.get(&Path::from(name)).await?.bytes().await };
+    let get = || async { Ok(client.get(&Path::from(name), None).await?.0) };
     client.retry(patience, get).await.map_err(|error| unreadable(place, name, error))
 }
 

@@ -1,5 +1,6 @@
 //! How long requests to a store may take, and how long a failed one is tried again.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Place;
@@ -29,6 +31,8 @@ pub struct Client {
     writer: Arc<dyn ObjectStore>,
     /// None for a directory, whose writes cannot be called off.
     rate: Option<AtomicU64>,
+    /// It rises with each piece of an object that arrives.
+    pub received: Arc<AtomicU64>,
 }
 
 /// Of a write that has succeeded.
@@ -42,7 +46,29 @@ pub enum Written {
 impl Client {
     pub fn open(place: &Place) -> Result<Client> {
         let rate = matches!(place, Place::S3 { .. }).then(|| FIRST_RATE.into());
-        Ok(Client { reader: place.open(Some(SILENCE))?, writer: place.open(None)?, rate })
+        Ok(Client {
+            reader: place.open(Some(SILENCE))?,
+            writer: place.open(None)?,
+            rate,
+            received: Arc::default(),
+        })
+    }
+
+    /// All of an object or a range of it, and the object's size.
+    pub async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, u64), Error> {
+        let got = self.reader.get_opts(path, GetOptions::new().with_range(range)).await?;
+        // A file would be streamed in pieces of 8 kB, each by another task.
+        if self.rate.is_none() {
+            let (size, bytes) = (got.meta.size, got.bytes().await?);
+            self.received.fetch_add(bytes.len() as u64, Relaxed);
+            return Ok((bytes, size));
+        }
+        let (size, mut pieces, mut bytes) = (got.meta.size, got.into_stream(), Vec::new());
+        while let Some(piece) = pieces.try_next().await? {
+            self.received.fetch_add(piece.len() as u64, Relaxed);
+            bytes.extend_from_slice(&piece);
+        }
+        Ok((bytes.into(), size))
     }
 
     /// The pauses grow, so many readers together slow down to what a store that throttles allows.

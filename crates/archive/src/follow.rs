@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use futures_util::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::{ClusterVersion, PartitionId, RecordId};
 use shardline_store::{clock_of, varint};
 
 use crate::format::base::Base;
@@ -132,6 +132,10 @@ impl Outlook {
         let routes = self.routes(from, is_wanted, point.clock)?;
         ensure!(stride_ends(&routes).is_empty(), "it is too far behind");
         Ok(Some(Step { point, routes, is_latest: true }))
+    }
+
+    pub fn with_version(&self, step: Step) -> (ClusterVersion, Step) {
+        (self.index.version_at(step.point.clock), step)
     }
 
     /// The latest instant, if the records up to it are missing or if bases have replaced them all.

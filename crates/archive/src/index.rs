@@ -6,10 +6,10 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::{ClusterVersion, PartitionId, RecordId};
 
 use crate::format::base::Base;
-use crate::format::manifest::{Extent, MANIFESTS, Manifest, Span};
+use crate::format::manifest::{Annex, Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS, Segment};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
@@ -308,6 +308,12 @@ impl Index {
     pub(crate) async fn point_at(&self, archive: &Archive, clock: u64) -> Point {
         let time = Timeline::of(archive, self).time_before(clock).await;
         Point { archive: archive.id(), clock, time, partitions: self.partitions_at(clock) }
+    }
+
+    /// No row has a later format as of this clock.
+    pub fn version_at(&self, clock: u64) -> ClusterVersion {
+        let begun = self.manifests.iter().filter(|it| it.first_clock() <= clock);
+        begun.map(|it| it.annex.version).fold(Annex::default().version, Ord::max)
     }
 
     pub(crate) fn partitions_at(&self, clock: u64) -> u32 {

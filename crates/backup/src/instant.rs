@@ -8,7 +8,7 @@ use anyhow::Result;
 use shardline_archive::{Archive, Index, Keep, Moment, Point, Progress, Reading, Source};
 use shardline_store::Rows;
 use shardline_transaction::PartitionId;
-use shardline_transaction::replication::ClusterId;
+use shardline_transaction::replication::{ClusterId, ClusterVersion};
 
 /// Whole partitions, which may have gigabytes each.
 const HELD_AT_ONCE: usize = 4;
@@ -37,6 +37,10 @@ impl Instant {
                 index,
             })
         })
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.index.version_at(self.point.clock)
     }
 
     /// Reads all that a restore would, and keeps none of it.

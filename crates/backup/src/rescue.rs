@@ -66,7 +66,7 @@ impl Past {
         let genesis = Genesis::new(ClusterId(1), members, instant.founded_with, partitions);
         let mut replay = Replay::default();
         genesis
-            .founding(Stage::member().profile.id())
+            .founding(Stage::member().profile.id(), instant.version())
             .iter()
             .try_for_each(|it| replay.replay(it))?;
         let loaded = Mutex::new((replay, 0));
@@ -75,7 +75,8 @@ impl Past {
             let (replay, bytes) = &mut *loaded.lock().expect("no reader has panicked");
             *bytes += rows.bytes() as u64;
             ensure!(*bytes <= memory_limit, "{table} would not fit in this machine's memory");
-            Ok(Genesis::replica(partition, rows).try_for_each(|write| replay.replay(&write))?)
+            Ok(Genesis::replica(partition, rows, instant.version())
+                .try_for_each(|write| replay.replay(&write))?)
         })?;
         let stage = Stage::recover(loaded.into_inner().expect("no reader has panicked").0)?;
         let mut past = Past { settings: stage.enter(database)?, stage, id: 0, leaves: Vec::new() };

@@ -20,11 +20,11 @@ use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replica
 
 /// An archive that has taken nothing of a backlog for so long is away, as seen from that partition's primary.
 const STALL: Duration = Duration::from_mins(1);
-/// Backlogs that are being shipped may keep memory short for so long.
+/// A backup's backlogs may keep memory short for so long.
 const SHORTAGE: Duration = Duration::from_secs(20);
 /// And may be so many times their limit.
 const BURST: u64 = 8;
-/// A store that has taken nothing for so long may not use up the last memory.
+/// A store that has taken nothing for so long, besides twice its last round, may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
 
 /// How far a node's writers have outrun a store that is well.
@@ -36,6 +36,8 @@ pub enum Congestion {
     Some,
     /// All writers do.
     Severe,
+    /// Less is logged than the store takes.
+    Full,
 }
 
 impl Congestion {
@@ -43,6 +45,7 @@ impl Congestion {
     fn of(bytes: u64, usual: u64, memory_room: u64) -> Congestion {
         let most = memory_room.clamp(usual / 2, usual.saturating_mul(4));
         match bytes {
+            _ if bytes > most.saturating_add(most / 2) => Congestion::Full,
             _ if bytes > most => Congestion::Severe,
             _ if bytes > most / 2 => Congestion::Some,
             _ => Congestion::None,
@@ -55,6 +58,12 @@ impl Congestion {
 pub(crate) struct Pressure {
     is_outage: bool,
     congestion: Congestion,
+    /// Whether this shard's own primaries have much to ship. If not, their writers are not the cause.
+    is_behind: bool,
+    /// When the shipper last came, if it left records behind, and so returns as soon as it can.
+    hurried_at: Option<Time>,
+    /// How long the store took for the round before.
+    last_round: Duration,
     /// What the whole node has left, once that is known.
     memory_room: Option<u64>,
     /// The first tick since the shipper last came.
@@ -78,6 +87,12 @@ pub struct Unarchived {
     pub row_bytes: u64,
 }
 
+impl Unarchived {
+    pub fn bytes(&self) -> usize {
+        self.runs.iter().map(SharedRun::bytes).sum()
+    }
+}
+
 impl RecordId {
     /// Whether an operator has accepted a loss of data since an earlier record of the same log.
     pub fn follows_a_loss_since(self, earlier: RecordId) -> bool {
@@ -98,13 +113,21 @@ impl Replication {
         self.local.backlogs.memory_room = Some(node_room);
         let is_tight = node_room < self.local.config.backlog_bytes;
         let since = self.local.backlogs.unvisited_since;
-        let is_late = since.is_some_and(|since| self.local.now - since > LATE);
+        let is_late = since.is_some_and(|since| {
+            self.local.now - since > LATE + 2 * self.local.backlogs.last_round
+        });
         self.local.backlogs.is_outage = is_away || is_tight && is_late;
     }
 
+    /// That of the node, if this shard's writers have outrun a store that is well.
     #[inline]
-    pub fn archive_congestion(&self) -> Congestion {
-        self.local.backlogs.congestion
+    pub fn archive_congestion(&self) -> Option<Congestion> {
+        self.local.backlogs.is_behind.then_some(self.local.backlogs.congestion)
+    }
+
+    /// Whichever replicas, and so whoever's writers, have filled them.
+    pub fn are_backlogs_full(&self) -> bool {
+        self.local.backlogs.congestion == Congestion::Full
     }
 
     pub fn is_archived(&self, partition: PartitionId) -> bool {
@@ -148,10 +171,16 @@ impl Replication {
         let take = |replica: &mut Replica| {
             let taken =
                 replica.take_unarchived(archived(replica.partition), least.max(left / 2))?;
-            left = left.saturating_sub(taken.runs.iter().map(SharedRun::bytes).sum());
+            left = left.saturating_sub(taken.bytes());
             Some(taken)
         };
-        self.replicas.values_mut().filter(|it| it.owes_archive).filter_map(take).collect()
+        let all = Vec::from_iter(
+            self.replicas.values_mut().filter(|it| it.owes_archive).filter_map(take),
+        );
+        let (now, pressure) = (self.local.now, &mut self.local.backlogs);
+        pressure.last_round = now - pressure.hurried_at.unwrap_or(now);
+        pressure.hurried_at = all.iter().any(|it| it.has_more).then_some(now);
+        all
     }
 
     /// On the primary: the rows as of its last durable record.
@@ -239,13 +268,14 @@ impl Replica {
 }
 
 /// At each tick: frees what has been archived, and then a backlog if the node's are too large. One that
-/// the archive is taking is kept if at all possible, since one transaction can be far over the limit.
+/// the archive is taking is kept, since its writers wait instead.
 /// `by_shard` has each shard's bytes.
 pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: &mut [u64]) {
-    let (now, mut own) = (cx.now, 0);
-    let histories =
-        replicas.values_mut().filter_map(|it| Some((it.history.as_mut()?, it.entered_at)));
-    for (history, entered_at) in histories.filter(|(it, _)| it.backlog.bytes() > 0) {
+    let (now, mut own, mut owed) = (cx.now, 0, 0);
+    let histories = replicas
+        .values_mut()
+        .filter_map(|it| Some((it.history.as_mut()?, it.entered_at, it.owes_archive)));
+    for (history, entered_at, is_owed) in histories.filter(|it| it.0.backlog.bytes() > 0) {
         history.trim_backlog();
         if now - entered_at > GRACE
             && history.rows().is_some_and(|it| !is_marked(it) && !is_unfilled(it))
@@ -254,6 +284,7 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
         }
         history.backlog.waits_since.get_or_insert(now);
         own += history.backlog.bytes();
+        owed += if is_owed { history.backlog.bytes() } else { 0 };
     }
     by_shard[cx.shard.index()] = own;
     let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
@@ -263,6 +294,7 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
         true => Congestion::None,
         false => Congestion::of(bytes, usual, cx.backlogs.memory_room.unwrap_or(u64::MAX)),
     };
+    cx.backlogs.is_behind = !is_away && owed * u64::from(cx.shard_count) > usual / 8;
     // A gap in the archive is better than payments that are refused for long.
     let limit = if cx.memory_is_short { usual / 8 } else { usual };
     if !cx.memory_is_short || bytes <= usual {
@@ -271,12 +303,14 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
         return;
     }
-    let must_drop = is_away || now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
+    let is_cramped = now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
     let has_stalled = |it: &Backlog| it.waits_since.is_some_and(|since| now - since > STALL);
     let backlogs = replicas
         .values_mut()
         .filter_map(|it| Some((!it.owes_archive, &mut it.history.as_mut()?.backlog)));
-    let droppable = backlogs.filter(|(_, it)| it.bytes() > 0 && (must_drop || has_stalled(it)));
+    let droppable = backlogs.filter(|(is_spare, it)| {
+        it.bytes() > 0 && (is_away || is_cramped && *is_spare || has_stalled(it))
+    });
     // A backup's goes first, since that leaves a gap only if it comes to lead.
     if let Some((_, backlog)) = droppable.max_by_key(|(is_spare, it)| (*is_spare, it.bytes())) {
         cx.count("archive_backlog_dropped");

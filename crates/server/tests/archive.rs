@@ -11,6 +11,7 @@ mod promotions;
 mod rescues;
 mod retention;
 mod s3;
+mod slow_stores;
 mod standby;
 
 use std::fs;

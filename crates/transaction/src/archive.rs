@@ -3,11 +3,13 @@
 //! The setting is a row of the catalog, so every node has it, whenever it joins or starts. It names its
 //! cluster, or a restored or copied one would write to its original's archive.
 
+pub(crate) mod throttle;
+
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use shardline_replication::{
-    Barrier, ClusterId, Congestion, Incarnation, PartitionId, RecordId, Unarchived,
+    Barrier, ClusterId, ClusterVersion, EpochNumber, Incarnation, PartitionId, RecordId, Time,
+    Unarchived,
 };
 use shardline_store::{Batch, Change, Rows, SlotChange, Space, Tree, changes};
 
@@ -36,7 +38,22 @@ pub struct Shipment {
     pub partitions: Vec<Unarchived>,
     /// If the system partition is among them: up to its last record, there were no more than so many.
     pub partition_count: u32,
+    /// None of the records, nor any rows that were pinned before, has a later format.
+    pub version: ClusterVersion,
+    /// Those that have begun since the last shipment.
+    pub terms: Vec<Term>,
 }
+
+/// When a shard began to lead a partition. That dates commits from before the shipper's first sample.
+pub struct Term {
+    pub partition: PartitionId,
+    pub epoch: EpochNumber,
+    pub wall_micros: u64,
+    began: Time,
+}
+
+/// Only a process's first terms are needed, and without an archive nobody takes any.
+const MOST_TERMS: usize = 4096;
 
 /// Drops a partition's rows in the tables that are not wanted, but for those that recovery may need.
 pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
@@ -142,7 +159,14 @@ impl Client {
         let state = &mut *self.0.state();
         let archived = |partition| marks.get(&partition).map(|it| it.0).unwrap_or_default();
         let partitions = state.replication.take_unarchived(archived, room);
-        Shipment { partitions, partition_count: state.partitions_logged() }
+        let (mut terms, version) = (std::mem::take(&mut state.terms), state.replication.version());
+        // The time of day may have been fast then, or be so now.
+        for Term { wall_micros, began, .. } in &mut terms {
+            let by_age = state.physical_time().micros().saturating_sub(state.now().0 - began.0);
+            *wall_micros = by_age.min(*wall_micros);
+        }
+        state.throttle.note_shipped(partitions.iter().map(Unarchived::bytes).sum());
+        Shipment { partitions, partition_count: state.partitions_logged(), version, terms }
     }
 
     pub fn set_archive_outage(&self, is_away: bool) {
@@ -200,6 +224,13 @@ impl State {
         self.primaries.keys().map(close).collect()
     }
 
+    pub fn note_term(&mut self, partition: PartitionId, epoch: EpochNumber) {
+        if self.terms.len() < MOST_TERMS {
+            let (wall_micros, began) = (self.physical_time().micros(), self.now());
+            self.terms.push(Term { partition, epoch, wall_micros, began });
+        }
+    }
+
     /// As a term begins. A new partition must keep its records from the first, or the cluster could
     /// not be restored to the time between its birth and its first base.
     pub fn mark_if_new(&mut self, partition: PartitionId) {
@@ -209,42 +240,7 @@ impl State {
     }
 }
 
-/// A writer's wait for an archive that it outruns.
-pub(crate) struct Toll {
-    bytes: usize,
-}
-
-impl Toll {
-    const BULK_BYTES: usize = 256 << 10;
-    /// A smaller writer is slowed to this, so a payment's wait is short whatever the store does.
-    const BYTES_A_MILLISECOND: usize = 8;
-
-    pub fn is_due(&self, congestion: Congestion, waited: Duration) -> bool {
-        let is_unpaid = waited.as_millis() < (self.bytes / Toll::BYTES_A_MILLISECOND) as u128;
-        match congestion {
-            Congestion::None => false,
-            Congestion::Some => self.bytes > Toll::BULK_BYTES,
-            Congestion::Severe => self.bytes > Toll::BULK_BYTES || is_unpaid,
-        }
-    }
-}
-
 impl Txn {
-    /// What it is to wait once it has committed, if the node has too much for the archive already.
-    #[inline]
-    pub(crate) fn archive_toll(&self) -> Option<Toll> {
-        let (here, state) = (self.here(), self.shared.state());
-        if state.replication.archive_congestion() == Congestion::None {
-            return None;
-        }
-        let branch = here.and_then(|it| state.primaries.get(&it)?.branches.get(&self.attempt));
-        let attempt = state.attempts.get(&self.attempt)?;
-        // The other writers are taken to have written as much as this one, or as they were sent.
-        let others = attempt.participants.values().filter(|it| it.wrote).count();
-        let sent = if others > 0 { attempt.participants.called_bytes } else { 0 };
-        Some(Toll { bytes: branch.map_or(0, |it| it.writes.bytes()) * (others + 1) + sent })
-    }
-
     pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {
         self.lock_reference_rows(ARCHIVE, &[&[]], Mode::Exclusive).await?;
         let mut change = Batch::new();

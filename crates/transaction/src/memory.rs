@@ -115,7 +115,7 @@ impl State {
     /// A backup cannot refuse what its primary sends, so it has the primary refuse for it. The
     /// placement driver is told too, and moves no rows here.
     pub fn report_memory(&mut self) {
-        let (now, me) = (self.now(), self.replication.me());
+        let now = self.now();
         self.memory.short_backups.retain(|_, (said_at, _)| now - *said_at < FAILOVER);
         let shortage = self.memory.shortage();
         if shortage.is_none() && self.memory.short_backups.is_empty() {
@@ -125,14 +125,20 @@ impl State {
             let is_of_disk = shortage == Some(Shortage::Disk)
                 && self.replication.version() >= ClusterVersion::RELEASE_0_4;
             let notice = if is_of_disk { Message::DiskShort } else { Message::MemoryShort };
-            let partitions = (0..self.replication.partition_count()).map(PartitionId);
-            let routes = partitions.map(|partition| self.replication.route(partition));
-            let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
+            let primaries = self.primaries_of_backups().into_iter();
             let driver = self.replication.route(PartitionId::SYSTEM).primary.node;
             for node in BTreeSet::from_iter(primaries.chain([driver])) {
                 self.send(Destination::every_shard_of(node), &notice);
             }
         }
+    }
+
+    /// The nodes whose partitions have their backups on this one.
+    pub fn primaries_of_backups(&self) -> BTreeSet<NodeId> {
+        let partitions = (0..self.replication.partition_count()).map(PartitionId);
+        let routes = partitions.map(|partition| self.replication.route(partition));
+        let backed_up = routes.filter(|it| it.backup == Some(self.replication.me()));
+        backed_up.map(|it| it.primary.node).collect()
     }
 
     #[inline]

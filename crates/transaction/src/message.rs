@@ -76,6 +76,11 @@ pub(crate) enum Message<'a> {
     Ticket(u64, TicketMessage),
     /// Since cluster version 4. Like `MemoryShort`, from a backup whose disk is nearly full.
     DiskShort,
+    /// Since cluster version 5. From a participant whose writers outrun the archive: the attempt's
+    /// client is to hear nothing for so long. It replaces that participant's last.
+    HoldAnswer(AttemptId, PartitionId, Duration),
+    /// Since cluster version 5. From a backup to its primaries, while it can keep no more for the archive.
+    BacklogsFull,
 }
 
 #[derive(Debug, Deserialize, Serialize)]

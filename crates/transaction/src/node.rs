@@ -311,6 +311,8 @@ impl Node {
             Message::Ticket(ticket, message) => state.on_ticket_message(from, ticket, message),
             Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::DiskShort => state.on_disk_short(from.peer.node),
+            Message::HoldAnswer(id, partition, time) => state.on_hold_answer(id, partition, time),
+            Message::BacklogsFull => state.on_backlogs_full(from.peer.node),
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)
@@ -543,6 +545,7 @@ impl Node {
             state.poll_pins();
             state.limit_pins();
             state.report_memory();
+            state.tidy_throttle();
             if state.sweep_outboxes() && state.feed.begin_dropping() {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drop_events()));
             }
@@ -878,6 +881,7 @@ impl State {
             }
             primary.inherit_decisions(&mut self.replication);
             self.mark_if_new(partition);
+            self.note_term(partition, term);
             self.primaries.insert(partition, primary);
         }
     }

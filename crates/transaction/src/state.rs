@@ -10,6 +10,8 @@ use std::time::Duration;
 use shardline_replication::{Barrier, Destination, PartitionId, Replication, Time};
 
 use crate::ages::Ages;
+use crate::archive::Term;
+use crate::archive::throttle::Throttle;
 use crate::catalog::cache::Catalogs;
 use crate::catalog::transfer::Transfers;
 use crate::coordinator::attempt::Attempt;
@@ -44,6 +46,9 @@ pub(crate) struct State {
     pub clock: Clock,
     pub feed: Feed,
     pub memory: Memory,
+    pub throttle: Throttle,
+    /// Those that the archive's shipper has yet to hear of.
+    pub terms: Vec<Term>,
     /// The attempts that this node runs, as their coordinator or as the gateway of an interactive transaction.
     pub attempts: Table<AttemptId, Box<Attempt>>,
     pub gateway: Gateway,
@@ -74,6 +79,8 @@ impl State {
             cuts: Cuts::default(),
             feed: Feed::default(),
             memory: Memory::default(),
+            throttle: Throttle::default(),
+            terms: Vec::new(),
             attempts: Table::default(),
             gateway: Gateway::default(),
             catalogs: Catalogs::default(),

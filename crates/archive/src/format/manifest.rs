@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Incarnation, PartitionId, RecordId};
+use shardline_replication::{ClusterVersion, EpochNumber, Incarnation, PartitionId, RecordId};
 
 use super::base::Base;
 use super::encode;
 use super::segment::{Part, Sample};
-use crate::Archive;
 use crate::client::Written;
 use crate::lineage::Landmarks;
+use crate::{Archive, Lost, Moment};
 
 pub const MANIFESTS: &str = "manifests";
+/// The place of the block in a manifest that has an annex. So release 0.4 cannot open one.
+const WITH_ANNEX: usize = 1;
 
 #[derive(Clone, Deserialize, Serialize)]
 pub struct Manifest {
@@ -29,6 +31,23 @@ pub struct Manifest {
     pub bases: Vec<Base>,
     /// From the node that ships the system partition, whose log has each doubling first.
     pub extents: Vec<Extent>,
+    #[serde(skip)]
+    pub annex: Annex,
+}
+
+/// Since cluster version 5, this comes before the rest of a manifest.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Annex {
+    /// No record or base in the volume has a later format. It stays first in every release.
+    pub version: ClusterVersion,
+    /// When its writer began to lead each of these. No commit of that epoch or a later one is earlier.
+    pub terms: Vec<(PartitionId, EpochNumber, Moment)>,
+}
+
+impl Default for Annex {
+    fn default() -> Annex {
+        Annex { version: ClusterVersion(4), terms: Vec::new() }
+    }
 }
 
 /// The process that writes a volume.
@@ -70,7 +89,18 @@ impl Manifest {
             spans,
             bases,
             extents,
+            annex: Annex::default(),
         }
+    }
+
+    pub fn has_annex(&self) -> bool {
+        self.annex.version >= ClusterVersion::RELEASE_0_5
+    }
+
+    /// An instant before this needs nothing of the volume.
+    pub fn first_clock(&self) -> u64 {
+        let records = self.spans.iter().flat_map(|it| &it.landmarks.0).filter_map(|it| it.1);
+        records.chain(self.bases.iter().map(|it| it.clock)).fold(self.samples[0].clock, u64::min)
     }
 
     pub fn name(volume: u64) -> String {
@@ -104,11 +134,24 @@ impl Manifest {
 
     pub async fn write(&self, archive: &Archive) -> Result<Written> {
         let name = Manifest::name(self.volume);
-        archive.put(&name, archive.seal(&name).close(0, &encode(self))).await
+        let block = match self.has_annex() {
+            true => archive.seal(&name).close(WITH_ANNEX, &encode(&(&self.annex, self))),
+            false => archive.seal(&name).close(0, &encode(self)),
+        };
+        archive.put(&name, block).await
     }
 
     pub async fn read(archive: &Archive, volume: u64) -> Result<Manifest> {
         let name = Manifest::name(volume);
-        archive.seal(&name).decode(&archive.get(&name).await?).ok_or_else(|| archive.damaged(&name))
+        let (seal, block) = (archive.seal(&name), archive.get(&name).await?);
+        let Some(bytes) = seal.open(WITH_ANNEX, &block) else {
+            return seal.decode(&block).ok_or_else(|| archive.damaged(&name));
+        };
+        ensure!(
+            postcard::from_bytes(&bytes).ok() <= Some(ClusterVersion::LATEST),
+            Lost(format!("{}/{name} was written by a later release", archive.place))
+        );
+        let (annex, rest) = postcard::from_bytes(&bytes).map_err(|_| archive.damaged(&name))?;
+        Ok(Manifest { annex, ..rest })
     }
 }

@@ -8,8 +8,8 @@
 //! | `manifests/VOLUME` | What is in those segments, and the bases that the node has finished |
 //! | `floors/CLOCK` | Nothing. What only an earlier instant would need may have been deleted |
 //!
-//! A *volume* is what one process writes over some hours, under a random id. Only its manifest is ever
-//! written twice, and nothing counts until a manifest lists it.
+//! A *volume* is what one process writes over some hours and at one cluster version, under a random id.
+//! Only its manifest is ever written twice, and nothing counts until a manifest lists it.
 
 pub mod base;
 pub mod label;

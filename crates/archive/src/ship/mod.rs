@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Incarnation, PartitionId, RecordId};
+use shardline_replication::{EpochNumber, Incarnation, PartitionId, RecordId};
 use shardline_store::Rows;
 use shardline_transaction::{ArchiveMarks, ClockReading, Shipment};
 use tokio::time::sleep;
@@ -29,7 +29,7 @@ pub use cursor::Cursors;
 pub use monitor::{Contents, Monitor, Report};
 
 use crate::format::manifest::{MANIFESTS, Writer};
-use crate::{Archive, Source};
+use crate::{Archive, Moment, Source};
 use bases::Bases;
 
 use monitor::Task;
@@ -112,6 +112,8 @@ struct Shipper<'a, S> {
     resumed_at: Cell<Option<RecordId>>,
     bases: RefCell<Bases>,
     writer: RefCell<Writer>,
+    /// Those that no manifest has yet.
+    terms: RefCell<Vec<(PartitionId, EpochNumber, Moment)>>,
 }
 
 impl<S: Shards> Shipper<'_, S> {
@@ -187,7 +189,7 @@ async fn ship(
         Ok(archive)
     };
     let archive = &persist(monitor, open).await;
-    let (cursors, position, first_clock, resumed_at, bases, writer) = Default::default();
+    let (cursors, position, first_clock, resumed_at, bases, writer, terms) = Default::default();
     let shipper = Shipper {
         shards,
         monitor,
@@ -201,6 +203,7 @@ async fn ship(
         resumed_at,
         bases,
         writer,
+        terms,
     };
     tokio::select! {
         never = shipper.ship_records() => never,

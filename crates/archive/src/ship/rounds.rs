@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::ensure;
 use bytes::Bytes;
-use shardline_replication::PartitionId;
+use shardline_replication::{ClusterVersion, PartitionId};
 use tokio::time::sleep_until;
 
 use super::{PERIOD, Shards, Shipper, persist};
@@ -19,7 +19,7 @@ use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
 use crate::lineage::Lineage;
-use crate::{Cache, Index};
+use crate::{Cache, Index, Moment};
 
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -49,6 +49,10 @@ impl<S: Shards> Shipper<'_, S> {
         let clock = samples[samples.len() - 1].clock;
         let partitions = shipments.iter().map(|it| it.partition_count).max().unwrap_or(0);
         let has_more = shipments.iter().flat_map(|it| &it.partitions).any(|it| it.has_more);
+        let version = shipments.iter().map(|it| it.version).max().expect("a node has a shard");
+        let terms = shipments.iter().flat_map(|it| &it.terms);
+        let terms = terms.map(|it| (it.partition, it.epoch, Moment(it.wall_micros as i64)));
+        self.terms.borrow_mut().extend(terms);
         let parts = cursors.advance(shipments, &bases, self.setting.run, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
@@ -60,7 +64,7 @@ impl<S: Shards> Shipper<'_, S> {
                 persist(self.monitor, async || self.spool.store_leftovers(self.archive).await)
                     .await;
             }
-            let manifest = self.current_manifest(volume, samples[0]).await;
+            let manifest = self.current_manifest(volume, samples[0], version).await;
             if self.store(manifest, (samples, parts), &bases, partitions).await == Written::InDoubt
             {
                 *volume = None;
@@ -106,14 +110,20 @@ impl<S: Shards> Shipper<'_, S> {
         &self,
         volume: &'a mut Option<Volume>,
         sample: Sample,
+        version: ClusterVersion,
     ) -> &'a mut Manifest {
         let is_young = |it: &Volume| it.begun_at.elapsed() < self.setting.volume_period();
-        let current = match volume.take().filter(is_young) {
+        let is_of_version = |it: &Volume| it.manifest.annex.version == version;
+        let current = match volume.take().filter(is_young).filter(is_of_version) {
             Some(current) => current,
             None => {
                 let begin = async || loop {
                     self.archive.check_presence().await?;
-                    let manifest = Manifest::new(sample);
+                    let mut manifest = Manifest::new(sample);
+                    manifest.annex.version = version;
+                    if manifest.has_annex() {
+                        self.archive.label_as_versioned().await?;
+                    }
                     if manifest.write(self.archive).await? == Written::Once {
                         return Ok(manifest);
                     }
@@ -136,6 +146,7 @@ impl<S: Shards> Shipper<'_, S> {
         let sample = samples[samples.len() - 1];
         manifest.add_segment(sample, &parts, partitions);
         manifest.bases.extend(bases);
+        manifest.annex.terms.extend(self.terms.take());
         drop(parts);
         self.note_peers().await;
         manifest.writer = self.writer.borrow().clone();

@@ -1,15 +1,15 @@
 //! Where the samples leave a time in doubt, the records tell whether that matters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use shardline_replication::{PartitionId, RecordId};
+use shardline_replication::{EpochNumber, PartitionId, RecordId};
 use shardline_store::clock_of;
 use shardline_transaction::may_commit;
 
-use super::{Interval, NEAR, Timeline, VOTERS};
+use super::{Interval, NEAR, PRECISION, Timeline, VOTERS, ticks};
 use crate::format::manifest::{Manifest, Span};
 use crate::format::segment::{self, Part, Segment};
 
@@ -44,19 +44,38 @@ impl Timeline<'_> {
             return Ok(false);
         };
         let start = witnesses.iter().map(|it| it.0[0].clock).max().unwrap_or(clock);
-        // If no process has outlived the gap, those that ended it were in new epochs.
-        let spans = self.volumes.iter().flat_map(|it| &it.spans);
-        let marks = spans.flat_map(|span| span.landmarks.0.iter().map(|it| (span.partition, it)));
-        let earlier = marks.filter(|(_, (_, clock))| clock.is_some_and(|it| it <= start));
-        let ended = match self.witnesses(clock).is_empty() {
-            true => earlier.map(|(partition, (id, _))| (partition, id.epoch)).collect(),
-            false => BTreeSet::new(),
-        };
+        let (surviving, later) = (self.epochs_that_outlive(start, end), self.epochs_after(clock));
         let is_undated = |it: Commit| {
-            it.clock - start > NEAR
-                && (end - it.clock > NEAR || ended.contains(&(it.partition, it.id.epoch)))
+            let is_last = it.clock - start <= NEAR && clock - start <= NEAR / 2;
+            let is_first = end - it.clock <= NEAR
+                && (surviving.contains(&(it.partition, it.id.epoch))
+                    || later.get(&it.partition).is_some_and(|&first| first <= it.id.epoch));
+            !is_last && !is_first
         };
         self.has_commit(&self.volumes, clock + 1..=end, is_undated).await
+    }
+
+    /// Those that a process had shipped by one reading, if it was still running at another.
+    fn epochs_that_outlive(&self, start: u64, end: u64) -> BTreeSet<(PartitionId, EpochNumber)> {
+        let later = self.volumes.iter().filter(|it| it.samples[1].clock >= end);
+        let running = BTreeSet::from_iter(later.map(|it| it.writer.incarnation));
+        let theirs = self.volumes.iter().filter(|it| running.contains(&it.writer.incarnation));
+        let spans = theirs.filter(|it| it.samples[0].clock <= start).flat_map(|it| &it.spans);
+        let marks = spans.flat_map(|span| span.landmarks.0.iter().map(|it| (span.partition, it)));
+        let earlier = marks.filter(|(_, (_, clock))| clock.is_some_and(|it| it <= start));
+        earlier.map(|(partition, (id, _))| (partition, id.epoch)).collect()
+    }
+
+    /// Each partition's first that is known not to have begun before the time of day that a reading stands for.
+    fn epochs_after(&self, clock: u64) -> BTreeMap<PartitionId, EpochNumber> {
+        let mut firsts = BTreeMap::new();
+        for &(partition, epoch, began) in self.volumes.iter().flat_map(|it| &it.annex.terms) {
+            if ticks(began.plus(PRECISION)) >= clock.into() {
+                let first = firsts.entry(partition).or_insert(epoch);
+                *first = epoch.min(*first);
+            }
+        }
+        firsts
     }
 
     pub(super) async fn has_commit(

@@ -49,6 +49,8 @@ struct Process {
     commits: Vec<u64>,
     /// The epochs and clocks of commits that others have logged.
     backlog: Vec<(u32, u64)>,
+    /// The first epoch that it has led, and from when.
+    term: Option<(u64, Moment)>,
 }
 
 /// `read` gives the time of day and the clock, both in milliseconds, at each true second.
@@ -70,6 +72,7 @@ fn process(
         knows,
         commits,
         backlog: Vec::new(),
+        term: None,
         closed: samples[samples.len() - 1].clock,
         samples,
     }
@@ -85,8 +88,11 @@ fn with_timeline(processes: impl IntoIterator<Item = Process>, check: impl Async
     let run = async {
         let (archive, mut index) =
             (Archive::create(&source, ClusterId(1), 1).await?, Index::default());
-        for Process { incarnation, knows, samples, closed, commits, mut backlog } in processes {
+        for Process { incarnation, knows, samples, closed, commits, mut backlog, term } in processes
+        {
             let mut manifest = Manifest::new(samples[0]);
+            let term = term.map(|(epoch, began)| (PartitionId::SYSTEM, EpochNumber(epoch), began));
+            manifest.annex.terms.extend(term);
             let peers = knows.map(Incarnation).collect();
             manifest.writer = Writer { incarnation: Incarnation(incarnation), peers };
             let mut after = RecordId { epoch: EpochNumber(incarnation), lsn: Lsn(0) };
@@ -158,7 +164,8 @@ fn only_commits_that_no_power_cut_explains_are_undated() {
     ] {
         let right = |second| (second * 1000, second * 1000);
         let backlog = commits.map(|(epoch, millis)| (epoch, reading(millis))).into();
-        let after = Process { backlog, ..process(3, 0..4, 100..110, right) };
+        let after =
+            Process { backlog, term: Some((1, at(99))), ..process(3, 0..4, 100..110, right) };
         with_timeline([process(0, 0..1, 0..12, right), after], async |timeline| {
             for millis in [11_500, 50_000] {
                 let found = timeline.has_undated_commit(reading(millis)).await.unwrap();
@@ -243,13 +250,35 @@ fn a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast() {
 
 /// In a gap from 10 s to 100 s, a commit with a clock of 99 s may have been made before 50 s.
 #[test]
-#[ignore = "a known issue: the archive of a power cut looks the same"]
 fn a_commit_at_the_end_of_a_gap_is_undated_if_its_epoch_began_by_a_fast_clock() {
     let right = |second| (second * 1000, second * 1000);
-    let backlog = vec![(1, reading(99_000))];
-    let after = Process { backlog, ..process(2, 0..3, 100..110, right) };
-    with_timeline([process(0, 0..1, 0..11, right), after], async |timeline| {
-        assert!(timeline.has_undated_commit(reading(50_000)).await.unwrap());
+    for (term, is_undated) in
+        [(None, true), (Some((2, 99)), true), (Some((1, 40)), true), (Some((1, 98)), false)]
+    {
+        // A node that was frozen throughout the gap has seen nothing.
+        for was_frozen in [false, true] {
+            let (backlog, term) = (vec![(1, reading(99_000))], term.map(|it| (it.0, at(it.1))));
+            let after = Process { backlog, term, ..process(2, 0..3, 100..110, right) };
+            let mut before = process(0, 0..1, 0..if was_frozen { 110 } else { 11 }, right);
+            before.samples.retain(|it| !(at(11)..at(100)).contains(&it.wall));
+            with_timeline([before, after], async |timeline| {
+                let found = timeline.has_undated_commit(reading(50_000)).await.unwrap();
+                assert_eq!(found, is_undated, "{term:?}, {was_frozen}");
+            });
+        }
+    }
+}
+
+/// Its clock may have jumped just after the last sample, at 11 s.
+#[test]
+fn a_commit_at_the_start_of_a_gap_is_undated_from_a_second_on() {
+    let right = |second| (second * 1000, second * 1000);
+    let (backlog, term) = (vec![(0, reading(12_900))], Some((3, at(99))));
+    let after = Process { backlog, term, ..process(3, 0..4, 100..110, right) };
+    with_timeline([process(0, 0..1, 0..12, right), after], async |timeline| {
+        for (millis, is_undated) in [(11_900, false), (12_800, true), (13_000, false)] {
+            assert_eq!(timeline.has_undated_commit(reading(millis)).await.unwrap(), is_undated);
+        }
     });
 }
 

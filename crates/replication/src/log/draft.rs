@@ -10,12 +10,14 @@ use super::genesis::{Genesis, chunks, write_of};
 use super::history::History;
 use super::run::RecordRun;
 use super::{Entry, RedoPoint};
-use crate::{Lsn, NodeId, PartitionId, Replay};
+use crate::{ClusterVersion, Lsn, NodeId, PartitionId, Replay};
 
 pub struct Draft {
     replay: Replay,
     /// Replayed, but not yet in the log.
     writes: Vec<Vec<u8>>,
+    /// That of its next writes. An earlier release does not open a log that ends with those.
+    pub version: ClusterVersion,
 }
 
 #[derive(Eq, Ord, PartialEq, PartialOrd)]
@@ -32,7 +34,8 @@ impl Replay {
 
 impl Draft {
     pub fn new(replay: Replay) -> Draft {
-        Draft { replay, writes: Vec::new() }
+        let version = replay.version.expect("a draft has a note");
+        Draft { replay, writes: Vec::new(), version }
     }
 
     pub fn into_replay(self) -> Replay {
@@ -40,8 +43,12 @@ impl Draft {
     }
 
     /// Notes are the owner's state, which changes atomically with the rows. An empty one is deleted.
-    pub fn note(key: u64, note: &[u8]) -> Vec<u8> {
-        write_of(&Entry::Note(key, serde_bytes::Bytes::new(note)))
+    pub fn note(key: u64, note: &[u8], version: ClusterVersion) -> Vec<u8> {
+        write_of(&Entry::Note(key, serde_bytes::Bytes::new(note)), version)
+    }
+
+    pub fn set_note(&mut self, key: u64, note: &[u8]) {
+        self.push(Draft::note(key, note, self.version));
     }
 
     /// In the order of their keys.
@@ -61,7 +68,8 @@ impl Draft {
 
     fn history(&mut self, partition: PartitionId) -> &mut History {
         if !self.replay.partitions.contains_key(&partition) {
-            Genesis::replica(partition, Rows::default()).for_each(|write| self.push(write));
+            Genesis::replica(partition, Rows::default(), self.version)
+                .for_each(|write| self.push(write));
         }
         let replica = self.replay.partitions.get_mut(&partition).and_then(Option::as_mut);
         replica.and_then(|it| it.history.as_mut()).expect("a draft drops no replica")
@@ -72,7 +80,7 @@ impl Draft {
         let tip = self.history(partition).tip();
         let count = RecordRun::new(tip, tip.epoch, tip.lsn, records).iter().count() as u64;
         let run = RecordRun::new(tip, tip.epoch, Lsn(tip.lsn.0 + count), records);
-        self.push(write_of(&Entry::Run(partition, run)));
+        self.push(write_of(&Entry::Run(partition, run), self.version));
         // The original's marks come with its records, but nothing is shipped from here.
         self.history(partition).backlog = Default::default();
     }
@@ -93,9 +101,9 @@ impl Draft {
             varint::push_field(&mut last, &[&clock_header(clock), change.as_bytes()].concat());
             self.append(partition, &last);
         }
-        genesis.founding(node).into_iter().for_each(|write| self.push(write));
+        genesis.founding(node, self.version).into_iter().for_each(|write| self.push(write));
         for key in Vec::from_iter(self.replay.notes.keys().copied()) {
-            self.push(Draft::note(key, &[]));
+            self.set_note(key, &[]);
         }
     }
 
@@ -122,13 +130,15 @@ impl Draft {
     /// Writes that repeat whatever holds the log back most. No others may be pushed among them.
     pub fn checkpoint(&mut self) -> Box<dyn Iterator<Item = Vec<u8>>> {
         match self.items().min().expect("a draft has a note").1 {
-            Item::Note(key) => Box::new([Draft::note(key, &self.replay.notes[&key].1)].into_iter()),
+            Item::Note(key) => {
+                Box::new([Draft::note(key, &self.replay.notes[&key].1, self.version)].into_iter())
+            }
             Item::Replica(partition) => {
                 let history = self.history(partition);
                 history.forget_through(history.tip().lsn);
                 let pinned = history.pin(history.tip()).expect("a draft's replicas are complete");
-                let opening = write_of(&Entry::Reopen(partition, pinned.0));
-                Box::new([opening].into_iter().chain(chunks(partition, pinned)))
+                let opening = write_of(&Entry::Reopen(partition, pinned.0), self.version);
+                Box::new([opening].into_iter().chain(chunks(partition, pinned, self.version)))
             }
         }
     }

@@ -71,6 +71,11 @@ impl Genesis {
         self.0.replicated[partition.index() % self.0.replicated.len()].1
     }
 
+    /// If so, its partition has yet to recover, and has served nobody.
+    pub fn has_made(epoch: &Epoch) -> bool {
+        epoch.number == START.epoch
+    }
+
     pub fn has_copy_on(&self, partition: PartitionId, node: NodeId) -> bool {
         self.epoch(partition).has_copy_on(node)
     }
@@ -84,36 +89,45 @@ impl Genesis {
         self.0.replicated.iter().all(|(_, it)| it.copies().any(|it| !absent.contains(&it.node)))
     }
 
-    /// The writes that follow a node's replicas, and make it a member.
-    pub fn founding(&self, node: NodeId) -> Vec<Vec<u8>> {
+    /// The writes that follow a node's replicas, and make it a member of a cluster at that version.
+    pub fn founding(&self, node: NodeId, version: ClusterVersion) -> Vec<Vec<u8>> {
         let state = |it| Entry::EpochState(it, Box::new(EpochState::new(self.epoch(it))));
         let states = self.replicas_on(node).into_iter().map(state);
         [Entry::Directory(self.0.clone())]
             .into_iter()
             .chain(states)
-            .map(|it| write_of(&it))
+            .map(|it| write_of(&it, version))
             .collect()
     }
 
     /// The writes that give a node a replica. Both of a partition's must be given the same rows.
-    pub fn replica(partition: PartitionId, mut rows: Rows) -> impl Iterator<Item = Vec<u8>> {
+    pub fn replica(
+        partition: PartitionId,
+        mut rows: Rows,
+        version: ClusterVersion,
+    ) -> impl Iterator<Item = Vec<u8>> {
         rows.set_tree(MARK, Tree::new());
-        [write_of(&Entry::Open(partition, START))]
-            .into_iter()
-            .chain(chunks(partition, (START, rows)))
+        [write_of(&Entry::Open(partition, START), version)].into_iter().chain(chunks(
+            partition,
+            (START, rows),
+            version,
+        ))
     }
 }
 
 pub(super) fn chunks(
     partition: PartitionId,
     rows: (RecordId, Rows),
+    version: ClusterVersion,
 ) -> impl Iterator<Item = Vec<u8>> {
     let mut reader = SnapshotReader::new(0, rows);
-    std::iter::from_fn(move || Some(write_of(&Entry::Chunk(partition, reader.next(CHUNK_BYTES)?))))
+    std::iter::from_fn(move || {
+        Some(write_of(&Entry::Chunk(partition, reader.next(CHUNK_BYTES)?), version))
+    })
 }
 
-pub(super) fn write_of(entry: &Entry) -> Vec<u8> {
-    let mut write = ClusterVersion::RELEASE_0_4.0.to_le_bytes().to_vec();
+pub(super) fn write_of(entry: &Entry, version: ClusterVersion) -> Vec<u8> {
+    let mut write = version.0.to_le_bytes().to_vec();
     encode(entry, &mut write);
     write
 }

@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_archive::Point;
-use shardline_replication::{ClusterId, NodeId};
+use shardline_replication::{ClusterId, ClusterVersion, NodeId};
 
 use super::admin::{BRIEF_STATUS, ORDER, Order, STATUS, abridge};
 use super::archive::{PLAN_BYTES, RESTORE, answer, blocking, obey_restore};
@@ -18,7 +18,6 @@ use super::{Routes, after_reply, metrics};
 use crate::node::standby::{Promotion, Standby};
 
 pub const STANDBY: &str = "/admin/standby";
-pub const STEP: &str = "/admin/standby/step";
 const NOT_PROMOTED: &str = "the node belongs to a standby, which has not been promoted\n";
 
 #[derive(Deserialize, Serialize)]
@@ -34,6 +33,11 @@ pub enum StandbyOrder {
     Switch(ClusterId),
     /// Has it cross a gap without its usual delay.
     Hurry,
+}
+
+/// Each release has its own, so a leader shows no node the way to records that are too new for it.
+pub fn step_path() -> String {
+    format!("{STANDBY}/step/{}", ClusterVersion::LATEST)
 }
 
 type Node = State<Arc<Standby>>;
@@ -63,7 +67,7 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
     };
     let guarded = Router::new()
         .route(STANDBY, get(role).post(promote))
-        .route(STEP, post(step))
+        .route(&step_path(), post(step))
         .route(RESTORE, get(stage).post(reload).layer(DefaultBodyLimit::max(PLAN_BYTES)))
         .route(STATUS, get(async |State(node): Node| Json(node.status())))
         .route(BRIEF_STATUS, get(async |State(node): Node| Json(abridge(node.status()))))

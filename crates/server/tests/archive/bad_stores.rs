@@ -14,7 +14,7 @@ use super::standby::catch_up;
 use super::{CARDS, COUNT, await_success, lull, run};
 use crate::harness::{Cluster, Payments, ask, eventually, fail, succeed};
 
-fn archived(nodes: u16, flags: &[&str]) -> (Bucket, Cluster) {
+pub fn archived(nodes: u16, flags: &[&str]) -> (Bucket, Cluster) {
     let bucket = Bucket::start();
     let source = bucket.cluster(nodes, flags);
     run(&source, CARDS);
@@ -27,7 +27,7 @@ fn check(bucket: &Bucket, source: &Cluster, time: SystemTime) -> std::process::C
     bucket.tool("restore", source, &["--check", "--as-of", &time])
 }
 
-fn assert_no_gap(bucket: &Bucket, source: &Cluster) {
+pub fn assert_no_gap(bucket: &Bucket, source: &Cluster) {
     await_success(&mut check(bucket, source, lull()));
     // The refusal lists what the archive has.
     let has = fail(&mut check(bucket, source, std::time::UNIX_EPOCH));

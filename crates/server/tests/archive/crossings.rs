@@ -13,7 +13,7 @@ use super::{CARDS, COUNT, gauge, run};
 use crate::harness::{Cluster, ask, eventually, succeed};
 
 /// The standby has 500 cards, and 400 are left beyond the gap.
-fn at_a_gap() -> (Bucket, Cluster) {
+pub fn at_a_gap() -> (Bucket, Cluster) {
     let bucket = Bucket::start();
     let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(3, &[]));
     run(&source, CARDS);
@@ -75,6 +75,20 @@ fn a_promotion_at_a_gap_gives_up_on_a_store_that_fails() {
     }
 }
 
+/// The nodes have yet to see the gap as the command begins.
+#[test]
+fn a_gap_that_comes_to_light_during_a_promotion_is_crossed() {
+    let (bucket, standby) = at_a_gap();
+    bucket.set_faults(|_, _, _| Some(Fault::Refuse(403)));
+    start(&bucket, &standby);
+    bucket.set_faults(|_, name, _| {
+        name.starts_with("bases").then_some(Fault::Delay(Duration::from_secs(1)))
+    });
+    let said = standby.run(&["promote"]);
+    assert!(!said.contains("may have later commits"), "{said}");
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
 #[test]
 fn a_slow_store_is_not_taken_for_a_silent_one() {
     let (bucket, standby) = at_a_gap();
@@ -91,6 +105,26 @@ fn a_slow_store_is_not_taken_for_a_silent_one() {
         sleep(Duration::from_millis(700));
         assert!(knows());
     }
+}
+
+/// One step takes at least five requests in turn.
+#[test]
+fn a_promotion_waits_for_a_store_that_is_slow_but_sending() {
+    let bucket = Bucket::start();
+    let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(1, &[]));
+    run(&source, CARDS);
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    standby.run(&["stop"]);
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    super::bad_stores::assert_no_gap(&bucket, &source);
+    source.run(&["stop"]);
+    bucket.set_faults(|_, name, _| {
+        (!name.is_empty()).then_some(Fault::Delay(Duration::from_secs(2)))
+    });
+    succeed(&mut bucket.with_access(standby.start_command()));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
 }
 
 /// As if another command had reached it a moment sooner.

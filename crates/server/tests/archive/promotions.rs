@@ -136,17 +136,69 @@ fn a_standby_whose_disk_is_nearly_full_stops_following_and_can_be_promoted() {
     assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
 }
 
-#[test]
-fn a_node_that_dies_in_a_promotion_can_be_left_out() {
-    let (_source, standby) = with_cards(3);
-    let order = |node, order| assert!(post(&standby, node, "standby", order));
+/// These nodes die just before the first is given the decision.
+fn promote_first_node(standby: &Cluster, dying: &[u16]) {
+    let order = |node, order| assert!(post(standby, node, "standby", order));
     (0..3).for_each(|node| order(node, json!({"hold": {"without": []}})));
     let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
     let reports = status["standby"].as_object().unwrap().values().map(|role| &role["standby"]);
     let slowest = reports.min_by_key(|it| it["fetched"]["clock"].as_u64()).unwrap();
     let (id, point) = (&slowest["standby"], &slowest["fetched"]);
-    standby.kill(2);
+    dying.iter().for_each(|&node| standby.kill(node));
     order(0, json!({"promote": {"standby": id, "cluster": 7, "point": point, "without": []}}));
+}
+
+#[test]
+fn a_node_that_alone_got_a_decision_joins_those_that_were_promoted_without_it() {
+    let (_source, standby) = with_cards(3);
+    promote_first_node(&standby, &[1, 2]);
+    standby.kill(0);
+    (1..3).for_each(|node| standby.restart(node));
+    standby.run(&["promote", "--without", "0"]);
+    standby.restart(0);
+    eventually("it has joined", || {
+        let active = "SELECT count(*) FROM shardline_nodes WHERE primaries + backups > 0";
+        ask(&mut standby.connect(1), active) == "3"
+    });
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_repeated_promotion_does_not_leave_out_both_replicas() {
+    let (_source, standby) = with_cards(3);
+    standby.run(&["promote"]);
+    standby.run(&["stop"]);
+    standby.restart(0);
+    let said = fail(&mut standby.command(&["promote", "--without", "1,2", "--timeout", "40"]));
+    assert!(said.contains("only on nodes that do not answer"), "{said}");
+    let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+    assert!(status["members"].as_object().unwrap().values().all(|it| it["state"] == "active"));
+}
+
+#[test]
+fn a_promotion_names_a_node_that_has_missed_a_crossing_if_the_store_is_lost() {
+    let (bucket, standby) = super::crossings::at_a_gap();
+    let restart =
+        |node| succeed(&mut bucket.with_access(standby.command(&["restart", "--node", node])));
+    ["0", "1"].into_iter().for_each(|node| drop(restart(node)));
+    eventually("both have switched", || {
+        (0..2).all(|node| standby.messages(node).matches("standing by").count() == 3)
+    });
+    bucket.set_faults(|_, _, _| Some(super::bucket::Fault::Refuse(503)));
+    restart("2");
+    eventually("all fail", || {
+        (0..3).all(|node| standby.metrics(node).contains("shardline_standby_failing 1"))
+    });
+    let said = fail(&mut standby.command(&["promote", "--timeout", "60"]));
+    assert!(said.contains("which node-2 lacks"), "{said}");
+    standby.run(&["promote", "--without", "2"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn a_node_that_dies_in_a_promotion_can_be_left_out() {
+    let (_source, standby) = with_cards(3);
+    promote_first_node(&standby, &[2]);
     eventually("the others have started", || {
         (0..2).all(|node| std::net::TcpStream::connect(standby.sql_address(node)).is_ok())
     });

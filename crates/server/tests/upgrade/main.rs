@@ -1,6 +1,7 @@
 //! Rolls a loaded cluster from the previous release to this one, back, and forward again, and then
 //! finalizes it. `make test-upgrade` builds that release and runs this.
 
+mod archives;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod subscribing;

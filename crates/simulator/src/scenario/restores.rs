@@ -93,9 +93,11 @@ impl Scenario {
         let genesis =
             Genesis::new(ClusterId(1), members.collect(), founded_with, partitions.len() as u32);
         for host in &mut world.hosts {
-            let replica = |it: PartitionId| Genesis::replica(it, partitions[it.index()].clone());
+            let version = host.profile.release.latest;
+            let replica =
+                |it: PartitionId| Genesis::replica(it, partitions[it.index()].clone(), version);
             let replicas = genesis.replicas_on(host.id).into_iter().flat_map(replica);
-            host.disk.contents = Contents::of(replicas.chain(genesis.founding(host.id)));
+            host.disk.contents = Contents::of(replicas.chain(genesis.founding(host.id, version)));
         }
         hosts.into_iter().for_each(|host| world.start(host));
         Scenario::new(world)

@@ -70,6 +70,10 @@ impl Txn {
             Box::pin(self.run_deferred_here()).await?;
             outline = self.outline()?;
         }
+        if result.is_ok() && self.may_outrun_archive() {
+            Box::pin(self.wait_for_archive(None)).await?;
+            outline = self.outline()?;
+        }
         let Outline { is_speculative, may_write, has_others, .. } = outline;
         if is_speculative && changes_catalog {
             return Err(Abort::Diverged);

@@ -427,23 +427,26 @@ impl RequestContext {
         };
         let (is_engine, job) =
             if let Job::Engine(job) = job { (true, job) } else { (false, &[][..]) };
-        let toll = txn.archive_toll().filter(|_| is_engine);
         let ending = txn.complete(result, job, self.id).await?;
-        if let Some(toll) = toll {
-            Box::pin(self.wait_for_archive(toll)).await;
+        if is_engine && self.is_answer_held(id) {
+            Box::pin(self.wait_for_archive(id)).await;
         }
         Ok(ending)
     }
 
+    #[inline]
+    fn is_answer_held(&self, id: AttemptId) -> bool {
+        let state = self.shared.state();
+        state.throttle.holds_answer(id, state.now())
+    }
+
     /// Holds back the answer to a writer. It has committed, so nobody waits for its locks meanwhile.
-    async fn wait_for_archive(&self, toll: crate::archive::Toll) {
-        let began = self.shared.state().now();
+    async fn wait_for_archive(&self, id: AttemptId) {
         let must_wait = |primary: &mut Primary, replication: &mut Replication| {
-            toll.is_due(replication.archive_congestion(), replication.now() - began)
-                && replication.accepts_work(self.here)
+            replication.accepts_work(self.here)
                 && primary.slots.running(self.id).is_some_and(|it| !it.canceled)
         };
-        while self.with_primary(must_wait) == Some(true) {
+        while self.is_answer_held(id) && self.with_primary(must_wait) == Some(true) {
             self.shared.state().replication.count("waited_for_archive");
             self.shared.sleep(POLL).await;
         }
@@ -482,12 +485,9 @@ impl RequestContext {
             return self.ending(Err(Failure::Aborted(Abort::Lost(self.here))), false);
         }
         self.shared.state().attempts.insert(id, Box::new(attempt));
-        let toll = txn.archive_toll();
         match txn.complete(Ok(Vec::new()), &[], self.id).await {
             Ok(ending) => {
-                if let Some(toll) = toll {
-                    self.wait_for_archive(toll).await;
-                }
+                self.wait_for_archive(id).await;
                 Some(ending)
             }
             Err(why) => {

@@ -104,6 +104,13 @@ impl Step {
             {
                 self.fail(abort);
             }
+            if is_vote
+                && txn.may_outrun_archive()
+                && !self.has_aborted()
+                && let Err(abort) = Box::pin(txn.wait_for_archive(Some(self.sender))).await
+            {
+                self.fail(abort);
+            }
             let pace = self.choose_finish(&txn, known);
             let finished = match pace {
                 Pace::AtOnce => txn.finish_at_once(self.work.finish),

@@ -22,6 +22,8 @@ use crate::node::standby::{Promotion, Report};
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A gap cannot be crossed if so many loads fail.
 const CROSSINGS: u32 = 4;
+/// What a store sends is of no use if so many of a node's readings fail.
+const READINGS: u64 = 4;
 /// Nodes that keep up are no further apart.
 const LAG: Duration = Duration::from_secs(2);
 
@@ -45,9 +47,7 @@ pub fn promote(target: &Target, without: &[String]) -> Result<()> {
 }
 
 fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
-    if without.is_empty() {
-        await_crossing(target)?;
-    }
+    let may_cross = without.is_empty() && await_crossing(target)?;
     let members = target.survey().require_answer()?.members.into_keys();
     let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
     let (mut survey, absent) = survey_without(target, without)?;
@@ -60,8 +60,14 @@ fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
     };
     let Promotion { cluster, point, without: left_out, .. } = match roles.promotion() {
         Some(promotion) => promotion.clone(),
-        None => decide(target, &survey, &roles, absent.clone()).or_else(overtaken)?,
+        None => match decide(target, &survey, &roles, absent.clone(), may_cross).transpose() {
+            Some(decided) => decided.or_else(overtaken)?,
+            None => return try_to_promote(target, without),
+        },
     };
+    if !absent.is_subset(&left_out) {
+        require_replicas(target, cluster)?;
+    }
     for (node, name) in names {
         if left_out.contains(&node) {
             survey.leave_out(&name);
@@ -71,11 +77,13 @@ fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
     }
     await_start(target, &survey, cluster)?;
     println!("Promoted. The cluster has the commits up to {}, and no archive yet.", point.time);
+    super::upgrade::mention_if_unfinished(target, &survey);
     Ok(())
 }
 
 /// The commits beyond a gap would be lost, so it waits for a standby that can still reach them.
-fn await_crossing(target: &Target) -> Result<()> {
+/// Returns false if its loads have failed too often for another try.
+fn await_crossing(target: &Target) -> Result<bool> {
     let (survey, mut was_crossing) = (target.survey().require_answer()?, false);
     // A gap may come to light only with the next reading.
     if let Some(roles) = Roles::of_standby(&target.api, &survey) {
@@ -89,6 +97,7 @@ fn await_crossing(target: &Target) -> Result<()> {
         })?;
     }
     let (mut failed_before, mut patience) = (BTreeMap::new(), Deadline::after(Duration::ZERO));
+    let mut failures = 0;
     target.deadline.wait("crossing a gap in the archive", || {
         let roles = Roles::ask(&target.api, &survey);
         let reports = || roles.reports().map(|(_, report)| report);
@@ -97,7 +106,7 @@ fn await_crossing(target: &Target) -> Result<()> {
             // They restart on the new copy.
             return Ok(if was_crossing { absences } else { Vec::new() });
         }
-        let mut failures = 0;
+        failures = 0;
         for (name, report) in roles.reports() {
             let count = report.failed_crossings.unwrap_or(0);
             failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
@@ -126,6 +135,28 @@ fn await_crossing(target: &Target) -> Result<()> {
             target.api.post(it, STANDBY, &StandbyOrder::Hurry, PATIENCE)
         });
         Ok(vec!["the nodes load a later copy; --without does not wait".into()])
+    })?;
+    Ok(failures < CROSSINGS)
+}
+
+/// Of every partition, on the nodes that answer. Some of those may still be starting.
+fn require_replicas(target: &Target, cluster: ClusterId) -> Result<()> {
+    let patience = Deadline::after(2 * PATIENCE);
+    target.deadline.wait("looking for the replicas", || {
+        let (mut held, mut all) = (BTreeSet::new(), 1);
+        for status in target.survey().answers.iter().filter(|it| it.cluster == Some(cluster)) {
+            let (node, copies) = (Some(status.profile.id()), status.copies.iter());
+            let own = copies
+                .filter(|it| [Some(it.placement.primary), it.placement.backup].contains(&node));
+            held.extend(own.map(|it| it.partition));
+            all = all.max(status.partition_count as usize);
+        }
+        let lack = "some partitions are only on nodes that do not answer";
+        ensure!(
+            held.len() >= all || !patience.has_passed(),
+            "it has been promoted, and {lack}. Start one, or see `shardline cluster forget`"
+        );
+        Ok(Vec::from_iter((held.len() < all).then(|| lack.into())))
     })
 }
 
@@ -141,12 +172,14 @@ fn forget(target: &Target, survey: &Survey, name: &str) -> Result<()> {
     })
 }
 
+/// None if it has changed nothing, since a gap has come to light that the nodes may yet cross.
 fn decide(
     target: &Target,
     survey: &Survey,
     roles: &Roles,
     mut without: BTreeSet<NodeId>,
-) -> Result<Promotion> {
+    may_cross: bool,
+) -> Result<Option<Promotion>> {
     let tell_all = |order: StandbyOrder| {
         let tell = |address: &String| {
             let answer = target.api.post(address, STANDBY, &order, target.deadline.left());
@@ -155,7 +188,13 @@ fn decide(
         for_all(&survey.addresses(), tell)
     };
     let standby = require_all(roles, survey)?;
-    drain(target, survey, roles)?;
+    let (shortfall, now) = (drain(target, survey, roles)?, Roles::ask(&target.api, survey));
+    let any = |holds: fn(&Report) -> bool| now.reports().any(|(_, report)| holds(report));
+    if may_cross && any(|it| it.beyond_gap.is_some()) && !any(|it| it.is_held) {
+        return Ok(None);
+    } else if let Some(why) = shortfall {
+        println!("The archive could not be read to its end, and may have later commits ({why}).");
+    }
     // A hold is for good, so it is not begun in vain.
     common_point(target, survey)?;
     tell_all(StandbyOrder::Hold { without: without.clone() })
@@ -181,8 +220,16 @@ fn decide(
             break;
         }
     }
-    let promotion =
-        Promotion { standby, cluster: ClusterId(getrandom::u64()?.max(1)), point, without };
+    // Each has fetched up to the point, so none has too early a version for it.
+    let included = roles.reports().filter(|(name, _)| !without.contains(&NodeId::named(name)));
+    let version = included.map(|(_, report)| report.version).min();
+    let promotion = Promotion {
+        standby,
+        cluster: ClusterId(getrandom::u64()?.max(1)),
+        point,
+        without,
+        version,
+    };
     // The first node chooses between commands that run at once.
     let mut names = roles.reports().map(|(name, _)| name);
     let first = names.find(|it| !promotion.without.contains(&NodeId::named(it)));
@@ -190,7 +237,7 @@ fn decide(
     let order = StandbyOrder::Promote(promotion.clone());
     target.api.post(first, STANDBY, &order, target.deadline.left()).context(first.to_owned())?;
     tell_all(order);
-    Ok(promotion)
+    Ok(Some(promotion))
 }
 
 /// Returns the id of the standby to which all the members belong.
@@ -212,7 +259,9 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
 }
 
 /// Waits until every node has all that the archive had when the command began, or can get no more.
-fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<()> {
+/// It then returns why.
+fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<Option<String>> {
+    let (mut shortfall, mut counts) = (None, BTreeMap::new());
     // The reading that was under way may have begun too early.
     let goals = BTreeMap::from_iter(first.reports().map(|(name, it)| (name, it.readings + 2)));
     let (mut reached, mut end, mut patience) = (None, None, Deadline::after(PATIENCE));
@@ -223,6 +272,16 @@ fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<()> {
             (reached, patience) = (least, Deadline::after(PATIENCE));
         }
         let has_read = |(name, it): (&String, &Report)| Some(&it.readings) >= goals.get(name);
+        // One step may take far longer than the patience, on a slow link.
+        for (name, report) in roles.reports().filter(|&it| !has_read(it)) {
+            let (received, failed) =
+                counts.entry(name.clone()).or_insert((report.received, report.failed_readings));
+            if std::mem::replace(received, report.received) < report.received
+                && report.failed_readings < *failed + READINGS
+            {
+                patience = Deadline::after(PATIENCE);
+            }
+        }
         // A node may have gone by its leader's reading from before that.
         if roles.reports().all(has_read) {
             end = end.or(roles.reports().map(|(_, it)| it.fetched.clock).max());
@@ -232,13 +291,12 @@ fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<()> {
             format!("{name}: {}", report.errors.values().next().map_or("still reading", |it| it))
         }));
         if let Some(why) = behind.first().filter(|_| patience.has_passed()) {
-            println!(
-                "The archive could not be read to its end, and may have later commits ({why})."
-            );
+            shortfall = Some(why.clone());
             return Ok(Vec::new());
         }
         Ok(behind)
-    })
+    })?;
+    Ok(shortfall)
 }
 
 fn common_point(target: &Target, survey: &Survey) -> Result<Point> {

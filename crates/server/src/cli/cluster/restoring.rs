@@ -80,6 +80,7 @@ pub fn restore(args: Restore) -> Result<()> {
     replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let Source { place, .. } = plan.source;
     println!("Restored {place} as of {time}. This cluster has no archive yet.");
+    super::upgrade::mention_if_unfinished(&target, &survey);
     Ok(())
 }
 
@@ -217,5 +218,6 @@ fn resume(target: Target) -> Result<()> {
     }
     install(&target, &survey, &waiting, restored.context("no restore is half finished there")?)?;
     println!("The restore is finished. This cluster has no archive yet.");
+    super::upgrade::mention_if_unfinished(&target, &survey);
     Ok(())
 }

@@ -43,6 +43,15 @@ pub fn progress(survey: &Survey) -> String {
     format!("It is at cluster version {current}.{next}")
 }
 
+/// For the nodes of a survey that have since been restored or promoted, and so have their original's version.
+pub fn mention_if_unfinished(target: &Target, before: &Survey) {
+    let survey = Survey::take(&target.api, &before.addresses());
+    let (current, latest) = versions(&survey);
+    if current < latest {
+        println!("{}", progress(&survey));
+    }
+}
+
 pub fn finalize(target: &Target) -> Result<()> {
     let survey = target.survey().require_answer()?;
     let (current, latest) = versions(&survey);

@@ -185,6 +185,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     spawn_local(unwitnessed::keep_mark(server.clone(), directory.log()));
     let damaged = shardline_wal::set_aside_logs(&directory.log())?;
     spawn_local(set_aside::free_when_needless(server.clone(), damaged));
+    spawn_local(standby::leave_if_overruled(server.clone()));
     spawn_local(clients::accept(sql_listener, server.clone(), remotes));
 
     announce(profile, shard.node(), count, args.insecure);

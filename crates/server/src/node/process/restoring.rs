@@ -183,13 +183,14 @@ impl Site {
             Index::read(&archive).await
         })?;
         let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
+        let version = index.version_at(plan.point.clock);
         let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
         let write = |partition, mut rows: Rows| {
             if plan.purpose == Purpose::Restore {
                 let change = first_change_after_restore(&rows, plan.point.clock);
                 rows.apply(&[&clock_header(plan.point.clock_by_now()), change.as_bytes()].concat());
             }
-            let mut writes = Genesis::replica(partition, rows).peekable();
+            let mut writes = Genesis::replica(partition, rows, version).peekable();
             while writes.peek().is_some() {
                 let group = Vec::from_iter(writes.by_ref().take(WRITES_AN_FSYNC));
                 log.lock().append(&group)?;
@@ -205,9 +206,9 @@ impl Site {
             bookmarks.extend(reading.run((&plan.source, index), share, self.threads, write)?);
         }
         log.into_inner().append_sealed(&match plan.purpose {
-            Purpose::Restore => genesis.founding(self.node),
+            Purpose::Restore => genesis.founding(self.node, version),
             Purpose::Standby | Purpose::Reload => {
-                Store::first_notes(&plan, Position { point, bookmarks })?
+                Store::first_notes(&plan, Position { point, bookmarks }, version)?
             }
         })?;
         rename_durably(&draft, &self.ready_log(plan.cluster))

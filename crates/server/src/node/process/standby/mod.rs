@@ -8,6 +8,7 @@
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
 mod gaps;
+mod overruled;
 mod store;
 mod tasks;
 
@@ -17,8 +18,8 @@ use std::fs;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ use shardline_replication::{ClusterId, ClusterVersion, Config, Genesis, NodeId, 
 use shardline_wal::Log;
 use tracing::info;
 
+pub use overruled::leave_if_overruled;
 pub use store::Store;
 
 use super::directory::write_durably;
@@ -64,6 +66,11 @@ pub struct Report {
     pub leads: bool,
     /// How often this process has read the archive to its end.
     pub readings: u64,
+    /// How often that has failed, and the bytes that the store has sent. Release 0.4 leaves both out.
+    #[serde(default)]
+    pub failed_readings: u64,
+    #[serde(default)]
+    pub received: u64,
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
@@ -71,6 +78,13 @@ pub struct Report {
     pub failed_crossings: Option<u32>,
     /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
     pub origin: Option<ClusterId>,
+    /// That of the original, as of `fetched`.
+    #[serde(default = "version_of_release_0_4")]
+    pub version: ClusterVersion,
+}
+
+fn version_of_release_0_4() -> ClusterVersion {
+    ClusterVersion(4)
 }
 
 /// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
@@ -81,6 +95,8 @@ pub struct Promotion {
     pub cluster: ClusterId,
     pub point: Point,
     pub without: BTreeSet<NodeId>,
+    /// That of the original, as of the point. Release 0.4 leaves it out.
+    pub version: Option<ClusterVersion>,
 }
 
 impl Promotion {
@@ -104,6 +120,7 @@ pub struct Standby {
     leader: Mutex<Option<String>>,
     /// This node's last reading of the archive, for as long as it goes on reading.
     outlook: Mutex<Option<(Instant, Arc<Outlook>)>>,
+    received: Arc<AtomicU64>,
     beyond_gap_due_at: Mutex<Instant>,
     crossing_error: Mutex<Option<String>>,
     /// A promotion waits for the next crossing.
@@ -136,10 +153,13 @@ pub fn await_promotion(
         is_held: store.state.is_held,
         leads: false,
         readings: 0,
+        failed_readings: 0,
+        received: 0,
         errors: BTreeMap::new(),
         beyond_gap: None,
         failed_crossings: Some(0),
         origin: store.plan.origin,
+        version: store.version(),
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
     let standby = Arc::new(Standby {
@@ -152,6 +172,7 @@ pub fn await_promotion(
         report: Mutex::new(report),
         leader: Mutex::default(),
         outlook: Mutex::default(),
+        received: Arc::default(),
         beyond_gap_due_at: Mutex::new(Instant::now()),
         crossing_error: Mutex::default(),
         is_hurried: AtomicBool::new(false),
@@ -184,6 +205,7 @@ fn contain(work: impl FnOnce() -> Result<()>) -> Result<()> {
 impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
+        report.received = self.received.load(Relaxed);
         report.beyond_gap.take_if(|_| self.beyond_gap_due_at.lock().elapsed() > BEYOND_GAP_LIFE);
         if let Some(error) = self.crossing_error.lock().clone() {
             report.errors.entry(Task::Apply).or_insert(error);
@@ -213,11 +235,12 @@ impl Standby {
                 }
             }
         }
+        let Report { version, applied, .. } = *self.report.lock();
         Status {
             profile: self.config.profile.clone(),
             cluster: Some(self.plan.cluster),
-            version: ClusterVersion::RELEASE_0_4,
-            partition_count: self.report.lock().applied.partitions,
+            version,
+            partition_count: applied.partitions,
             members,
             directory_digest: Some(self.plan.cluster.0),
             copies: Vec::new(),
@@ -237,19 +260,24 @@ impl Standby {
         }
         let (report, state) = (&mut *self.report.lock(), &store.state);
         (report.applied, report.fetched) = (state.applied, state.fetched.point);
-        report.is_held = state.is_held;
+        (report.is_held, report.version) = (state.is_held, store.version());
         Ok(())
     }
 
     /// What another node should fetch next. If this fails, that reads the manifests itself.
-    pub fn step_for(&self, node: NodeId, from: &Position) -> Result<Option<Step>> {
+    pub fn step_for(
+        &self,
+        node: NodeId,
+        from: &Position,
+    ) -> Result<Option<(ClusterVersion, Step)>> {
         let fresh = self.outlook.lock().clone().filter(|(at, _)| at.elapsed() < OUTLOOK_LIFE);
         let (_, outlook) = fresh.context("it has not read the archive lately")?;
         ensure!(
             from.point.partitions <= http::admin::MAX_PARTITIONS,
             "there are no such partitions"
         );
-        outlook.last_step(from, |it| self.genesis.has_copy_on(it, node))
+        let step = outlook.last_step(from, |it| self.genesis.has_copy_on(it, node))?;
+        Ok(step.map(|it| outlook.with_version(it)))
     }
 
     /// The first phase of a promotion.

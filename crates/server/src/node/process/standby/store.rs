@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
-use shardline_replication::{Draft, NodeId, PartitionId, Replay};
+use shardline_replication::{ClusterVersion, Draft, NodeId, PartitionId, Replay};
 use shardline_sql::first_change_after_restore;
 use shardline_wal::{Log, OVERHEAD_BYTES};
 
@@ -37,8 +37,8 @@ pub struct Store {
     pub state: State,
 }
 
-fn note(key: u64, value: &impl Serialize) -> Vec<u8> {
-    Draft::note(key, &postcard::to_stdvec(value).expect("a vector has room"))
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector has room")
 }
 
 fn read<T: DeserializeOwned>(draft: &Draft, key: u64) -> Result<T> {
@@ -50,15 +50,27 @@ const OTHER_VERSION: &str = "the standby's log was written by another version of
 
 impl Store {
     /// The writes that make a standby's log of one that has only replicas.
-    pub fn first_notes(plan: &Plan, fetched: Position) -> Result<Vec<Vec<u8>>> {
+    pub fn first_notes(
+        plan: &Plan,
+        fetched: Position,
+        version: ClusterVersion,
+    ) -> Result<Vec<Vec<u8>>> {
         let state = State { applied: fetched.point, fetched, is_held: false };
-        Ok(vec![Draft::note(PLAN, &serde_json::to_vec(plan)?), note(STATE, &state)])
+        Ok(vec![
+            Draft::note(PLAN, &serde_json::to_vec(plan)?, version),
+            Draft::note(STATE, &encode(&state), version),
+        ])
     }
 
     pub fn open(replay: Replay, log: Log) -> Result<Store> {
         let draft = Draft::new(replay);
         let plan = draft.notes().next().and_then(|it| serde_json::from_slice(it.1).ok());
         Ok(Store { plan: plan.context(OTHER_VERSION)?, state: read(&draft, STATE)?, log, draft })
+    }
+
+    /// Nothing that it has fetched has a later format.
+    pub fn version(&self) -> ClusterVersion {
+        self.draft.version
     }
 
     pub fn bytes(&self) -> u64 {
@@ -81,12 +93,17 @@ impl Store {
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.draft.push(note(STATE, &self.state));
+        self.draft.set_note(STATE, &encode(&self.state));
         Ok(self.log.append(&self.draft.take_writes()).map(drop)?)
     }
 
-    pub fn add(&mut self, Advance { position, records, .. }: Advance) -> Result<()> {
-        self.draft.push(note(position.point.clock, &records));
+    pub fn add(
+        &mut self,
+        Advance { position, records, .. }: Advance,
+        version: ClusterVersion,
+    ) -> Result<()> {
+        self.draft.version = version.max(self.version());
+        self.draft.set_note(position.point.clock, &encode(&records));
         self.state.fetched = position;
         self.commit()
     }
@@ -116,7 +133,7 @@ impl Store {
             if clock > point.clock {
                 break;
             }
-            self.draft.push(Draft::note(clock, &[]));
+            self.draft.set_note(clock, &[]);
         }
         self.state.applied =
             Point { partitions: point.partitions.max(applied.partitions), ..point };
@@ -166,7 +183,9 @@ impl Store {
     }
 
     pub fn promote(mut self, promotion: &Promotion, node: NodeId) -> Result<(Replay, Log)> {
-        let Promotion { cluster, point, without, .. } = promotion;
+        let Promotion { cluster, point, without, version, .. } = promotion;
+        // It may have fetched records of a later version, from beyond that point.
+        self.draft.version = version.unwrap_or(self.version());
         self.move_rows_to(*point)?;
         let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
         let change = |rows: &_| first_change_after_restore(rows, point.clock);

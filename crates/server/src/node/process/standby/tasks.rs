@@ -1,6 +1,7 @@
 //! A standby's two threads. One waits for the archive and one for peers, and a promotion for neither.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fs;
 use std::sync::Arc;
 use std::thread::{self, sleep};
@@ -9,16 +10,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Archive, Cache, Lost, Outlook, Point, Position, Step, block_on};
-use shardline_replication::Profile;
+use shardline_replication::{ClusterVersion, Profile};
 use tracing::{info, warn};
 
 use super::gaps::Crossing;
 use super::{Promotion, Report, Role, Standby, contain};
+use crate::certs::Credentials;
 use crate::http::client::{Api, for_all};
-use crate::http::standby::{STANDBY, STEP};
+use crate::http::standby::{STANDBY, step_path};
 use crate::node::process::directory::NEXT_LOG;
 use crate::node::process::disk_space::DiskWatch;
-use crate::node::restoring::start_again;
+use crate::node::restoring::{Site, start_again};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,9 +44,8 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
     let (fetcher, applier) = (standby.clone(), standby.clone());
     let fetch = move || {
         fetcher.repeat(Task::Fetch, || {
-            let mut beyond_gap = None;
-            let outcome = block_on(fetcher.fetch(&mut beyond_gap));
-            fetcher.report.lock().beyond_gap = beyond_gap;
+            let outcome = block_on(fetcher.fetch());
+            fetcher.report.lock().failed_readings += u64::from(outcome.is_err());
             outcome.inspect_err(|_| *fetcher.outlook.lock() = None)
         })
     };
@@ -101,10 +102,12 @@ impl Standby {
         self.restorer.site.memory_limit / 8
     }
 
-    async fn fetch(&self, beyond_gap: &mut Option<Point>) -> Result<()> {
-        let began = Instant::now();
-        let (archive, mut cache) =
-            (Archive::open_impatiently(&self.plan.source).await?, Cache::default());
+    async fn fetch(&self) -> Result<()> {
+        let mut began = Instant::now();
+        let (archive, mut cache) = (
+            Archive::open_impatiently(&self.plan.source).await?.counting_in(self.received.clone()),
+            Cache::default(),
+        );
         archive.require_id(self.plan.point.archive)?;
         self.report.lock().origin = Some(archive.cluster());
         let site = &self.restorer.site;
@@ -123,14 +126,15 @@ impl Standby {
             if fetched.as_ref().is_err_and(|it| it.is::<Lost>()) {
                 let is_own = |it| self.genesis.has_copy_on(it, site.node);
                 let outlook = Outlook::read(&archive, &mut cache).await?;
-                if let Some(point) = outlook.beyond_gap(&position, is_own) {
+                let beyond_gap = outlook.beyond_gap(&position, is_own);
+                if let Some(point) = beyond_gap {
                     outlook.probe_bases(&archive, point).await?;
-                    *beyond_gap = Some(point);
                     *self.beyond_gap_due_at.lock() = Instant::now() + 2 * began.elapsed();
                 }
+                self.report.lock().beyond_gap = beyond_gap;
             }
             let is_latest = fetched?;
-            self.report.lock().beyond_gap = None;
+            (self.report.lock().beyond_gap, began) = (None, Instant::now());
             self.note(Task::Fetch, Ok(()));
             if is_latest {
                 self.report.lock().readings += 1;
@@ -146,13 +150,15 @@ impl Standby {
         cache: &mut Cache,
         from: &Position,
     ) -> Result<bool> {
-        let Some(step) = self.next_step(archive, cache, from).await? else { return Ok(true) };
+        let Some((version, step)) = self.next_step(archive, cache, from).await? else {
+            return Ok(true);
+        };
         let advance = from.advance(archive, cache, step, self.room_for_unapplied() / 2).await?;
         let (is_latest, free) = (advance.is_latest, self.free_bytes()?);
         let fits =
             self.store.lock().as_ref().is_none_or(|it| it.has_disk_for(advance.bytes(), free));
         ensure!(fits, "its disk is nearly full");
-        self.change(|store| store.add(advance)).map(|()| is_latest)
+        self.change(|store| store.add(advance, version)).map(|()| is_latest)
     }
 
     async fn next_step(
@@ -160,16 +166,17 @@ impl Standby {
         archive: &Archive,
         cache: &mut Cache,
         from: &Position,
-    ) -> Result<Option<Step>> {
+    ) -> Result<Option<(ClusterVersion, Step)>> {
         let (leader, node) = (self.leader.lock().clone(), self.restorer.site.node);
-        let told =
-            leader.and_then(|it| self.api().post(&it, STEP, &(node, from), PEER_TIMEOUT).ok());
+        let told = leader
+            .and_then(|it| self.api().post(&it, &step_path(), &(node, from), PEER_TIMEOUT).ok());
         if let Some(step) = told.and_then(|json| serde_json::from_str(&json).ok()) {
             return Ok(step);
         }
         let outlook = Arc::new(Outlook::read(archive, cache).await?);
         *self.outlook.lock() = Some((Instant::now(), outlook.clone()));
-        outlook.step(archive, from, |it| self.genesis.has_copy_on(it, node)).await
+        let step = outlook.step(archive, from, |it| self.genesis.has_copy_on(it, node)).await?;
+        Ok(step.map(|it| outlook.with_version(it)))
     }
 
     /// Applies what the other nodes have fetched too, or follows them into a promotion.
@@ -209,8 +216,7 @@ impl Standby {
     }
 
     pub(super) fn api(&self) -> Api {
-        let credentials = self.credentials.as_ref().map(|it| it.current());
-        Api::with_credentials(credentials.as_ref().map(|it| &it.operator), PEER_TIMEOUT)
+        api_with(&self.credentials)
     }
 
     /// The role of a peer that has been promoted, or else the leader's. None if this node leads.
@@ -266,8 +272,17 @@ impl Standby {
         if has_instant && !promotion.without.contains(&site.node) {
             return self.promote(promotion);
         }
-        warn!("the standby was promoted without this node; setting its log aside, to join empty");
-        fs::create_dir_all(site.directory.join(NEXT_LOG))?;
-        start_again()
+        join_empty(site).map(drop)
     }
+}
+
+pub fn api_with(credentials: &Option<Credentials>) -> Api {
+    let credentials = credentials.as_ref().map(|it| it.current());
+    Api::with_credentials(credentials.as_ref().map(|it| &it.operator), PEER_TIMEOUT)
+}
+
+pub fn join_empty(site: &Site) -> Result<Infallible> {
+    warn!("the standby was promoted without this node; setting its log aside, to join empty");
+    fs::create_dir_all(site.directory.join(NEXT_LOG))?;
+    start_again()
 }

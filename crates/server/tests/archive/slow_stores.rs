@@ -1,0 +1,112 @@
+//! However writers outrun a store that is well, no record is dropped.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::http::Method;
+
+use super::bad_stores::{archived, assert_no_gap};
+use super::bucket::{Bucket, Fault};
+use super::run;
+use crate::harness::{Cluster, ask, eventually, succeed};
+
+fn with_rows(nodes: u16) -> (Bucket, Cluster) {
+    let (bucket, source) = archived(nodes, &["--", "--memory-limit", "400MB", "--no-splits"]);
+    run(
+        &source,
+        "CREATE TABLE t (tenant int, n int, padding text, PRIMARY KEY (tenant, n));
+        INSERT INTO t SELECT 7, generate_series(0, 999)",
+    );
+    bucket.set_faults(|method, name, _| {
+        let is_segment = method == Method::PUT && name.starts_with("segments");
+        is_segment.then_some(Fault::Delay(Duration::from_secs(15)))
+    });
+    (bucket, source)
+}
+
+fn has_counted(source: &Cluster, nodes: u16, event: &str) -> bool {
+    (0..nodes).any(|node| source.metrics(node).contains(event))
+}
+
+/// The card makes another node the coordinator.
+#[test]
+fn a_bulk_writer_waits_for_its_answer_wherever_it_begins() {
+    let (bucket, source) = with_rows(3);
+    let client = &mut source.connect(0);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for round in 100..220 {
+                let note = format!("UPDATE cards SET holder = '{round}' WHERE id = 1");
+                let bulk =
+                    format!("UPDATE t SET padding = repeat('{round}', 700) WHERE tenant = 7");
+                client.batch_execute(&format!("{note}; {bulk}")).unwrap();
+            }
+        });
+        let written = || ask(&mut source.connect(1), "SELECT max(left(padding, 3)) FROM t");
+        eventually("it stands still", || {
+            let before = written();
+            std::thread::sleep(Duration::from_secs(2));
+            written() == before && has_counted(&source, 3, "waited_for_archive")
+        });
+        run(
+            &source,
+            "SET lock_timeout = 3000; UPDATE t SET padding = '' WHERE (tenant, n) = (7, 7)",
+        );
+        let has_ended = writer.is_finished();
+        bucket.heal();
+        assert!(!has_ended);
+    });
+    assert!(!has_counted(&source, 3, "held_for_archive"));
+    assert!(!has_counted(&source, 3, "archive_backlog_dropped"));
+    assert_no_gap(&bucket, &source);
+}
+
+/// Clients that give up on their answers, as countless patient ones would, until writes are held.
+fn fill_backlogs(source: &Cluster, nodes: u16, meanwhile: impl FnOnce()) {
+    let is_over = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for n in 0..8 {
+            let mut client = source.connect(n % nodes);
+            scope.spawn(move || {
+                client.batch_execute("SET statement_timeout = 100").unwrap();
+                for round in (1000..2000).take_while(|_| !is_over.load(Relaxed)) {
+                    _ = client.batch_execute(&format!(
+                        "UPDATE cards SET holder = '{n} {round}' WHERE id = {n} + 1;
+                        UPDATE t SET padding = repeat('{round}', 25000) WHERE tenant = 7 AND n = {n}"
+                    ));
+                }
+            });
+        }
+        let ends = ["held_for_archive", "archive_backlog_dropped"];
+        eventually("they are full", || ends.iter().any(|it| has_counted(source, nodes, it)));
+        meanwhile();
+        is_over.store(true, Relaxed);
+    });
+    assert!(!has_counted(source, nodes, "archive_backlog_dropped"));
+}
+
+#[test]
+fn writers_that_do_not_wait_for_answers_are_held_and_a_block_still_commits() {
+    let (bucket, source) = with_rows(3);
+    let block = &mut source.connect(1);
+    block
+        .batch_execute("BEGIN; UPDATE cards SET holder = id WHERE id IN (21, 22, 23, 24)")
+        .unwrap();
+    for n in 500..510 {
+        let update =
+            format!("UPDATE t SET padding = repeat('x', 40000) WHERE tenant = 7 AND n = {n}");
+        block.batch_execute(&update).unwrap();
+    }
+    fill_backlogs(&source, 3, || bucket.heal());
+    block.batch_execute("COMMIT").unwrap();
+    assert_eq!(ask(block, "SELECT count(*) FROM t WHERE padding LIKE 'x%'"), "10");
+    assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn archiving_can_be_stopped_while_writers_are_held() {
+    let (bucket, source) = with_rows(1);
+    fill_backlogs(&source, 1, || drop(succeed(&mut bucket.tool("backup", &source, &["--stop"]))));
+    run(&source, "SET statement_timeout = '50s'; UPDATE t SET padding = repeat('x', 2000)");
+}

@@ -1,0 +1,155 @@
+//! No row of a later cluster version reaches a release, or a cluster, that does not know it.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use shardline_archive::Moment;
+use shardline_replication::{ClusterVersion, Release};
+
+use crate::harness::{Cluster, PROGRAM, ask, eventually, fail, succeed};
+use crate::{previous_release, restart};
+
+const SUM: &str = "SELECT sum(n) FROM t";
+const FLAGS: &[&str] = &["--partitions", "6"];
+
+fn tool(program: &Path, verb: &str, cluster: &Cluster, source: &Cluster) -> Command {
+    let (mut command, flag) =
+        (Command::new(program), if verb == "backup" { "--to" } else { "--from" });
+    command.args([verb, &cluster.sql_address(0), "--timeout", "120", flag]);
+    command.arg(source.dir().join("archive"));
+    command
+}
+
+/// A cluster and its standby, both of the previous release.
+fn followed() -> (Cluster, Cluster) {
+    let old = &previous_release();
+    let (source, standby) = (Cluster::start_by(old, 2, FLAGS), Cluster::start_by(old, 3, FLAGS));
+    source.connect(0).batch_execute("CREATE TABLE t AS SELECT 1 n").unwrap();
+    succeed(tool(old, "backup", &source, &source).arg("--continuous"));
+    succeed(&mut tool(old, "standby", &standby, &source));
+    (source, standby)
+}
+
+fn switch(cluster: &Cluster, nodes: &[u16], program: &Path) {
+    for &node in nodes {
+        cluster.kill(node);
+        restart(cluster, node, program);
+    }
+}
+
+fn upgrade(source: &Cluster) {
+    source.run(&["stop"]);
+    source.run(&["start"]);
+}
+
+fn status(cluster: &Cluster) -> Value {
+    serde_json::from_str(&cluster.run(&["status", "--json"])).unwrap()
+}
+
+fn assert_at(cluster: &Cluster, version: ClusterVersion, sum: &str) {
+    cluster.wait();
+    for (answer, node) in status(cluster)["answers"].as_array().unwrap().iter().zip(0..) {
+        assert_eq!(answer["version"], version.0);
+        assert_eq!(ask(&mut cluster.connect(node), SUM), sum);
+    }
+}
+
+/// Returns an instant after it, which these nodes have fetched.
+fn insert(source: &Cluster, n: u32, standby: &Cluster, nodes: &[u16]) -> String {
+    source.connect(0).batch_execute(&format!("INSERT INTO t VALUES ({n})")).unwrap();
+    let time = Moment::now().plus(Duration::from_millis(300));
+    for node in nodes {
+        eventually("it has fetched that", || {
+            let report = &status(standby)["standby"][format!("node-{node}")]["standby"];
+            let fetched = serde_json::from_value::<Moment>(report["fetched"]["time"].clone());
+            // An instant in the last round before a finalizing counts as after it.
+            fetched.is_ok_and(|it| it > time.plus(Duration::from_secs(2)))
+        });
+    }
+    time.to_string()
+}
+
+fn await_refusals(standby: &Cluster, count: usize) {
+    eventually("the old nodes say why they have stopped", || {
+        standby.run(&["status"]).matches("was written by a later release").count() == count
+    });
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_restored_or_promoted_cluster_has_the_version_of_its_instant() {
+    let (old, new, own) = (&previous_release(), Path::new(PROGRAM), Release::default());
+    let (source, standby) = followed();
+    upgrade(&source);
+    let before = insert(&source, 10, &standby, &[0, 1, 2]);
+    succeed(tool(old, "restore", &source, &source).arg("--check"));
+    switch(&standby, &[0], new);
+    source.run(&["finalize"]);
+    let after = insert(&source, 100, &standby, &[0]);
+    await_refusals(&standby, 2);
+    let refusal = fail(tool(old, "restore", &source, &source).arg("--check"));
+    assert!(refusal.contains("was written by a later release"), "{refusal}");
+    let refusal = fail(&mut tool(new, "restore", &Cluster::start_by(old, 1, FLAGS), &source));
+    assert!(refusal.contains("was written by a later release"), "{refusal}");
+
+    for (time, version, sum) in [(before, own.oldest, "11"), (after, own.latest, "111")] {
+        let target = Cluster::start_with(2, FLAGS);
+        let said = succeed(tool(new, "restore", &target, &source).args(["--as-of", &time]));
+        assert_eq!(said.contains("cluster finalize"), version < own.latest, "{said}");
+        assert_at(&target, version, sum);
+    }
+
+    standby.kill(0);
+    let refusal = fail(&mut standby.command_by(old, &["restart", "--node", "0"]));
+    assert!(refusal.contains("too old"), "{refusal}");
+    restart(&standby, 0, new);
+    switch(&standby, &[1, 2], new);
+    insert(&source, 1000, &standby, &[0, 1, 2]);
+    // That command knows of no versions.
+    succeed(&mut standby.command_by(old, &["promote"]));
+    assert_at(&standby, own.latest, "1111");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_standby_that_needs_its_old_nodes_is_promoted_as_of_before_the_finalizing() {
+    let (source, standby) = followed();
+    upgrade(&source);
+    switch(&standby, &[2], Path::new(PROGRAM));
+    insert(&source, 10, &standby, &[0, 1, 2]);
+    source.run(&["finalize"]);
+    insert(&source, 100, &standby, &[2]);
+    await_refusals(&standby, 2);
+    let said = standby.run(&["promote"]);
+    assert!(said.contains("may have later commits"), "{said}");
+    assert_at(&standby, Release::default().oldest, "11");
+    switch(&standby, &[2], &previous_release());
+    assert_at(&standby, Release::default().oldest, "11");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
+    let (old, (source, standby)) = (&previous_release(), followed());
+    standby.run(&["stop"]);
+    succeed(tool(old, "backup", &source, &source).arg("--stop"));
+    eventually("no node ships", || {
+        (0..2).all(|it| !source.metrics(it).contains("archive_failing"))
+    });
+    source.connect(0).batch_execute("INSERT INTO t VALUES (10)").unwrap();
+    // Or the records might still be in memory.
+    std::thread::sleep(Duration::from_secs(2));
+    succeed(tool(old, "backup", &source, &source).arg("--continuous"));
+    restart(&standby, 0, old);
+    (1..3).for_each(|node| standby.restart(node));
+    eventually("it sees beyond the gap", || {
+        status(&standby)["standby"]["node-1"]["standby"]["beyond_gap"].is_object()
+    });
+    let said = fail(&mut standby.command(&["promote", "--timeout", "60"]));
+    assert!(said.contains("the release on node-0 cannot cross"), "{said}");
+    switch(&standby, &[0], Path::new(PROGRAM));
+    standby.run(&["promote"]);
+    assert_at(&standby, Release::default().oldest, "11");
+}

@@ -2,6 +2,7 @@
 //!
 //! How the right side is read depends on how many rows the left has. For a few, only their matches
 //! are looked up. For many, all of it is read, and the left side flows past without being kept.
+//! If a report's few rows turn out to have very many matches, those flow past the few instead.
 
 use rustc_hash::FxHashMap;
 use shardline_value::{Result, Value};
@@ -17,6 +18,8 @@ const BATCH_ROWS: usize = 1000;
 const MOST_BATCHES: usize = 64;
 /// Rows that flow past cannot pause, so each may have only so many matches.
 const MOST_MATCHES_UNPAUSED: usize = 1000;
+/// A report keeps no more matches than this for one batch.
+const MOST_MATCHES_KEPT: usize = 32_000;
 
 type Key = SmallVec<[Value; 2]>;
 
@@ -157,6 +160,10 @@ impl Run {
         };
         // A full join has rows even if its left side has none.
         let nothing = (left.is_empty() && join.kind == JoinKind::Full).then_some(left);
+        let may_flow = batch_rows == BATCH_ROWS
+            && self.txn.reads_snapshot()
+            && !join.conditions.iter().any(Expr::waits);
+        let mut are_many = false;
         for batch in left.chunks(batch_rows).chain(nothing) {
             for (slot, value) in &join.lateral {
                 frame.set(*slot, self.evaluate(frame, value, &batch[0]).await?);
@@ -166,12 +173,75 @@ impl Run {
                     frame.set(*slot, distinct_values(frame, key, batch)?);
                 }
             }
-            let right = self.lookup(frame, join, right).await?;
-            if !self.pair_all(frame, Pairing::new(join, inputs, &right), batch, sink).await? {
+            let mut matches = Buffer::default();
+            if !are_many {
+                let mut keep = |row: &[Value]| {
+                    are_many = may_flow && matches.len() >= MOST_MATCHES_KEPT;
+                    Ok(!are_many && matches.keep(row)?)
+                };
+                self.stream(frame, right, &mut keep).await?;
+            }
+            let wants_more = if are_many {
+                drop(matches);
+                Box::pin(self.flow_matches(frame, join, right, batch, sink)).await?
+            } else {
+                let right = self.hash_rows(frame, join, |(_, key)| key, matches).await?;
+                self.pair_all(frame, Pairing::new(join, inputs, &right), batch, sink).await?
+            };
+            if !wants_more {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// For a join that looks up its matches, and so is not a full one.
+    async fn flow_matches(
+        &self,
+        frame: &Frame<'_>,
+        join: &Join,
+        right: &Plan,
+        batch: &[Row],
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let mut rows = Buffer::default();
+        batch.iter().for_each(|row| rows.push(row.clone()));
+        let left = self.hash_rows(frame, join, |(key, _)| key, rows).await?;
+        let only_filters = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+        let (mut has_match, mut joined) = (vec![false; batch.len()], Row::new());
+        let mut pair = |row: &[Value]| {
+            let key = key_of(frame, join.keys.iter().map(|(_, key)| key), row)?;
+            let candidates = key.and_then(|it| left.by_key.get(&it)).map_or(&[][..], |it| it);
+            // The scan below does the pausing.
+            self.is_tired(candidates.len());
+            for &position in candidates {
+                if only_filters && has_match[position] {
+                    continue;
+                }
+                shardline_fiber::step(ITEM_STEPS);
+                joined.clone_from(&batch[position]);
+                joined.extend_from_slice(row);
+                if frame.holds(&join.conditions, &joined)? {
+                    has_match[position] = true;
+                    if !only_filters && !sink(&joined)? {
+                        return Ok(false);
+                    }
+                }
+            }
+            Ok(true)
+        };
+        let mut wants_more = self.stream(frame, right, &mut pair).await?;
+        for (row, has_match) in batch.iter().zip(has_match) {
+            joined.clone_from(row);
+            match (join.kind, has_match) {
+                (JoinKind::Semi, true) | (JoinKind::Anti, false) => {}
+                (JoinKind::Left, false) => joined.resize(row.len() + right.width, Value::Null),
+                _ => continue,
+            }
+            wants_more = wants_more && sink(&joined)?;
+            breathe!(self);
+        }
+        Ok(wants_more)
     }
 
     async fn join_big(
@@ -205,10 +275,20 @@ impl Run {
     }
 
     async fn lookup(&self, frame: &Frame<'_>, join: &Join, input: &Plan) -> Flow<Lookup> {
-        let rows = self.collect(frame, input).await?;
+        self.hash_rows(frame, join, |(_, key)| key, self.collect(frame, input).await?).await
+    }
+
+    /// `side` picks theirs from each pair of the join's keys.
+    async fn hash_rows(
+        &self,
+        frame: &Frame<'_>,
+        join: &Join,
+        side: fn(&(Expr, Expr)) -> &Expr,
+        rows: Buffer,
+    ) -> Flow<Lookup> {
         let (mut by_key, mut most_matches) = (Bulk(FxHashMap::<Key, SmallVec<_>>::default()), 0);
         for (position, row) in rows.iter().enumerate() {
-            if let Some(key) = key_of(frame, join.keys.iter().map(|(_, key)| key), row)? {
+            if let Some(key) = key_of(frame, join.keys.iter().map(side), row)? {
                 let positions = by_key.entry(key).or_default();
                 positions.push(position);
                 most_matches = most_matches.max(positions.len());

@@ -1,5 +1,5 @@
 //! Reading an index in its order, for a `LIMIT`: a merge of its partitions' entries, each read and
-//! locked a batch at a time.
+//! locked a batch at a time. A report reads them in batches too, but in no order.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,10 @@ use crate::execute::{Flow, Run, breathe};
 
 /// Each batch is this many times the last, if that has run out.
 const GROWTH: usize = 4;
+/// How many entries, and so rows, a report fetches at once.
+const UNORDERED_BATCH: usize = 16 << 10;
+/// It asks each range for at least so many, so that most take one round trip.
+const LEAST_A_RANGE: usize = 16;
 
 /// The first entries of a range.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -68,6 +72,24 @@ impl IndexMerge {
             }
             self.refill(run).await?;
         }
+    }
+
+    /// The same in no order, and no more than a batch of them, however many the ranges have.
+    pub async fn next_unordered(&mut self, run: &Run) -> Flow<Vec<Vec<u8>>> {
+        while self.entries.is_empty() && !self.sources.is_empty() {
+            let waiting =
+                self.sources.split_off(self.sources.len().min(UNORDERED_BATCH / LEAST_A_RANGE));
+            let batch = UNORDERED_BATCH / self.sources.len();
+            for source in &mut self.sources {
+                (source.batch, source.buffered) = (batch.min(MOST_ROWS_LOCKED_APART), 0);
+            }
+            self.refill(run).await?;
+            self.sources.retain(|source| source.unread.is_some());
+            self.sources.extend(waiting);
+        }
+        let mut found = Vec::from_iter(std::mem::take(&mut self.entries).into_values());
+        found.sort_by_key(|(source, _)| *source);
+        Ok(found.into_iter().map(|(_, key)| key.into_vec()).collect())
     }
 
     /// Takes entries that no unread one can come before.

@@ -527,7 +527,13 @@ impl Run {
         if reads_local_range(scan, table) && self.is_on_snapshot() {
             return self.read_pinned_index(reader, ranges, sink).await;
         }
-        let Some(space) = index.space.filter(|_| can_stop && !is_point) else {
+        // Its ranges may have millions of entries. Under locks, the sink could change those yet to be read.
+        let is_report = !can_stop
+            && !table.is_reference()
+            && !index.is_inverted()
+            && ranges.iter().any(|it| it.to.is_some())
+            && self.txn.reads_snapshot();
+        let Some(space) = index.space.filter(|_| can_stop && !is_point || is_report) else {
             let keys =
                 self.read_entries(table, scan, ranges, |_, to| Verb::for_entries(to)).await?;
             return self.fetch_rows(&mut reader, keys, sink).await;
@@ -538,9 +544,11 @@ impl Run {
             let places = self.places_of_entries(table, scan, &range)?.into_iter();
             sources.extend(places.map(|place| (place, range.from.clone(), to.clone())));
         }
-        let mut merge = IndexMerge::new(space, sources, scan.is_backward, reader.limit()?);
+        let mut merge =
+            IndexMerge::new(space, sources, can_stop && scan.is_backward, reader.limit()?);
         loop {
-            let keys = merge.next(self).await?;
+            let keys =
+                if can_stop { merge.next(self).await? } else { merge.next_unordered(self).await? };
             if keys.is_empty() {
                 return Ok(true);
             } else if !self.fetch_rows(&mut reader, keys, sink).await? {

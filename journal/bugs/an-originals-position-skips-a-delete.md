@@ -13,9 +13,19 @@ The check had a search of its own, for entries that write a row of a table that 
 The check runs the consumer's own stream over the span, and refuses if that sends anything. `pg_replication_slot_advance` is checked too, unless it is given the session's last `pg_current_wal_lsn()`.
 The mark stays until a stream sends a change. The first try kept it until one was acknowledged, and so refused a consumer that came back with a position of this cluster.
 
+Ending the check there let a second consumer skip what the first had only looked at. So the slot now keeps its instant for good, and a later consumer may pass over changes only by a position that this cluster can have given.
+That is a message's, or one with the cluster's *signature* in its low 13 bits. Keepalives and `pg_current_wal_lsn()` are rounded to that, by under a microsecond.
+To record how far the slot has been sent was rejected: that does not say to whom.
+
 ## Test
+`a_second_consumer_skips_changes_only_by_a_position_of_this_cluster` and
 `a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot`.
 
 ## Cost
-Whoever is first sent a change counts as the slot's consumer, so a second one is not checked.
+`pg_current_wal_lsn()` reads the slots, and beside an inherited one waits for the clock to pass a signed position: about 0.1 s just after a lone commit. On such a slot, a made-up position that skips changes is refused.
+While the clocks stand still after a fast one, its keepalives can lag by 4,096 ticks.
 An emitted message in the span refuses a consumer that takes none.
+
+## What is left
+A second consumer's position from the original passes if it happens to equal one of this cluster's. Timestamps come in generations of 256 µs, so that is likely if both clusters were then publishing thousands of commits a second from one partition.
+The first consumer is refused even then.

@@ -91,12 +91,16 @@ pub async fn stream_changes(
     let decoding = Decoding { start, context, is_binary, has_messages };
     let batches = decoding.begin(client, pipeline.session.frontend.options.has_feed_threads);
     let batches = batches.then(async |chunk: Result<Chunk>| {
-        let chunk = chunk?;
+        let mut chunk = chunk?;
         // The role may have lost its right before these changes were made.
         if !chunk.messages.bytes().is_empty() {
             let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
             engine.require_replication(&catalog, settings)?;
-            Box::pin(slot.end_inheritance()).await?;
+            Box::pin(slot.note_use()).await?;
+        }
+        if let Some(signature) = slot.signature().filter(|_| chunk.last_message > position) {
+            let sent = chunk.last_message.min(chunk.position);
+            chunk.position = signature.round_down(chunk.position).max(sent);
         }
         Ok(chunk)
     });

@@ -121,6 +121,40 @@ fn a_position_of_an_original_that_ran_on_skips_no_commit() {
     }
 }
 
+/// The first consumer acknowledges nothing.
+#[test]
+fn a_second_consumer_skips_changes_only_by_a_position_of_this_cluster() {
+    let source = start(1);
+    run(&source, "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION t FOR TABLE t");
+    run(&source, "SELECT pg_create_logical_replication_slot('t', 'pgoutput')");
+    for heir in heirs_of(&source) {
+        (1..3).for_each(|id| run(&heir, &format!("INSERT INTO t VALUES ({id})")));
+        let inserted = position(&heir);
+        eventually("the original has passed that", || position(&source) > inserted);
+        let foreign = position(&source);
+        let read = async {
+            let mut first =
+                Consumer::connect(&heir.sql_address(0), "shardline", "shardline").await?;
+            first.start("t", "t", 0).await?;
+            let mut last = (0, 0);
+            loop {
+                match first.next().await? {
+                    Event::Transaction(it) => last = (it.changes[0].lsn, it.end),
+                    Event::Keepalive(idle) if idle > foreign => return Ok((last, idle)),
+                    _ => {}
+                }
+            }
+        };
+        let ((row, end), idle) = shardline_archive::block_on(read).unwrap();
+        run(&heir, "INSERT INTO t VALUES (3)");
+        for (own, next) in [(0, "1"), (row, "2"), (end, "3"), (idle, "3")] {
+            let answer = first_id(&heir, "t", foreign);
+            assert!(answer.contains("requested starting point"), "{answer}");
+            assert_eq!(first_id(&heir, "t", own), next);
+        }
+    }
+}
+
 #[test]
 fn the_sessions_of_the_original_keep_nothing() {
     let source = start(1);

@@ -19,6 +19,8 @@ use crate::catalog::Oid;
 const PAGE_BYTES: usize = 128 << 10;
 const PARTITIONS_AT_ONCE: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The length of pgoutput's message.
+const COMMIT_BYTES: u64 = 26;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether no row of these tables has been written between a position and `end`, or else now.
@@ -60,16 +62,37 @@ pub async fn is_caught_up(
     matches!(select(pin!(search), pin!(client.rest(PATIENCE))).await, Either::Left((Some(true), _)))
 }
 
-/// Whether a stream would send any transaction before `end`, which must have come.
-pub async fn sends_before(client: &Client, start: FeedStart, end: Lsn) -> Result<bool> {
+/// Whether a stream would send any transaction before `end`, which must have come. If `end`
+/// `may_be_own`, the answer is no if it is the position of one of the stream's messages.
+pub async fn sends_before(
+    client: &Client,
+    start: FeedStart,
+    end: Lsn,
+    may_be_own: bool,
+) -> Result<bool> {
+    let mut has_sent = false;
     let mut stream = FeedStream::new(start)?;
     stream.takes_messages = true;
     loop {
         let batch = stream.next_batch()?;
-        if let Some((_, FeedMessage::Begin(commit))) = batch.messages.first() {
-            return Ok(*commit < end);
-        } else if batch.position >= end {
-            return Ok(false);
+        for (lsn, message) in &batch.messages {
+            let is_own = match *message {
+                FeedMessage::Begin(commit) if !may_be_own || *lsn > end => {
+                    return Ok(has_sent || commit < end);
+                }
+                FeedMessage::Commit(commit) => {
+                    has_sent |= commit < end;
+                    // Some consumers add one to a message's position, or its length.
+                    [commit.0, lsn.0, lsn.0 + 1, lsn.0 + COMMIT_BYTES].contains(&end.0)
+                }
+                _ => *lsn == end,
+            };
+            if is_own {
+                return Ok(false);
+            }
+        }
+        if batch.position >= end {
+            return Ok(has_sent);
         } else if batch.is_last {
             let pages = stream.round().fetch(client).await?;
             stream.take(pages)?;

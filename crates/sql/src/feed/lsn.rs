@@ -9,6 +9,7 @@
 //! LSNs just before its own, within its [`Span`]. Either way they follow from the timestamp alone, so a
 //! position means the same to every reader.
 
+use shardline_transaction::Client;
 use shardline_transaction::feed::{Span, Timestamp, Width};
 use shardline_value::{Context, Lsn};
 
@@ -58,6 +59,26 @@ pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
 /// Below the LSN of any row that is yet to be sent from a position, as consumers expect of `restart_lsn`.
 pub fn restart_position(Lsn(position): Lsn) -> Lsn {
     Lsn(position.saturating_sub(Width::MOST.micros() * 2 * BLOCK))
+}
+
+/// A place in each microsecond's block of rows, which only a transaction of thousands reaches. By it a
+/// cluster knows the positions that it has given from those of another.
+#[derive(Clone, Copy)]
+pub struct FeedSignature(u64);
+
+impl FeedSignature {
+    pub(crate) fn of(client: &Client) -> FeedSignature {
+        FeedSignature(BLOCK / 2 + client.cluster_id() % (BLOCK / 2))
+    }
+
+    pub(crate) fn is_on(self, Lsn(position): Lsn) -> bool {
+        position % (2 * BLOCK) == self.0
+    }
+
+    /// The last position up to this one that has it.
+    pub fn round_down(self, Lsn(position): Lsn) -> Lsn {
+        Lsn(position.saturating_sub(position.wrapping_sub(self.0) % (2 * BLOCK)))
+    }
 }
 
 /// As in a `timestamptz`.

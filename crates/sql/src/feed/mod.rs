@@ -23,7 +23,7 @@ mod switch;
 pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
-pub use lsn::{feed_clock, time_of};
+pub use lsn::{FeedSignature, feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
 pub use merge::{FeedPages, FeedRound};

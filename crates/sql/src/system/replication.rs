@@ -24,7 +24,9 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
     let row = |lsn: Lsn| Value::Array([Value::Array([text(0).into(), lsn.into()].into())].into());
     Ok(match function {
         Function::CurrentPosition => {
-            now().await.inspect(|&it| backend.known_position.set(it))?.into()
+            let position = Box::pin(backend.current_position(&run.txn.client())).await?;
+            backend.known_position.set(position);
+            position.into()
         }
         Function::TimeOfPosition => Value::TimestampTz(feed::time_of(text(0).parse()?)),
         Function::EmitMessage => {
@@ -49,7 +51,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             }
             let saved = slot.claim(None, None).await?.position.unwrap_or_default();
             if is_own {
-                slot.end_inheritance().await?;
+                slot.note_use().await?;
             }
             let position = saved.max(wanted.min(now().await?));
             slot.skip_to(position).await.map(|()| row(position))?

@@ -3,24 +3,41 @@
 //! Beyond the restored instant, one LSN means different commits in the two clusters. So the first
 //! consumer of such a slot, whose position is the original's, must not pass over any change from here.
 //! Until a stream sends a change, the slot's holder is no session, and is numbered by the instant.
+//!
+//! A later consumer may have its position from either cluster. It may pass over changes only if a stream
+//! here can have given it that: it is a message's, or has this cluster's [`FeedSignature`]. The holder is
+//! then a session, and the instant takes the place of its lock's number, which follows from the slot's name.
+
+use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
-use shardline_transaction::Node;
 use shardline_transaction::feed::Timestamp;
+use shardline_transaction::{Client, Node};
 use shardline_value::Lsn;
 
-use super::{HeldSlot, Slot, pauses};
+use super::{HeldSlot, Slot, Slots, pauses};
 use crate::execute::Flow;
-use crate::feed::{FeedStart, Operation};
+use crate::feed::{FeedSignature, FeedStart, Operation};
+use crate::session::Backend;
+use crate::session::queue::Entry;
 use crate::session::rows::{SPACE, slots_in};
+use crate::system::LockMode;
 use crate::{Settings, error, feed, job};
 
 /// Those of sessions are positive as 32-bit integers.
 const NO_PID: u32 = u32::MAX;
+/// In milliseconds. After a published commit, the clocks may stay in its microsecond for a hundred.
+const SIGNING_PAUSES: [u64; 6] = [0, 5, 25, 80, 160, 320];
 
 impl Slot {
     pub(super) fn inherited_at(&self) -> Option<Lsn> {
         (self.holder.pid == NO_PID).then_some(Lsn(self.holder.number))
+    }
+
+    /// The same, once a stream has sent a change.
+    fn used_since(&self) -> Option<Lsn> {
+        let lock = self.holder.lock;
+        (lock.mode == LockMode::SHARE).then_some(Lsn(lock.key.number as u64))
     }
 }
 
@@ -29,16 +46,70 @@ pub fn first_change_after_restore(rows: &Rows, clock: u64) -> Batch {
     let mut batch = Node::first_change_after_restore();
     for (key, mut slot) in slots_in(rows).filter(|(_, it)| it.inherited_at().is_none()) {
         (slot.holder.pid, slot.holder.number) = (NO_PID, feed::position_after(Timestamp(clock)).0);
+        slot.holder.lock = Slot::lock(&slot.name);
         batch.put(SPACE, &key, &job::encode(&slot));
     }
     batch
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) enum Inheritance {
+    #[default]
+    None,
+    /// Each has the restored instant.
+    Unused(Lsn),
+    Used(Lsn),
+}
+
+impl Inheritance {
+    pub fn of(slot: &Slot) -> Inheritance {
+        let unused = slot.inherited_at().map(Inheritance::Unused);
+        unused.or(slot.used_since().map(Inheritance::Used)).unwrap_or_default()
+    }
+}
+
+impl Backend {
+    /// After all that has committed so far, and before all that has yet to. A consumer may start from
+    /// it, so beside an inherited slot it is signed, unless the clocks stand still.
+    pub(crate) async fn current_position(&self, client: &Client) -> Flow<Lsn> {
+        let now = async || Operation::now(client).await.map(feed::position_after);
+        let first = now().await?;
+        let slots = Slots::new(&self.sessions, None).list().await?;
+        if slots.iter().all(|it| matches!(Inheritance::of(it), Inheritance::None)) {
+            return Ok(first);
+        }
+        for pause in SIGNING_PAUSES.map(Duration::from_millis) {
+            client.rest(pause).await;
+            let signed = FeedSignature::of(client).round_down(now().await?);
+            if signed >= first {
+                return Ok(signed);
+            }
+        }
+        Ok(first)
+    }
+}
+
 impl HeldSlot<'_> {
+    /// How the row of a slot that it has claimed names it.
+    pub(super) fn claimant(&self) -> Entry {
+        let mut entry = self.holder;
+        if let Inheritance::Unused(instant) | Inheritance::Used(instant) = self.inheritance.get() {
+            (entry.lock.mode, entry.lock.key.number) = (LockMode::SHARE, instant.0 as i64);
+        }
+        entry
+    }
+
+    /// For the positions that its stream gives between messages, if they may have to be told from an original's.
+    pub fn signature(&self) -> Option<FeedSignature> {
+        let is_inherited = !matches!(self.inheritance.get(), Inheritance::None);
+        is_inherited.then(|| FeedSignature::of(&self.slots.sessions.client))
+    }
+
     /// Before its consumer is sent a change, or once it has shown a position of this cluster.
-    pub async fn end_inheritance(&self) -> Flow<()> {
-        if self.is_inherited.take() {
-            self.edit(|slot| Ok(Some(Slot { holder: self.holder, ..slot.clone() }))).await?;
+    pub async fn note_use(&self) -> Flow<()> {
+        if let Inheritance::Unused(instant) = self.inheritance.get() {
+            self.inheritance.set(Inheritance::Used(instant));
+            self.edit(|slot| Ok(Some(Slot { holder: self.claimant(), ..slot.clone() }))).await?;
         }
         Ok(())
     }
@@ -54,7 +125,7 @@ impl HeldSlot<'_> {
         let Some(slot) = slot.filter(|it| !it.is_lost && it.database == settings.database) else {
             return Ok(());
         };
-        let Some(instant) = slot.inherited_at() else { return Ok(()) };
+        let Some(instant) = slot.inherited_at().or(slot.used_since()) else { return Ok(()) };
         let start = slot.position.map_or(instant, |it| it.max(instant));
         if wanted <= start
             || !self.would_skip(&slot, [start, wanted], publications, settings).await?
@@ -86,6 +157,10 @@ impl HeldSlot<'_> {
         if wanted > feed::position_after(Operation::now(client).await?) {
             return Ok(true);
         }
+        let is_used = matches!(Inheritance::of(slot), Inheritance::Used(_));
+        if is_used && FeedSignature::of(client).is_on(wanted) {
+            return Ok(false);
+        }
         let streams = match publications.or(slot.last_read()) {
             Some(names) => vec![names.to_vec()],
             None => {
@@ -99,7 +174,7 @@ impl HeldSlot<'_> {
                 catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
             let switch = slot.switch_to(&names, wanted);
             let stream = FeedStart::new(client, &catalog, settings, (names, switch), start).await?;
-            if feed::sends_before(client, stream, wanted).await? {
+            if feed::sends_before(client, stream, wanted, is_used).await? {
                 return Ok(true);
             }
         }

@@ -227,7 +227,7 @@ pub struct HeldSlot<'a> {
     holder: Entry,
     /// A position after the start of its reader.
     pub read_since: Option<Lsn>,
-    is_inherited: Cell<bool>,
+    inheritance: Cell<inherited::Inheritance>,
 }
 
 impl Drop for HeldSlot<'_> {
@@ -268,7 +268,7 @@ impl Backend {
             name: name.into(),
             holder,
             read_since: None,
-            is_inherited: Cell::default(),
+            inheritance: Cell::default(),
         })
     }
 
@@ -362,8 +362,8 @@ impl HeldSlot<'_> {
                     slot.name
                 );
             }
-            self.is_inherited.set(slot.inherited_at().is_some());
-            let holder = if self.is_inherited.get() { slot.holder } else { self.holder };
+            self.inheritance.set(inherited::Inheritance::of(slot));
+            let holder = if slot.inherited_at().is_some() { slot.holder } else { self.claimant() };
             let publications =
                 publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
             Ok(Some(Slot { holder, publications, ..usable(slot)? }))
@@ -396,11 +396,11 @@ impl HeldSlot<'_> {
         if !self.slots.notes_quiet() {
             return Ok(());
         }
-        self.slots.run(Operation::NoteQuiet(self.name.clone(), self.holder, end)).await
+        self.slots.run(Operation::NoteQuiet(self.name.clone(), self.claimant(), end)).await
     }
 
     fn advanced(&self, slot: &Slot, position: Lsn) -> Result<Option<Slot>> {
-        if slot.holder != self.holder && slot.inherited_at().is_none() {
+        if slot.holder != self.claimant() && slot.inherited_at().is_none() {
             bail!(OBJECT_IN_USE, "replication slot \"{}\" has been taken over", slot.name);
         }
         let mut slot = Slot { position: slot.position.max(Some(position)), ..usable(slot)? };

@@ -136,6 +136,32 @@ fn a_standby_whose_disk_is_nearly_full_stops_following_and_can_be_promoted() {
     assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
 }
 
+/// Its disk is nearly full. The first node would lead the others.
+#[test]
+fn a_node_that_cannot_fetch_does_not_stop_the_others() {
+    let source = start(1);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    succeed(&mut archive(&source));
+    let standbys = [0, 2].map(|node| {
+        let flags = ["--partitions", "6", "--", "--memory-limit", "256MiB"];
+        let standby = Cluster::start_with(3, &flags);
+        succeed(&mut follow(&source, &standby));
+        standby.kill(node);
+        fs::write(standby.dir().join("size"), "1000000").unwrap();
+        succeed(&mut crate::limits::bad_disks(&standby)(standby.start_command()));
+        (standby, node.to_string())
+    });
+    for round in 10..40 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
+    }
+    super::await_success(&mut super::check(&source, super::lull()));
+    for (standby, node) in standbys {
+        assert!(standby.run(&["status"]).contains("its disk is nearly full"));
+        standby.run(&["promote", "--without", &node]);
+        assert_eq!(ask(&mut standby.connect(1), "SELECT min(left(padding, 2)) FROM t"), "39");
+    }
+}
+
 /// These nodes die just before the first is given the decision.
 fn promote_first_node(standby: &Cluster, dying: &[u16]) {
     let order = |node, order| assert!(post(standby, node, "standby", order));

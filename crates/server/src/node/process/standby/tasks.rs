@@ -38,6 +38,7 @@ struct Peer<'a> {
     profile: &'a Profile,
     fetched: Point,
     heard_at: Instant,
+    is_stuck: bool,
 }
 
 pub fn start(standby: &Arc<Standby>) -> Result<()> {
@@ -54,7 +55,12 @@ pub fn start(standby: &Arc<Standby>) -> Result<()> {
         let (fetched, heard_at) = (applier.report().applied, Instant::now());
         let profiles = applier.plan.members.iter().map(|it| &it.profile);
         let others = profiles.filter(|it| it.id() != applier.config.profile.id());
-        let mut peers = Vec::from_iter(others.map(|profile| Peer { profile, fetched, heard_at }));
+        let mut peers = Vec::from_iter(others.map(|profile| Peer {
+            profile,
+            fetched,
+            heard_at,
+            is_stuck: false,
+        }));
         applier.repeat(Task::Apply, || applier.keep_step(&mut peers));
     })?;
     if standby.is_in_place() {
@@ -203,15 +209,32 @@ impl Standby {
         limit.map(drop)
     }
 
-    /// Among the peers that count. Those that have answered since `began` always do.
-    fn least_fetched(&self, peers: &[Peer], began: Instant) -> Result<Option<Point>> {
+    fn is_crowded(&self) -> bool {
         let unapplied = self.store.lock().as_ref().map_or(0, |it| it.unapplied_bytes());
-        let grace = if unapplied > self.room_for_unapplied() / 2 { Duration::ZERO } else { GRACE };
+        unapplied > self.room_for_unapplied() / 2
+    }
+
+    /// A peer that cannot fetch is waited for no longer than a silent one.
+    fn is_stuck(&self, peer: &Report) -> bool {
+        let Report { applied, fetched, .. } = *self.report.lock();
+        peer.errors.contains_key(&Task::Fetch)
+            && peer.fetched.clock <= applied.clock
+            && (peer.fetched.clock < applied.clock
+                || peer.fetched.time.plus(GRACE) < fetched.time
+                || self.is_crowded())
+    }
+
+    /// Among the peers that count. Those that have answered since `began` do, unless they are stuck.
+    fn least_fetched(&self, peers: &[Peer], began: Instant) -> Result<Option<Point>> {
+        let grace = if self.is_crowded() { Duration::ZERO } else { GRACE };
         let (present, absent): (Vec<_>, Vec<_>) =
-            peers.iter().partition(|it| it.heard_at + grace >= began);
+            peers.iter().partition(|it| it.heard_at + grace >= began && !it.is_stuck);
         let absent = BTreeSet::from_iter(absent.iter().map(|it| it.profile.id()));
         let is_whole = self.genesis.is_whole_without(&absent);
-        ensure!(is_whole, "some partitions are only on nodes that it cannot reach");
+        ensure!(
+            is_whole,
+            "some partitions are only on nodes that it cannot reach, or that cannot fetch"
+        );
         Ok(present.iter().map(|it| it.fetched).min_by_key(|it| it.clock))
     }
 
@@ -240,6 +263,7 @@ impl Standby {
         };
         match known.and_then(|address| ask(&address)) {
             None | Some(Role::Standby(Report { leads: false, .. })) => *self.leader.lock() = None,
+            Some(Role::Standby(report)) if self.is_stuck(&report) => *self.leader.lock() = None,
             role => return role,
         }
         let (roles, mut leader) = (for_all(peers, |it| ask(&it.profile.http_address)), None);
@@ -247,7 +271,8 @@ impl Standby {
             match role {
                 Some(Role::Standby(report)) => {
                     (peer.fetched, peer.heard_at) = (report.fetched, Instant::now());
-                    if peer.profile.name < self.config.profile.name {
+                    peer.is_stuck = self.is_stuck(&report);
+                    if peer.profile.name < self.config.profile.name && !peer.is_stuck {
                         leader.get_or_insert((peer.profile.http_address.clone(), report));
                     }
                 }

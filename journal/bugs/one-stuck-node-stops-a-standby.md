@@ -1,0 +1,18 @@
+# One node that could not fetch stopped a whole standby
+
+Found by a tester of upgrades, rolling-4.
+
+## How it showed
+One node of three answered its peers, but could not read the store. The others stopped once an eighth of their memory was unapplied. `promote`, even without that node, lacked commits that had been archived 75 s before.
+
+## Cause
+Nodes apply records only as far as all have fetched, and gave up only on one that was silent.
+
+## Fix
+A node whose fetching fails, and which is what the others wait for, counts as silent once it is a minute behind or they are short of room. Nor does it lead them. In an outage of the store all stop together, so none is left behind.
+
+## Test
+`a_node_that_cannot_fetch_does_not_stop_the_others`.
+
+## Cost
+Until that node has caught up, a promotion names it, and needs `--without`.

@@ -16,3 +16,6 @@ An update keeps those columns unless it changes the key or what the index reads.
 
 ## Cost
 While a partition has such an index, a write through its parent reads each row again. After such a rewrite, an invalid unique index knows only later rows.
+
+## Renaming an enum's value
+A later lead: `ALTER TYPE … RENAME VALUE` still failed so. Labels are stored, so it rewrites the rows, which counted as changing their values. It no longer does, at the same cost. The same test has the case.

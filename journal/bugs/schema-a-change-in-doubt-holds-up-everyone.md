@@ -35,3 +35,13 @@ Everyone still waits if the node that hesitates is the change's coordinator, or 
 
 For listed-50, 17f0e908 let a statement pass a change that had long been in doubt, and ran it again only if it relied on what that redefined. A tester of the fix showed that statements do not name all that they rely on (doubt-1 to doubt-4).
 After an acknowledged `GRANT` had opened a schema on the search path, an `INSERT` committed in the old table. Catalogs, a new role and a type that hides a built-in one were missed too. A wait is better than that.
+
+## Why a new protocol does not help
+
+Cluster version 5 allowed new messages, so three designs were thought through. None was built.
+
+- **Acknowledge a change only once every partition has its outcome.** A partition in doubt then knows that the client has not been told. But another session can see the change on a node that has heard, and `shardline_outcome` can tell of it. A statement that follows either must see it too.
+- **Hide the change everywhere until all have its outcome.** The word that all have it is one more message, and a partition that awaits that is in the same doubt.
+- **Send the partitions a list of what the change cannot affect.** That is the undone fix from its other side, and is as safe as the list is complete. Even a new table changes `pg_class`, and can hide a name.
+
+Only the coordinator and its backup know whether the change has been decided. So the wait lasts until one of them answers or is failed over.

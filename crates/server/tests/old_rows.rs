@@ -41,6 +41,10 @@ fn a_failed_index_on_an_expression_fails_no_unrelated_change() {
         ("UPDATE whole SET d = 0", "22012"),
         ("CREATE INDEX ON t (upper(s))", ""),
         ("SELECT sum(n) FROM t WHERE upper(s) = 'A'", "8"),
+        ("CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE whole ADD m mood DEFAULT 'sad'", ""),
+        ("CREATE INDEX CONCURRENTLY ON t (m, coalesce(m, m), (1 / (d - 1)))", "22012"),
+        ("ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'", ""),
+        ("UPDATE t SET d = 2 RETURNING m", "glum"),
     ];
     assert_eq!(steps.map(|(sql, _)| (sql, ask(client, sql))), steps.map(|it| (it.0, it.1.into())));
 }

@@ -65,7 +65,9 @@ pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
     for (target, ..) in StoredBranches::all(&all).flat_map(|(_, branch, _)| branch.locks) {
         let space = target.start().space();
         match target {
-            Target::Range(_) => rows.set_tree(space, all.tree(space).clone()),
+            Target::Range(_) => {
+                target.spaces().for_each(|it| rows.set_tree(it, all.tree(it).clone()))
+            }
             Target::Key(key) => all
                 .get(space, key.bytes())
                 .iter()

@@ -28,6 +28,8 @@ pub struct Pending {
     consequences: Vec<Consequence>,
     /// New values for some columns, over the old row.
     computed: BTreeMap<usize, Expr>,
+    /// Whether those differ by more than the labels of an enum.
+    changes_values: bool,
 }
 
 /// What a statement does before it first reads rows. Its commit will wait for all who use the tables,
@@ -74,8 +76,13 @@ impl Editor<'_> {
         }
         // A table that is not installed yet has no rows.
         let Some(old) = self.run.database().schema.tables.get(&table).cloned() else { return };
-        let (consequences, computed) = Default::default();
-        let pending = self.pending.entry(table).or_insert(Pending { old, consequences, computed });
+        let (consequences, computed, changes_values) = Default::default();
+        let pending = self.pending.entry(table).or_insert(Pending {
+            old,
+            consequences,
+            computed,
+            changes_values,
+        });
         if !pending.consequences.contains(&consequence) {
             pending.consequences.push(consequence);
         }
@@ -83,6 +90,12 @@ impl Editor<'_> {
 
     /// Has a column of every row set to a value, which is over the row as it was.
     pub(super) fn compute(&mut self, table: Oid, column: usize, value: Expr) {
+        self.respell(table, column, value);
+        self.pending.entry(table).and_modify(|it| it.changes_values = true);
+    }
+
+    /// The same, for a value that is only stored in another way.
+    pub(super) fn respell(&mut self, table: Oid, column: usize, value: Expr) {
         self.require(table, Consequence::Rewrite);
         self.pending.entry(table).and_modify(|it| _ = it.computed.insert(column, value));
     }
@@ -293,7 +306,7 @@ impl Editor<'_> {
         let foreign_keys = std::mem::take(&mut self.table(id).foreign_keys);
         // An index whose build has failed would fail again. It is left empty, as if just begun.
         let table = self.table(id);
-        let failed = table.indexes.extract_if(.., |it| !it.is_valid && work.computed.is_empty());
+        let failed = table.indexes.extract_if(.., |it| !it.is_valid && !work.changes_values);
         let failed = Vec::from_iter(failed);
         table.unused_indexes.extend(failed.iter().cloned());
         self.schema.being_rewritten.insert(id);

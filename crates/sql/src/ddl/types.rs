@@ -129,7 +129,7 @@ impl Editor<'_> {
         let columns = self.columns_made_of(id);
         for &(table, column, ty) in &columns {
             let read = Op::Read(Arc::new(self.schema.layout(ty)?));
-            self.compute(table, column, Expr::Apply(read, vec![Expr::Column(column)]));
+            self.respell(table, column, Expr::Apply(read, vec![Expr::Column(column)]));
         }
         self.relabel_bounds()
     }

@@ -244,8 +244,12 @@ impl Txn {
             })?;
             let held = if targets.is_empty() { &[] } else { &altered[..] };
             // A partition that has been split off is waited for like the rest, with nothing held.
-            let (latest, partition) =
-                self.lock_everywhere(LockSet { targets: targets.into(), mode: None }, held).await?;
+            let (latest, partition) = self
+                .lock_everywhere(
+                    LockSet { targets: self.in_runs(targets).into(), mode: None },
+                    held,
+                )
+                .await?;
             if latest.splits <= self.catalog().version.splits {
                 return Ok(());
             }
@@ -277,7 +281,9 @@ impl Txn {
         let schema_space = self.shared.state().engine.schema_space();
         let locked_in = draft.effects.as_ref().map_or(0, |it| it.locked_in);
         for split_off in (locked_in..self.partition_count()).map(PartitionId) {
-            self.do_op(split_off, Op::Exclude(draft.targets(schema_space))).done().await?;
+            self.do_op(split_off, Op::Exclude(self.in_runs(draft.targets(schema_space))))
+                .done()
+                .await?;
         }
         let Draft { base, current, effects } = draft;
         let Effects { altered, dropped, retired, .. } = *effects.unwrap_or_default();

@@ -17,6 +17,7 @@ mod holders;
 mod keys;
 mod ranges;
 mod release;
+mod runs;
 #[cfg(test)]
 mod tests;
 

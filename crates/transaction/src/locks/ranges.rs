@@ -5,16 +5,27 @@ use std::collections::BTreeMap;
 
 use shardline_store::Space;
 
+use super::runs::group_of;
 use super::{RangeLock, Target};
 use crate::ids::{AttemptId, Key};
 
 /// With the number of its grant.
 type Numbered = (u64, RangeLock);
 
+/// What a range lies within. The wider kinds sort first.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Extent {
+    /// It is empty, or spans spaces as a split's does.
+    Any,
+    /// For a run: the first space of its group.
+    Group(Space),
+    Space(Space),
+}
+
 #[derive(Default)]
 pub(super) struct Ranges {
-    /// By `only_space`, in the order granted. No list is empty.
-    spaces: BTreeMap<Option<Space>, Vec<Numbered>>,
+    /// In the order granted. No list is empty.
+    spaces: BTreeMap<Extent, Vec<Numbered>>,
     grants: u64,
 }
 
@@ -25,12 +36,12 @@ impl Ranges {
 
     pub fn push(&mut self, range: RangeLock) {
         self.grants += 1;
-        self.spaces.entry(only_space(&range.target)).or_default().push((self.grants, range));
+        self.spaces.entry(extent_of(&range.target)).or_default().push((self.grants, range));
     }
 
     /// The last that an owner was granted, if it holds the range in several modes.
     pub fn remove(&mut self, attempt: AttemptId, target: &Target) -> Option<RangeLock> {
-        let space = only_space(target);
+        let space = extent_of(target);
         let ranges = self.spaces.get_mut(&space)?;
         let place = ranges
             .iter()
@@ -45,10 +56,22 @@ impl Ranges {
     /// All that may overlap or cover a target, in the order granted.
     pub fn near(&self, target: &Target) -> impl Iterator<Item = &RangeLock> + use<'_> {
         let of = |space| self.spaces.get(&space).into_iter().flatten();
-        let (own, merged) = match only_space(target) {
-            space @ Some(_) if !self.spaces.contains_key(&None) => (Some(of(space)), Vec::new()),
-            space @ Some(_) => (None, in_order(of(space).chain(of(None)))),
-            None => (None, in_order(self.spaces.values().flatten())),
+        let (own, merged) = match extent_of(target) {
+            own @ Extent::Space(_)
+                if matches!(self.spaces.keys().next(), None | Some(Extent::Space(_))) =>
+            {
+                (Some(of(own)), Vec::new())
+            }
+            own @ Extent::Space(space) => {
+                let group = Extent::Group(*group_of(space).start());
+                (None, in_order([own, group, Extent::Any].into_iter().flat_map(of)))
+            }
+            own @ Extent::Group(first) => {
+                let within =
+                    self.spaces.range(Extent::Space(first)..=Extent::Space(*group_of(first).end()));
+                (None, in_order(within.flat_map(|it| it.1).chain(of(own)).chain(of(Extent::Any))))
+            }
+            Extent::Any => (None, in_order(self.spaces.values().flatten())),
         };
         own.into_iter().flatten().chain(merged).map(|(_, range)| range)
     }
@@ -61,11 +84,16 @@ impl Ranges {
     }
 }
 
-/// None for a range that is empty, or spans several spaces, as a split's does.
-fn only_space(target: &Target) -> Option<Space> {
+fn extent_of(target: &Target) -> Extent {
     let space = target.start().space();
-    let Target::Range(range) = target else { return Some(space) };
-    (range.0 < range.1 && range.1 <= Key::end(space, None)).then_some(space)
+    let Target::Range(range) = target else { return Extent::Space(space) };
+    if range.0 < range.1 && range.1 <= Key::end(space, None) {
+        Extent::Space(space)
+    } else if target.is_run() {
+        Extent::Group(*group_of(space).start())
+    } else {
+        Extent::Any
+    }
 }
 
 fn in_order<'a>(ranges: impl Iterator<Item = &'a Numbered>) -> Vec<&'a Numbered> {

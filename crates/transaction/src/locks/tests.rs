@@ -219,7 +219,7 @@ fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {
     for seed in 0..300 {
         let mut dice = fastrand::Rng::with_seed(seed);
         let (mut index, mut list) = (Ranges::default(), Vec::<RangeLock>::new());
-        let spaces = [16, 17, 18, u32::MAX].map(Space);
+        let spaces = [16, 17, 18, 255, 256, u32::MAX].map(Space);
         for step in 0..100 {
             let mut end = |space| match dice.choice([&b""[..], b"a", b"b", &[u8::MAX; 65], b"end"])
             {
@@ -229,7 +229,13 @@ fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {
             let ends = spaces.map(|space| (end(space), end(space)));
             let from = dice.usize(..spaces.len());
             let to = if dice.f32() < 0.1 { dice.usize(..spaces.len()) } else { from };
-            let range = Target::range(ends[from].0.clone(), ends[to].1.clone());
+            let range = match dice.f32() < 0.2 {
+                true => Target::range(
+                    Key::new(spaces[from], &[]),
+                    Key::end(dice.choice(spaces).unwrap(), None),
+                ),
+                false => Target::range(ends[from].0.clone(), ends[to].1.clone()),
+            };
             for target in [&range, &Target::Key(range.start().clone())] {
                 let meets =
                     |it: &&RangeLock| it.target.overlaps(target) || it.target.covers(target);

@@ -158,7 +158,12 @@ impl Primary {
 
     fn lock_wait(&self, id: AttemptId, now: Time) -> Option<LockWait> {
         let (wait, (target, mode)) = (self.branches[&id].wait.as_ref()?, self.locks.wanted_by(id)?);
-        let (space, key) = (target.start().space(), target.start().bytes().to_vec());
+        // Of a run, it shows a space that another is using.
+        let holders = self.locks.holders_blocking(id).take(usize::from(target.is_run()));
+        let held = holders.flat_map(|it| self.locks.targets_of(it).take(LOCKS_SEARCHED));
+        let used = held.map(Target::start).find(|it| target.contains(it));
+        let (space, key) =
+            (used.unwrap_or(target.start()).space(), target.start().bytes().to_vec());
         let (mode, waited_micros) = (mode.access(), (now - wait.since).as_micros() as u64);
         Some(LockWait { attempt: format!("{id:?}"), space, key, mode, waited_micros })
     }

@@ -22,7 +22,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Barrier, Config, PartitionId, Replication};
+use shardline_replication::{Barrier, ClusterVersion, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, Space, changes};
 
 use crate::catalog::Pointer;
@@ -122,14 +122,22 @@ impl Branch {
 impl Txn {
     /// Comes before each of some targets is dealt with.
     pub(crate) async fn pace_ranges(&self, targets: &[Target], at: usize) -> Result<(), Abort> {
-        if targets.len() >= RANGES_A_TURN
-            && at.is_multiple_of(RANGES_A_TURN)
+        if at.is_multiple_of(RANGES_A_TURN)
             && matches!(targets[at], Target::Range(_))
+            && (targets.len() >= RANGES_A_TURN || targets.iter().any(Target::is_run))
         {
             self.with_branch(|branch| branch.lock_weight.is_wide = true)?;
             Box::pin(self.take_turn(Duration::ZERO)).await?;
         }
         Ok(())
+    }
+
+    /// Makes very many ranges fewer. Release 0.4 would take a run for its first space alone.
+    pub(crate) fn in_runs(&self, mut targets: Vec<Target>) -> Vec<Target> {
+        if targets.len() > RANGES_A_TURN && self.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+            Target::join_runs(&mut targets);
+        }
+        targets
     }
 
     /// Comes before work on all those ranges, or a node's partitions would all do theirs in one turn.

@@ -104,6 +104,7 @@ impl Primary {
         let space = key.space();
         if branch.lock_weight.is_outgrown_in(space, replication.config())
             && !mode.is_loan()
+            && !target.is_run()
             && Some(space) != engine.schema_space()
         {
             let mode = without_claims(mode.access());
@@ -338,7 +339,11 @@ impl Txn {
     pub(crate) fn note_reads(&self, targets: &[Target]) -> Result<(), Abort> {
         self.with_primary(|primary, _| {
             let mut rows = targets.iter().filter(|it| it.start().space() >= FIRST_ENGINE_SPACE);
-            rows.try_for_each(|it| primary.note_read(self.attempt, it.start(), false).map(drop))
+            rows.try_for_each(|target| {
+                let mut later = target.spaces().skip(1).map(|it| Key::new(it, &[]));
+                primary.note_read(self.attempt, target.start(), false)?;
+                later.try_for_each(|it| primary.note_read(self.attempt, &it, false).map(drop))
+            })
         })?
     }
 

@@ -19,7 +19,6 @@ use super::Scope;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::gateway::interactive::Guard;
 use crate::ids::{Age, AttemptId};
-use crate::locks::Target;
 use crate::message::{Finish, Message, Op, ToCoordinator, encode};
 use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
@@ -99,8 +98,7 @@ impl Primary {
     pub fn ask_readers_to_give_way(&mut self, node: &mut Replication, waiter: AttemptId) {
         let Some((target, mode)) = self.locks.wanted_by(waiter) else { return };
         let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
-            it.split.has_shadows
-                || it.asking.is_for_catalog && *target == Target::space(target.start().space())
+            it.split.has_shadows || it.asking.is_for_catalog && target.is_whole_spaces()
         });
         if mode.access().is_read() || just_waits || node.version() < ClusterVersion::RELEASE_0_4 {
             return;

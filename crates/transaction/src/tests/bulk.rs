@@ -351,7 +351,7 @@ fn a_change_of_thousands_of_spaces_takes_and_frees_its_locks_over_many_turns() {
         let mut changes = Batch::new();
         changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"changed");
         txn.change_schema(changes, &[])?;
-        txn.alter_spaces((0..SPACES).map(|it| shardline_store::Space(SPACE.0 + it)))?;
+        txn.alter_spaces((0..SPACES).map(|it| shardline_store::Space(SPACE.0 + 2 * it)))?;
         Ok(Vec::new())
     });
     let ranges_on = |cluster: &Cluster| {
@@ -384,10 +384,40 @@ fn a_change_of_thousands_of_spaces_takes_and_frees_its_locks_over_many_turns() {
 }
 
 #[test]
+fn a_change_of_consecutive_spaces_takes_few_locks_and_waits_for_a_user_of_any() {
+    let cluster = &mut Cluster::start();
+    let (here, there) = (cluster.partition_on(1), cluster.partition_on(2));
+    let space = |number| shardline_store::Space(SPACE.0 + number);
+    let read = cluster.job(async move |txn| {
+        txn.get(space(12_345), b"row", crate::Mode::Shared).await?;
+        Ok(Vec::new())
+    });
+    let block = cluster.begin(there, read);
+    let change = cluster.job(async move |txn| {
+        let mut changes = Batch::new();
+        changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"changed");
+        txn.change_schema(changes, &[])?;
+        txn.alter_spaces((0..24_000).map(space))?;
+        Ok(Vec::new())
+    });
+    let pending = cluster.submit(here, change);
+    for _ in 0..1000 {
+        cluster.step();
+        let client = cluster.client(1);
+        for primary in client.0.state().primaries.values() {
+            assert!(primary.branches.keys().all(|&it| primary.locks.range_count(it) < 200));
+        }
+    }
+    assert!(!pending.is_done());
+    cluster.spawn(block.commit());
+    cluster.wait(millis(5000), pending).unwrap();
+}
+
+#[test]
 fn a_drop_of_thousands_of_spaces_sends_its_ranges_to_one_partition_in_a_turn() {
     let cluster = &mut Cluster::start();
     let here = cluster.partition_on(1);
-    let spaces = Vec::from_iter((0..4000).map(|it| shardline_store::Space(SPACE.0 + it)));
+    let spaces = Vec::from_iter((0..4000).map(|it| shardline_store::Space(SPACE.0 + 2 * it)));
     let ranges = Vec::from_iter(spaces.iter().map(|&it| Target::space(it)));
     let bytes = postcard::to_stdvec(&ranges).unwrap().len();
     let change = cluster.job(async move |txn| {

@@ -130,8 +130,12 @@ impl Txn {
         let targets = stretches.iter().map(|(space, from, to)| {
             Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
         });
-        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1)
-            .then(|| LockSet { targets: targets.collect(), mode: Some(self.mode_to_send(mode)) })
+        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1).then(
+            || LockSet {
+                targets: self.in_runs(targets.collect()).into(),
+                mode: Some(self.mode_to_send(mode)),
+            },
+        )
     }
 
     fn in_all_partitions(&self, set: LockSet) -> Vec<(PartitionId, LockSet)> {

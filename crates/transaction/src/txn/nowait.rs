@@ -259,7 +259,8 @@ impl Txn {
         let prepared = self.with_primary(|Primary { branches, locks, .. }, _| {
             let others =
                 branches.iter().filter(|&(&id, it)| id != self.attempt && it.is_prepared());
-            let uses_space = |id| locks.targets_of(id).any(|it| it.start().space() == space);
+            let uses_space =
+                |id| locks.targets_of(id).flat_map(Target::spaces).any(|it| it == space);
             Vec::from_iter(others.map(|(&id, _)| id).filter(|&id| uses_space(id)))
         })?;
         let have_ended = |it: &Primary| !prepared.iter().any(|id| it.branches.contains_key(id));

@@ -58,6 +58,14 @@ The rewritten case is as strict as its two earlier versions. It has the statemen
 On a release build without these fixes, it and the version before it showed, and the first did not. With the fixes, in a debug build, none of the three did.
 It had one gap, now closed: a `SELECT 1` that was still unanswered after the last statement was not counted. It now also goes on to a larger table, so that it shows what is left.
 
+## A fourth fix, with cluster version 5
+
+For listed-33, a profile at 15,000 tables and indexes showed turns of 0.1 to 0.3 s, each of which took, freed or encoded one partition's ranges. More pacing would not have made them fewer.
+But those spaces are mostly consecutive. So above 512 ranges, up to 256 neighbours are now locked as one *run* (`locks/runs.rs`), which the lock table finds by its group.
+
+`a_change_of_consecutive_spaces_takes_few_locks_and_waits_for_a_user_of_any` has 24,000 spaces. The two tests of pacing now use every other space, so that their ranges cannot be joined.
+A deadlock's report may name a run's first table for the one that was wanted.
+
 ## What is left
 
 Others still wait longer the more is changed, and nothing bounds that: 0.3 to 0.6 s with 8,000 to 9,600 tables and indexes, in that debug build. With 24,000, on a crowded machine, new partitions failed nodes over.

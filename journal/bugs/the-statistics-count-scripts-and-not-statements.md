@@ -6,8 +6,8 @@
 
 **Cause.** Each script was recorded as it ended. One that was stopped has no results, which read as a failure of its first statement.
 
-**Fix.** A statement is recorded once, after its last transaction or piece. At first a timeout then counted for all of a script's statements, since an abort's message does not say which was running. But all nodes' counts are added up, so now its coordinator counts it.
+**Fix.** A statement is recorded once, after its last transaction or piece. At first a timeout then counted for all of a script's statements, since an abort's message does not say which was running. Then its coordinator counted the error, but those that were not reached still counted as calls. From cluster version 5 the coordinator tells the gateway how far it got (`Failure::CanceledAt`).
 
 **Test.** `a_statement_of_several_transactions_or_pieces_counts_once` and `a_timeout_counts_for_the_statement_that_was_running`, in `server/tests/statistics.rs`.
 
-**Cost.** Several statements that time out before their coordinator has begun any, or at a coordinator of 0.4, count no error. Those that were not reached still count as calls.
+**Cost.** A new kind of answer. Before `cluster finalize`, several statements that time out together all count as calls, and none as an error.

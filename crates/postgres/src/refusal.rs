@@ -18,6 +18,7 @@ pub fn failed(failure: Failure) -> SqlError {
             .error
             .unwrap_or_else(|| SqlError::internal("a job failed without saying why")),
         Failure::Aborted(abort) => aborted(abort),
+        Failure::CanceledAt(_) => aborted(Abort::Canceled),
         Failure::Unavailable { partition, missing } => unavailable(partition.0, &missing),
         Failure::Poison { partition } => retry("the transaction was not sent to a third node")
             .with_detail(format!(

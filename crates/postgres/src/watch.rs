@@ -29,7 +29,7 @@ pub enum Interruption {
 /// Looks out for interruptions while statements run.
 pub struct Watch<'a> {
     peer: &'a mut dyn Peer,
-    backend: &'a Backend,
+    pub backend: &'a Backend,
     deadline: Option<Pin<Box<Sleep>>>,
     /// The position of the first statement that the deadline is for.
     first_timed: usize,

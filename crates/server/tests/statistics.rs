@@ -292,4 +292,7 @@ fn a_timeout_counts_for_the_statement_that_was_running() {
     let failed = "SELECT string_agg(left(query, 6) || errors, ' ' ORDER BY query)
         FROM pg_stat_statements WHERE errors > 0";
     assert_eq!(ask(&mut holder, failed), "DELETE2 VALUES1");
+    let unreached =
+        "SELECT count(*) FROM pg_stat_statements WHERE query LIKE 'INSERT%' AND calls > 1";
+    assert_eq!(ask(&mut holder, unreached), "0");
 }

@@ -130,6 +130,9 @@ pub enum Failure {
         #[serde(skip)]
         id: Option<Box<crate::OutcomeId>>,
     },
+    /// As for [`Abort::Canceled`], once the job had [reached](Txn::note_position) this position.
+    /// Since cluster version 5.
+    CanceledAt(u32),
 }
 
 /// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order

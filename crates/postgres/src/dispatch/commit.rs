@@ -96,6 +96,10 @@ pub fn outcome_of(
         (Poll::Ready(Err(Failure::Aborted(Abort::Canceled))), Some(interruption)) => {
             Poll::Ready(Err(refusal::interrupted(interruption)))
         }
+        (Poll::Ready(Err(Failure::CanceledAt(number))), Some(interruption)) => {
+            watch.backend.statement.set(Some(number as usize));
+            Poll::Ready(Err(refusal::interrupted(interruption)))
+        }
         (Poll::Pending, None) => {
             // A request that is slow wakes its task, and only then is the socket worth watching.
             interruption = Some(ready!(match std::mem::replace(&mut is_slow, true) {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Failure};
 use shardline_value::{Result, SqlError, SqlState};
 
@@ -91,7 +92,7 @@ impl Dispatch<'_, '_> {
             Some(match self.session.backend.statement.get() {
                 _ if !is_timeout || script.len() == 1 => Stoppage::OfAll,
                 Some(number) => Stoppage::At(number),
-                None => Stoppage::Counted,
+                None => Stoppage::Unknown,
             });
         error.into()
     }
@@ -174,7 +175,8 @@ impl Dispatch<'_, '_> {
 
         if coordinator != Coordinator::Gateway {
             session.transaction.block = None;
-            backend.statement.set(None);
+            let is_told = frontend.client.cluster_version() >= ClusterVersion::RELEASE_0_5;
+            backend.statement.set(is_told.then_some(0));
             let partition = coordinator.partition().unwrap_or_else(|| frontend.client.nearby());
             let result =
                 outcome_of(frontend.client.submit(partition, script.encode()), watch).await;

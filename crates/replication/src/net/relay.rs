@@ -26,6 +26,7 @@ pub(crate) type Relays = FxHashMap<NodeId, Relay>;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Relay {
     pub via: NodeId,
+    pub since: Time,
     pub until: Time,
     /// Whether the direct path works too. Only then are records and proposals relayed: an epoch
     /// that depends on a cut path must be replaced.
@@ -45,7 +46,7 @@ impl Local {
     pub fn start_relaying(&mut self, to: NodeId, via: NodeId) {
         if self.faster_relay(to).is_none() && !self.relays.contains_key(&via) {
             let until = self.now + EXPIRY;
-            self.relays.insert(to, Relay { via, until, is_faster: false });
+            self.relays.insert(to, Relay { via, since: self.now, until, is_faster: false });
         }
     }
 
@@ -128,7 +129,8 @@ impl Context<'_> {
             self.count("slow_path_bypassed");
             self.detector.watch(from, self.now);
             let until = self.now + FAILURE;
-            self.relays.insert(from, Relay { via, until, is_faster: true });
+            let since = self.relays.get(&from).map_or(self.now, |relay| relay.since);
+            self.relays.insert(from, Relay { via, since, until, is_faster: true });
         }
     }
 }

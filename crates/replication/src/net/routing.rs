@@ -164,6 +164,15 @@ impl Replication {
         self.is_unreachable(self.route(partition).primary.node)
     }
 
+    /// Whether a slow path to the partition's primary has only just been bypassed, so that a message
+    /// may arrive before earlier ones.
+    pub fn may_overtake(&self, partition: PartitionId) -> bool {
+        let relay = self.local.relays.get(&self.route(partition).primary.node);
+        relay.is_some_and(|it| {
+            it.is_faster && self.local.now < it.since + crate::timeouts::SUSPICION
+        })
+    }
+
     /// Whether a watched node is unreachable by any path, even if its own messages still arrive.
     #[inline]
     pub fn is_unreachable(&self, node: NodeId) -> bool {

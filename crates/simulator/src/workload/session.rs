@@ -286,8 +286,9 @@ fn failed(failure: Failure) -> Outcome {
     match failure {
         Failure::Error(report) => Outcome::Observed(decode(&report)),
         Failure::Unknown { .. } => Outcome::Unknown,
-        Failure::Aborted(_) | Failure::Unavailable { .. } | Failure::Poison { .. } => {
-            Outcome::Refused(failure)
-        }
+        Failure::Aborted(_)
+        | Failure::CanceledAt(_)
+        | Failure::Unavailable { .. }
+        | Failure::Poison { .. } => Outcome::Refused(failure),
     }
 }

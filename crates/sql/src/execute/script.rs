@@ -363,8 +363,8 @@ impl Run {
     fn charge_to(&self, script: &Progress, planned: &Planned) -> usize {
         let tally = self.tally(&planned.bookmark, &planned.text, true);
         let partitions = self.txn.charge_to(&tally.account);
-        if script.count > 1 && self.here.is_some() {
-            self.txn.count_timeout_in(&tally.errors);
+        if script.number > 0 && self.here.is_some() {
+            self.txn.note_position(script.number as u32);
         }
         if crate::audit::is_on() {
             self.audit.get_or_init(Box::default).begin_statement(tally);

@@ -48,7 +48,7 @@ pub struct Statistics {
 pub struct Tally {
     key: StatementKey,
     calls: Cell<u64>,
-    pub(crate) errors: Rc<Cell<u64>>,
+    errors: Cell<u64>,
     /// Of the calls that were timed.
     rows: Cell<u64>,
     pub(crate) account: Account,
@@ -82,8 +82,8 @@ pub struct Effort {
 pub enum Stoppage {
     OfAll,
     At(usize),
-    /// Only its coordinator knows, and has counted it.
-    Counted,
+    /// Its coordinator cannot tell before cluster version 5.
+    Unknown,
 }
 
 /// Times a function's statement until it is dropped.
@@ -164,7 +164,7 @@ impl Statistics {
         }
         let Effort { time: took, stoppage, rows } = std::mem::take(effort);
         let reached = match stoppage {
-            Some(Stoppage::OfAll | Stoppage::Counted) => usize::MAX,
+            Some(Stoppage::OfAll | Stoppage::Unknown) => usize::MAX,
             Some(Stoppage::At(number)) => number + 1,
             None => reply.outcomes.len() + 1,
         };
@@ -179,7 +179,7 @@ impl Statistics {
             );
             let has_failed = match stoppage {
                 Some(Stoppage::OfAll) => true,
-                Some(Stoppage::Counted) => false,
+                Some(Stoppage::Unknown) => false,
                 Some(Stoppage::At(_)) | None => number + 1 == ran && reply.error.is_some(),
             };
             let count = reply.outcomes.get(number).map_or(0, |it| rows + it.tag.count());

@@ -46,8 +46,8 @@ pub(crate) struct Attempt {
     /// See `Txn::set_label`.
     pub label: u32,
     pub account: Option<crate::Account>,
-    /// See `Txn::count_timeout_in`.
-    pub timeouts: Option<Rc<std::cell::Cell<u64>>>,
+    /// See `Txn::note_position`.
+    pub position: u32,
     /// None for an interactive transaction, until it commits.
     pub coordinator: Option<PartitionId>,
     pub policy: Policy,
@@ -94,7 +94,7 @@ impl Attempt {
             age,
             label: 0,
             account: None,
-            timeouts: None,
+            position: 0,
             coordinator,
             policy: Policy::default(),
             started_at,

@@ -74,6 +74,8 @@ impl Attempt {
             match participant.bounced.take() {
                 Some(work) => participant.deliver(replication, partition, *work),
                 None if !asks => {}
+                // If the question came first, the work would seem lost, which a block's client sees.
+                None if self.tries.is_none() && replication.may_overtake(partition) => {}
                 None => {
                     let question =
                         ToPrimary::IsWorking { attempt: self.id, step: participant.answered };

@@ -1,7 +1,5 @@
 //! What a transaction does between one attempt and the next.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_replication::{PartitionId, Peer, Replication, Time};
@@ -72,8 +70,8 @@ pub(crate) struct Retries {
     /// The partition that it last lost, if that came back.
     regained: Option<PartitionId>,
     casualties: Casualties,
-    /// See `Txn::count_timeout_in`.
-    timeouts: Option<Rc<Cell<u64>>>,
+    /// Its last attempt's; see `Txn::note_position`.
+    position: u32,
 }
 
 impl Retries {
@@ -94,7 +92,7 @@ impl Retries {
             losing_since: None,
             regained: None,
             casualties: Casualties::default(),
-            timeouts: None,
+            position: 0,
         }
     }
 
@@ -171,10 +169,9 @@ impl Shared {
                 .for_each(|&it| state.offers.decline(it, now));
             attempt
         };
-        let latest = attempt.as_ref().and_then(|it| it.timeouts.clone());
-        retries.timeouts = latest.or(retries.timeouts.take());
-        if let (Abort::Canceled | Abort::LockTimeout, Some(count)) = (why, &retries.timeouts) {
-            count.update(|it| it + 1);
+        retries.position = attempt.as_ref().map_or(retries.position, |it| it.position);
+        if why == Abort::Canceled && retries.position > 0 {
+            return Err(Failure::CanceledAt(retries.position));
         }
         retries.count += 1;
         retries.has_room = matches!(why, Abort::Overloaded(_));

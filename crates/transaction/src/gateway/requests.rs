@@ -173,8 +173,10 @@ impl State {
         let Some(pending) = pending.filter(|pending| pending.outcome.is_none()) else { return };
         match message {
             ToGateway::Answer { try_number, recorded, result } => {
-                let is_refused = result.as_ref().err() == Some(&Failure::Aborted(Abort::Canceled))
-                    && pending.is_poison;
+                let is_refused = matches!(
+                    result,
+                    Err(Failure::Aborted(Abort::Canceled) | Failure::CanceledAt(_))
+                ) && pending.is_poison;
                 if is_refused && try_number == pending.request.try_number {
                     self.replication.count("request_not_sent_to_third_primary");
                     pending.finish(Err(Failure::Poison { partition: pending.coordinator }));

@@ -266,3 +266,29 @@ fn a_pipelined_step_shows_no_error_once_an_earlier_lock_is_lost() {
     let step = cluster.spawn(async move { block.step(failing).await });
     assert_eq!(cluster.wait(millis(100), step), Err(Failure::Aborted(Abort::Lost(first))));
 }
+
+#[test]
+fn a_change_of_schema_commits_while_a_slow_link_is_bypassed() {
+    for (from, to, delay) in (60..160).step_by(10).flat_map(|it| [(0, 2, it), (2, 0, it)]) {
+        let cluster = &mut Cluster::start();
+        let change = cluster.job(async |txn| {
+            let mut changes = shardline_store::Batch::new();
+            changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"changed");
+            txn.change_schema(changes, &[])?;
+            txn.alter_spaces([SPACE])?;
+            Ok(Vec::new())
+        });
+        let client = cluster.client(0);
+        let changes = cluster.spawn(async move {
+            for _ in 0..10 {
+                let mut block = client.begin(None);
+                block.step(change.clone()).await?;
+                block.commit().await?;
+            }
+            Ok::<_, crate::Failure>(())
+        });
+        cluster.delayed = Some((from, to, millis(delay)));
+        assert_eq!(cluster.wait(millis(30_000), changes), Ok(()), "{delay} ms from {from}");
+        assert!(cluster.count("slow_path_bypassed") > 0, "{delay} ms");
+    }
+}

@@ -97,6 +97,9 @@ pub struct Cluster {
     pub held: Vec<(usize, usize)>,
     /// Links whose packets arrive only every 20 ms.
     pub slow: Vec<(usize, usize)>,
+    /// One direction of a link and how long it takes, and its packets with when each arrives.
+    pub delayed: Option<(usize, usize, Duration)>,
+    delayed_packets: VecDeque<(Time, Peer, usize, Vec<u8>)>,
     pub paused: Option<usize>,
     /// Rows that are kept hot.
     pub hot: Vec<(PartitionId, &'static [u8])>,
@@ -153,6 +156,8 @@ impl Cluster {
             in_flight,
             held,
             slow: Vec::new(),
+            delayed: None,
+            delayed_packets: VecDeque::new(),
             paused,
             hot,
             largest_write,
@@ -185,6 +190,11 @@ impl Cluster {
 
     pub fn step(&mut self) {
         self.now = self.now + STEP;
+        while let Some((_, from, to, bytes)) =
+            self.delayed_packets.pop_front_if(|it| it.0 <= self.now)
+        {
+            self.nodes[to].receive(self.now, from, &bytes).unwrap();
+        }
         for packet @ (rank, from, to, _) in std::mem::take(&mut self.in_flight).iter() {
             let lags = self.slow.contains(&(*rank, *to)) && !self.now.0.is_multiple_of(20_000);
             match lags || self.held.contains(&(*rank, *to)) || self.paused == Some(*to) {
@@ -209,7 +219,13 @@ impl Cluster {
                     continue;
                 }
                 let to = self.nodes.iter().position(|it| it.client().node() == packet.to).unwrap();
-                self.in_flight.push_back((rank, node.hello().peer(), to, packet.bytes));
+                let from = node.hello().peer();
+                match self.delayed.filter(|it| (it.0, it.1) == (rank, to)) {
+                    Some((.., delay)) => {
+                        self.delayed_packets.push_back((self.now + delay, from, to, packet.bytes))
+                    }
+                    None => self.in_flight.push_back((rank, from, to, packet.bytes)),
+                }
             }
         }
     }

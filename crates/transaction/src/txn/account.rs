@@ -103,9 +103,11 @@ impl Txn {
         used.unwrap_or(0)
     }
 
-    /// Has a count go up if the transaction is canceled or gives up a wait, unless another is named first.
-    pub fn count_timeout_in(&self, count: &Rc<Cell<u64>>) {
-        _ = self.with_attempt(|attempt, _| attempt.timeouts = Some(count.clone()));
+    /// Says how far a whole transaction's job has got, which its sender is told if it cancels it.
+    pub fn note_position(&self, position: u32) {
+        if self.cluster_version() >= shardline_replication::ClusterVersion::RELEASE_0_5 {
+            _ = self.with_attempt(|attempt, _| attempt.position = position);
+        }
     }
 
     /// Charges that account for the partitions that it has come to use since.

@@ -275,6 +275,10 @@ impl Txn {
         if self.shared.timeout(left, self.all_answered()).await.transpose()?.is_some() {
             return latest_of(calls).await.map(Some);
         }
+        // A partition that got the unlocking first would take the calls for lost.
+        let may_overtake =
+            || sets.iter().any(|it| self.shared.state().replication.may_overtake(it.0));
+        while may_overtake() && self.shared.timeout(POLL, self.all_answered()).await.is_none() {}
         self.unlock(sets).await?;
         latest_of(calls).await.map(|_| None)
     }

@@ -18,5 +18,13 @@ For the first. Once a write has waited a second behind a split, the idle readers
 ## Cost
 Where blocks that read, pause for seconds and then write always overlap, one can get `40001` in a split.
 
+## `cluster wait`
+The status counted each split that was due as a move. Now a parent whose split has waited 10 s for a transaction tells the system partition, which then leaves the splits out and logs a warning. That needs cluster version 5.
+A fault only makes a split start again, so it is safe to go on to the next machine. `cluster add` returns then too.
+
+To have an idle reader give way after a time was rejected: a split would again fail a block that conflicts with nobody.
+The test is `a_cluster_is_whole_while_its_splits_wait_for_an_idle_block`, which was seen to fail.
+
 ## What is left
-A payment still waits for that second, or for longer if it begins with a read. And the second find is open: `tests/known-issues/cases/slow-an-idle-reader-holds-up-cluster-wait.py` shows it.
+A payment still waits for that second, or for longer if it begins with a read.
+Linear hashing splits the partitions in order, so one open transaction holds up all later splits. `tests/known-issues/cases/slow-an-idle-block-holds-up-later-splits.py` shows it.

@@ -22,4 +22,4 @@ Drop the check or the index first, and add it again.
 
 ## What is left
 
-A table whose type an earlier release changed keeps its new arithmetic, since the old type is not stored. A stored view or check that assigns to a domain's array is still read unchecked.
+A table whose type a release before 0.4 changed keeps its new arithmetic. The old type is not stored, so nothing tells it from a table that was made so. `upgrade/an-old-check-rounds-otherwise.py` shows it.

@@ -28,7 +28,10 @@ While a statement is bound, such an array's type says that it has lost a domain.
 
 ## Cost
 
-The first three are refused even if every value would have met the domain. A view or a check that calls such a function is still read, unchecked, since what is stored must open.
+The first three are refused even if every value would have met the domain.
+
+A stored view or check that calls such a function was at first run unchecked, as a reader of the journal listed (listed-26). `CREATE OR REPLACE FUNCTION` could make a new one.
+It is still bound, since what is stored must open. But the call now gets `0A000`, unless its result is held to the domain. The test is `a_stored_call_does_not_let_an_array_escape_its_domain`.
 
 ## Attack
 

@@ -37,6 +37,13 @@ The tests are `workers_that_wait_for_the_next_job_take_turns` and `a_worker_hold
 
 It costs a block one round trip, and with an ordered index one more and one for each row. Two such statements from the same start take turns even if they find no row.
 
+## Beside workers that skip, and with a local index
+Three workers that waited, beside three with `SKIP LOCKED`, had 8 to 30 victims for 100 jobs. A worker locked the first row ahead of its entry, but if that was done by then, its scan waited for the next with the entry held.
+A local index was not looked at beforehand at all, since a peek gives no entries to merge.
+
+It now peeks again until the first rows are those that it has. A local index is merged without locks, from cluster version 5. That load then had no victim.
+The tests are `a_worker_that_waits_holds_no_entry_while_others_skip_ahead_of_it`, and the second above. It costs such a block one more round trip, and with a local index three, two of them to every partition.
+
 ## Open
-A block that has locked a job by its key, and then changes its entry, can still deadlock with a waiting worker, if a local index gives the order. See `a-job-that-is-taken-by-key-deadlocks.py`.
-With over 256 jobs to sort it can if it takes the job just as the worker looks, and with over 4,096 at any time.
+A block that has locked a job by its key, and then changes its entry, can still deadlock with a waiting worker if no index gives the order.
+With over 256 jobs to sort it can if it takes the job just as the worker looks, and with over 4,096 at any time. See `a-job-that-is-taken-by-key-deadlocks.py`.

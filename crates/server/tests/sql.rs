@@ -1039,6 +1039,23 @@ fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
     );
 }
 
+#[test]
+fn a_stored_call_does_not_let_an_array_escape_its_domain() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let function = "FUNCTION f(a anyarray) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN";
+    let setup = format!(
+        "CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE {function} RETURN a; END';
+         CREATE TABLE t (x fare CHECK (f(ARRAY[x]) <> '')); INSERT INTO t VALUES (1);
+         CREATE VIEW v AS SELECT f(ARRAY[x]) FROM t;
+         CREATE OR REPLACE {function} a[1] := -1; RETURN a; END'"
+    );
+    client.batch_execute(&setup).unwrap();
+    let mut ask = |sql| crate::harness::ask(&mut client, sql);
+    assert_eq!(["TABLE v", "INSERT INTO t VALUES (2)"].map(&mut ask), ["0A000"; 2]);
+    assert_eq!(["TABLE t", "SELECT pg_get_viewdef('v') > ''"].map(ask), ["1", "t"]);
+}
+
 /// PostgreSQL refuses these, so they cannot be in `lossy_casts.slt`.
 #[test]
 fn an_array_of_rows_is_returned_as_another_type_if_nothing_is_lost() {

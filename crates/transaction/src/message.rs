@@ -142,6 +142,8 @@ pub(crate) enum ToPrimary<'a> {
     ProbeWhole(AttemptId, Probe),
     /// A move waits for this attempt, and so for whoever that waits for here. Since cluster version 3.
     HoldsUpMove(AttemptId),
+    /// To the system partition: a split has long waited for a transaction. Since cluster version 5.
+    SplitWaits,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

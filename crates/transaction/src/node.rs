@@ -394,6 +394,7 @@ impl Node {
             ToPrimary::HoldsUpMove(waiter) => state.tell_holders_of_move(partition, waiter),
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::TraceRequest(id, trace) => state.trace_request(partition, id, trace),
+            ToPrimary::SplitWaits => state.on_split_waiting(),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }
     }
@@ -554,6 +555,7 @@ impl Node {
             if std::mem::take(&mut state.catalogs.may_disagree) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().ask_for_repair()));
             }
+            state.report_waiting_splits();
             if state.splits_wanted() > 0 && !std::mem::replace(&mut state.is_driving_splits, true) {
                 self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().drive_splits()));
             }
@@ -693,7 +695,7 @@ impl Node {
         // The placement driver outlives its term by a tick, in which splits would go uncounted.
         let moves =
             status.moves_wanted.filter(|_| state.primaries.contains_key(&PartitionId::SYSTEM));
-        status.moves_wanted = moves.map(|moves| moves + state.splits_wanted());
+        status.moves_wanted = moves.map(|moves| moves + state.splits_awaited());
         // A drained node may be stopped, which would end the reports that still read from it.
         let pinned = state.cuts.member.pinned_partitions();
         if state.replication.is_leaving() && pinned > 0 {

@@ -63,6 +63,8 @@ pub(crate) struct State {
     pub handovers: crate::shards::Handovers,
     pub spent_graces: crate::coordinator::moves::SpentGraces,
     pub is_driving_splits: bool,
+    /// Until then they are known to wait for a transaction.
+    pub splits_wait_until: Time,
     pub scheduler: Scheduler,
     pub ages: Ages,
 }
@@ -93,6 +95,7 @@ impl State {
             handovers: Default::default(),
             spent_graces: Default::default(),
             is_driving_splits: false,
+            splits_wait_until: Time::default(),
             scheduler: Scheduler::default(),
             ages: Ages::default(),
         }

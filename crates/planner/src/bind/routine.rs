@@ -13,7 +13,7 @@ use super::row::unpack_row;
 use super::{Binder, Rows, Typed};
 use crate::catalog::{Binding, Definition, Parameter, Returns, Routine};
 use crate::parse::tree;
-use crate::plan::{Expr, Generator, Op, Plan, calls_change_rows};
+use crate::plan::{DomainConstraint, Expr, Generator, Op, Plan, calls_change_rows};
 use crate::system::Builtin;
 use crate::{bail, refuse};
 
@@ -248,8 +248,7 @@ impl<'a> Binder<'a> {
         self.shared_domain(result, &given.polymorphic_types(routine, positions))
     }
 
-    /// Such a function's own arrays are not held to the domain, so it may only read them. A stored
-    /// definition that calls one must still be bound.
+    /// Such a function's own arrays are not held to the domain, so it may only read them.
     fn refuse_unchecked_arrays(
         &self,
         instance: &Routine,
@@ -264,7 +263,7 @@ impl<'a> Binder<'a> {
         let array =
             self.shared_domain(element.array(), &given.polymorphic_types(routine, positions));
         if array.is_some()
-            && !(self.is_replaying() || schema.is_restoring)
+            && !schema.is_restoring
             && crate::plpgsql::assigns_polymorphic_array(routine, element)
         {
             return Err(super::unchecked_domain_array("a polymorphic function that assigns to"));
@@ -289,7 +288,10 @@ impl<'a> Binder<'a> {
         positions: &[usize],
         given: &Arguments,
     ) -> Result<Callee> {
-        self.refuse_unchecked_arrays(routine, positions, given)?;
+        let refusal = match self.refuse_unchecked_arrays(routine, positions, given) {
+            Err(refusal) if !self.is_replaying() => return Err(refusal),
+            checked => checked.err(),
+        };
         let (values, mut arguments) = (&given.values, Vec::new());
         for (position, parameter) in routine.arguments().enumerate() {
             let value = match positions.iter().position(|&given| given == position) {
@@ -313,6 +315,13 @@ impl<'a> Binder<'a> {
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
         self.needs.push((routine.id, crate::access::Privilege::Execute));
+        // A stored definition must still be bound. Unless its result is checked, it fails as it calls.
+        if let (Some(violation), Some(first)) = (refusal, arguments.first_mut())
+            && self.domain_of_result(routine, positions, given).is_none()
+        {
+            let never = Box::new(DomainConstraint { condition: Expr::constant(false), violation });
+            *first = Expr::Apply(Op::Constrain(never), vec![first.clone()]);
+        }
         let body = self.with_lazy_arguments(routine, &arguments);
         let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
         if let Some(ty) = self.domain_of_result(routine, positions, given) {

@@ -483,8 +483,29 @@ fn workers_that_wait_for_the_next_job_take_turns() {
 #[test]
 fn a_worker_holds_no_entry_while_it_waits_for_a_job_that_was_taken_by_its_key() {
     a_job_is_canceled_beside_a_worker("CREATE INDEX ON jobs (state, rank)");
+    a_job_is_canceled_beside_a_worker(LOCAL_INDEX);
     let many = "INSERT INTO jobs SELECT n, 1, 'new', n FROM generate_series(61, 400) n";
     a_job_is_canceled_beside_a_worker(&format!("{many}; CREATE INDEX ON jobs (state)"));
+}
+
+const LOCAL_INDEX: &str = "CREATE INDEX ON jobs (state, rank) WITH (placement = local)";
+
+#[test]
+fn a_worker_that_waits_holds_no_entry_while_others_skip_ahead_of_it() {
+    for layout in [LAYOUTS[1], LOCAL_INDEX] {
+        let node = jobs(layout);
+        let skippers = ["1", "2", "3"].map(|id| (id, open(&node, FIRST, id)));
+        let mut worker = open(&node, "SELECT id FROM queues FOR UPDATE", "1");
+        let next = FIRST.replace("SKIP LOCKED", "");
+        let mut next = Box::pin(node.step(&mut worker, &next));
+        for (id, mut skipper) in skippers {
+            assert!(node.wait_at_most(A_WHILE, &mut next).is_none(), "{layout}");
+            let finish = format!("UPDATE jobs SET state = 'done' WHERE id = {id}");
+            assert_eq!(ask(&node, &mut skipper, &finish), "UPDATE 1", "{layout}");
+            node.wait(skipper.commit()).unwrap();
+        }
+        assert_eq!(render(&node.wait(next)).trim(), "4");
+    }
 }
 
 fn a_job_is_canceled_beside_a_worker(layout: &str) {

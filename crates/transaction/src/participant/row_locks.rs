@@ -85,14 +85,23 @@ impl Branch {
 }
 
 impl Primary {
+    /// Whether two branches are of one transaction. An earlier attempt's locks linger after a failure,
+    /// and are to be waited for, since nobody else has the rows.
+    pub fn are_of_one_transaction(&self, one: AttemptId, other: AttemptId) -> bool {
+        let age = |attempt| self.branches.get(&attempt).map(|it| it.age);
+        age(one) == age(other)
+    }
+
     /// Whether another branch holds a row lock that conflicts with a request.
     pub fn is_row_lock_held(&self, asker: AttemptId, target: &Target, mode: LockMode) -> bool {
         let own = self.branches[&asker].row_locks.as_ref();
         self.locks.held_against(asker, target, mode).any(|(holder, key, held)| {
             own.is_some_and(|it| it.gave_way_to.contains(&holder))
-                || self.branches.get(&holder).is_none_or(|branch| {
-                    branch.is_for_writing(key, held) || branch.has_row_lock_against(target, mode)
-                })
+                || !self.are_of_one_transaction(asker, holder)
+                    && self.branches.get(&holder).is_none_or(|branch| {
+                        branch.is_for_writing(key, held)
+                            || branch.has_row_lock_against(target, mode)
+                    })
         })
     }
 
@@ -101,18 +110,20 @@ impl Primary {
     pub fn may_hide_row_lock(&self, asker: AttemptId, target: &Target, mode: LockMode) -> bool {
         let has_overflowed = |it: &RowLocks| it.overflowed.contains(&target.start().space());
         self.locks.held_against(asker, target, mode).any(|(holder, _, held)| {
-            self.branches.get(&holder).is_some_and(|branch| {
-                !held.access().is_read() && branch.is_sealed()
-                    || branch.row_locks.as_deref().is_some_and(has_overflowed)
-            })
+            !self.are_of_one_transaction(asker, holder)
+                && self.branches.get(&holder).is_some_and(|branch| {
+                    !held.access().is_read() && branch.is_sealed()
+                        || branch.row_locks.as_deref().is_some_and(has_overflowed)
+                })
         })
     }
 
     /// Whether another is queued for a row lock. In PostgreSQL no reader would have delayed it, so the
     /// workers of a queue each wait for a row of their own, and not behind each other.
-    pub fn is_row_lock_wanted(&self, target: &Target) -> bool {
+    pub fn is_row_lock_wanted(&self, asker: AttemptId, target: &Target) -> bool {
         self.locks.key_waiters(target).any(|(waiter, key, wanted)| {
-            self.branches.get(&waiter).is_some_and(|it| it.is_for_writing(Some(key), wanted))
+            !self.are_of_one_transaction(asker, waiter)
+                && self.branches.get(&waiter).is_some_and(|it| it.is_for_writing(Some(key), wanted))
         })
     }
 

@@ -8,9 +8,9 @@ use shardline_store::{Batch, Rows};
 use super::copy::is_engines;
 use super::map::PartitionMap;
 use crate::ids::DOUBLING;
-use crate::message::{Body, encode};
-use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, TICK};
+use crate::message::{Body, ToPrimary, encode};
+use crate::state::{Shared, State, tell};
+use crate::timeouts::{FAILOVER, GIVE_UP, TICK};
 
 /// The latest partitions to be added. It is logged before any node hears of them, so that a later
 /// primary cannot give them other first nodes.
@@ -36,6 +36,32 @@ impl State {
             0 => is_due().into(),
             empty => empty,
         }
+    }
+
+    /// Those that an operator should wait for. An open transaction can hold them up for good.
+    pub fn splits_awaited(&self) -> u32 {
+        if self.now() < self.splits_wait_until { 0 } else { self.splits_wanted() }
+    }
+
+    /// At the parents.
+    pub fn report_waiting_splits(&mut self) {
+        let now = self.now();
+        let mut waits = self
+            .primaries
+            .values()
+            .filter_map(|it| it.branches.get(&it.splitter()?)?.wait.as_ref());
+        if waits.any(|wait| now - wait.since > GIVE_UP)
+            && self.replication.version() >= ClusterVersion::RELEASE_0_5
+        {
+            tell(&mut self.replication, PartitionId::SYSTEM, ToPrimary::SplitWaits);
+        }
+    }
+
+    pub fn on_split_waiting(&mut self) {
+        if self.splits_wait_until <= self.now() {
+            tracing::warn!("the splits wait for an open transaction: see pg_stat_activity");
+        }
+        self.splits_wait_until = self.now() + 2 * FAILOVER;
     }
 
     /// With those of a doubling that the system partition has only logged, if that is on this shard.

@@ -107,6 +107,43 @@ fn a_split_waits_for_a_block_that_has_only_read_and_copies_its_rows_once() {
 }
 
 #[test]
+fn a_cluster_is_whole_while_its_splits_wait_for_an_idle_block() {
+    let cluster = &mut Cluster::start();
+    let (read, mut block) =
+        (user_of(cluster, keys_of(0), Mode::Shared), cluster.client(0).begin(None));
+    let block = cluster.spawn(async move { block.step(read).await.map(|_| block) });
+    let block = cluster.wait(millis(1000), block).unwrap();
+    double(cluster);
+    cluster.until(millis(10_000), |it| it.count("split_begun") > 0);
+    assert!(!cluster.is_whole());
+    cluster.until(millis(12_000), Cluster::is_whole);
+    cluster.commit(block).unwrap();
+    cluster.until(millis(10_000), |it| mapped(it) == 2 * PARTITIONS);
+}
+
+#[test]
+fn nowait_gets_a_free_row_while_a_split_waits_for_other_blocks() {
+    let cluster = &mut Cluster::start();
+    let _blocks = start_blocks(cluster, millis(2000));
+    let lock = cluster.job(async |txn| {
+        txn.set_nowait(true);
+        Ok(txn.get(SPACE, b"own", Mode::Exclusive).await.map(|_| Vec::new())?)
+    });
+    let (client, job) = (cluster.client(1), cluster.calls(&[(PartitionId(0), lock)]));
+    let locker = cluster.spawn::<Result<(), Failure>>(async move {
+        loop {
+            let mut block = client.begin(None);
+            block.step(job.clone()).await?;
+            block.commit().await?;
+            client.rest(millis(20)).await;
+        }
+    });
+    double(cluster);
+    cluster.until(millis(30_000), |it| mapped(it) > PARTITIONS);
+    assert!(!locker.is_done());
+}
+
+#[test]
 fn partitions_split_among_blocks_that_always_overlap() {
     for length in [300, 6000].map(millis) {
         let cluster = &mut Cluster::start();

@@ -696,3 +696,24 @@ fn nobody_passes_a_change_of_schema_that_may_have_its_stamp() {
     cluster.wait(millis(1000), changed).unwrap();
     assert_eq!(cluster.wait(millis(1000), seen).unwrap(), b"new");
 }
+
+#[test]
+fn a_retry_does_not_skip_a_row_that_its_dead_attempt_has_locked() {
+    let cluster = &mut Cluster::start();
+    let (participant, coordinator) = cluster.participant_and_coordinator_at_its_arbiter();
+    let take = cluster.job(async |txn| {
+        let row = txn.get_unless_taken(SPACE, b"job", Mode::Exclusive, true).await?;
+        Ok(vec![row.is_some().into()])
+    });
+    cluster.transact(participant, cluster.putter(b"job", b"new"));
+    let job = cluster.job(async move |txn| {
+        let reply = txn.call(participant, take.clone()).await?;
+        txn.sleep(millis(100)).await?;
+        Ok(reply)
+    });
+    let client = cluster.client(cluster.primary_of(participant));
+    let reply = cluster.spawn(async move { client.submit(coordinator, job).await });
+    cluster.run(millis(50));
+    cluster.paused = Some(cluster.primary_of(coordinator));
+    assert_eq!(cluster.wait(millis(5000), reply), Ok(vec![1]));
+}

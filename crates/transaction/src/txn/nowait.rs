@@ -53,7 +53,7 @@ impl Primary {
         self.would_queue(asker, target, mode)
             && (!knows_row_locks
                 || self.is_row_lock_held(asker, target, mode.into())
-                || self.is_row_lock_wanted(target))
+                || self.is_row_lock_wanted(asker, target))
     }
 
     fn would_queue(&self, attempt: AttemptId, target: &Target, mode: Mode) -> bool {
@@ -149,7 +149,10 @@ impl Txn {
             return Ok(names.take(count).collect());
         }
         self.with_primary(|primary, _| {
-            let others = primary.branches.iter().filter(|&(&id, _)| id != self.attempt);
+            let others = primary
+                .branches
+                .iter()
+                .filter(|&(&id, _)| !primary.are_of_one_transaction(id, self.attempt));
             let taken = others.flat_map(|(_, it)| &it.row_locks).flat_map(|it| &it.reserved);
             let taken =
                 FxHashSet::from_iter(taken.filter(|it| it.space() == space).map(Key::bytes));
@@ -209,7 +212,14 @@ impl Txn {
         mode: Mode,
         may_give_way: bool,
     ) -> Result<bool, Abort> {
-        let is_queued = self.with_primary(|it, _| it.would_queue(self.attempt, target, mode))?
+        let would_queue = |it: &mut Primary| {
+            // A barrier may be only for blocks.
+            if it.locks.has_barriers() && it.branches[&self.attempt].is_block() {
+                it.locks.note_block(self.attempt);
+            }
+            it.would_queue(self.attempt, target, mode)
+        };
+        let is_queued = self.with_primary(|it, _| would_queue(it))?
             && self.request_lock(target, mode.into(), IfBlocked::Queue)? == Grant::Queued;
         if !is_queued {
             return Ok(true);

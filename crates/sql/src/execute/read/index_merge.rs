@@ -46,6 +46,7 @@ pub(crate) struct IndexMerge {
     entries: BTreeMap<ByteBuf, (usize, ByteBuf)>,
     /// How many rows to yield next.
     wanted: usize,
+    pub locks: bool,
 }
 
 impl IndexMerge {
@@ -60,7 +61,7 @@ impl IndexMerge {
         let source =
             |(place, from, to)| Source { place, unread: Some((from, to)), batch, buffered: 0 };
         let sources = ranges.into_iter().map(source).collect();
-        IndexMerge { space, is_backward, sources, entries: BTreeMap::new(), wanted }
+        IndexMerge { space, is_backward, sources, entries: BTreeMap::new(), wanted, locks: true }
     }
 
     /// The keys of the next rows. There are none only at the end.
@@ -128,7 +129,11 @@ impl IndexMerge {
             else {
                 continue;
             };
-            let verb = Verb::First { to, count: source.batch, is_backward: self.is_backward };
+            let (count, is_backward) = (source.batch, self.is_backward);
+            let verb = match self.locks {
+                true => Verb::First { to, count, is_backward },
+                false => Verb::PeekFirst { to, count, is_backward },
+            };
             accesses.push((source.place, Access { space: self.space, key, verb }));
             asked.push(position);
             source.batch = (source.batch * GROWTH).min(MOST_ROWS_LOCKED_APART);
@@ -152,13 +157,14 @@ impl IndexMerge {
 }
 
 impl Run {
-    /// Reads up to `count` entries from one end of a range, and locks about as far.
+    /// Reads up to `count` entries from one end of a range, and if it `locks`, about as far.
     pub(crate) async fn first_entries(
         &self,
         space: Space,
         (from, to): (&[u8], &[u8]),
         count: usize,
         is_backward: bool,
+        locks: bool,
     ) -> Flow<FirstEntries> {
         let guess = self.txn.nth_key(space, (from, to), count - 1, is_backward)?;
         let (from, to) = match &guess {
@@ -166,7 +172,10 @@ impl Run {
             Some(last) => (from.to_vec(), after_key(last)),
             None => (from.to_vec(), to.to_vec()),
         };
-        let tree = self.lock_range(space, &from, &to, Mode::Shared).await?;
+        let tree = match locks {
+            true => self.lock_range(space, &from, &to, Mode::Shared).await?,
+            false => self.peek_range(space, &from, &to).await?,
+        };
         let (mut range, mut entries) = (tree.range(&from, Some(&to)), Vec::new());
         while entries.len() < count
             && let Some((entry, key)) = if is_backward { range.next_back() } else { range.next() }

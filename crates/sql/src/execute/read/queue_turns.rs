@@ -5,9 +5,14 @@
 //! some of the partitions. They therefore take *turns*: each first locks a key that no row can have,
 //! which is named after where its scan begins. The scan then takes all its usual locks.
 
+use rustc_hash::FxHashSet;
 use shardline_transaction::Mode;
+use shardline_transaction::replication::ClusterVersion;
 
+use super::index_merge::IndexMerge;
 use super::scan::AFTER_ALL;
+use crate::cache::Relation;
+use crate::catalog::Table;
 use crate::execute::remote::access::{Access, Place, Spot, Verb};
 use crate::execute::{Flow, Frame, ITEM_STEPS, Run};
 use crate::plan::{Operator, Plan, Route, Scan, Wait};
@@ -16,6 +21,8 @@ use crate::plan::{Operator, Plan, Route, Scan, Wait};
 const MOST_TURNS: usize = 8;
 /// A worker that takes more rows than this does not wait for them beforehand.
 const MOST_AWAITED: usize = 256;
+/// Others may keep taking the first row just before it does.
+const MOST_PEEKS: usize = 1024;
 
 /// Finds the scans that lock rows for update, each with whether it goes to every partition.
 fn find_scans<'a>(
@@ -62,6 +69,7 @@ impl Run {
         {
             return Ok(());
         }
+        let can_merge = self.txn.cluster_version() >= ClusterVersion::RELEASE_0_5;
         for (scan, is_sent) in scans {
             let relation = self.relation(frame, scan.table)?;
             let (table, space) = (&relation.table, scan.space(&relation.table));
@@ -84,19 +92,11 @@ impl Run {
                 turns_left -= 1;
                 if scan.limit.is_none() {
                     continue;
-                } else if !is_sent && places.len() == 1 && count <= MOST_AWAITED {
-                    // One that has found a row by its key has had no turn, and may change its entry too.
-                    let verb =
-                        Verb::Peek { to: to.clone(), limit: count, is_backward: scan.is_backward };
-                    let peek = Access { space, key: range.from.clone(), verb };
-                    let answers = self.exchange(vec![(place, peek)]).await?;
-                    let keys = Vec::from_iter(answers.into_iter().flat_map(|it| it.into_rows()));
-                    for key in &keys {
-                        let verb = self.fetch_verb(table, scan, scan.mode);
-                        self.exchange(vec![Spot::of_key(self, &relation, key).access(verb)])
-                            .await?;
-                    }
-                    if keys.len() < count {
+                } else if !is_sent && (places.len() == 1 || can_merge) && count <= MOST_AWAITED {
+                    let range = (&range.from[..], &to[..]);
+                    if self.lock_before_entries((&relation, scan), &places, range, count).await?
+                        < count
+                    {
                         continue;
                     }
                 }
@@ -105,5 +105,59 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Locks the rows that a peek finds, until it finds no others, and counts those. One that has taken
+    /// a row by its key or with `SKIP LOCKED` has had no turn, and may change its entry too.
+    async fn lock_before_entries(
+        &self,
+        (relation, scan): (&Relation, &Scan),
+        places: &[Place],
+        range: (&[u8], &[u8]),
+        count: usize,
+    ) -> Flow<usize> {
+        let (table, mut locked, mut found) = (&relation.table, FxHashSet::default(), 0);
+        for _ in 0..MOST_PEEKS {
+            let mut keys = self.peek_first((table, scan), places, range, count).await?;
+            found = keys.len();
+            keys.retain(|key| locked.insert(key.clone()));
+            for key in &keys {
+                let verb = self.fetch_verb(table, scan, scan.mode);
+                self.exchange(vec![Spot::of_key(self, relation, key).access(verb)]).await?;
+            }
+            if keys.is_empty() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The keys of the rows that have the first entries in a range.
+    async fn peek_first(
+        &self,
+        (table, scan): (&Table, &Scan),
+        places: &[Place],
+        (from, to): (&[u8], &[u8]),
+        count: usize,
+    ) -> Flow<Vec<Vec<u8>>> {
+        let (space, is_backward) = (scan.space(table), scan.is_backward);
+        if let [place] = *places {
+            let verb = Verb::Peek { to: to.into(), limit: count, is_backward };
+            let answers =
+                self.exchange(vec![(place, Access { space, key: from.into(), verb })]).await?;
+            return Ok(answers.into_iter().flat_map(|it| it.into_rows()).collect());
+        }
+        let sources = places.iter().map(|&place| (place, from.into(), to.into())).collect();
+        let (mut merge, mut keys) =
+            (IndexMerge::new(space, sources, is_backward, count), Vec::new());
+        merge.locks = false;
+        while keys.len() < count
+            && let more = merge.next(self).await?
+            && !more.is_empty()
+        {
+            keys.extend(more);
+        }
+        keys.truncate(count);
+        Ok(keys)
     }
 }

@@ -154,6 +154,13 @@ pub enum Verb {
     Reserve(Box<Reservation>),
     /// Ends the reservation of the row with this key. Since cluster version 4.
     Withdraw,
+    /// As `First`, without a lock. Since cluster version 5.
+    PeekFirst {
+        #[serde(with = "serde_bytes")]
+        to: Vec<u8>,
+        count: usize,
+        is_backward: bool,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -210,7 +217,10 @@ impl Verb {
     /// Where the keys that it reads end, if it reads more than its own.
     fn end_of_range(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self {
-            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => Some(to.clone()),
+            Verb::Range { to }
+            | Verb::First { to, .. }
+            | Verb::Peek { to, .. }
+            | Verb::PeekFirst { to, .. } => Some(to.clone()),
             Verb::Alone => Some(after_prefix(key)),
             _ => None,
         }
@@ -232,7 +242,10 @@ impl Verb {
 impl Access {
     fn bytes(&self) -> usize {
         let more = match &self.verb {
-            Verb::Range { to } | Verb::First { to, .. } | Verb::Peek { to, .. } => to.len(),
+            Verb::Range { to }
+            | Verb::First { to, .. }
+            | Verb::Peek { to, .. }
+            | Verb::PeekFirst { to, .. } => to.len(),
             Verb::Insert(row)
             | Verb::Reinsert(row)
             | Verb::Ensure(row)
@@ -431,8 +444,10 @@ impl Run {
                     answers.push(self.copy_rows(tree.range(&key, Some(to))).await?);
                     continue;
                 }
-                Verb::First { to, count, is_backward } => {
-                    let first = self.first_entries(space, (&key, to), *count, *is_backward);
+                Verb::First { to, count, is_backward }
+                | Verb::PeekFirst { to, count, is_backward } => {
+                    let locks = matches!(verb, Verb::First { .. });
+                    let first = self.first_entries(space, (&key, to), *count, *is_backward, locks);
                     answers.push(Answer::First(Box::new(Box::pin(first).await?)));
                     continue;
                 }

@@ -109,8 +109,6 @@ pub enum Event {
     ChangedShards(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),
-    /// An operator has accepted data loss: a partition is about to resume with stale or empty rows.
-    LossAccepted,
 }
 
 /// Since cluster version 4. The shard that sent a message of the layer above, and is to get the answer.

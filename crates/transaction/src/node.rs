@@ -858,7 +858,6 @@ impl State {
                     self.quiescing.retain(|&(it, _)| it != partition);
                     self.quiescing.push((partition, self.now()));
                 }
-                Some(Event::LossAccepted) => self.catalogs.may_disagree = true,
                 // These go last, since they may write to any partition that seems to be led here.
                 Some(Event::Rerouted(partition)) => rerouted.push_back(partition),
                 None => {
@@ -881,6 +880,8 @@ impl State {
             if !primary.branches.is_empty() {
                 self.replication.count("prepared_locks_restored");
             }
+            primary.judge_pointer(&mut self.replication);
+            self.catalogs.may_disagree |= primary.awaits_repair;
             primary.inherit_decisions(&mut self.replication);
             self.mark_if_new(partition);
             self.note_term(partition, term);

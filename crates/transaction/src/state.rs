@@ -106,9 +106,9 @@ impl State {
         self.replication.now()
     }
 
-    /// Those that it leads, but for any that await their split.
+    /// Those that it leads, but for any that await their split or a repair.
     pub fn mapped_primaries(&self) -> impl Iterator<Item = &Primary> {
-        self.primaries.values().filter(|primary| primary.is_mapped(&self.replication))
+        self.primaries.values().filter(|it| it.is_mapped(&self.replication) && !it.awaits_repair)
     }
 
     /// By the latest catalog that this node has seen.

@@ -47,6 +47,11 @@ impl Epoch {
         self.copies().any(|peer| peer.node == node)
     }
 
+    /// Whether an operator may have accepted a loss of rows between an earlier epoch and this one.
+    pub fn follows_loss_since(&self, earlier: EpochNumber) -> bool {
+        recovery::spans_a_loss(earlier, self.number)
+    }
+
     pub fn placement(&self) -> Placement {
         let node = |peer: Peer| peer.node;
         Placement {

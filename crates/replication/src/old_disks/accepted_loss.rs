@@ -27,6 +27,9 @@ use crate::{
 pub(crate) struct AcceptedLoss {
     /// The nodes whose data an operator has given up, for as long as some epoch names them.
     pub ordered: BTreeSet<NodeId>,
+    /// An order that a peer has passed on, and that names this node. It holds only for the partitions in which
+    /// this node's present log has no part.
+    overheard: BTreeSet<NodeId>,
     /// Whether this process began empty, in a cluster that had no role for it. See also `recall_joining`.
     pub has_joined: bool,
     is_left_behind: bool,
@@ -41,7 +44,28 @@ fn names_earlier_log(epoch: &Epoch, node: NodeId, directory: &Directory) -> bool
     named.zip(member).is_some_and(|(it, now)| !it.incarnation.shares_log_with(now.incarnation))
 }
 
+/// Whether an order that gives up a node has yet to be carried out in an epoch.
+fn awaits_loss(epoch: &Epoch, node: NodeId, directory: &Directory) -> bool {
+    match directory.state_of(node) {
+        MemberState::LostWithData => epoch.nodes().any(|named| named == node),
+        _ => names_earlier_log(epoch, node, directory),
+    }
+}
+
 impl Context<'_> {
+    fn overheard_for(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let Peer { node, incarnation } = self.me;
+        let is_own = move |it: Peer| it.node == node && it.incarnation.shares_log_with(incarnation);
+        let epoch = self.directory.replicated().get(partition.index());
+        let epoch = epoch.filter(|it| !it.peers().any(is_own));
+        let nodes = self.loss.overheard.iter().copied();
+        nodes.filter(move |&node| epoch.is_some_and(|it| awaits_loss(it, node, self.directory)))
+    }
+
+    fn has_order_for(&self, partition: PartitionId) -> bool {
+        !self.loss.ordered.is_empty() || self.overheard_for(partition).next().is_some()
+    }
+
     /// A member's state as recovery must take it: without the order, its data is not given up.
     pub fn state_for_recovery(&self, node: NodeId) -> MemberState {
         match self.directory.state_of(node) {
@@ -50,17 +74,25 @@ impl Context<'_> {
         }
     }
 
-    /// The same for one partition. A node that returns empty is active again, but its old log stays given up.
-    pub fn state_in_recovery_of(&self, partition: PartitionId, node: NodeId) -> MemberState {
-        let is_given_up = self.loss.ordered.contains(&node)
-            && names_earlier_log(&self.route(partition), node, self.directory);
+    /// The same for a partition's latest established epoch. A node that returns empty is active again, but its
+    /// old log stays given up.
+    pub fn state_in_recovery_of(
+        &self,
+        id: PartitionId,
+        epoch: &Epoch,
+        node: NodeId,
+    ) -> MemberState {
+        let is_given_up = awaits_loss(epoch, node, self.directory)
+            && (self.loss.ordered.contains(&node) || self.overheard_for(id).any(|it| it == node));
         if is_given_up { MemberState::LostWithData } else { self.state_for_recovery(node) }
     }
 
-    /// The given-up nodes that run again, in a start that the directory has yet to list.
+    /// The given-up nodes that are members again, or run in a start that the directory has yet to list.
     pub fn given_up_but_back(&mut self) -> BTreeSet<NodeId> {
-        let greeted = self.loss.ordered.iter().filter_map(|it| self.membership.hellos.get(it));
-        let mut back = BTreeSet::new();
+        let given_up = self.loss.ordered.union(&self.loss.overheard);
+        let greeted = given_up.clone().filter_map(|it| self.membership.hellos.get(it));
+        let is_present = |node: &NodeId| self.directory.state_of(*node).is_present();
+        let mut back = BTreeSet::from_iter(given_up.copied().filter(is_present));
         for peer in greeted.map(|hello| hello.peer()) {
             let listed = self.directory.members().get(&peer.node);
             if listed.is_some_and(|it| it.incarnation != peer.incarnation) {
@@ -73,23 +105,26 @@ impl Context<'_> {
         back
     }
 
-    /// A node that began empty is still a newcomer after a restart, if it has yet to get a role, or a loss is
-    /// being carried out.
+    /// A node that began empty is still a newcomer after a restart, if it has yet to get a role, or a loss may
+    /// be under way.
     pub fn recall_joining(&mut self, first_members: &[Peer]) {
         let is_own = |it: Peer| {
             it.node == self.me.node && it.incarnation.shares_log_with(self.me.incarnation)
         };
         let named = || self.directory.replicated().iter().flat_map(Epoch::peers);
-        let is_given_up = |it: Peer| self.directory.state_of(it.node) == MemberState::LostWithData;
+        let may_await_loss =
+            |it: &Epoch| it.nodes().any(|node| awaits_loss(it, node, self.directory));
         self.loss.has_joined = self.directory.cluster().is_some()
             && !first_members.iter().copied().any(is_own)
-            && (!named().any(is_own) || named().any(is_given_up));
+            && (!named().any(is_own) || self.directory.replicated().iter().any(may_await_loss));
     }
 
-    /// A node that was given up has the rows that the order went without. Only an operator may tell it.
+    /// A node that was given up has the rows that the order went without. Only an operator may have it drop them.
     pub fn take_loss_order(&mut self, nodes: BTreeSet<NodeId>) {
         if self.loss.has_joined || !nodes.contains(&self.me.node) {
             self.loss.ordered.extend(nodes);
+        } else {
+            self.loss.overheard.extend(nodes);
         }
     }
 
@@ -127,7 +162,7 @@ impl Control<'_> {
                 || self.cx.quarantine.is_none() && self.all_summaries().all(is_blank)
         };
         spans_a_loss(route.number.max(promised.unwrap_or_default()), number)
-            && self.cx.loss.ordered.is_empty()
+            && !self.cx.has_order_for(partition)
             && !is_newcomer()
     }
 
@@ -135,12 +170,12 @@ impl Control<'_> {
     /// stays apart until it has the order again. Its promise would make the next recovery skip, and so
     /// leave behind the nodes that a rehearsal gave up.
     pub fn lacks_order_for_own_promise(&mut self, theirs: &Progresses) -> bool {
-        let lacks = self.cx.loss.ordered.is_empty()
-            && theirs.iter().any(|(&partition, theirs)| {
-                let known = || theirs.replicated.number.max(self.cx.replicated(partition).number);
-                self.summary_of(partition)
-                    .is_some_and(|it| spans_a_loss(known(), it.epoch_state.highest()))
-            });
+        let lacks = theirs.iter().any(|(&partition, theirs)| {
+            let known = || theirs.replicated.number.max(self.cx.replicated(partition).number);
+            self.summary_of(partition)
+                .is_some_and(|it| spans_a_loss(known(), it.epoch_state.highest()))
+                && !self.cx.has_order_for(partition)
+        });
         if lacks && !std::mem::replace(&mut self.cx.loss.has_asked_for_order, true) {
             tracing::warn!(
                 "this node stopped during `cluster forget --accept-data-loss`, and waits for that order \
@@ -201,12 +236,11 @@ impl Control<'_> {
     pub fn expire_loss_orders(&mut self) {
         let promises = Vec::from_iter(self.all_summaries().flat_map(|it| it.epoch_state.promises));
         let Context { loss, directory, local, .. } = &mut self.cx;
-        loss.ordered.retain(|&node| {
+        let is_open = |&node: &NodeId| {
             let mut epochs = local.routes.iter().chain(directory.replicated()).chain(&promises);
-            match directory.state_of(node) {
-                MemberState::LostWithData => epochs.any(|it| it.nodes().any(|named| named == node)),
-                _ => epochs.any(|it| names_earlier_log(it, node, directory)),
-            }
-        });
+            epochs.any(|it| awaits_loss(it, node, directory))
+        };
+        loss.ordered.retain(is_open);
+        loss.overheard.retain(is_open);
     }
 }

@@ -12,8 +12,8 @@ use crate::log::history::History;
 use crate::message::Topic;
 use crate::timeouts::{EXPIRY, FAILOVER, HEARTBEAT};
 use crate::{
-    DiskState, Epoch, EpochNumber, Event, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome,
-    Time, decide_recovery,
+    DiskState, Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome, Time,
+    decide_recovery,
 };
 
 #[derive(Default)]
@@ -32,8 +32,6 @@ pub(super) struct Recovery {
     repeat_at: Time,
     /// It goes on until then even if this node sees no trouble itself.
     requested_until: Time,
-    /// Whether its proposal goes on with rows that may be stale or empty.
-    accepts_loss: bool,
     /// Since when this node has been the leader, and short of rows.
     fetching_since: Option<Time>,
 }
@@ -190,7 +188,9 @@ impl Replica {
             recovery.serving.insert(node, serving);
         }
         let members = cx.directory.members().keys().copied();
-        let state_of = |node| cx.state_in_recovery_of(self.partition, node);
+        let epochs = recovery.answers.values().map(|answer| &answer.epoch_state.established);
+        let established = epochs.max_by_key(|epoch| epoch.number).expect("this node has answered");
+        let state_of = |node| cx.state_in_recovery_of(self.partition, established, node);
         let is_linked = |incarnation| !cx.unlinked.contains(&incarnation);
         let onlookers = cx.config.onlookers;
         let mut outcome =
@@ -219,7 +219,6 @@ impl Replica {
                 cx.tell(leader, self.partition, Topic::StartRecovery);
             }
             RecoveryOutcome::Lead { number, loss_accepted, in_doubt, .. } => {
-                recovery.accepts_loss = loss_accepted;
                 if let Some(epoch) = in_doubt {
                     recovery.call_roll(cx, self.partition, epoch);
                 }
@@ -336,9 +335,6 @@ impl Replica {
             recovery.start_over(cx.now);
         } else if awaited.remove(&from.node) && awaited.is_empty() {
             tracing::info!(partition = %self.partition, epoch = %proposal.number, "partition recovered");
-            if recovery.accepts_loss {
-                cx.events.push_back(Event::LossAccepted);
-            }
             // Those without a role have promised it too.
             let parent = cx.route(self.partition);
             let is_named = |node| parent.nodes().chain(proposal.nodes()).any(|it| it == node);

@@ -306,6 +306,31 @@ fn lose(site: &mut Site) {
     assert_eq!(site.write(b"later"), PARTITIONS.len());
 }
 
+/// The order is given once. The lost nodes return empty and restart, and so do all but one of the others.
+fn lose_and_restart(site: &mut Site) {
+    site.write(b"real");
+    site.pause();
+    let mut ranks = site.ranks();
+    site.rng.shuffle(&mut ranks);
+    let (kept, lost) = ranks.split_at(site.rng.usize(1..ranks.len()));
+    site.seeds = kept.to_vec();
+    for &rank in lost {
+        site.stop(rank);
+        site.stopped.insert(rank, Log::new());
+    }
+    site.pause();
+    site.log_bits = 1 << Incarnation::START_BITS;
+    lost.iter().for_each(|&rank| site.forget(rank, MemberState::LostWithData));
+    for _ in 0..8 {
+        let (rank, steps) = (*site.rng.choice(&ranks[1..]).unwrap(), site.rng.u32(..100));
+        site.start(rank);
+        site.run(steps);
+    }
+    site.run(2 * STEPS);
+    assert_eq!(site.outvoted, [].into(), "{lost:?} were lost");
+    assert_eq!(site.write(b"later"), PARTITIONS.len(), "{lost:?} were lost");
+}
+
 /// Restarts and power cuts around one disk that is old, empty or forgotten in earnest.
 fn suffer_ordinary_faults(site: &mut Site) {
     let mut ranks = site.ranks();
@@ -425,6 +450,11 @@ fn no_accepted_loss_stops_a_node() {
 fn nodes_that_join_during_an_accepted_loss_and_restart_keep_running() {
     play(lose, [218, 316, 321, 343, 606, 616, 765, 952, 1078, 1195, 1249]);
     play(lose, [1492, 1519, 1571, 1612, 1624, 1656, 1683, 1688, 1740, 1838, 1951, 1973]);
+}
+
+#[test]
+fn an_order_outlasts_the_restarts_of_all_nodes_but_one() {
+    play(lose_and_restart, 0..400);
 }
 
 #[test]

@@ -47,7 +47,9 @@ impl Primary {
     /// Whether it goes by this catalog, with no change of the schema under way.
     #[inline]
     pub fn is_settled_on(&self, version: CatalogVersion) -> bool {
-        self.catalog.version == version && self.locks.schema_changer().is_none()
+        self.catalog.version == version
+            && self.locks.schema_changer().is_none()
+            && !self.awaits_repair
     }
 
     /// The change of the schema that may have its place in the serial order already. That takes this
@@ -126,7 +128,8 @@ impl Txn {
     ) -> Result<(), Abort> {
         self.wait_for_schema(|| was_stale).await?;
         let version = self.with_primary(|primary, replication| {
-            primary.is_mapped(replication).then_some(primary.catalog.version)
+            (primary.is_mapped(replication) && !primary.awaits_repair)
+                .then_some(primary.catalog.version)
         })?;
         if version.ok_or(Abort::Lost(self.partition()))? != self.catalog.version {
             self.catalog = Box::pin(self.partitions_catalog()).await?;
@@ -270,6 +273,9 @@ impl Txn {
         let is_snapshot =
             self.with_branch(|branch| matches!(branch.state, BranchState::Snapshot(_)))?;
         if !is_snapshot && (runs_jobs || must_be_latest) {
+            if self.with_primary(|it, _| it.awaits_repair)? {
+                return Err(Abort::Lost(self.partition()));
+            }
             // If it wrote here before the partition heard of its schema, the old one could meet its rows.
             if self.with_primary(|it, _| it.catalog.version < base)? {
                 Box::pin(self.wait_for_writer(Key::schema_commit())).await?;

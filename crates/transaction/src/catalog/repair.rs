@@ -3,29 +3,71 @@
 //! A partition that starts again from old or empty rows points to an older catalog than the others,
 //! and refuses their work. A repair locks every pointer. Under those locks they differ only if rows
 //! were lost, so a needless repair is harmless.
+//!
+//! Until a repair has ended, such a partition runs no statement, and tells nobody which catalog is current.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_replication::PartitionId;
+use shardline_replication::{ClusterVersion, EpochNumber, PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Space, Tree, changes};
 
 use super::CatalogVersion;
-use crate::ids::{CATALOG, Key};
+use crate::ids::{CATALOG, CATALOG_NAME, Key};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, CatalogChange, Op};
 use crate::participant::big_replies::part_bytes;
 use crate::participant::bulk::ITEM_BYTES;
+use crate::participant::primary::Primary;
 use crate::split::copy::{SHADOWS, is_engines, shadow_of};
 use crate::state::Shared;
 use crate::{Abort, FIRST_ENGINE_SPACE, Halt, Mode, PartitionMap, Txn};
+
+/// Since cluster version 5. The key of a row beside the pointer, from a loss until its repair.
+const UNREPAIRED: &[u8] = b"unrepaired";
+
+pub(crate) fn is_unrepaired(rows: &Rows) -> bool {
+    rows.get(CATALOG_NAME, UNREPAIRED).is_some()
+}
+
+impl Primary {
+    /// As a term begins. While no row may record a loss, any that there has ever been counts.
+    pub fn judge_pointer(&mut self, node: &mut Replication) {
+        let (epoch, may_record) =
+            (node.route(self.partition), node.version() >= ClusterVersion::RELEASE_0_5);
+        let since = if may_record { epoch.inherits.epoch } else { EpochNumber(0) };
+        self.awaits_repair = epoch.follows_loss_since(since) || is_unrepaired(self.rows(node));
+        if self.awaits_repair && may_record {
+            let mut batch = Batch::new();
+            batch.put(CATALOG_NAME, UNREPAIRED, &[]);
+            self.append(node, batch, true);
+        }
+    }
+
+    fn trust_pointer(&mut self, node: &mut Replication) {
+        self.awaits_repair = false;
+        if is_unrepaired(self.rows(node)) {
+            let mut batch = Batch::new();
+            batch.delete(CATALOG_NAME, UNREPAIRED);
+            self.append(node, batch, false);
+        }
+    }
+}
 
 impl Shared {
     /// A transaction that stays within the damaged partition would never notice, and would go by
     /// the old catalog. So the node that leads that partition asks, until it has been done.
     pub(crate) async fn ask_for_repair(self) {
+        let terms =
+            Vec::from_iter(self.state().primaries.values().map(|it| (it.partition, it.term)));
         if self.request(PartitionId::SYSTEM, Body::RepairCatalog).await.is_err() {
-            self.state().catalogs.may_disagree = true;
+            return self.state().catalogs.may_disagree = true;
+        }
+        let state = &mut *self.state();
+        for primary in state.primaries.values_mut() {
+            if terms.contains(&(primary.partition, primary.term)) {
+                primary.trust_pointer(&mut state.replication);
+            }
         }
     }
 }

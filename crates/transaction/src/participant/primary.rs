@@ -67,6 +67,8 @@ pub(crate) struct Primary {
     pub last_abort: Lsn,
     /// The partition's row of that name, decoded.
     pub catalog: Pointer,
+    /// Whether that may have been lost with its rows. See `catalog::repair`.
+    pub awaits_repair: bool,
     pub alterations: Alterations,
     pub clock: Clock,
     /// The last that it has logged.
@@ -152,6 +154,7 @@ impl Primary {
             tip: Lsn::default(),
             last_abort: Lsn::default(),
             catalog: Pointer::stored_in(rows),
+            awaits_repair: false,
             alterations: Alterations::after(&Pointer::stored_in(rows)),
             ceiling: clock.take_up(rows),
             ceiling_record: Lsn::default(),

@@ -13,6 +13,7 @@ use shardline_store::Tree;
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Pins, Question, Scope};
 use crate::catalog::change::Draft;
+use crate::catalog::repair::is_unrepaired;
 use crate::catalog::{CatalogVersion, Pointer};
 use crate::coordinator::attempt::Phase;
 use crate::feed::Timestamp;
@@ -373,7 +374,9 @@ impl Txn {
         let (version, here) =
             (Pointer::stored_in(pin.borrow_mut().rows(&*engine)).version, self.partition());
         let map = PartitionMap::of(&self.shared.state().replication, version);
-        map.contains(here).then_some(version).ok_or(Abort::Lost(here))
+        let awaits_repair = is_unrepaired(pin.borrow_mut().rows(&*engine))
+            || self.shared.state().primaries.get(&here).is_some_and(|it| it.awaits_repair);
+        (map.contains(here) && !awaits_repair).then_some(version).ok_or(Abort::Lost(here))
     }
 
     /// Returns a tree that is as of the cut within the target.

@@ -13,6 +13,7 @@ mod feed;
 mod hot_rows;
 mod idle_readers;
 mod key_locks;
+mod losses;
 mod many_nodes;
 mod moves;
 mod overload;

@@ -276,12 +276,7 @@ impl Control<'_> {
             && (self.summaries.replicas.keys().flat_map(|&it| self.cx.replicated(it).peers()))
                 .any(|peer| self.cx.unlinked.contains(&peer.incarnation));
         if self.cx.directory.cluster().is_some() && !needs_old_writes {
-            self.checkpointer.consider(
-                &mut self.cx,
-                self.replicas,
-                self.transfers,
-                &mut self.summaries.row_bytes,
-            );
+            self.checkpointer.consider(&mut self.cx, self.replicas, self.transfers, self.summaries);
             self.in_transit.values().for_each(|it| self.cx.log.keep_also_from(it.redo_point));
         }
         self.summarize_hearing();

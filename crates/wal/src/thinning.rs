@@ -10,6 +10,7 @@ use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::Position;
 use crate::directory::Directory;
 use crate::error::{Context, Result};
 use crate::frame::{self, Header};
@@ -24,6 +25,7 @@ pub struct Thinning {
     directory: Directory,
     manifest: Manifest,
     extents: Vec<Extent>,
+    pub next_position: Position,
 }
 
 impl Thinning {
@@ -36,7 +38,7 @@ impl Thinning {
         };
         let (extents, end) = recovery::replay(&directory, &manifest, &mut survey)?;
         Seal::check(&directory, &manifest, end)?;
-        Ok(Some(Thinning { directory, manifest, extents }))
+        Ok(Some(Thinning { directory, manifest, extents, next_position: end }))
     }
 
     /// Gives `thin` the batches again, and stores what it returns.

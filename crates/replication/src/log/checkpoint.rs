@@ -14,9 +14,10 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
-use crate::replica::Replicas;
 use crate::replica::transfer::{RebuildPressure, Transfers, slice_bytes};
+use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
+use crate::shard::summaries::Summaries;
 use crate::timeouts::TICK;
 use crate::{PartitionId, Replication, Time, WriteNumber};
 
@@ -55,6 +56,8 @@ pub(crate) struct Checkpointer {
     /// The node's other bytes when they had last grown much, and where the log ended then. What has been
     /// checkpointed since would free nothing if it were checkpointed again.
     last_growth: (u64, RedoPoint),
+    /// What this shard had logged when it last judged the room.
+    judged_at_bytes: u64,
 }
 
 impl Checkpointer {
@@ -63,13 +66,12 @@ impl Checkpointer {
     }
 
     /// Releases the log before the oldest redo point, and decides what to checkpoint next.
-    /// `row_bytes` has an entry for each shard.
     pub fn consider(
         &mut self,
         cx: &mut Context,
         replicas: &Replicas,
         transfers: &Transfers,
-        row_bytes: &mut [u64],
+        Summaries { row_bytes, tail_bytes, .. }: &mut Summaries,
     ) {
         let subjects = replicas.iter().map(|(&partition, replica)| {
             let bytes = replica.history.as_ref().map_or(0, |it| it.bytes() + it.backlog.bytes());
@@ -104,8 +106,16 @@ impl Checkpointer {
         if self.is_idle() {
             (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
         }
+        tail_bytes[cx.shard.index()] = replicas.values().map(Replica::uncommitted_bytes).sum();
+        self.judge_room(cx, rows, tail_bytes.iter().sum());
+        if cx.log_is_full {
+            // Only the node's oldest frees any room, and that may have to wait for its rows.
+            let oldest = cx.log.needed_by_node();
+            count = subjects.iter().take_while(|it| it.0 <= oldest).count();
+            overdue = subjects[..count].iter().map(|&(.., bytes)| bytes).sum();
+            cx.tick_soon();
+        }
         self.debt = self.debt.max(overdue);
-        self.judge_room(cx, rows);
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
             false => RebuildPressure::of(replicas, transfers, own, overdue > 0),
@@ -117,14 +127,17 @@ impl Checkpointer {
 
     /// Makes writers wait while checkpoints are so far behind that the disk might not hold them.
     /// One replica of any shard holds back the whole log, as it does while its rows are being copied.
-    fn judge_room(&mut self, cx: &mut Local, rows: u64) {
+    /// The `tails` count twice, since a checkpoint logs them again.
+    fn judge_room(&mut self, cx: &mut Local, rows: u64, tails: u64) {
+        self.judged_at_bytes = cx.log.own_bytes();
         let (end, written) = (cx.log.redo_point(), cx.log.foreground_bytes());
         if written > self.last_growth.0 + LEAST_BYTES_BETWEEN {
             self.last_growth = (written, end);
         }
         let most = rows + self.room_beside(rows) / 4 * 5 + LEAST_BYTES_BETWEEN;
         let oldest = cx.log.needed_by_node();
-        let is_full = oldest < self.last_growth.1 && end.bytes.saturating_sub(oldest.bytes) > most;
+        let is_full =
+            oldest < self.last_growth.1 && end.bytes.saturating_sub(oldest.bytes) + tails > most;
         if is_full && !cx.log_is_full {
             cx.count("log_full");
         }
@@ -154,6 +167,9 @@ impl Checkpointer {
         replicas: &mut Replicas,
         log_directory: &impl Fn(&mut Local),
     ) -> Time {
+        if self.disk_bytes.is_some_and(|it| cx.log.own_bytes() - self.judged_at_bytes > it / 64) {
+            cx.tick_soon();
+        }
         if self.is_idle() {
             return Time::NEVER;
         }

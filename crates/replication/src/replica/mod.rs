@@ -222,7 +222,8 @@ impl Replica {
         let is_useless = self.history.as_ref().is_some_and(|it| !it.is_complete())
             && self.following.is_none()
             && self.recovery.is_none();
-        let kept_for = if is_memory_tight || is_useless { FAILOVER } else { ABSENCE * 3 / 2 };
+        let is_in_the_way = is_memory_tight || is_useless || cx.log_is_full;
+        let kept_for = if is_in_the_way { FAILOVER } else { ABSENCE * 3 / 2 };
         let epochs = [cx.route(self.partition), cx.replicated(self.partition)];
         if epochs.iter().any(|epoch| epoch.has_copy_on(cx.me.node)) {
             self.needed_at = cx.now;
@@ -298,6 +299,12 @@ impl Replica {
     /// new backup can be too large for one turn, but will soon be released.
     pub fn can_checkpoint(&self) -> bool {
         !self.receiver.is_under_way() && !self.retains_long_tail()
+    }
+
+    /// At most how many bytes of records a checkpoint would log again.
+    pub fn uncommitted_bytes(&self) -> u64 {
+        let is_settled = self.leader.as_ref().is_some_and(Leader::is_fully_replicated);
+        self.history.as_ref().filter(|_| !is_settled).map_or(0, History::tail_bytes)
     }
 
     /// Whether it is a primary that keeps many records for a backup that awaits its rows.

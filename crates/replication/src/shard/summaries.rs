@@ -21,6 +21,7 @@ pub(crate) struct Summaries {
     pub(super) loads: Vec<Loads>,
     pub(super) relief: Relief,
     pub row_bytes: Vec<u64>,
+    pub tail_bytes: Vec<u64>,
     /// What each shard keeps for the archive.
     pub backlog_bytes: Vec<u64>,
     /// When each shard's timers are next due.
@@ -44,6 +45,7 @@ impl Summaries {
             loads: vec![Loads::new(); shards],
             relief: Relief::default(),
             row_bytes: vec![0; shards],
+            tail_bytes: vec![0; shards],
             backlog_bytes: vec![0; shards],
             tick_at: vec![now; shards],
             heard_at: FxHashMap::default(),

@@ -18,6 +18,8 @@ pub struct Node {
     pub lag: f32,
     /// How far its clock is behind the cluster's.
     pub lost_micros: u64,
+    /// Whether it hears of no more fsyncs.
+    pub is_disk_full: bool,
     rng: fastrand::Rng,
     synced: WriteNumber,
 }
@@ -44,6 +46,7 @@ impl Node {
             received: Vec::new(),
             lag: 0.0,
             lost_micros: 0,
+            is_disk_full: false,
             rng,
             synced: WriteNumber(0),
         }
@@ -103,6 +106,9 @@ impl Node {
     }
 
     pub fn synced(&mut self, write: WriteNumber) {
+        if self.is_disk_full {
+            return;
+        }
         self.synced = write;
         self.running().for_each(|it| it.synced(write));
     }

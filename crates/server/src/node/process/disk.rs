@@ -23,7 +23,7 @@ use shardline_sql::SqlEngine;
 use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::{Error, Log, Route};
 
-use super::full_disk::append_when_there_is_room;
+use super::full_disk::Stalled;
 use super::replay::{self, Opened};
 use crate::tuning::affinity;
 
@@ -168,7 +168,7 @@ pub fn longest_queue(sharers: u32) -> Duration {
 
 fn write_groups(
     mut log: Log,
-    place: (&Path, Route),
+    (directory, route): (&Path, Route),
     queue: &LogQueue,
     progress: &Progress,
     wakers: &[Waker],
@@ -182,7 +182,7 @@ fn write_groups(
         if progress.is_stamp_due.swap(false, Ordering::Relaxed) && is_stamped {
             log.stamp();
         }
-        let Some(last) = group.back() else {
+        let Some(last) = group.back().map(|write| write.number) else {
             thread::park();
             continue;
         };
@@ -196,24 +196,23 @@ fn write_groups(
         let position = log.next_position();
         match if is_sealed { log.append_sealed(&batches) } else { log.append(&batches) } {
             Err(cause @ Error::DiskFull { .. }) => {
-                log = append_when_there_is_room(
-                    log,
-                    place,
-                    (&batches, is_sealed),
-                    (position, cause),
-                )?;
+                tracing::error!(%cause, "the log has no room, so this node stores nothing until space is freed");
+                drop(log);
+                let (group, later) = (&mut group, &mut left_over);
+                log = Stalled { group, position, is_sealed, later, queue }
+                    .append_when_there_is_room(directory, route)?;
                 log.begin_stamping();
             }
             result => _ = result?,
         }
-        progress.synced.store(last.number.0, Ordering::Release);
+        progress.synced.store(last.0, Ordering::Release);
         group.iter().for_each(|write| wakers[write.shard.index()].wake_by_ref());
 
         let mut latest_first = group.iter().rev().zip(0..);
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
             log.trim(keep);
         }
-        let bytes = batches.iter().map(|batch| batch.len() as u64).sum();
+        let bytes = group.iter().map(|write| write.bytes.len() as u64).sum();
         progress.syncs.fetch_add(1, Ordering::Relaxed);
         progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
         progress.bytes_written.fetch_add(bytes, Ordering::Relaxed);

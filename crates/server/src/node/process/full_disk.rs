@@ -2,12 +2,13 @@
 //!
 //! To the cluster, waiting is a stalled disk: nothing is acknowledged, and the partitions fail over.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shardline_replication::Sieve;
-use shardline_wal::{Error, Log, Route, SEGMENT_BYTES, Thinning};
+use shardline_replication::{LogQueue, LogWrite, Sieve};
+use shardline_wal::{Error, Log, Position, Route, SEGMENT_BYTES, Thinning};
 use tracing::{error, info, warn};
 
 use super::disk_space::DiskWatch;
@@ -21,49 +22,72 @@ fn has_room(log: &Path, bytes: u64) -> bool {
     free.is_none_or(|it| it >= LEAST_FREE_BYTES + bytes)
 }
 
-/// If the log is damaged or the disk is failing, opening the log will say so.
-fn thin(log: &Path) {
+/// If the log is damaged or the disk is failing, opening the log will say so. `foresee` is told where it ends.
+fn thin(log: &Path, foresee: impl FnOnce(&mut Sieve, Position)) {
     let (began, mut sieve) = (Instant::now(), Sieve::default());
-    let read = Thinning::read(log, |write| sieve.survey(write)).transpose();
-    match read.map(|it| it?.rewrite(|write| sieve.thin(write))) {
-        Some(Ok(())) => info!(seconds = began.elapsed().as_secs_f32(), "compacted the log"),
-        Some(Err(error)) => warn!(%error, "could not compact all of the log"),
-        None => {}
+    let Some(read) = Thinning::read(log, |write| sieve.survey(write)).transpose() else { return };
+    let read = read.inspect(|it| foresee(&mut sieve, it.next_position));
+    match read.and_then(|it| it.rewrite(|write| sieve.thin(write))) {
+        Ok(()) => info!(seconds = began.elapsed().as_secs_f32(), "compacted the log"),
+        Err(error) => warn!(%error, "could not compact all of the log"),
     }
 }
 
 /// Comes before a starting node's first write.
 pub fn make_room_to_start(log: &Path) {
     if !has_room(log, 0) {
-        thin(log);
+        thin(log, |_, _| {});
     }
 }
 
-/// Appends a group once there is room for it, and returns the log, which it has opened again.
-/// The first try has failed with `cause`.
-pub fn append_when_there_is_room(
-    failed: Log,
-    (directory, route): (&Path, Route),
-    (batches, is_sealed): (&[&[u8]], bool),
-    (position, cause): (shardline_wal::Position, Error),
-) -> Result<Log, Error> {
-    error!(%cause, "the log has no room, so this node stores nothing until space is freed");
-    drop(failed);
-    let bytes = batches.iter().map(|batch| batch.len() as u64).sum();
-    let try_again = || {
-        let mut log = Log::open(directory, route, |_| {})?;
-        log.resume(position, batches, is_sealed).map(|()| log)
-    };
-    thin(directory);
-    loop {
-        let began = Instant::now();
-        if has_room(directory, bytes) {
-            match try_again() {
-                Err(Error::DiskFull { .. }) => {}
-                result => return result.inspect(|_| info!("the log has room again")),
+/// A group that has found the disk full, and the writes behind it.
+pub struct Stalled<'a> {
+    pub group: &'a mut VecDeque<LogWrite>,
+    pub position: Position,
+    pub is_sealed: bool,
+    pub later: &'a mut VecDeque<LogWrite>,
+    pub queue: &'a LogQueue,
+}
+
+impl Stalled<'_> {
+    /// Returns the log, which it has opened again.
+    pub fn append_when_there_is_room(
+        mut self,
+        directory: &Path,
+        route: Route,
+    ) -> Result<Log, Error> {
+        self.thin(directory);
+        loop {
+            let began = Instant::now();
+            let batches = Vec::from_iter(self.group.iter().map(|write| &write.bytes));
+            if has_room(directory, batches.iter().map(|batch| batch.len() as u64).sum()) {
+                let resume = |mut log: Log| {
+                    log.resume(self.position, &batches, self.is_sealed).map(|()| log)
+                };
+                match Log::open(directory, route, |_| {}).and_then(resume) {
+                    Err(Error::DiskFull { .. }) => {}
+                    result => return result.inspect(|_| info!("the log has room again")),
+                }
+            }
+            // A quota need not show in the free space, and each try reads the whole log.
+            thread::sleep(RETRY + 4 * began.elapsed());
+            // Once its partitions are whole without it, the node retires its replicas.
+            let new = self.queue.take_all();
+            let has_retired = new.iter().any(|write| Sieve::drops_a_replica(&write.bytes));
+            self.later.extend(new);
+            if has_retired {
+                self.thin(directory);
             }
         }
-        // A quota need not show in the free space, and each try reads the whole log.
-        thread::sleep(RETRY + 4 * began.elapsed());
+    }
+
+    fn thin(&mut self, directory: &Path) {
+        thin(directory, |sieve, end| {
+            // The group may have got there after all.
+            let unwritten = self.group.iter_mut().filter(|_| end == self.position);
+            for write in unwritten.chain(self.later.iter_mut()).rev() {
+                write.bytes = sieve.foresee(&write.bytes);
+            }
+        });
     }
 }

@@ -169,10 +169,16 @@ impl Control<'_> {
             Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
             Message::Original if same_cluster => self.on_original(),
             Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
-            Message::Compared(comparison) if same_cluster => self.on_compared(from, comparison),
+            Message::Compared(it) if same_cluster => self.on_compared(from, it, &[]),
+            Message::ComparedFromBehind(it, last) if same_cluster => {
+                self.on_compared(from, it, &last)
+            }
+            Message::Ancestors(missed) if same_cluster => self.cx.on_ancestors(from.node, missed),
             Message::Summary { .. }
             | Message::Compare(_)
             | Message::Compared(_)
+            | Message::ComparedFromBehind(..)
+            | Message::Ancestors(_)
             | Message::Copy(_)
             | Message::Rider(_)
             | Message::Half(_)

@@ -16,8 +16,8 @@ use crate::net::health::Health;
 use crate::net::relay::PathProbe;
 use crate::old_disks::quarantine::{Comparison, Progresses};
 use crate::{
-    ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Placement,
-    Recipient, RecordId, ShardId, Time,
+    Ancestor, ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer,
+    Placement, Recipient, RecordId, ShardId, Time,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -84,6 +84,11 @@ pub(crate) enum Message<'a> {
     Rider(Rider),
     /// Since cluster version 4.
     Half(Half),
+    /// Since cluster version 5, in place of `Compared`. For each partition in which the sender has a role and is behind:
+    /// the asker's fully replicated epoch if the sender has had records of it, or else its own.
+    ComparedFromBehind(Comparison, Vec<(PartitionId, Epoch)>),
+    /// Since cluster version 5. Follows a part of the directory: earlier epochs that the receiver may have missed.
+    Ancestors(Vec<(PartitionId, Ancestor)>),
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

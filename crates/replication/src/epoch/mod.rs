@@ -47,6 +47,10 @@ impl Epoch {
         self.copies().any(|peer| peer.node == node)
     }
 
+    pub fn names_log_of(&self, Peer { node, incarnation }: Peer) -> bool {
+        self.peers().any(|it| it.node == node && it.incarnation.shares_log_with(incarnation))
+    }
+
     /// Whether an operator may have accepted a loss of rows between an earlier epoch and this one.
     pub fn follows_loss_since(&self, earlier: EpochNumber) -> bool {
         recovery::spans_a_loss(earlier, self.number)

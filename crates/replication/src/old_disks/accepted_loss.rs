@@ -54,10 +54,8 @@ fn awaits_loss(epoch: &Epoch, node: NodeId, directory: &Directory) -> bool {
 
 impl Context<'_> {
     fn overheard_for(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
-        let Peer { node, incarnation } = self.me;
-        let is_own = move |it: Peer| it.node == node && it.incarnation.shares_log_with(incarnation);
         let epoch = self.directory.replicated().get(partition.index());
-        let epoch = epoch.filter(|it| !it.peers().any(is_own));
+        let epoch = epoch.filter(|it| !it.names_log_of(self.me));
         let nodes = self.loss.overheard.iter().copied();
         nodes.filter(move |&node| epoch.is_some_and(|it| awaits_loss(it, node, self.directory)))
     }

@@ -2,6 +2,8 @@
 //!
 //! Those are where a rehearsal of `cluster forget` parts from the real history. Later epochs inherit from
 //! them, and so fit both. A disk that knew only of the later ones would pass its quarantine.
+//!
+//! A node that joins beside a single peer is given every ancestor, since no second peer could disown it.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +13,7 @@ use crate::epoch::recovery::spans_a_lost_node;
 use crate::log::Entry;
 use crate::message::Message;
 use crate::old_disks::quarantine::{Comparison, Progresses};
-use crate::{EpochNumber, NodeId, Progress};
+use crate::{Ancestor, ClusterVersion, EpochNumber, NodeId, PartitionId, Progress};
 
 impl Context<'_> {
     /// Sends a part of the directory, and then the partings that its epochs come after.
@@ -19,7 +21,12 @@ impl Context<'_> {
         let skipped =
             delta.replicated.iter().filter(|it| spans_a_lost_node(EpochNumber(0), it.1.number));
         let partitions = BTreeSet::from_iter(skipped.map(|it| it.0));
+        let joins_single_peer = delta.cluster.is_some()
+            && self.directory.active().filter(|&it| it != to).nth(1).is_none();
         self.send(to, &Message::Delta(delta));
+        if joins_single_peer && self.version() >= ClusterVersion::RELEASE_0_5 {
+            return self.send(to, &Message::Ancestors(self.directory.ancestors.clone().into()));
+        }
         if partitions.is_empty() {
             return;
         }
@@ -38,19 +45,19 @@ impl Context<'_> {
         }
     }
 
-    pub fn on_partings(&mut self, from: NodeId, partings: Progresses) {
+    pub fn on_ancestors(&mut self, from: NodeId, missed: Vec<(PartitionId, Ancestor)>) {
         if self.awaits_comparison(from) {
             return;
         }
-        let known = self.directory.ancestry().filter(|it| it.1.is_parting());
+        let known = self.directory.ancestry();
         let known = BTreeSet::from_iter(known.map(|(partition, epoch)| (partition, epoch.number)));
         let mut has_learnt = false;
-        for (partition, Progress { replicated: parting, .. }) in partings {
+        for (partition, epoch) in missed {
             let latest = self.directory.replicated().get(partition.index());
-            if latest.is_some_and(|it| it.number > parting.number)
-                && !known.contains(&(partition, parting.number))
+            if latest.is_some_and(|it| it.number > epoch.number)
+                && !known.contains(&(partition, epoch.number))
             {
-                self.directory.add_ancestor((partition, parting));
+                self.directory.add_ancestor((partition, epoch));
                 has_learnt = true;
             }
         }

@@ -213,6 +213,36 @@ fn rehearse_without_stray(site: &mut Site) -> (usize, Log) {
     (stray, site.stop_all().remove(&stray).unwrap())
 }
 
+/// Nobody is forgotten. The disk is that of a node which was drained or emptied, and joins several epochs on.
+fn meet_latecomer(site: &mut Site) {
+    const STRAY: usize = 0;
+    fn prepare(site: &mut Site) {
+        _ = site.cluster.finalize(STRAY);
+        if site.seed.is_multiple_of(2) {
+            site.forget(STRAY, MemberState::Draining);
+        }
+        site.run(2 * STEPS);
+    }
+    prepare(site);
+    meet(site, |copy| {
+        prepare(copy);
+        let is_drained = copy.cluster.processes[STRAY].node.is_leaving();
+        for _ in 0..3 {
+            copy.stop_all().into_keys().skip(is_drained.into()).for_each(|rank| copy.start(rank));
+            copy.run(STEPS / 2);
+            (0..50).for_each(|_| _ = copy.write(b"rehearsed"));
+            copy.run(STEPS / 10);
+        }
+        if !is_drained {
+            copy.stopped.insert(STRAY, Log::new());
+            copy.log_bits = 1 << Incarnation::START_BITS;
+        }
+        copy.start(STRAY);
+        copy.run(2 * STEPS);
+        (STRAY, copy.stop_all().remove(&STRAY).unwrap())
+    });
+}
+
 fn meet(site: &mut Site, rehearse: fn(&mut Site) -> (usize, Log)) {
     let (mut ranks, mut copy) = (site.ranks(), Site::new(site.seed));
     copy.cluster.starts += 100;
@@ -419,6 +449,11 @@ fn a_rehearsal_that_recovered_only_some_partitions_overwrites_nothing() {
 #[test]
 fn a_disk_that_missed_the_start_of_its_rehearsal_overwrites_nothing() {
     play(|site| meet(site, rehearse_without_stray), 0..30);
+}
+
+#[test]
+fn a_disk_that_joined_its_rehearsal_late_overwrites_nothing() {
+    play(meet_latecomer, 0..800);
 }
 
 #[test]

@@ -21,7 +21,6 @@ use super::{Receiver, Traffic};
 const ANSWER_AFTER: Duration = Duration::from_millis(200);
 /// So a link that has had no answer for this long is probably cut, and worth replacing.
 const SILENT_AFTER: Duration = Duration::from_millis(700);
-const DEAD_AFTER: Duration = Duration::from_secs(10);
 /// The most that may wait for a peer that does not answer, and for one that does.
 pub const SILENT_BACKLOG_BYTES: usize = 64 << 20;
 const BACKLOG_BYTES: usize = frame::MAX_PACKET_BYTES + SILENT_BACKLOG_BYTES;
@@ -270,9 +269,7 @@ impl Link {
     /// Answers what is still unanswered, and gives up on a peer that has long been silent.
     pub fn maintain(&self, now: Instant) {
         let mut state = self.state.lock();
-        if lasted(state.awaiting_answer_since, now, DEAD_AFTER) {
-            state.fail(io::ErrorKind::TimedOut.into());
-        } else if lasted(state.owing_answer_since, now, ANSWER_AFTER) {
+        if lasted(state.owing_answer_since, now, ANSWER_AFTER) {
             drop(state);
             self.send(now, Kind::Heard, &[]);
         } else if now - state.used > KEPT_FOR {

@@ -6,7 +6,7 @@
 //!
 //! A cut network sends no error, and after it heals TCP may sleep for as long as the cut lasted. So
 //! a link that stays silent is replaced by whichever fresh connection gets through first. It is kept
-//! until then, since its peer may only be slow.
+//! until then, since its peer may only be slow. A paused one needs it, to see that it has not been put back.
 //!
 //! [`Peers`] opens and closes links, on the first shard's thread. Each shard uses them through a [`Port`].
 

@@ -273,6 +273,20 @@ fn a_silenced_link_is_replaced_without_being_reported() {
 }
 
 #[test]
+fn a_link_to_a_paused_peer_is_kept_however_long_that_is_silent() {
+    run(async {
+        let (a, b) = End::pair(None, None).await;
+        a.send("b", b"before");
+        until(|| b.has(b"before")).await;
+        a.send("b", b"unanswered");
+        a.peers.maintain(Instant::now() + Duration::from_secs(200));
+        a.send("b", b"after");
+        until(|| b.has(b"after") || a.node.broken.get() > 0).await;
+        assert_eq!((a.node.broken.get(), b.node.broken.get()), (0, 0));
+    });
+}
+
+#[test]
 fn no_link_opens_on_a_path_that_carries_only_small_packets() {
     run(async {
         let (a, b) = End::pair(None, None).await;

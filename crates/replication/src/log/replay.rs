@@ -40,6 +40,8 @@ pub struct Replay {
     /// The incarnations that writes before cluster version 3 name. Those were drawn wholly at random,
     /// so a later one that does not share their log's bits is no sign of an emptied disk.
     pub(crate) unlinked: BTreeSet<Incarnation>,
+    /// The latest cluster version that each listed incarnation could run at.
+    pub(crate) releases: BTreeMap<Incarnation, ClusterVersion>,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Those of a standby, each with where it was last written.
@@ -101,6 +103,7 @@ impl Replay {
             has_just_forked,
             first_members: Vec::new(),
             unlinked: BTreeSet::new(),
+            releases: BTreeMap::new(),
             partitions,
             notes: BTreeMap::new(),
             end,
@@ -182,6 +185,9 @@ impl Replay {
                 if !delta.members.is_empty() {
                     self.votes.insert(self.directory.fork_id());
                 }
+                self.releases.extend(
+                    delta.members.iter().map(|it| (it.incarnation, it.profile.release.latest)),
+                );
                 self.directory.merge(delta);
                 return Ok(());
             }

@@ -32,10 +32,10 @@ pub(crate) struct Unwitnessed {
 }
 
 impl Unwitnessed {
-    pub fn new(on_disk: Marks, has_replica: impl Fn(&PartitionId) -> bool) -> Unwitnessed {
+    pub fn new(on_disk: Marks, still_holds: impl Fn(&PartitionId) -> bool) -> Unwitnessed {
         let mut inherited = on_disk.clone();
-        inherited.unwitnessed.retain(&has_replica);
-        inherited.awaiting_third.retain(&has_replica);
+        inherited.unwitnessed.retain(&still_holds);
+        inherited.awaiting_third.retain(&still_holds);
         Unwitnessed { inherited, on_disk, ..Unwitnessed::default() }
     }
 

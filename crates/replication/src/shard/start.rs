@@ -13,7 +13,7 @@ use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
 use crate::shard::lock::Shared;
 use crate::{
-    ClusterVersion, Config, Dealer, EpochState, LogQueue, Replay, Replication, ShardId, Time,
+    ClusterVersion, Config, Dealer, EpochState, LogQueue, Peer, Replay, Replication, ShardId, Time,
 };
 
 impl Replay {
@@ -30,7 +30,7 @@ impl Replay {
         now: Time,
     ) -> Vec<Replication> {
         let (has_just_forked, unlinked) = (self.has_just_forked, self.unlinked);
-        let first_members = self.first_members;
+        let (first_members, releases) = (self.first_members, self.releases);
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = self;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         // Earlier releases did not record where a log was used.
@@ -73,8 +73,16 @@ impl Replay {
             node.summaries.replicas.insert(partition, replica.summary());
             replicas.insert(partition, replica);
         }
-        node.common.stale_disk.unwitnessed =
-            Unwitnessed::new(marks, |it| node.summaries.replicas.contains_key(it));
+        // After a step back, a release that knows of no marks leaves them when their partitions recover.
+        let first_to_mark = ClusterVersion::RELEASE_0_5.min(config.profile.release.latest);
+        let is_unaware = |it: Peer| {
+            it.node == config.profile.id()
+                && releases.get(&it.incarnation).is_some_and(|&it| it < first_to_mark)
+        };
+        node.common.stale_disk.unwitnessed = Unwitnessed::new(marks, |partition| {
+            let replica = node.summaries.replicas.get(partition);
+            replica.is_some_and(|it| !it.epoch_state.established.peers().any(is_unaware))
+        });
 
         let shared = Arc::new(Shared::new(node, dealer));
         let mut shards = Vec::from_iter(parts.into_iter().map(|(local, replicas)| {

@@ -174,3 +174,20 @@ fn nodes_that_were_all_cut_off_before_a_power_cut_need_no_operator() {
     cluster.start_marked(&[0, 1, 2].map(|rank| cluster.marks(rank)));
     assert_eq!(cluster.served_soon(), 4);
 }
+
+#[test]
+fn marks_lapse_once_an_earlier_release_has_recovered_their_partitions() {
+    for has_recovered in [true, false] {
+        let mut cluster = Cluster::of(&[4; 3]);
+        (0..3).for_each(|rank| cluster.start_alone(rank, 5));
+        cluster.settle();
+        cluster.run_without(2, 3000);
+        let marks = [0, 1, 2].map(|rank| cluster.marks(rank));
+        (0..3).for_each(|rank| cluster.start_alone(rank, 4));
+        cluster.run_without_all(if has_recovered { &[] } else { &[2] }, 2000);
+        for (rank, marks) in marks.iter().enumerate() {
+            cluster.start_with(rank, 5, |config| Config { marks: marks.clone(), ..config });
+        }
+        assert_eq!(cluster.served_soon(), if has_recovered { 4 } else { 0 });
+    }
+}

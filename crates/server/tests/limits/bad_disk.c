@@ -1,6 +1,7 @@
 /* Preloaded into a node. While $BAD_DISK_MARKERS/full exists, a write is cut short and then fails;
  * while $BAD_DISK_MARKERS/failing exists, every sync fails. If $BAD_DISK_MARKERS/size exists, each log
- * seems to be alone on a disk of as many bytes as that file says. */
+ * seems to be alone on a disk of as many bytes as that file says. While $BAD_DISK_MARKERS/no-drafts
+ * exists, files whose names end in .new get no block. */
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -9,6 +10,7 @@
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -34,6 +36,15 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
         length = BLOCK;
     }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+ssize_t write(int file, const void *bytes, size_t length) {
+    char link[32], path[PATH_MAX];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    ssize_t end = is("no-drafts") ? readlink(link, path, sizeof path) : 0;
+    if (end > 4 && !memcmp(path + end - 4, ".new", 4))
+        return fail(ENOSPC);
+    return syscall(SYS_write, file, bytes, length);
 }
 
 int fdatasync(int file) {

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, ask, eventually, fail};
+use crate::harness::{Cluster, ask, eventually, fail, succeed};
+use crate::limits::bad_disks;
 
 fn mark(cluster: &Cluster, node: u16) -> PathBuf {
     cluster.node_dir(node).join("log/unwitnessed")
@@ -74,5 +75,19 @@ fn nodes_that_are_stopped_beside_a_drained_machine_wait_for_it_and_no_operator()
     eventually("they ask for the third", || {
         fail(&mut cluster.command(&["wait", "--timeout", "1"])).contains("wait for node-2")
     });
+    assert_starting_is_enough(&cluster);
+}
+
+#[test]
+fn a_disk_without_a_free_block_is_sealed_all_the_same() {
+    let cluster = without_third(true);
+    cluster.kill(1);
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["restart", "--node", "1"])));
+    eventually("it serves again", || {
+        ask(&mut cluster.connect(0), "SELECT count(*) FROM t") == "100"
+    });
+    fs::write(cluster.dir().join("no-drafts"), "").unwrap();
+    cluster.run(&["stop"]);
+    assert!(cluster.node_dir(1).join("log/awaiting-third-machine").exists());
     assert_starting_is_enough(&cluster);
 }

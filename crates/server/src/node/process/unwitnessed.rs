@@ -25,6 +25,7 @@ use tracing::warn;
 
 use super::Server;
 use super::directory::write_durably;
+use super::disk::DISK_FAILED;
 use crate::http::admin::MAX_PARTITIONS;
 
 pub const UNWITNESSED: &str = "unwitnessed";
@@ -47,7 +48,9 @@ fn read_list(path: &Path) -> Result<BTreeSet<PartitionId>> {
 
 fn write_list(path: &Path, partitions: &BTreeSet<PartitionId>) -> Result<()> {
     if !partitions.is_empty() {
-        return write_durably(path, &serde_json::to_vec(partitions)?);
+        // An empty file needs no free block, and says no less.
+        return write_durably(path, &serde_json::to_vec(partitions)?)
+            .or_else(|_| write_durably(path, &[]));
     }
     match fs::remove_file(path) {
         Err(error) if error.kind() == NotFound => Ok(()),
@@ -115,6 +118,5 @@ async fn seal_and_exit(node: &Node, log: &Path) {
     while node.should_end_last() && began.elapsed() < FAILOVER {
         sleep(TICK).await;
     }
-    write_marks(log, &node.last_marks());
-    exit(0)
+    exit(if write_marks(log, &node.last_marks()) { 0 } else { DISK_FAILED.into() })
 }

@@ -159,6 +159,7 @@ impl Control<'_> {
             // In the new cluster these are the originals.
             self.cx.stale_disk.is_put_back = false;
             self.cx.stale_disk.unwitnessed.inherited = Marks::default();
+            self.cx.stale_disk.unwitnessed.is_vouched_for = true;
             self.take_id(cluster);
         }
     }

@@ -3,6 +3,7 @@
 //! A replica that goes on without a witness has its partition *marked* on the disk, until it has one again.
 //! Any snapshot from that time has the mark too. A node that starts with it answers recoveries as one whose
 //! log has been put back, so two such nodes of one epoch are refused until an operator vouches for either.
+//! Two machines never have a witness, so there the mark is set only once a restarted node's partner is forgotten.
 //!
 //! A disk is *sealed*, and needs no mark, once its partition can go on only together with a third machine:
 //! any snapshot of it is then current, or that machine knows better. `replica::unwitnessed` says when.
@@ -29,6 +30,8 @@ pub(crate) struct Unwitnessed {
     /// Those of this incarnation.
     pub own: BTreeMap<PartitionId, OnEnding>,
     on_disk: Marks,
+    /// Whether the disk that the node started on is known to have been current.
+    pub is_vouched_for: bool,
 }
 
 impl Unwitnessed {
@@ -92,7 +95,9 @@ impl Replication {
 
     /// An operator has removed the marks, and so says that the disk which the node started on was current.
     pub fn vouch_for_disk(&mut self) {
-        let Unwitnessed { inherited, on_disk, .. } = &mut self.node().common.stale_disk.unwitnessed;
+        let Unwitnessed { inherited, on_disk, is_vouched_for, .. } =
+            &mut self.node().common.stale_disk.unwitnessed;
+        *is_vouched_for = true;
         inherited.unwitnessed.clear();
         on_disk.unwitnessed.clear();
     }
@@ -106,12 +111,24 @@ impl<L: LocalRef> Context<'_, L> {
         let is_unwitnessed = self.stale_disk.unwitnessed.inherited.unwitnessed.contains(&partition)
             && !replicas
                 .any(|it| self.detector.answered_since(it.node, Time::default()) == Some(it));
-        self.stale_disk.is_put_back || is_unwitnessed
+        self.stale_disk.is_put_back || is_unwitnessed || self.is_last_disk(partition)
+    }
+
+    /// Whether this replica has restarted, and only forgotten nodes could have shown its disk to be old.
+    pub fn is_last_disk(&self, partition: PartitionId) -> bool {
+        let (epoch, me) = (self.route(partition), self.me);
+        let mut elsewhere =
+            epoch.nodes().filter(|&it| self.directory.are_apart(it, me.node)).peekable();
+        epoch.copies().any(|it| it.node == me.node && it != me)
+            && elsewhere.peek().is_some()
+            && elsewhere.all(|it| self.directory.state_of(it).is_lost())
+            && !self.stale_disk.unwitnessed.is_vouched_for
+            && !self.awaits_third(partition)
     }
 
     /// Whether a mark would hold up a recovery, though no drain keeps the partitions from having witnesses.
     pub fn awaits_unmarking(&self) -> bool {
-        let Unwitnessed { inherited, own, on_disk } = &self.stale_disk.unwitnessed;
+        let Unwitnessed { inherited, own, on_disk, .. } = &self.stale_disk.unwitnessed;
         let is_drained =
             || self.has_third_machine() && active_machines(self.directory.members().values()) < 3;
         (on_disk != inherited || !own.is_empty()) && !is_drained()

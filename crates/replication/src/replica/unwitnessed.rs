@@ -36,6 +36,15 @@ impl Marking {
 impl Replica {
     pub(super) fn review_mark(&mut self, cx: &mut Context) {
         let (partition, epoch, now) = (self.partition, cx.route(self.partition), cx.now);
+        if cx.is_last_disk(partition) {
+            let marks = &mut cx.stale_disk.unwitnessed.inherited.unwitnessed;
+            if marks.insert(partition) && marks.len() == 1 {
+                tracing::warn!(
+                    "only a forgotten node could have shown that this disk is current. If partitions are \
+                     refused, and it has not been put back to a snapshot, delete log/unwitnessed while this node runs"
+                );
+            }
+        }
         self.take_over_inherited_mark(cx, &epoch);
         let is_replica = epoch.copies().any(|it| it == cx.me);
         let partner = epoch.copies().find(|&it| is_replica && it != cx.me);

@@ -82,6 +82,8 @@ impl Site {
             profile: Profile { peer_address: rank.to_string(), ..config.profile },
             ..config
         });
+        // These disks keep no marks, and the last of two would wait for this too.
+        self.cluster.processes[rank].node.vouch_for_disk();
         self.reads.retain(|&(reader, _), _| reader != rank);
         for other in self.running().into_iter().filter(|&other| other != rank) {
             for (from, to) in [(rank, other), (other, rank)] {

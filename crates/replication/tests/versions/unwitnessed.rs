@@ -191,3 +191,29 @@ fn marks_lapse_once_an_earlier_release_has_recovered_their_partitions() {
         assert_eq!(cluster.served_soon(), if has_recovered { 4 } else { 0 });
     }
 }
+
+#[test]
+fn a_restarted_node_whose_only_partner_is_forgotten_waits_until_it_is_vouched_for() {
+    for has_restarted in [false, true] {
+        let mut cluster = Cluster::of(&[USUAL; 2]);
+        if has_restarted {
+            cluster.start_alone(0, USUAL);
+        }
+        let partner = cluster.processes[1].node.me().node;
+        cluster.processes[0].node.set_member_state(partner, MemberState::Lost).unwrap();
+        let serves_soon = |cluster: &mut Cluster| {
+            cluster.run_without(1, 2000);
+            cluster.processes[0]
+                .node
+                .status()
+                .copies
+                .iter()
+                .any(|it| it.state == CopyState::Primary)
+        };
+        assert_eq!(serves_soon(&mut cluster), !has_restarted);
+        assert_eq!(cluster.marks(0).unwitnessed.is_empty(), !has_restarted);
+        cluster.processes[0].node.vouch_for_disk();
+        assert!(serves_soon(&mut cluster));
+        assert_eq!(cluster.marks(0), Marks::default());
+    }
+}

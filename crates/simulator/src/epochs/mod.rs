@@ -143,6 +143,8 @@ pub enum Rule {
     AwaitThird,
     /// A reverted replica fails nobody over until its partner has reported to the arbiter.
     RevertWaits,
+    /// A restarted replica whose epoch's other nodes are all lost may have an old disk.
+    LastDiskWaits,
 }
 
 impl Bounds {

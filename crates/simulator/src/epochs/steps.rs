@@ -259,6 +259,9 @@ impl Bounds {
             answers.values_mut().for_each(|it| it.epoch_state.witnessed = Default::default());
         }
         answers.values_mut().for_each(|it| it.is_put_back &= self.keeps(Rule::PutBackForgets));
+        for (&node, answer) in answers.iter_mut().filter(|_| self.keeps(Rule::LastDiskWaits)) {
+            answer.is_put_back |= state.is_last_disk(node);
+        }
         let members = state.members().filter(|_| self.keeps(Rule::LoneHearsEveryone));
         // In a large cluster they may be none of the nodes concerned, so one bad disk must not need them.
         let onlookers = if self.two_disks && self.keeps(Rule::Onlookers) { usize::MAX } else { 0 };

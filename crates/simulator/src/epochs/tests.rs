@@ -10,6 +10,8 @@ const TWO_PUT_BACK: &str =
 const UNWITNESSED: &str = "--nodes 3 --proposals 1 --faults 2 --overlapping --unwitnessed";
 /// The first epoch has no arbiter.
 const DRAINED: &str = "--nodes 3 --roles 2 --proposals 1 --faults 2 --overlapping --unwitnessed";
+const LAST_DISK: &str = "--nodes 3 --roles 2 --few-machines --proposals 0 --writes 3 --faults 2 \
+                         --kinds loss,old-disk --overlapping";
 
 fn bounds(flags: &str) -> Bounds {
     #[derive(Parser)]
@@ -113,6 +115,12 @@ fn snapshots_from_a_time_without_a_witness_are_refused_and_sealed_disks_are_not(
 }
 
 #[test]
+fn an_old_disk_is_not_served_for_its_only_partner_being_lost() {
+    let finding = bounds(LAST_DISK).check(1);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
+#[test]
 fn a_node_that_runs_on_after_it_is_forgotten_loses_nothing() {
     holds_in_every_state("--proposals 2 --writes 1 --kinds false-loss");
 }
@@ -164,6 +172,7 @@ fn every_rule_is_needed() {
                     Rule::Mark | Rule::SealBinds => without(UNWITNESSED).check(1),
                     Rule::SealNeedsArbiter | Rule::AwaitThird => without(DRAINED).check(1),
                     Rule::RevertWaits => without("--nodes 3 --proposals 1 --kinds revert").check(1),
+                    Rule::LastDiskWaits => without(LAST_DISK).check(1),
                     Rule::PutBackForgets => sample(TWO_PUT_BACK),
                     Rule::Onlookers => sample("--writes 0 --two-disks --overlapping"),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),

@@ -133,6 +133,14 @@ fn may_seal(state: &State, node: NodeId) -> bool {
 }
 
 impl State {
+    pub fn is_last_disk(&self, node: NodeId) -> bool {
+        let epoch = self.disk(node).epoch_state.established;
+        let is_lost = |it| self.node(it).lost || self.node(it).is_given_up;
+        epoch.has_copy_on(node)
+            && epoch.backup.is_some()
+            && epoch.nodes().all(|it| it == node || is_lost(it))
+    }
+
     /// As `may_have_old_log`: a mark counts unless a replica has run all along.
     pub fn is_in_doubt(&self, node: NodeId) -> bool {
         let disk = self.disk(node);

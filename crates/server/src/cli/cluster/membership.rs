@@ -170,7 +170,8 @@ fn risk(name: &str, accept_data_loss: bool) -> String {
         format!(
             "Partitions will go on without {name}, from their other copy.\nThe risk: if {name} is \
              in fact running, or another disk has been put back from an old copy, acknowledged \
-             transactions can be lost.\nPartitions with no other copy stay refused, until this is \
+             transactions can be lost.\nIf only one machine is left, and it has restarted, vouch for its disk \
+             by deleting log/unwitnessed.\nPartitions with no other copy stay refused, until this is \
              repeated with --accept-data-loss."
         )
     }

@@ -35,15 +35,6 @@ impl Cluster {
         copies.any(|copy| copy.partition == PARTITION && copy.state == CopyState::Primary)
     }
 
-    /// Writes a row after the snapshots, and returns the disks that have it. Then runs on the snapshots.
-    fn begin_rehearsal(&mut self) -> Vec<Log> {
-        let snapshots = self.logs();
-        self.write(b"real", 1);
-        let real = self.logs();
-        self.start_from(snapshots);
-        real
-    }
-
     fn assert_cured_by_emptying(&mut self, stray: usize) {
         self.processes[stray].log.clear();
         self.start_from(self.logs());

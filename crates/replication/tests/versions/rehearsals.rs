@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Config, PartitionId};
+use shardline_replication::{ClusterVersion, Config, MemberState, PartitionId};
 use shardline_store::{Batch, Space};
 
 use super::Cluster;
@@ -119,4 +119,80 @@ fn an_old_disk_is_not_taken_for_one() {
         cluster.settle();
         assert_eq!(cluster.outvoted(), []);
     }
+}
+
+impl Cluster {
+    /// Writes a row after the snapshots, and returns the disks that have it. Then runs on the snapshots.
+    pub fn begin_rehearsal(&mut self) -> Vec<Log> {
+        let snapshots = self.logs();
+        self.write(b"real", 1);
+        let real = self.logs();
+        self.start_from(snapshots);
+        real
+    }
+
+    fn epoch_at(&self, rank: usize) -> u64 {
+        self.processes[rank].node.route(PARTITION).number.0
+    }
+
+    fn assert_stops_among(&mut self, mut real: Vec<Log>, stray: usize) {
+        real[stray] = self.logs().swap_remove(stray);
+        self.start_from(real);
+        self.run(Duration::from_secs(5));
+        assert_eq!(self.outvoted(), [stray]);
+    }
+}
+
+/// The rehearsal ends as its primary logs the first record.
+#[test]
+fn an_epoch_that_was_only_chosen_gives_its_rehearsal_away() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    let [stray, _] = cluster.primary_and_backup();
+    let (before, real) = (cluster.epoch_at(stray), cluster.begin_rehearsal());
+    while cluster.epoch_at(stray) == before {
+        for (from, packet) in cluster.take_turns() {
+            // No other partition hears a recovery's query.
+            let is_other_query = |it: &[u8]| matches!(it, [6, 1..4, 17]);
+            if !packet.bytes.windows(3).any(is_other_query) {
+                cluster.deliver(from, &packet);
+            }
+        }
+    }
+    cluster.run_without(stray, 2);
+    cluster.assert_stops_among(real, stray);
+}
+
+/// Its node hears nothing between its promise and the next epoch, and can ask nothing afterwards.
+#[test]
+fn an_epoch_that_was_only_promised_gives_its_rehearsal_away() {
+    let mut cluster = Cluster::of(&[RELEASE; 4]);
+    let epoch = cluster.processes[0].node.route(PARTITION);
+    let [primary, backup] = cluster.primary_and_backup();
+    let lost = cluster.rank_of(epoch.arbiter.unwrap().node);
+    let (stray, real) = (6 - primary - backup - lost, cluster.begin_rehearsal());
+    let [lost_id, stray_id] = [lost, stray].map(|it| cluster.processes[it].node.me().node);
+    for rank in [primary, backup, stray] {
+        cluster.processes[rank].node.set_member_state(lost_id, MemberState::Lost).unwrap();
+    }
+    while cluster.epoch_at(primary) < 1000 {
+        for (from, packet) in cluster.take_turns() {
+            if ![from.node, packet.to].contains(&lost_id) && cluster.epoch_at(primary) < 1000 {
+                cluster.deliver(from, &packet);
+            }
+        }
+    }
+    cluster.run_without_all(&[lost, stray], 50);
+    let parting = cluster.epoch_at(primary);
+    let shards = &mut cluster.processes[primary].node.shards;
+    shards.iter_mut().for_each(|it| it.replication.renew_epoch(PARTITION));
+    for _ in 0..50 {
+        for (from, packet) in cluster.take_turns() {
+            let is_deaf = packet.to == stray_id && cluster.epoch_at(primary) == parting;
+            if ![lost_id, stray_id].contains(&from.node) && packet.to != lost_id && !is_deaf {
+                cluster.deliver(from, &packet);
+            }
+        }
+    }
+    assert!(cluster.epoch_at(stray) > parting);
+    cluster.assert_stops_among(real, stray);
 }

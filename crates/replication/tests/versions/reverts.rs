@@ -11,7 +11,7 @@ const PARTITION: PartitionId = PartitionId(0);
 const SPACE: Space = Space(100);
 
 impl Cluster {
-    fn rank_of(&self, node: NodeId) -> usize {
+    pub(super) fn rank_of(&self, node: NodeId) -> usize {
         self.processes.iter().position(|it| it.node.me().node == node).unwrap()
     }
 
@@ -200,4 +200,17 @@ fn neither_a_new_connection_nor_a_pause_beside_a_crash_stops_the_failover() {
         cluster.run_without(primary, 200);
         assert!(cluster.processes[backup].node.term(PARTITION).is_some());
     }
+}
+
+#[test]
+#[ignore = "the others hear the same of a machine that is put back with its clock"]
+fn a_pause_that_stops_the_clock_beside_a_crash_does_not_stop_the_failover() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    let [primary, backup] = cluster.primary_and_backup();
+    cluster.processes[backup].node.shards.iter_mut().for_each(|it| it.is_stuck = true);
+    cluster.run_without(primary, 200);
+    cluster.processes[backup].node.shards.iter_mut().for_each(|it| it.is_stuck = false);
+    cluster.processes[backup].node.lost_micros = 1_000_000;
+    cluster.run_without(primary, 1000);
+    assert!(cluster.processes[backup].node.term(PARTITION).is_some(), "no failover");
 }

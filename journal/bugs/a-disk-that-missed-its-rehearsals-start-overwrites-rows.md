@@ -17,5 +17,17 @@ A part of the directory is followed by the first epochs without a lost node that
 ## Cost
 In a cluster that has ever forgotten a node: one more message to a node that catches up, and one more write there.
 
+## A rehearsal that forgets nobody
+That has no such epoch, but a drained node can miss its first recoveries, and an emptied one forgets them. Such disks did harm in over 75 of 100 simulated runs.
+
+From cluster version 5, a peer that is behind says in which epochs. It *doubts* the disk if that had no part in one of them. At any version, it does if the disk is past a lost node and lacks the parting, as after a lost message or a rehearsal by 0.4.
+A disk that two peers doubt, and whose epochs no peer has shared, stays apart until an operator empties it or them (`old_disks/quarantine.rs`). One peer's doubt is not enough, since that may be the one with an old disk. So a node that joins beside a single peer is given all the ancestors.
+
+At first a peer doubted only while it had promised no later epoch. But a running cluster fails over as the disk starts, and so 2 of 100 runs still did harm.
+
+The test is `a_disk_that_joined_its_rehearsal_late_overwrites_nothing`, which was seen to fail. Its mutants are `latecomer-disowned` and `ancestors-passed-on`. The epochs' model has only one history, and so lacks these rules.
+The cost is two messages of version 5. A node can wait needlessly if all its peers are behind, and two have missed all its epochs.
+
 ## What is left
-The partings are sent once, so a disk still passes if that message was lost, or if 0.4 ran the rehearsal. A rehearsal that forgets nobody has no such epoch. But its first recoveries need every active node, so only a drained one can miss them.
+Such a disk still passes before `cluster finalize`, if its rehearsal forgot nobody, since 0.4 cannot say which nodes its epochs have. The case is `slow-a-latecomer-overwrites-rows-before-finalizing.py`.
+So does one that joined a single peer at version 4, or that joined several in a rehearsal and meets only one. That peer then looks exactly like one old disk, which must catch up.

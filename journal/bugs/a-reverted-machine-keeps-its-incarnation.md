@@ -41,4 +41,8 @@ The epochs' model reverts a backup with `--kinds revert`, takes for granted that
 
 Two messages for each followed partition at each new connection, one of them since cluster version 3. The first write after it takes two more round trips. A follower hashes the last record of each run; not measured.
 If a machine fails within 0.4 s of its partner's waking from a freeze that stopped its clock or broke its connections, their partitions wait until it returns or is forgotten.
-A pause of over 10 s breaks them. The case `a-long-pause-beside-a-crash-stops-the-failover.py` is expected to fail.
+No fix is possible: a machine that is put back by one commit, of which its arbiter has yet to hear, gives the two that are left the same input.
+The case `slow-a-stopped-clock-beside-a-crash-stops-the-failover.py` is expected to fail.
+
+Any pause of over 10 s used to do that too, since peers closed a link that had been silent for so long. The author of the fix above found that. A silent link is now kept until another replaces it, a dial is refused, or 64 MiB wait on it.
+The test is `a_link_to_a_paused_peer_is_kept_however_long_that_is_silent`.

@@ -1,4 +1,4 @@
-# Plain `cluster forget` can hide an old disk
+# Plain `cluster forget` hid an old disk
 
 Found by a reviewer of the known issues, listed-8.
 
@@ -11,13 +11,17 @@ The forgotten node was the only one that knew better.
 ## Fix
 A node that still runs loses nothing by itself: each commit needs a second node, which the recovery fences or waits for. The epochs' model now has that fault, `false-loss`, and finds no counterexample.
 
-An old disk is refused if its files are copies, if an arbiter has witnessed more, or if it is [marked](two-snapshots-from-after-a-failover-serve-old-rows.md). For the rest no fix is possible.
-In run A all machines lose power at time t, and one never returns. In run B they go on, and all disks that hear of later commits are then put back to t or forgotten. The remaining disks are the same, byte for byte.
+An old disk is refused if its files are copies, if an arbiter has witnessed more, or if it is [marked](two-snapshots-from-after-a-failover-serve-old-rows.md).
+That left an epoch without an arbiter, as on two machines. A replica that has restarted, and whose epoch's other machines are all forgotten, knows that it cannot be sure. It now marks its disk, and its partitions wait until an operator vouches for that (`is_last_disk`).
 
-Asking for `--accept-data-loss` wherever the two cannot be told apart was dropped. It would be asked in run A too, which is the very case that `forget` is for. And that flag also empties partitions that really lack a replica, so operators would learn to give an order that loses data.
+Asking for `--accept-data-loss` there was dropped. That flag also empties partitions that really lack a replica, so operators would learn to give an order that loses data.
 
 ## Test
-`a_node_that_runs_on_after_it_is_forgotten_loses_nothing`. The case `forget-hides-an-old-disk.py` is expected to fail.
+`a_restarted_node_whose_only_partner_is_forgotten_waits_until_it_is_vouched_for`, with the mutant `last-disk-waits`. The model has a counterexample without `last-disk-waits`. Also `a_node_that_runs_on_after_it_is_forgotten_loses_nothing`.
 
 ## Cost
-None.
+One more step, if one of two machines never returns after a power cut.
+
+## What no fix can do
+With an arbiter, a snapshot passes if that has heard of nothing later, which [is so for two old disks too](two-directories-that-are-put-back-serve-old-rows.md).
+In run A all machines lose power at time t, and one never returns. In run B they go on, and all disks that hear of later commits are then put back to t or forgotten. The remaining disks are the same, byte for byte.

@@ -18,6 +18,7 @@ Two of its four bytes then tell its kind, so that a change of kernel raises no f
 
 **What is left.** Any copy into `log` on a file system that tells neither, such as NFS, passes for a snapshot, and so does one of files from before `cluster finalize`.
 Files that are [overwritten in place](logs-that-are-overwritten-in-place-are-served.md) did too.
+A node can see that its file system tells neither. But it can never rule out a snapshot either, which has the same bytes and needs the same two faults. Waiting would only refuse every power cut there.
 
 ## Test
 

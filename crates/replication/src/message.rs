@@ -84,8 +84,7 @@ pub(crate) enum Message<'a> {
     Rider(Rider),
     /// Since cluster version 4.
     Half(Half),
-    /// Since cluster version 5, in place of `Compared`. For each partition in which the sender has a role and is behind:
-    /// the asker's fully replicated epoch if the sender has had records of it, or else its own.
+    /// Since cluster version 5, in place of `Compared`. See `old_disks::latecomers`.
     ComparedFromBehind(Comparison, Vec<(PartitionId, Epoch)>),
     /// Since cluster version 5. Follows a part of the directory: earlier epochs that the receiver may have missed.
     Ancestors(Vec<(PartitionId, Ancestor)>),

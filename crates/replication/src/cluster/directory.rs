@@ -26,8 +26,10 @@ pub(crate) struct Directory {
     /// The members' ids, for sampling without iterating the map.
     ids: Vec<NodeId>,
     replicated: Vec<Epoch>,
-    /// The epochs that those have replaced here, oldest first. Only [partings](Ancestor::is_parting) are passed on.
+    /// The epochs that those have replaced here, oldest first. `old_disks::partings` adds those of peers.
     pub ancestors: VecDeque<(PartitionId, Ancestor)>,
+    /// The epochs with which it was first filled.
+    first: Vec<EpochNumber>,
     digest: u64,
     /// The latest changes, each with the digest before it. Only a node that is reported to has any.
     recent: Option<VecDeque<(u64, Change)>>,
@@ -170,9 +172,10 @@ impl Directory {
     /// Whether this node has seen a partition get to its fully replicated epoch from an earlier one.
     pub fn has_seen_change(&self, partition: PartitionId) -> bool {
         let latest = self.replicated[partition.index()].number;
-        self.ancestors
-            .iter()
-            .any(|&(id, epoch)| id == partition && epoch.number < latest && !epoch.is_parting())
+        let seen = self.first.get(partition.index()).copied().unwrap_or_default()..latest;
+        self.ancestors.iter().any(|&(id, epoch)| {
+            id == partition && seen.contains(&epoch.number) && !epoch.is_parting()
+        })
     }
 
     /// Every epoch that this directory remembers.
@@ -194,6 +197,7 @@ impl Directory {
         {
             (self.cluster, self.founding) = (delta.cluster, delta.founding);
             self.replicated = delta.replicated.iter().map(|&(_, epoch)| epoch).collect();
+            self.first = self.replicated.iter().map(|epoch| epoch.number).collect();
             let prints =
                 delta.replicated.iter().map(|(id, epoch)| fingerprint((*id, epoch.number)));
             self.digest = prints.fold(0, u64::wrapping_add);

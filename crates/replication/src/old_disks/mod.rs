@@ -6,6 +6,7 @@
 //! | Is from when the whole cluster was on this machine | [`stale_disk`] |
 //! | Is one of a whole set of copies, and knows it | [`copies`] |
 //! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`ancestry`] |
+//! | Joined such a history after it had parted | [`latecomers`], and [`partings`] |
 //! | May be a snapshot from a time without an arbiter | [`unwitnessed`] |
 //! | Has been through a loss of data that was accepted elsewhere | [`accepted_loss`] |
 //!
@@ -16,6 +17,7 @@
 pub(crate) mod accepted_loss;
 pub(crate) mod ancestry;
 pub(crate) mod copies;
+mod latecomers;
 mod partings;
 pub(crate) mod quarantine;
 pub(crate) mod stale_disk;

@@ -7,10 +7,6 @@
 //!
 //! A peer that is merely behind fits both histories, and would pass on whichever it heard first. So it
 //! is told nothing until some peer is as far as this node, or all its neighbours agree. So is an empty one.
-//!
-//! A disk that joined its history late lacks the epoch where that parted from the real one, and so fits both
-//! too. If no peer is as far, and two know nothing of how it got there, it is *disowned*, and stays apart.
-//! In one history that would take two old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +15,13 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::{Delta, Directory};
 use crate::context::Context;
 use crate::control::Control;
-use crate::epoch::recovery::{onlookers, spans_a_loss, spans_a_lost_node};
+use crate::epoch::recovery::{onlookers, spans_a_lost_node};
 use crate::message::{Message, Topic};
+use crate::old_disks::latecomers::Doubts;
 use crate::shard::Local;
 use crate::timeouts::HEARTBEAT;
 use crate::{
-    ClusterVersion, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer, Progress,
+    ClusterVersion, Epoch, EpochNumber, Incarnation, Member, NodeId, PartitionId, Peer, Progress,
     Replication, Time,
 };
 
@@ -38,10 +35,7 @@ pub(crate) struct Quarantine {
     agrees: BTreeMap<NodeId, bool>,
     /// Those that have asked to join, and so had no history to compare.
     empty: BTreeSet<NodeId>,
-    /// Those that cannot account for this node's epochs.
-    doubters: BTreeSet<NodeId>,
-    /// Whether a peer that is behind has been in one of those epochs all the same.
-    has_fellow: bool,
+    doubts: Doubts,
     is_corroborated: bool,
     is_outvoted: bool,
     /// Whom to ask, and when each was last asked.
@@ -92,7 +86,7 @@ impl Quarantine {
     }
 
     fn is_disowned(&self) -> bool {
-        !self.is_corroborated && !self.has_fellow && self.doubters.len() >= 2
+        !self.is_corroborated && self.doubts.are_conclusive()
     }
 
     fn awaits(&mut self, peer: NodeId) -> bool {
@@ -113,7 +107,6 @@ impl Gate<'_> {
             Message::About(_, Topic::LossOrdered(_)) => return false,
             Message::Delta(Delta { cluster: Some(_), .. }) => {
                 quarantine.empty.insert(to);
-                quarantine.doubters.remove(&to);
                 quarantine.empty.clone()
             }
             Message::Compared(it) if !it.has_partings() => return false,
@@ -135,7 +128,14 @@ impl Gate<'_> {
         if quarantine.is_corroborated {
             return false;
         }
-        let mut needed = &neighbours(local, directory) - &excused;
+        let mut needed = neighbours(local, directory);
+        needed.extend(
+            quarantine
+                .doubts
+                .unheard()
+                .filter(|&it| directory.members().get(&it).is_some_and(Member::is_present)),
+        );
+        let mut needed = &needed - &excused;
         needed.retain(|&node| quarantine.awaits(node));
         !needed.is_empty()
     }
@@ -210,49 +210,13 @@ impl Control<'_> {
         if self.cx.directory.state_of(from.node).is_present() {
             self.cx.pass_on_loss_order(from.node, PartitionId::SYSTEM);
         }
-        let last = Vec::from_iter(theirs.iter().filter_map(|(&partition, theirs)| {
-            let established = self.summary_of(partition)?.epoch_state.established;
-            let own = self.cx.replicated(partition);
-            let last = if theirs.replicated == established.into() { established } else { own };
-            (own.number < theirs.replicated.number && last.names_log_of(self.cx.me))
-                .then_some((partition, last))
-        }));
+        let last = self.last_epochs_before(from, theirs);
         let comparison = Comparison { to, fits, is_serving, progress };
         let reply = match last.is_empty() || self.cx.version() < ClusterVersion::RELEASE_0_5 {
             true => Message::Compared(comparison),
             false => Message::ComparedFromBehind(comparison, last),
         };
         self.cx.send(from.node, &reply);
-    }
-
-    /// Whether this log had no part in one of a peer's last epochs, and so cannot have seen how that ended.
-    fn has_missed_any(&self, last: &[(PartitionId, Epoch)]) -> bool {
-        let mut unknown = BTreeMap::from_iter(last.iter().copied());
-        for (partition, epoch) in self.cx.directory.ancestry() {
-            if unknown
-                .get(&partition)
-                .is_some_and(|&it| it.names_log_of(self.cx.me) && epoch == it.into())
-            {
-                unknown.remove(&partition);
-            }
-        }
-        !unknown.is_empty()
-    }
-
-    /// Whether some partition has gone on without a lost node since a peer's epoch, and this node was not told how.
-    fn lacks_parting_from(&self, theirs: &Progresses) -> bool {
-        let partings = self.cx.directory.ancestry().filter(|(partition, epoch)| {
-            epoch.is_parting()
-                && theirs.get(partition).is_some_and(|it| it.replicated.number < epoch.number)
-        });
-        let told = BTreeSet::from_iter(partings.map(|it| it.0));
-        theirs.iter().filter(|it| !told.contains(it.0)).any(|(partition, theirs)| {
-            let (own, theirs) =
-                (self.cx.directory.replicated().get(partition.index()), theirs.replicated.number);
-            own.is_some_and(|it| {
-                spans_a_lost_node(theirs, it.number) && !spans_a_loss(theirs, it.number)
-            })
-        })
     }
 
     /// Whether a peer has got far enough to vouch for this node's history. A rehearsal without some
@@ -289,10 +253,8 @@ impl Control<'_> {
             return;
         }
         let from = sender.node;
-        let is_fellow =
-            last.iter().any(|it| self.cx.directory.replicated().get(it.0.index()) == Some(&it.1));
-        let doubts = self.cx.quarantine.as_ref().is_some_and(|it| !it.is_corroborated)
-            && (self.has_missed_any(last) || self.lacks_parting_from(&progress));
+        let is_unsure = self.cx.quarantine.as_ref().is_some_and(|it| !it.is_corroborated);
+        let testimony = (agrees && is_unsure).then(|| self.testimony(from, &progress, last));
         if agrees && is_serving {
             self.reinstate(sender);
         }
@@ -310,10 +272,11 @@ impl Control<'_> {
         }
         let dissenters = quarantine.agrees.values().filter(|&&agrees| !agrees).count();
         quarantine.is_corroborated |= agrees && is_as_far;
-        quarantine.has_fellow |= agrees && is_fellow;
-        if doubts && quarantine.doubters.insert(from) && quarantine.is_disowned() {
+        let was_disowned = quarantine.is_disowned();
+        testimony.into_iter().for_each(|it| quarantine.doubts.add(it));
+        if quarantine.is_disowned() && !was_disowned {
             tracing::warn!(
-                "two peers know nothing of this node's epochs, so it waits for one that does. If its disk \
+                "this node's peers know nothing of its epochs, so it waits for one that does. If its disk \
                  is from a copy of the cluster that has run by itself, empty it"
             );
         }

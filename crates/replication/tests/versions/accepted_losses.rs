@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardline_replication::{CopyState, Incarnation, MemberState};
 
 use super::Cluster;
-use super::rehearsals::{Log, PARTITION, RELEASE, SPACE};
+use super::rehearsals::{PARTITION, RELEASE, SPACE};
 
 /// Ten seconds.
 const STEPS: u32 = 2000;

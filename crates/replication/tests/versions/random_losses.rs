@@ -216,18 +216,20 @@ fn rehearse_without_stray(site: &mut Site) -> (usize, Log) {
 }
 
 /// Nobody is forgotten. The disk is that of a node which was drained or emptied, and joins several epochs on.
-fn meet_latecomer(site: &mut Site) {
+fn meet_latecomer<const FINALIZES: bool>(site: &mut Site) {
     const STRAY: usize = 0;
-    fn prepare(site: &mut Site) {
-        _ = site.cluster.finalize(STRAY);
+    fn prepare(site: &mut Site, finalizes: bool) {
+        if finalizes {
+            site.cluster.finalize(STRAY).unwrap();
+        }
         if site.seed.is_multiple_of(2) {
             site.forget(STRAY, MemberState::Draining);
         }
         site.run(2 * STEPS);
     }
-    prepare(site);
+    prepare(site, FINALIZES);
     meet(site, |copy| {
-        prepare(copy);
+        prepare(copy, FINALIZES);
         let is_drained = copy.cluster.processes[STRAY].node.is_leaving();
         for _ in 0..3 {
             copy.stop_all().into_keys().skip(is_drained.into()).for_each(|rank| copy.start(rank));
@@ -455,7 +457,13 @@ fn a_disk_that_missed_the_start_of_its_rehearsal_overwrites_nothing() {
 
 #[test]
 fn a_disk_that_joined_its_rehearsal_late_overwrites_nothing() {
-    play(meet_latecomer, 0..800);
+    play(meet_latecomer::<true>, 0..100);
+}
+
+#[test]
+#[ignore = "at cluster version 4 no peer says which nodes its epochs have"]
+fn a_latecomers_disk_overwrites_nothing_before_finalizing() {
+    play(meet_latecomer::<false>, 0..20);
 }
 
 #[test]

@@ -57,6 +57,9 @@ pub struct Bounds {
     /// arbiter has witnessed must then be served, or nothing.
     #[arg(long, requires = "overlapping")]
     pub two_disks: bool,
+    /// Put a disk back only while no other is bad.
+    #[arg(long, requires = "overlapping")]
+    pub one_old_disk: bool,
     /// Let a node tell that its old disk has been put back, as with copied files.
     #[arg(long)]
     pub put_back: bool,

@@ -320,6 +320,11 @@ impl Bounds {
                 (Fault::Restart, _) => true,
                 (Fault::EmptyDisk | Fault::Loss | Fault::FalseLoss, _) => redundant,
                 (Fault::Revert, Some(_)) => redundant && state.may_revert(node),
+                (Fault::OldDisk, _)
+                    if self.one_old_disk && state.members().any(|it| state.node(it).is_spoilt) =>
+                {
+                    false
+                }
                 (Fault::OldDisk, Some(of)) => redundant && *of == node,
                 (Fault::OldDisk | Fault::Revert, None) => {
                     steps.push(Step::Snapshot(node));

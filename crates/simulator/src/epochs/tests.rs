@@ -11,7 +11,7 @@ const UNWITNESSED: &str = "--nodes 3 --proposals 1 --faults 2 --overlapping --un
 /// The first epoch has no arbiter.
 const DRAINED: &str = "--nodes 3 --roles 2 --proposals 1 --faults 2 --overlapping --unwitnessed";
 const LAST_DISK: &str = "--nodes 3 --roles 2 --few-machines --proposals 0 --writes 3 --faults 2 \
-                         --kinds loss,old-disk --overlapping";
+                         --kinds loss,old-disk --overlapping --one-old-disk";
 
 fn bounds(flags: &str) -> Bounds {
     #[derive(Parser)]

@@ -22,14 +22,15 @@ fn lose_rows_while_no_repair_can_end(version: ClusterVersion, fails_over: bool) 
     cluster.transact(PartitionId::SYSTEM, define);
     cluster.run(millis(500));
 
-    // The clients are on node 0, and one of them holds a lock that the repair needs.
+    // The clients are on node 1, and one of them holds a lock that the repair needs.
     let hold = cluster.job(async |txn| {
         let name = crate::locks::Target::Key(crate::ids::Key::catalog_name());
         txn.lock(name, Mode::Shared, None).await?;
         super::cluster::put(txn, b"a", b"0").await.map(|()| Vec::new())
     });
-    let held = cluster.partition_on(0);
-    let (holder, spared) = (cluster.begin(held, hold), cluster.roles_in(held));
+    let held = cluster.partition_on(1);
+    let holding = cluster.send_step(Some(cluster.client(1).begin(None)), held, hold);
+    let (holder, spared) = (cluster.wait(millis(100), holding).0, cluster.roles_in(held));
     let is_apart = |it: &PartitionId| {
         cluster.roles_in(*it)[..2].iter().all(|rank| !spared[..2].contains(rank))
     };
@@ -49,7 +50,7 @@ fn lose_rows_while_no_repair_can_end(version: ClusterVersion, fails_over: bool) 
     if fails_over {
         cluster.run(millis(300));
         let first = cluster.primary_of(damaged);
-        assert_ne!(first, 0, "the lock stays");
+        assert_ne!(first, 1, "the lock stays");
         cut_off(cluster, first);
         cluster.until(millis(5000), |it| it.primary_of(damaged) != first);
         cluster.held.retain(|(one, other)| lost.contains(one) || lost.contains(other));
@@ -60,7 +61,7 @@ fn lose_rows_while_no_repair_can_end(version: ClusterVersion, fails_over: bool) 
             _ if needs_snapshot && !txn.reads_snapshot() => Err(Abort::NeedsSnapshot.into()),
             found => Ok(found.unwrap_or(b"no such table").to_vec()),
         });
-        cluster.submit(damaged, look_up)
+        cluster.spawn(cluster.client(1).submit(damaged, look_up))
     });
     cluster.run(millis(500));
     assert_eq!(cluster.count("catalog_repaired"), 0);

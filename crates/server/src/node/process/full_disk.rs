@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use shardline_replication::{LogQueue, LogWrite, Sieve};
 use shardline_wal::{Error, Log, Position, Route, SEGMENT_BYTES, Thinning};
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
 use super::disk_space::DiskWatch;
 

@@ -20,13 +20,16 @@ In a cluster that has ever forgotten a node: one more message to a node that cat
 ## A rehearsal that forgets nobody
 That has no such epoch, but a drained node can miss its first recoveries, and an emptied one forgets them. Such disks did harm in over 75 of 100 simulated runs.
 
-From cluster version 5, a peer that is behind says in which epochs. It *doubts* the disk if that had no part in one of them. At any version, it does if the disk is past a lost node and lacks the parting, as after a lost message or a rehearsal by 0.4.
-A disk that two peers doubt, and whose epochs no peer has shared, stays apart until an operator empties it or them (`old_disks/quarantine.rs`). One peer's doubt is not enough, since that may be the one with an old disk. So a node that joins beside a single peer is given all the ancestors.
+An epoch ends only by the promises of two of its nodes. From cluster version 5, a peer that is behind names its epochs of which it has promised no successor.
+A disk stays apart if it had no part in such an epoch, all of that one's other nodes name it, and no peer has shared the disk's own epochs (`old_disks/latecomers.rs`).
+At any version it also does if it is past a lost node, lacks the parting, and two machines are before that. This covers a lost message, and a rehearsal by 0.4.
+One peer's word is not enough, since that may be the one with an old disk. So a node that joins beside a single peer is given all the ancestors.
 
-At first a peer doubted only while it had promised no later epoch. But a running cluster fails over as the disk starts, and so 2 of 100 runs still did harm.
+Three attempts failed. A running cluster fails over as the disk starts, so that promise must be excused. The word of any two peers was taken at first, which stalled 5 of the simulator's seeds: one had an old disk, and one had merely missed some news.
+And it is no proof of having seen an epoch end to know one that inherits from its number, since a rehearsal uses the same numbers.
 
 The test is `a_disk_that_joined_its_rehearsal_late_overwrites_nothing`, which was seen to fail. Its mutants are `latecomer-disowned` and `ancestors-passed-on`. The epochs' model has only one history, and so lacks these rules.
-The cost is two messages of version 5. A node can wait needlessly if all its peers are behind, and two have missed all its epochs.
+The cost is two messages of version 5.
 
 ## What is left
 Such a disk still passes before `cluster finalize`, if its rehearsal forgot nobody, since 0.4 cannot say which nodes its epochs have. The case is `slow-a-latecomer-overwrites-rows-before-finalizing.py`.

@@ -32,11 +32,6 @@ impl From<Epoch> for Ancestor {
 }
 
 impl Ancestor {
-    /// Whether it shows what became of the records of an earlier epoch.
-    pub(crate) fn ends(&self, earlier: EpochNumber) -> bool {
-        (self.inherits.epoch..self.number).contains(&earlier)
-    }
-
     /// Whether it is the first to go on without a lost node, and with all of that one's records.
     pub(crate) fn is_parting(&self) -> bool {
         let before = self.inherits.epoch;

@@ -93,8 +93,7 @@ impl Control<'_> {
     fn missed_among(&self, last: &[(PartitionId, Epoch)]) -> Missed {
         let (mut missed, me) = (BTreeMap::from_iter(last.iter().copied()), self.cx.me);
         for (partition, known) in self.cx.directory.ancestry() {
-            let was_seen =
-                |&it: &Epoch| known.ends(it.number) || it.names_log_of(me) && known == it.into();
+            let was_seen = |&it: &Epoch| it.names_log_of(me) && known == it.into();
             if missed.get(&partition).is_some_and(was_seen) {
                 missed.remove(&partition);
             }

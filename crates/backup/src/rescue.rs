@@ -138,7 +138,10 @@ impl Past {
         ensure!(server.query(&taken).await?.concat().concat().is_empty(), "{name} exists already");
 
         let definitions = self.definitions(server).await?;
-        let create = format!("CREATE TABLE {draft}.{draft} ({definitions})");
+        let label = self.text(&format!("SELECT 'for_' || md5({})", quote_literal(&name)))?;
+        let create = format!(
+            "CREATE TABLE {draft}.{draft} ({definitions}); CREATE TABLE {draft}.{label} ()"
+        );
         server.commit_once(&steps.next_marker(), &create, None).await?;
         let (queries, mut count) = (self.queries()?, 0);
         let bar = crate::progress("copying", queries.len() as u64);
@@ -151,6 +154,14 @@ impl Past {
             ALTER TABLE {home}.{draft} RENAME TO {into}"
         );
         server.commit_once(&steps.next_marker(), &publish, None).await?;
+        // The name is now taken, so no other draft for it can be published, whether its command runs or not.
+        let rivals = format!(
+            "SELECT schemaname FROM pg_tables WHERE tablename = '{label}' AND schemaname <> '{draft}'
+            AND schemaname ~ '^shardline_restore_[0-9]+$' AND tableowner = current_user"
+        );
+        for rival in server.query(&rivals).await?.concat() {
+            server.query(&format!("DROP SCHEMA IF EXISTS {rival} CASCADE")).await?;
+        }
         Ok((name, count))
     }
 

@@ -21,7 +21,7 @@ const RUNNING_MAX: usize = 256;
 pub struct Options {
     /// With this, a client that is not on loopback must use TLS. It gives the current certificate.
     pub tls: Option<Arc<dyn Fn() -> Tls + Send + Sync>>,
-    /// Lets the built-in superuser in without a password from anywhere, and makes TLS optional.
+    /// Lets the built-in superuser in without a password from anywhere, or with TLS only over loopback.
     pub insecure: bool,
     pub max_connections: usize,
     /// What that limits. All the shards of a node must have the same one.

@@ -228,7 +228,8 @@ impl Startup<'_> {
     async fn authenticate(&mut self, name: &str) -> Result<(Rc<Catalog>, Role), Closed> {
         let Frontend { options, client, engine, .. } = self.frontend;
         let shuns_tls = options.tls.is_some() && self.tls.is_none();
-        let is_trusted = !needs_password(name, self.peer.ip(), options.insecure, shuns_tls)?;
+        let trusts_all = options.insecure && options.tls.is_none();
+        let is_trusted = !needs_password(name, self.peer.ip(), trusts_all, shuns_tls)?;
         // A node with certificates is in earnest, and the users of its machine are strangers too.
         let is_in_earnest = options.tls.is_some() && !options.insecure;
         let needs_no_proof = is_trusted && !is_in_earnest;

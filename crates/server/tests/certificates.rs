@@ -66,6 +66,32 @@ fn a_standby_says_that_its_certificate_is_running_out() {
 }
 
 #[test]
+fn tokens_that_were_deleted_after_a_leak_are_replaced_with_the_authority() {
+    let folder = TempDir::new().unwrap();
+    let dir = folder.path();
+    succeed(&mut certs(dir, &[]));
+    let cluster = Cluster::start_with(1, &["--certs", dir.to_str().unwrap()]);
+    fs::rename(dir.join("admin.token"), dir.join("leaked")).unwrap();
+    succeed(&mut certs(dir, &["--new-authority"]));
+    assert!(dir.join("admin.token").exists());
+    hang_up(&cluster, 1, "reloaded");
+    fail(&mut curl(&cluster, dir, "leaked", "/metrics"));
+    succeed(&mut curl(&cluster, dir, "admin.token", "/metrics"));
+}
+
+#[test]
+fn a_node_with_certificates_can_be_started_so_as_to_reset_a_lost_password() {
+    let folder = TempDir::new().unwrap();
+    succeed(&mut certs(folder.path(), &[]));
+    let flags = ["--certs", folder.path().to_str().unwrap(), "--", "--insecure"];
+    let cluster = Cluster::start_with(2, &flags);
+    for password in ["lost", "found"] {
+        let sql = format!("ALTER ROLE shardline PASSWORD '{password}'");
+        cluster.connect(0).batch_execute(&sql).unwrap();
+    }
+}
+
+#[test]
 fn the_authority_and_the_certificate_are_replaced_without_a_restart() {
     let folder = TempDir::new().unwrap();
     let (dir, old) = (folder.path(), &folder.path().join("old.pem"));

@@ -46,7 +46,10 @@ pub fn make(dir: &Path, mut hosts: Vec<String>, lifetime: Duration) -> Result<()
     let key = KeyPair::generate()?;
     write(dir, NODE, &params.signed_by(&key, &authority)?.pem(), PUBLIC)?;
     write(dir, NODE_KEY, &key.serialize_pem(), SECRET)?;
+    make_missing_tokens(dir)
+}
 
+fn make_missing_tokens(dir: &Path) -> Result<()> {
     for token in [TOKEN, MONITOR_TOKEN].into_iter().filter(|it| !dir.join(it).exists()) {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
@@ -69,7 +72,8 @@ pub fn add_authority(dir: &Path, least_lifetime: Duration) -> Result<()> {
     let (mut params, key) = (authority(), KeyPair::generate()?);
     params.not_after = (SystemTime::now() + least_lifetime.max(AUTHORITY_DAYS * DAY)).into();
     write(dir, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
-    write(dir, AUTHORITY, &(params.self_signed(&key)?.pem() + &older), PUBLIC)
+    write(dir, AUTHORITY, &(params.self_signed(&key)?.pem() + &older), PUBLIC)?;
+    make_missing_tokens(dir)
 }
 
 /// Keeps only the newest, which must have signed the nodes' certificate.

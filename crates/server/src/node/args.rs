@@ -64,7 +64,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR", env = "SHARDLINE_CERTS", help_heading = "Security")]
     pub certs: Option<PathBuf>,
     /// Listens beyond loopback without --certs: whoever can connect has full control.
-    #[arg(long, conflicts_with = "certs", help_heading = "Security")]
+    /// With --certs, it only lets the superuser in over loopback without its password.
+    #[arg(long, help_heading = "Security")]
     pub insecure: bool,
 
     /// Above this, writes that add data are refused [default: 80% of the machine's memory]

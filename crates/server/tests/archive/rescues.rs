@@ -19,6 +19,20 @@ fn rescue(cluster: &Cluster, instant: SystemTime, table: &str) {
 }
 
 #[test]
+fn a_repeat_removes_what_an_interrupted_one_has_left_and_no_others_draft() {
+    let (cluster, instant) = archived("CREATE TABLE cards (id int PRIMARY KEY)");
+    for (number, name) in [(7, "public.rescue"), (8, "public.other")] {
+        let draft = format!("shardline_restore_179944812702821551{number}");
+        let digest = ask(&mut cluster.connect(0), &format!("SELECT md5('{name}')"));
+        run(&cluster, &format!("CREATE SCHEMA {draft}; CREATE TABLE {draft}.for_{digest} ()"));
+    }
+    rescue(&cluster, instant, "cards");
+    let left =
+        "SELECT string_agg(right(nspname, 1), '') FROM pg_namespace WHERE nspname ~ 'restore'";
+    assert_eq!(ask(&mut cluster.connect(0), left), "8");
+}
+
+#[test]
 fn every_value_comes_back_whatever_has_become_of_its_type_and_schema() {
     let (cluster, instant) = archived(
         "CREATE SCHEMA shop; CREATE TYPE shop.state AS ENUM ('new');

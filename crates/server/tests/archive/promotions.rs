@@ -162,6 +162,26 @@ fn a_node_that_cannot_fetch_does_not_stop_the_others() {
     }
 }
 
+#[test]
+fn a_standby_crosses_no_gap_while_its_certificates_would_not_load() {
+    let source = start(1);
+    let (dir, key) = (source.dir().join("certs"), source.dir().join("certs/node.key"));
+    succeed(crate::harness::shardline().args(["certs", "--dir"]).arg(&dir));
+    let flags = ["--certs", dir.to_str().unwrap()];
+    let standby = Cluster::start_with(1, &flags);
+    succeed(&mut archive(&source));
+    succeed(follow(&source, &standby).args(flags));
+    let whole = fs::read(&key).unwrap();
+    fs::write(&key, "").unwrap();
+    stop_archiving(&source, 1);
+    run(&source, CARDS);
+    sleep(Duration::from_secs(2));
+    succeed(&mut archive(&source));
+    eventually("it says why", || standby.run(&["status"]).contains("could not start again"));
+    fs::write(&key, whole).unwrap();
+    eventually("it has crossed", || standby.messages(0).matches("standing by").count() == 2);
+}
+
 /// These nodes die just before the first is given the decision.
 fn promote_first_node(standby: &Cluster, dying: &[u16]) {
     let order = |node, order| assert!(post(standby, node, "standby", order));

@@ -94,6 +94,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         route: args.log_route(),
         memory_limit,
         threads: cores.get().into(),
+        certs: args.certs.clone(),
     }));
     let finish = |(replay, log): (_, shardline_wal::Log)| {
         info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");

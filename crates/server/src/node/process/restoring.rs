@@ -22,6 +22,7 @@ use shardline_wal::{Log, Route};
 
 use super::directory::{NEXT_LOG, rename_durably};
 use super::standby::Store;
+use crate::certs::NodeCredentials;
 use crate::http::admin::MAX_PARTITIONS;
 
 const DRAFT: &str = "log-restoring";
@@ -74,6 +75,7 @@ pub struct Site {
     pub route: Route,
     pub memory_limit: u64,
     pub threads: usize,
+    pub certs: Option<PathBuf>,
 }
 
 /// Its methods may block.
@@ -103,6 +105,7 @@ impl Restorer {
     pub fn load(&self, plan: Plan) -> Result<()> {
         let is_member = plan.members.iter().any(|it| it.profile.id() == self.site.node);
         ensure!(is_member, "the plan omits this node");
+        self.site.check_can_restart()?;
         ensure!(
             (1..=MAX_PARTITIONS).contains(&plan.point.partitions),
             "the plan has no such partitions"
@@ -151,6 +154,7 @@ impl Restorer {
 
     /// From now on the node starts on the restored log.
     pub fn install(&self, cluster: ClusterId) -> Result<()> {
+        self.site.check_can_restart()?;
         let (_job, next) = (self.job.lock(), self.site.directory.join(NEXT_LOG));
         rename_durably(&self.site.ready_log(cluster), &next)
             .context("it has not loaded that restore")
@@ -163,6 +167,12 @@ impl Restorer {
 }
 
 impl Site {
+    /// It may be running on certificates whose files have since been spoiled.
+    pub fn check_can_restart(&self) -> Result<()> {
+        let loaded = self.certs.as_deref().map(NodeCredentials::load).transpose();
+        loaded.map(drop).context("the node could not start again")
+    }
+
     fn ready_log(&self, cluster: ClusterId) -> PathBuf {
         self.directory.join(format!("{READY}{cluster}"))
     }

@@ -307,6 +307,7 @@ pub fn api_with(credentials: &Option<Credentials>) -> Api {
 }
 
 pub fn join_empty(site: &Site) -> Result<Infallible> {
+    site.check_can_restart()?;
     warn!("the standby was promoted without this node; setting its log aside, to join empty");
     fs::create_dir_all(site.directory.join(NEXT_LOG))?;
     start_again()

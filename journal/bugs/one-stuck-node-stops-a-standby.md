@@ -15,4 +15,4 @@ A node whose fetching fails, and which is what the others wait for, counts as si
 `a_node_that_cannot_fetch_does_not_stop_the_others`.
 
 ## Cost
-Until that node has caught up, a promotion names it, and needs `--without`.
+Until that node has caught up, a promotion leaves it out, and its replicas are rebuilt.

@@ -149,15 +149,17 @@ fn a_node_that_cannot_fetch_does_not_stop_the_others() {
         standby.kill(node);
         fs::write(standby.dir().join("size"), "1000000").unwrap();
         succeed(&mut crate::limits::bad_disks(&standby)(standby.start_command()));
-        (standby, node.to_string())
+        standby
     });
+    sleep(Duration::from_secs(3));
     for round in 10..40 {
         run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
     }
     super::await_success(&mut super::check(&source, super::lull()));
-    for (standby, node) in standbys {
+    for (standby, words) in standbys.iter().zip([&["promote", "--without", "0"][..], &["promote"]])
+    {
         assert!(standby.run(&["status"]).contains("its disk is nearly full"));
-        standby.run(&["promote", "--without", &node]);
+        standby.run(words);
         assert_eq!(ask(&mut standby.connect(1), "SELECT min(left(padding, 2)) FROM t"), "39");
     }
 }

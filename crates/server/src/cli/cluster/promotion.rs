@@ -60,9 +60,12 @@ fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
     };
     let Promotion { cluster, point, without: left_out, .. } = match roles.promotion() {
         Some(promotion) => promotion.clone(),
-        None => match decide(target, &survey, &roles, absent.clone(), may_cross).transpose() {
-            Some(decided) => decided.or_else(overtaken)?,
-            None => return try_to_promote(target, without),
+        None => match decide(target, &survey, &roles, absent.clone(), may_cross) {
+            Ok(Verdict::Promoted(promotion)) => promotion,
+            Ok(Verdict::BeginAgain { without: more }) => {
+                return try_to_promote(target, &[without, &more].concat());
+            }
+            Err(error) => overtaken(error)?,
         },
     };
     if !absent.is_subset(&left_out) {
@@ -172,14 +175,21 @@ fn forget(target: &Target, survey: &Survey, name: &str) -> Result<()> {
     })
 }
 
-/// None if it has changed nothing, since a gap has come to light that the nodes may yet cross.
+enum Verdict {
+    Promoted(Promotion),
+    /// Nothing has changed. The nodes may yet cross a gap, or have gone on without these.
+    BeginAgain {
+        without: Vec<String>,
+    },
+}
+
 fn decide(
     target: &Target,
     survey: &Survey,
     roles: &Roles,
     mut without: BTreeSet<NodeId>,
     may_cross: bool,
-) -> Result<Option<Promotion>> {
+) -> Result<Verdict> {
     let tell_all = |order: StandbyOrder| {
         let tell = |address: &String| {
             let answer = target.api.post(address, STANDBY, &order, target.deadline.left());
@@ -190,8 +200,14 @@ fn decide(
     let standby = require_all(roles, survey)?;
     let (shortfall, now) = (drain(target, survey, roles)?, Roles::ask(&target.api, survey));
     let any = |holds: fn(&Report) -> bool| now.reports().any(|(_, report)| holds(report));
+    let applied = now.reports().map(|(_, it)| it.applied.time).max();
+    let is_stuck = |it: &Report| !it.errors.is_empty() && Some(it.fetched.time.plus(LAG)) < applied;
+    let stuck = Vec::from_iter(now.reports().filter(|it| is_stuck(it.1)).map(|it| it.0.clone()));
     if may_cross && any(|it| it.beyond_gap.is_some()) && !any(|it| it.is_held) {
-        return Ok(None);
+        return Ok(Verdict::BeginAgain { without: Vec::new() });
+    } else if !stuck.is_empty() {
+        println!("Left out for being behind, to join again empty: {}.", stuck.join(", "));
+        return Ok(Verdict::BeginAgain { without: stuck });
     } else if let Some(why) = shortfall {
         println!("The archive could not be read to its end, and may have later commits ({why}).");
     }
@@ -237,7 +253,7 @@ fn decide(
     let order = StandbyOrder::Promote(promotion.clone());
     target.api.post(first, STANDBY, &order, target.deadline.left()).context(first.to_owned())?;
     tell_all(order);
-    Ok(Some(promotion))
+    Ok(Verdict::Promoted(promotion))
 }
 
 /// Returns the id of the standby to which all the members belong.

@@ -35,15 +35,50 @@ pub fn assert_no_gap(bucket: &Bucket, source: &Cluster) {
 }
 
 /// `STORE_SEED` gives other faults. Which request meets each depends on the timing too.
+fn dice() -> StdRng {
+    StdRng::seed_from_u64(std::env::var("STORE_SEED").map_or(0, |it| it.parse().unwrap()))
+}
+
+#[test]
+fn objects_that_are_short_at_random_are_named_and_stop_no_standby_for_good() {
+    let ((bucket, source), mut dice) = (archived(1, &[]), dice());
+    let standby = bucket.cluster(2, &[]);
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    standby.run(&["stop"]);
+    run(
+        &source,
+        "INSERT INTO cards (holder) SELECT md5(n::text) FROM generate_series(501, 5000) n",
+    );
+    assert_no_gap(&bucket, &source);
+    source.run(&["stop"]);
+    let whole = bucket.contents.objects.lock().clone();
+    for kind in ["label", "manifests", "segments", "segments", "segments"] {
+        let mut objects = whole.clone();
+        for (_, bytes) in objects.iter_mut().filter(|it| it.0.starts_with(kind)) {
+            bytes.truncate(dice.random_range(0..bytes.len()));
+        }
+        *bucket.contents.objects.lock() = objects;
+        let said = fail(&mut bucket.tool("restore", &source, &["--check"]));
+        assert!(said.contains(kind), "{said}");
+        succeed(&mut bucket.with_access(standby.start_command()));
+        eventually("both name it", || standby.run(&["status"]).matches(kind).count() >= 2);
+        standby.run(&["stop"]);
+    }
+    *bucket.contents.objects.lock() = whole;
+    succeed(&mut bucket.with_access(standby.start_command()));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "5000");
+}
+
 #[test]
 fn random_faults_of_the_store_lose_no_payment() {
-    let seed = std::env::var("STORE_SEED").map_or(0, |it| it.parse().unwrap());
     let (bucket, source) = archived(3, &[]);
     let (standby, target) = (bucket.cluster(2, &[]), bucket.cluster(1, &[]));
     Payments::create_tables(&source);
     let (payments, (delay, late)) = (Payments::start(&source, &[0]), channel());
-    let mut dice = StdRng::seed_from_u64(seed);
+    let (mut dice, mut full_until) = (dice(), Instant::now());
     bucket.set_faults(move |method, name, body| match dice.random_range(0..40) {
+        _ if method == Method::PUT && Instant::now() < full_until => Some(Fault::Refuse(507)),
         0 => Some(Fault::Refuse(500)),
         1 | 2 => Some(Fault::Refuse(503)),
         3 => Some(Fault::LoseAnswer),
@@ -51,6 +86,11 @@ fn random_faults_of_the_store_lose_no_payment() {
         5..=8 if method == Method::PUT => {
             _ = delay.send((name.to_owned(), body.clone()));
             Some(Fault::Refuse(504))
+        }
+        9 if method == Method::GET && !name.is_empty() => Some(Fault::BreakOff),
+        10 if method == Method::PUT => {
+            full_until = Instant::now() + Duration::from_millis(dice.random_range(0..3000));
+            None
         }
         _ => None,
     });

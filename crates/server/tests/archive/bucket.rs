@@ -6,10 +6,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -20,6 +21,8 @@ pub enum Fault {
     /// It is carried out all the same.
     LoseAnswer,
     Delay(Duration),
+    /// An object's connection breaks after its first byte.
+    BreakOff,
 }
 
 type Faults = Box<dyn FnMut(&Method, &str, &Bytes) -> Option<Fault> + Send>;
@@ -105,7 +108,7 @@ async fn serve(
             return StatusCode::from_u16(status).unwrap().into_response();
         }
         Some(Fault::Delay(span)) => tokio::time::sleep(span).await,
-        Some(Fault::LoseAnswer) | None => {}
+        Some(Fault::LoseAnswer | Fault::BreakOff) | None => {}
     }
     let objects = &mut *contents.objects.lock();
     let answer = match method {
@@ -131,6 +134,12 @@ async fn serve(
     };
     match fault {
         Some(Fault::LoseAnswer) => StatusCode::GATEWAY_TIMEOUT.into_response(),
+        Some(Fault::BreakOff) => answer.map(|body| {
+            let first = body.into_data_stream().map_ok(|it| it.slice(..it.len().min(1))).take(1);
+            let end =
+                tokio::time::sleep(Duration::from_millis(5)).map(|()| Err(axum::Error::new("cut")));
+            Body::from_stream(first.chain(end.into_stream()))
+        }),
         _ => answer,
     }
 }

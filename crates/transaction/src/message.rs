@@ -597,6 +597,8 @@ pub(crate) enum Op {
     HasOnlyRead,
     /// For the child of a parent that is archived, before it is filled. Since cluster version 4.
     KeepForArchive,
+    /// As `SetCatalog`, with the change's spaces apart. Since cluster version 5.
+    SetWideCatalog(Box<CatalogChange>, Box<crate::catalog::wide::SpaceRuns>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

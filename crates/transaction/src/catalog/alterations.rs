@@ -57,8 +57,10 @@ impl Primary {
             None if new.sequence == old.sequence + 1 && new.splits > old.splits => {
                 self.alterations.split_at = new.sequence;
             }
-            Some(spaces) => self.alterations.note(spaces, pointer.version.sequence),
-            None => self.alterations = Alterations::after(&pointer),
+            Some(spaces) if spaces.len() <= MOST_REMEMBERED => {
+                self.alterations.note(spaces, pointer.version.sequence)
+            }
+            Some(_) | None => self.alterations = Alterations::after(&pointer),
         }
         self.catalog = pointer;
     }

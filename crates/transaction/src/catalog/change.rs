@@ -11,6 +11,7 @@ use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 use super::cache::Catalogs;
 use super::read::covering;
 use super::reliance::SchemaUse;
+use super::wide::SpaceRuns;
 use super::{
     Catalog, CatalogVersion, Definers, EVERY_SPACE, FIRST_DEFINER, Pointer, SCHEMA, space_of,
 };
@@ -18,6 +19,7 @@ use crate::feed::Timestamp;
 use crate::ids::{CATALOG, Key, Row};
 use crate::locks::Target;
 use crate::message::{Bytes, CatalogChange, HotRows, Op, Versions, encode};
+use crate::participant::bulk::RANGES_A_TURN;
 use crate::participant::writes::{Change, Writes};
 use crate::txn::everywhere::LockSet;
 use crate::{Abort, Mode, PartitionMap, Txn};
@@ -326,10 +328,17 @@ impl Txn {
     ) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             replication.count("catalog_published");
+            let is_wide = change.altered.len() > RANGES_A_TURN
+                && replication.version() >= ClusterVersion::RELEASE_0_5;
+            let runs = is_wide.then(|| Box::new(SpaceRuns::take_from(&mut change)));
             for partition in PartitionMap::of(replication, change.version).partitions() {
                 let mut own = Box::new(change.clone());
                 adapt(partition, &mut own);
-                attempt.queue(partition, Op::SetCatalog(own));
+                let op = match &runs {
+                    Some(runs) => Op::SetWideCatalog(own, runs.clone()),
+                    None => Op::SetCatalog(own),
+                };
+                attempt.queue(partition, op);
                 change.delta.take_if(|delta| delta.0.len() > SMALL_DELTA);
             }
         })

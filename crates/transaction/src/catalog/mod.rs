@@ -29,6 +29,7 @@ pub mod reliance;
 pub mod repair;
 pub mod siblings;
 pub mod transfer;
+pub mod wide;
 
 use std::sync::Arc;
 
@@ -184,8 +185,14 @@ impl Pointer {
     fn advanced(&self, version: CatalogVersion, altered: &[Space], retired: &[Space]) -> Pointer {
         let mut next = Pointer { version, ..self.clone() };
         let is_retired = FxHashSet::from_iter(retired);
-        altered.iter().filter(|it| !is_retired.contains(it)).for_each(|&it| next.note(it, false));
-        retired.iter().for_each(|&it| next.note(it, true));
+        let others = altered.iter().filter(|it| !is_retired.contains(it)).map(|&it| (it, false));
+        for (space, is_retired) in others.chain(retired.iter().map(|&it| (it, true))) {
+            next.note(space, is_retired);
+            // Every space now counts as altered.
+            if next.horizon == version.sequence {
+                break;
+            }
+        }
         if altered.contains(&EVERY_SPACE) {
             (next.horizon, next.altered) = (version.sequence, Vec::new());
         }

@@ -301,6 +301,7 @@ impl Txn {
             | Op::InShare(_)
             | Op::Share(_)
             | Op::SetCatalog(_)
+            | Op::SetWideCatalog(..)
             | Op::KeepSpaces(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
@@ -384,6 +385,11 @@ impl Txn {
             Op::BeginSplit(child) => Box::pin(self.begin_split(child)).await?,
             Op::FinishSplit => Box::pin(self.finish_split()).await?,
             Op::SetCatalog(change) => Box::pin(self.set_catalog(*change)).await?,
+            Op::SetWideCatalog(mut change, runs) => {
+                self.take_turn_if_wide().await?;
+                runs.put_into(&mut change);
+                Box::pin(self.set_catalog(*change)).await?
+            }
         }
         Ok(Vec::new())
     }

@@ -414,6 +414,47 @@ fn a_change_of_consecutive_spaces_takes_few_locks_and_waits_for_a_user_of_any() 
 }
 
 #[test]
+fn a_drop_of_consecutive_spaces_sends_few_bytes_and_empties_them_all() {
+    let cluster = &mut Cluster::start();
+    let there = cluster.partition_on(2);
+    let space = |number| shardline_store::Space(SPACE.0 + number);
+    let filled = [0, 1, 2000, 4000, 4001].map(space);
+    let fill = cluster.job(async move |txn| {
+        for space in filled {
+            txn.get(space, b"row", crate::Mode::Exclusive).await?;
+            txn.put(space, b"row", b"");
+        }
+        Ok(Vec::new())
+    });
+    cluster.transact(there, fill);
+    let change = cluster.job(async move |txn| {
+        let mut changes = Batch::new();
+        changes.put(crate::FIRST_ENGINE_SPACE, b"table", b"dropped");
+        txn.change_schema(changes, &Vec::from_iter((1..=4000).map(space)))?;
+        Ok(Vec::new())
+    });
+    let mut block = cluster.client(0).begin(None);
+    let published = cluster.spawn(async move {
+        block.step(change).await.unwrap();
+        block.publish_changes().await.unwrap();
+        block
+    });
+    let block = cluster.wait(millis(1000), published);
+    let bytes_for = |attempt: &crate::coordinator::attempt::Attempt| {
+        let ops = attempt.participants[&there].unsent.iter();
+        ops.map(|op| postcard::to_stdvec(op).unwrap().len()).sum::<usize>()
+    };
+    let bytes: usize = cluster.client(0).0.state().attempts.values().map(|it| bytes_for(it)).sum();
+    assert!((1..200).contains(&bytes), "{bytes}");
+    cluster.commit(block).unwrap();
+    cluster.run(millis(100));
+    let client = cluster.client(2);
+    let state = client.0.state();
+    let rows = state.primaries[&there].rows(&state.replication);
+    assert_eq!(filled.map(|it| rows.tree(it).is_empty()), [false, true, true, true, false]);
+}
+
+#[test]
 fn a_drop_of_thousands_of_spaces_sends_its_ranges_to_one_partition_in_a_turn() {
     let cluster = &mut Cluster::start();
     let here = cluster.partition_on(1);

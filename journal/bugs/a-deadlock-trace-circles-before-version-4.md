@@ -12,3 +12,5 @@ It took several cores, a cluster that was not finalized, and a trace for an atte
 **Test.** `before_version_4_a_trace_for_an_unknown_attempt_is_dropped`.
 
 **What it costs.** Nothing.
+
+It can no longer occur, since [no node runs below version 4](../cluster-version-5.md). The guard and its test were deleted.

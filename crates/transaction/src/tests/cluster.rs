@@ -117,14 +117,6 @@ fn start_node(rank: usize, release: Release, engine: &Rc<Closures>, now: Time) -
     Node::new(config, Replay::default(), engine.clone(), now)
 }
 
-/// The two shards of a node that is in no cluster.
-pub fn lone_shards() -> [Node; 2] {
-    let config = Config::new(Profile::default(), Incarnation(1));
-    let count = 2.try_into().unwrap();
-    let mut seeds = crate::ShardSeed::all(config, Replay::default(), count, Time(0)).into_iter();
-    [(); 2].map(|()| Node::from_seed(seeds.next().unwrap(), Rc::<Closures>::default()))
-}
-
 impl Cluster {
     pub fn start() -> Cluster {
         Cluster::of_size(NODES, PARTITIONS)

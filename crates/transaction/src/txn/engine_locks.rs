@@ -7,9 +7,7 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{
-    ClusterVersion, Destination, NodeId, PartitionId, Replication, ShardId,
-};
+use shardline_replication::{Destination, NodeId, PartitionId, Replication, ShardId};
 
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::ids::AttemptId;
@@ -141,11 +139,7 @@ impl State {
     /// Only its own node can tell from a transaction's name which shard runs it.
     pub fn pass_trace_to_sibling(&mut self, id: AttemptId, trace: Trace) {
         let (me, shard) = (self.replication.address(), owner_of(&self.replication, id.number()));
-        // Before cluster version 4 the first shard gets every message, so this one would never stop.
-        if me.shard == ShardId::FIRST
-            && shard != me.shard
-            && self.replication.version() >= ClusterVersion::RELEASE_0_4
-        {
+        if me.shard == ShardId::FIRST && shard != me.shard {
             let trace = Message::About(id, PartitionId::SYSTEM, ToCoordinator::Trace(trace));
             self.send(Destination::shard_of(me.peer.node, shard), &trace);
         }
@@ -216,27 +210,5 @@ impl State {
             self.replication
                 .send(node, &Message::About(holder, partition, ToCoordinator::Trace(trace)));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::tests::cluster::lone_shards;
-
-    #[test]
-    fn before_version_4_a_trace_for_an_unknown_attempt_is_dropped() {
-        let [first, second] = lone_shards().map(|node| node.client());
-        let (mut state, attempt) = (first.0.state(), second.0.state().new_attempt_id());
-        assert!(state.replication.version() < ClusterVersion::RELEASE_0_4);
-        let initiator = Owner { age: state.new_age(), attempt };
-        let (from, trace) = (state.replication.address(), Trace { initiator, number: 0 });
-        state.on_coordinator_message(
-            from,
-            attempt,
-            PartitionId::SYSTEM,
-            ToCoordinator::Trace(trace),
-        );
-        assert_eq!(state.replication.poll_own_packet(), None);
     }
 }

@@ -13,6 +13,7 @@ A node that still runs loses nothing by itself: each commit needs a second node,
 
 An old disk is refused if its files are copies, if an arbiter has witnessed more, or if it is [marked](two-snapshots-from-after-a-failover-serve-old-rows.md).
 That left an epoch without an arbiter, as on two machines. A replica that has restarted, and whose epoch's other machines are all forgotten, knows that it cannot be sure. It now marks its disk, and its partitions wait until an operator vouches for that (`is_last_disk`).
+At first that mark stayed if the forgotten nodes returned, which stalled the simulator's seeds 5500010293 and 5500012039. The test for that is `no_disk_needs_vouching_for_once_the_forgotten_are_back`.
 
 Asking for `--accept-data-loss` there was dropped. That flag also empties partitions that really lack a replica, so operators would learn to give an order that loses data.
 

@@ -29,6 +29,8 @@ pub(crate) struct Unwitnessed {
     pub inherited: Marks,
     /// Those of this incarnation.
     pub own: BTreeMap<PartitionId, OnEnding>,
+    /// Those of which `is_last_disk` holds. They go if a forgotten node returns.
+    pub last_disk: BTreeSet<PartitionId>,
     on_disk: Marks,
     /// Whether the disk that the node started on is known to have been current.
     pub is_vouched_for: bool,
@@ -50,6 +52,7 @@ impl Unwitnessed {
 
     fn marks(&self, fate: impl Fn(OnEnding) -> OnEnding) -> Marks {
         let mut marks = self.inherited.clone();
+        marks.unwitnessed.extend(&self.last_disk);
         for (&partition, &on_ending) in &self.own {
             match fate(on_ending) {
                 OnEnding::Goes => {}

@@ -37,13 +37,15 @@ impl Replica {
     pub(super) fn review_mark(&mut self, cx: &mut Context) {
         let (partition, epoch, now) = (self.partition, cx.route(self.partition), cx.now);
         if cx.is_last_disk(partition) {
-            let marks = &mut cx.stale_disk.unwitnessed.inherited.unwitnessed;
+            let marks = &mut cx.stale_disk.unwitnessed.last_disk;
             if marks.insert(partition) && marks.len() == 1 {
                 tracing::warn!(
                     "only a forgotten node could have shown that this disk is current. If partitions are \
                      refused, and it has not been put back to a snapshot, delete log/unwitnessed while this node runs"
                 );
             }
+        } else {
+            cx.stale_disk.unwitnessed.last_disk.remove(&partition);
         }
         self.take_over_inherited_mark(cx, &epoch);
         let is_replica = epoch.copies().any(|it| it == cx.me);

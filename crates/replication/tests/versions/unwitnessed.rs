@@ -217,3 +217,17 @@ fn a_restarted_node_whose_only_partner_is_forgotten_waits_until_it_is_vouched_fo
         assert_eq!(cluster.marks(0), Marks::default());
     }
 }
+
+#[test]
+fn no_disk_needs_vouching_for_once_the_forgotten_are_back() {
+    let mut cluster = Cluster::of(&[USUAL; 2]);
+    for rank in 0..2 {
+        let partner = cluster.processes[1 - rank].node.me().node;
+        cluster.start_alone(rank, USUAL);
+        for state in [MemberState::Lost, MemberState::Active] {
+            cluster.processes[rank].node.set_member_state(partner, state).unwrap();
+            cluster.run_without(1, 100);
+        }
+    }
+    assert_eq!(cluster.served_soon(), 4);
+}

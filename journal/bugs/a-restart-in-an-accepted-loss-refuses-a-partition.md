@@ -18,7 +18,8 @@ In three of five such runs, a node also answered `42P01` for a table that exists
    At version 4 every term after any loss waits.
 
 ## Test
-`an_order_outlasts_the_restarts_of_all_nodes_but_one` and `an_emptied_partition_waits_for_the_repair_of_its_catalog` were seen to fail. `so_does_the_next_primary_of_an_emptied_partition` covers both versions.
+`an_order_outlasts_the_restarts_of_all_nodes_but_one` and `an_emptied_partition_waits_for_the_repair_of_its_catalog` were seen to fail. `so_does_the_next_primary_of_an_emptied_partition` covers both versions,
+and `emptied_nodes_follow_an_order_however_often_they_have_restarted` logs that have been trimmed.
 The mutants are `order-overheard`, `lost-pointer-waits` and `loss-recorded`. The epochs' model still leaves out accepted losses.
 
 ## Cost

@@ -224,3 +224,23 @@ fn only_the_cluster_that_knew_a_nodes_earlier_log_can_outlive_it() {
     let outlived = [0, 1, 2].map(|it| cluster.processes[it].node.has_outlived_earlier_logs());
     assert_eq!(outlived, [false, true, false]);
 }
+
+/// Checkpoints have trimmed away the sign that they began empty.
+#[test]
+fn emptied_nodes_follow_an_order_however_often_they_have_restarted() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    let lost = cluster.primary_and_backup();
+    for rank in lost {
+        cluster.processes[rank].log.clear();
+        cluster.starts += 1 << Incarnation::START_BITS;
+        cluster.start(rank, RELEASE).unwrap();
+    }
+    for _ in 0..10 {
+        cluster.run(Duration::from_secs(2));
+        cluster.start_from(cluster.logs());
+    }
+    cluster.give_up(&lost, &cluster.others(&lost));
+    cluster.run(Duration::from_secs(10));
+    assert!(cluster.is_served_by(&[0, 1, 2]));
+    assert_eq!(cluster.outvoted(), []);
+}

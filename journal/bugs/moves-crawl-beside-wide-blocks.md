@@ -18,13 +18,16 @@ The first guess was that the first cause was all. With only that fixed, the two 
 
 A partition whose primary only waits to change shards counts as whole, and the shard keeps to that primary.
 
-The first cause is fixed only by [a patch](../patches/moves-wait-together.patch), which adds a message and is not applied. With it a primary tells the placement driver that its move waits (`MoveWaits`, from cluster version 4), and up to 28 of those for each node take no place. Busy partitions still start at the same pace, and transfers keep their own limit.
+The first cause needed a message, and so stayed a patch until a reader of the journal listed it, as listed-57. Now a primary tells the placement driver that its move waits (`MoveWaits`, from cluster version 5), and up to 28 of those for each node take no place. Busy partitions still start at the same pace, and transfers keep their own limit.
 To infer the wait from a move's slowness would need no message, but would start more moves when disks are slow.
 
 ## Test
 
-`a_removal_does_not_wait_for_primaries_to_change_cores`. The third cause has no test. The patch's own test fails: among blocks of 3 s that never pause, a drain takes over 17 s, which is not traced.
-The fix was timed only together with the patch.
+`a_removal_does_not_wait_for_primaries_to_change_cores`. The third cause has no test.
+The patch's test is `moves_wait_together_for_blocks_that_use_every_partition`. Among blocks of 3 s that never pause, a drain takes 15 s, and 43 s without it.
+That test had failed by a fault of its own: its first block never ended. It gave 64 calls to `try_join_all`, and now awaits them in turn, as the engine does.
+
+The fix was timed on real processes only together with the patch.
 
 One run of each, side by side at a load of about 160 on 32 cores, with dev builds, four shards a node and the workloads of the last line of `make test-faults`:
 

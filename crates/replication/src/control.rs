@@ -153,6 +153,11 @@ impl Control<'_> {
             Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
             Message::Report(report) if same_cluster => self.on_report(from.node, report),
             Message::Holdings(holdings) if same_cluster => self.on_holdings(from.node, holdings),
+            Message::MoveWaits(partition, epoch) if same_cluster => {
+                if let Some(driver) = &mut self.driver {
+                    driver.hear_of_wait(partition, epoch);
+                }
+            }
             Message::PathProbe(path_probe) => self.cx.on_path_probe(from.node, path_probe),
             Message::NoPathTo { node, owed } => {
                 self.notify(Notice::NoPath { aggregator: from.node, to: node, owed })
@@ -186,6 +191,7 @@ impl Control<'_> {
             | Message::Digest(_)
             | Message::Report(_)
             | Message::Holdings(_)
+            | Message::MoveWaits(..)
             | Message::WantReport
             | Message::Invitation { .. }
             | Message::Watermarks(..)

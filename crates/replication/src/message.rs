@@ -88,6 +88,8 @@ pub(crate) enum Message<'a> {
     ComparedFromBehind(Comparison, Vec<(PartitionId, Epoch)>),
     /// Since cluster version 5. Follows a part of the directory: earlier epochs that the receiver may have missed.
     Ancestors(Vec<(PartitionId, Ancestor)>),
+    /// Since cluster version 5. To the placement driver: a move from this epoch awaits a transaction.
+    MoveWaits(PartitionId, EpochNumber),
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

@@ -13,10 +13,15 @@ use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
 use crate::timeouts::{ABSENCE, FEW_NODES, REFRESH};
-use crate::{Epoch, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed};
+use crate::{
+    Epoch, EpochNumber, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed,
+};
 
 /// How many moves a node takes part in at once.
 const MAX_MOVES_PER_NODE: usize = 4;
+/// How many more may wait for transactions, which takes no work. One wide transaction holds up every
+/// move, so if those counted, only four would be made for each such transaction.
+const MAX_WAITING_PER_NODE: usize = 28;
 /// A move pauses its partition for a few fsyncs, two or three times. So that well under one
 /// transaction in a hundred meets a pause, moving every partition takes this long if all are busy.
 const TURNOVER: Duration = Duration::from_secs(16);
@@ -66,8 +71,30 @@ pub(crate) struct PlacementDriver {
     left_out: BTreeMap<Peer, Time>,
     /// Moves under way: the epoch whose primary was last told, and when.
     moving: BTreeMap<PartitionId, (Epoch, Time)>,
+    /// Those of them that wait for transactions, each with the epoch in which it does.
+    waiting: BTreeMap<PartitionId, EpochNumber>,
     /// When the next busy partition may start to move.
     next_turn: Time,
+}
+
+/// The moves that one node takes part in.
+#[derive(Default)]
+struct MoveCount {
+    working: usize,
+    waiting: usize,
+}
+
+impl MoveCount {
+    fn add(&mut self, waits: bool) {
+        match waits && self.waiting < MAX_WAITING_PER_NODE {
+            true => self.waiting += 1,
+            false => self.working += 1,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.working < MAX_MOVES_PER_NODE
+    }
 }
 
 fn active_peers(cx: &Context<impl LocalRef>) -> impl Iterator<Item = Peer> {
@@ -103,6 +130,7 @@ impl PlacementDriver {
             planned_from: Default::default(),
             left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
+            waiting: BTreeMap::new(),
             next_turn: cx.now,
         }
     }
@@ -134,6 +162,14 @@ impl PlacementDriver {
         if self.full_at.insert(node, cx.now).is_none() {
             let node = cx.directory.members().get(&node).map(|it| &it.profile.name);
             tracing::warn!(node, "a node is full; no replica will move to it");
+            self.surveyed = None;
+        }
+    }
+
+    pub fn hear_of_wait(&mut self, partition: PartitionId, epoch: EpochNumber) {
+        if self.moving.contains_key(&partition)
+            && self.waiting.insert(partition, epoch) != Some(epoch)
+        {
             self.surveyed = None;
         }
     }
@@ -376,7 +412,9 @@ impl PlacementDriver {
         }
         due.sort_by_key(|id| (!self.moving.contains_key(id), !self.detours.contains_key(id)));
 
-        let mut busy: BTreeMap<(NodeId, bool), usize> = BTreeMap::new();
+        self.waiting
+            .retain(|id, epoch| self.moving.contains_key(id) && cx.route(*id).number == *epoch);
+        let mut busy: BTreeMap<(NodeId, bool), MoveCount> = BTreeMap::new();
         let (mut moving, mut promised) = (BTreeMap::new(), self.occupancy.clone());
         for partition in due {
             let route = cx.route(partition);
@@ -385,10 +423,11 @@ impl PlacementDriver {
             let involved = self.goal(partition).replicas().chain([route.primary.node]);
             let involved = BTreeSet::from_iter(involved.map(|node| (node, is_detour)));
             let told = self.moving.get(&partition).copied();
-            let has_room = involved.iter().all(|n| busy.get(n) < Some(&MAX_MOVES_PER_NODE))
+            let has_room = involved.iter().all(|n| busy.get(n).is_none_or(MoveCount::has_room))
                 && (self.fits(cx, partition, &promised) || !cx.is_redundant(route));
             if told.is_some() || has_room && self.take_turn(cx, partition) {
-                involved.into_iter().for_each(|node| *busy.entry(node).or_default() += 1);
+                let waits = self.waiting.contains_key(&partition);
+                involved.into_iter().for_each(|node| busy.entry(node).or_default().add(waits));
                 self.newcomers(cx, partition).for_each(|node| promised.add(node, partition));
                 moving.insert(partition, told.unwrap_or((route, Time::default())));
             }

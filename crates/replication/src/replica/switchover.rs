@@ -7,8 +7,9 @@
 use super::Replica;
 use super::primary::{Follower, Leader};
 use crate::context::Context;
+use crate::message::Message;
 use crate::timeouts::{EXPIRY, FAILOVER, FAILURE, LATE, REFRESH};
-use crate::{Epoch, Event, NodeId, Peer, Placement, Time};
+use crate::{ClusterVersion, Epoch, Event, NodeId, PartitionId, Peer, Placement, Time};
 
 /// A primary's progress towards another placement.
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub(crate) struct Switchover {
     backoff_until: Time,
     /// Whether the step ends the term though the primary stays; see `shard::handover`.
     ends_term: bool,
+    /// Whether the placement driver has given its order since it was last told of a wait.
+    owes_answer: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -150,7 +153,8 @@ fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>
 impl Replica {
     pub(super) fn on_move(&mut self, cx: &mut Context, target: Placement) {
         if let Some(leader) = &mut self.leader {
-            leader.switchover.get_or_insert_default().target = Some((target, cx.now + EXPIRY));
+            let switchover = leader.switchover.get_or_insert_default();
+            (switchover.target, switchover.owes_answer) = (Some((target, cx.now + EXPIRY)), true);
             self.drive_switchover(cx);
         }
     }
@@ -217,11 +221,17 @@ impl Replica {
 
     /// The layer above has a transaction that is worth waiting for.
     pub fn postpone_switchover(&mut self, cx: &mut Context) {
-        if let Some(switchover) = self.leader.as_mut().and_then(|leader| leader.switchover.as_mut())
+        if let Some(Leader { switchover: Some(switchover), epoch, .. }) = &mut self.leader
             && let Some((_, Phase::Quiescing { .. })) = switchover.step
         {
             cx.count("switchover_postponed_for_transaction");
             (switchover.step, switchover.backoff_until) = (None, cx.now + LATE);
+            if std::mem::take(&mut switchover.owes_answer)
+                && cx.version() >= ClusterVersion::RELEASE_0_5
+            {
+                let driver = cx.route(PartitionId::SYSTEM).primary.node;
+                cx.send(driver, &Message::MoveWaits(self.partition, epoch.number));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A planned move fails nobody's transaction.
 
-use shardline_replication::{CopyState, MemberState};
+use shardline_replication::{ClusterVersion, CopyState, MemberState, Release};
 
 use super::cluster::{Cluster, NODES, PARTITIONS, millis, put};
 use crate::{Abort, Failure, Mode, PartitionId};
@@ -592,4 +592,39 @@ fn a_partition_opens_again_if_an_old_whole_transaction_comes_while_it_is_closed(
     let step = cluster.send_step(None, moving, cluster.putter(b"c", b""));
     assert_eq!(cluster.wait(millis(400), step).1, Ok(Vec::new()));
     assert_eq!(cluster.wait(millis(6000), whole), Ok(Vec::new()));
+}
+
+#[test]
+fn moves_wait_together_for_blocks_that_use_every_partition() {
+    // All of them take no longer than one may among such blocks.
+    drain_beside_wide_blocks(ClusterVersion::RELEASE_0_5, 4);
+    drain_beside_wide_blocks(ClusterVersion::RELEASE_0_4, 16);
+}
+
+fn drain_beside_wide_blocks(version: ClusterVersion, most_blocks: u32) {
+    let (count, length) = (64, millis(3000));
+    let cluster = &mut Cluster::of_releases(&vec![Release::new("test", version); NODES], count);
+    let (partitions, write) = (move || (0..count).map(PartitionId), cluster.putter(b"a", b""));
+    let job = cluster.job(async move |txn| {
+        let calls = Vec::from_iter(partitions().map(|it| txn.call(it, write.clone())));
+        for call in calls {
+            call.await?;
+        }
+        Ok(Vec::new())
+    });
+    let client = cluster.client(0);
+    let loader = cluster.spawn::<Result<(), Failure>>(async move {
+        loop {
+            let mut block = client.begin(None);
+            block.step(job.clone()).await?;
+            client.rest(length).await;
+            block.commit().await?;
+        }
+    });
+    cluster.run(millis(500));
+    drain(cluster);
+    cluster.until(millis(5000) + most_blocks * length, |it| {
+        partitions().all(|id| it.primary_of(id) != DRAINED)
+    });
+    assert!(!loader.is_done());
 }

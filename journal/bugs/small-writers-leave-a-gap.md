@@ -16,8 +16,12 @@ Held answers bound nothing if clients are very many, or do not wait. So at a thi
 Small ones may add a quarter of what the last round shipped, or one huge commit would stop all payments beside a fast store. A change of the catalog is never held, since it may be the order to stop archiving.
 A primary's backlog is then no longer dropped for its size. And a store is late only after twice the time of its last full round.
 
+A trial at 0.3 MB/s a node, with a kill, still had a gap. A round of 16 MB took about the minute after which a store counts as away, so segments now begin at 2 MB, and grow to what takes 20 s.
+And a replay kept only a quarter of the memory for the archive. It now keeps half, less a third of the rows.
+
 ## Test
 `writers_that_do_not_wait_for_answers_are_held_and_a_block_still_commits`, `archiving_can_be_stopped_while_writers_are_held`, `a_store_that_is_as_slow_as_before_is_not_late`,
+`full_backlogs_outlive_a_power_cut`, `segments_are_no_larger_than_a_store_is_known_to_take_in_time`,
 `small_writers_are_slowed_by_a_store_that_they_outrun`, and `a_late_store_costs_records_only_if_memory_is_tight`.
 
 ## Cost

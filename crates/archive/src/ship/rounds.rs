@@ -5,8 +5,9 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -21,7 +22,15 @@ use crate::format::segment::{self, Part, Sample};
 use crate::lineage::Lineage;
 use crate::{Cache, Index, Moment};
 
-const SEGMENT_BYTES: usize = 16 << 20;
+const SEGMENT_BYTES: RangeInclusive<usize> = 2 << 20..=16 << 20;
+/// A round that took a minute would make a slow store seem to be away.
+const LONGEST_ROUND: Duration = Duration::from_secs(20);
+
+/// The size of the next segment, after one of so many bytes.
+fn next_room(bytes: usize, took: Duration) -> usize {
+    let room = bytes as f64 * LONGEST_ROUND.div_duration_f64(took).min(2.0);
+    (room as usize).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
+}
 
 struct Volume {
     manifest: Manifest,
@@ -30,21 +39,27 @@ struct Volume {
 
 impl<S: Shards> Shipper<'_, S> {
     pub(super) async fn ship_records(&self) -> Infallible {
-        let (mut volume, mut found) = (None, None);
+        let (mut volume, mut found, mut room) = (None, None, *SEGMENT_BYTES.start());
         loop {
             let next = Instant::now() + PERIOD;
-            if !self.round(&mut volume, &mut found).await {
+            if !self.round(&mut volume, &mut found, &mut room).await {
                 sleep_until(next.into()).await;
             }
         }
     }
 
     /// Returns whether more records are waiting.
-    async fn round(&self, volume: &mut Option<Volume>, found: &mut Option<Lineage>) -> bool {
+    async fn round(
+        &self,
+        volume: &mut Option<Volume>,
+        found: &mut Option<Lineage>,
+        room: &mut usize,
+    ) -> bool {
         let (now, mut cursors) = (Instant::now(), self.cursors.borrow().clone());
         // Before the records, so that some of those follow each base.
         let bases = self.bases.borrow_mut().take_finished();
-        let shipments = self.shards.shipments(Arc::new(cursors.marks()), SEGMENT_BYTES).await;
+        let shipments = self.shards.shipments(Arc::new(cursors.marks()), *room).await;
+        let bytes = shipments.iter().flat_map(|it| &it.partitions).map(|it| it.bytes()).sum();
         let samples = self.samples.up_to_now(self.shards).await;
         let clock = samples[samples.len() - 1].clock;
         let partitions = shipments.iter().map(|it| it.partition_count).max().unwrap_or(0);
@@ -75,6 +90,8 @@ impl<S: Shards> Shipper<'_, S> {
         self.monitor.note_round(now, cursors.0.values());
         self.cursors.replace(cursors);
         self.bases.borrow_mut().note_listed(&bases);
+        // One partition gets only a share of the room.
+        *room = next_room(if has_more { *room } else { bytes }, now.elapsed());
         has_more
     }
 

@@ -112,7 +112,7 @@ impl Replay {
         }
     }
 
-    /// The shares that are given this keep no more bytes for the archive, together.
+    /// The shares that are given this keep no more bytes for the archive, together, less a third of their rows'.
     pub fn with_backlog_room(self, backlog_room: Arc<AtomicI64>) -> Replay {
         Replay { backlog_room, ..self }
     }
@@ -121,11 +121,13 @@ impl Replay {
     fn limit_backlogs(&mut self) {
         let is_draft = self.is_draft();
         let histories = self.partitions.values_mut().flatten().filter_map(|it| it.history.as_mut());
-        let mut backlogs = Vec::from_iter(histories.map(|it| &mut it.backlog));
+        let (rows, mut backlogs): (Vec<_>, Vec<_>) =
+            histories.map(|it| (it.bytes() as i64, &mut it.backlog)).unzip();
+        let for_rows = rows.iter().sum::<i64>() / 3;
         backlogs.sort_by_key(|it| it.bytes());
         loop {
-            let growth =
-                backlogs.iter().map(|it| it.bytes() as i64).sum::<i64>() - self.backlog_bytes;
+            let growth = backlogs.iter().map(|it| it.bytes() as i64).sum::<i64>() + for_rows
+                - self.backlog_bytes;
             self.backlog_bytes += growth;
             let fits = self.backlog_room.fetch_sub(growth, Relaxed) >= growth && !is_draft;
             let Some(largest) = backlogs.pop().filter(|it| !fits && it.bytes() > 0) else { return };

@@ -110,3 +110,29 @@ fn archiving_can_be_stopped_while_writers_are_held() {
     fill_backlogs(&source, 1, || drop(succeed(&mut bucket.tool("backup", &source, &["--stop"]))));
     run(&source, "SET statement_timeout = '50s'; UPDATE t SET padding = repeat('x', 2000)");
 }
+
+#[test]
+fn full_backlogs_outlive_a_power_cut() {
+    let (bucket, source) = with_rows(1);
+    fill_backlogs(&source, 1, || ());
+    source.kill(0);
+    bucket.heal();
+    succeed(&mut bucket.with_access(source.start_command()));
+    assert_no_gap(&bucket, &source);
+}
+
+/// At this rate a whole one would take over a minute, after which the store would count as away.
+#[test]
+fn segments_are_no_larger_than_a_store_is_known_to_take_in_time() {
+    let (bucket, source) = archived(1, &[]);
+    let (sent, sizes) = std::sync::mpsc::channel();
+    run(&source, "CREATE EXTENSION pgcrypto; CREATE TABLE t (n int PRIMARY KEY, noise bytea)");
+    bucket.set_faults(move |_, name, body| {
+        (name.starts_with("segments") && body.len() > 100_000).then_some(())?;
+        _ = sent.send(body.len());
+        Some(Fault::Delay(Duration::from_millis(body.len() as u64 / 200)))
+    });
+    run(&source, "INSERT INTO t SELECT n, gen_random_bytes(1000) FROM generate_series(1, 30000) n");
+    let sizes = Vec::from_iter(sizes.iter().take(2));
+    assert!(sizes.iter().all(|&it| it < 8_000_000), "{sizes:?}");
+}

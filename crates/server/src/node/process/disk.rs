@@ -52,7 +52,7 @@ pub fn recover(
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } =
-        replay::open(directory, route, sharers, 4 * config.backlog_bytes);
+        replay::open(directory, route, sharers, 8 * config.backlog_bytes);
     let damage = match log {
         Ok(log) => {
             // An older log is raised.

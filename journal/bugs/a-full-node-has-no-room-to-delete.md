@@ -1,19 +1,28 @@
 # A full node has no room to delete
 
-Found by a reviewer of the documents, listed-35 and listed-63. Both are open.
+Found by a reviewer of the documents, listed-35 and listed-63, and by a tester of the core, tally-5.
 
-## How it shows
-A node of 256 MiB that is full deletes 10,000 rows, and refuses 20,000 with 53200. Such tries took it to 277 MiB. Expiry of a published table passes the limit too.
+## How it showed
+A node of 256 MiB that was full refused to delete 20,000 rows. Expiry of a published table took it to 299 MiB. It refused a cleanup that took an advisory lock, locked a table or notified.
 
 ## Cause
-Rows are refused only once resident memory is over the limit. So whatever a delete needs until it commits, its locks, writes and events, comes on top.
+- Rows were refused only once resident memory was over the limit, so whatever a delete needed came on top.
+- Expiry's excess had been put down to its events. But the case deletes nothing: it was the lists of rows that wait for a slot, up to a million for each table and partition.
+- A delete made all its rows' changes as one batch.
+- Locks and notifications are rows, and counted as data.
 
-## What was considered
-Refusing rows at a sixteenth below the limit should keep expiry within it. It was not built: every node would hold that much less, and one that is nearly full would refuse payments once upgraded.
-No reserve is enough for a `DELETE` of any size, which would have to delete by ranges.
+## Fix
+- A node is full a sixteenth below its limit.
+- Those lists are encoded, and take an eighth of the free memory or a 64th of their table's size.
+- Where half of the memory is in use, a delete without triggers or a join changes 512 rows at a time.
+- A full node's partitions each take 16 kB of locks, and the system partition 1 MiB with its notifications.
 
-## Test
-`a-full-node-refuses-a-big-delete.py` and `expiry-passes-the-memory-limit.py`, in `tests/known-issues/cases/overload`, are expected to fail.
+## Tests
+`budget::full`, and `a_full_node_takes_locks_and_notifications_but_not_without_end`.
 
 ## Cost
-None.
+That node holds 529,000 rows, and not 576,000. One that was nearly full refuses new rows once it is upgraded. On a full node, a published table's backlog takes several sweeps.
+
+## What is left
+It deletes 30,000 rows at once, peaking at 260 MiB, and mostly refuses 40,000. No reserve is enough for a `DELETE` of any size, which would have to delete by ranges.
+The case is `tests/known-issues/cases/overload/a-full-node-refuses-a-big-delete.py`.

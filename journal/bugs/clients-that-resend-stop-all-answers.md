@@ -28,5 +28,7 @@ All 900 were then answered in under 15 s, in a debug build. `of_a_crowd_of_long_
 
 ## What is left
 
-The excess is not refused. Work that belongs to no transaction, such as planning at the gateway, only has its turn in the round; the lead about `cluster add` was not tried.
-Overload by payments on many machines (listed-31) was not tried either.
+The excess is not refused. Of 8,160 tries by 900 clients that never stopped, on one core of a crowded host, 9 were answered (`tests/known-issues/cases/overload/costly-statements-are-not-refused.py`).
+The reports' rule would not help, since 256 of these take far longer than their clients wait, and a limit low enough would fail a burst of patient ones. So none was built.
+Work that belongs to no transaction, such as planning at the gateway, only has its turn in the round; the lead about `cluster add` was not tried.
+Overload by payments on many machines (listed-31) has [its own file](impatient-clients-lower-the-rate.md).

@@ -27,4 +27,17 @@ A backup now sends its primaries the `Holdings` that it sends the placement driv
 Scaling the primary's allowance by the two nodes' ratio was tried first, and let 206 MB through, since the primary's capacity was probably its disk's.
 
 `a_big_commit_beside_a_backup_with_little_room` was seen to fail. The cost is one small message from each node to each partner, at each report.
-A backup of 0.4 sends none. Each primary has the whole allowance, so many that commit big loads to one small backup together can still pass its limit.
+
+## Many primaries
+
+Each primary had the whole of that allowance: four loaded 7 MB each for a backup that had room for one. And a primary held all its writes against it, so a load in other partitions had small ones refused.
+
+A shard now reserves room on the backup before a big writer goes on (`sql/src/backup_room.rs`). The backup adds up the reservations, which are leases of 5 s. A writer that would fit but for others waits for up to a second.
+Two simpler designs were rejected by reasoning. An even share for each primary would cut the largest transaction to a quarter or less, even on equal nodes. A periodic report of the backup's room comes too late for loads that begin together.
+
+`big_commits_of_many_primaries_beside_a_backup_with_little_room` and `a_load_elsewhere_takes_none_of_a_small_backups_room` were seen to fail, the first by what it admitted.
+The cost is a round trip for a job that adds over 128 kB to a big transaction, and a new request in cluster version 5.
+
+## What is left
+
+Until the upgrade from 0.4 is finalized there are no reservations, and a backup of 0.4 reports no room. Each primary's smaller writers need no reservation.

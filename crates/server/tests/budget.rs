@@ -1,5 +1,6 @@
 //! No statement harms a node: not by a bug, nor by the memory, stack or time that it wants.
 
+mod full;
 mod joins;
 mod together;
 

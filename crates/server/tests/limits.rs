@@ -95,7 +95,24 @@ fn a_full_node_lets_its_slots_be_read_advanced_and_dropped() {
     let advance = "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
     client.batch_execute("SELECT pg_drop_replication_slot('s')").unwrap();
-    assert_eq!(ask(&mut client, "SELECT pg_advisory_lock(1)"), "53200");
+}
+
+#[test]
+fn a_full_node_takes_locks_and_notifications_but_not_without_end() {
+    let (cluster, mut client) = full_node("CREATE TABLE small (n int)");
+    let mut listener = cluster.connect(0);
+    listener.batch_execute("LISTEN gone").unwrap();
+    for cleanup in [
+        "SELECT pg_advisory_xact_lock(2); DELETE FROM t WHERE id = 2",
+        "DELETE FROM t WHERE id = 3; NOTIFY gone",
+        "BEGIN; LOCK small; TRUNCATE small; COMMIT",
+    ] {
+        client.batch_execute(cleanup).expect(cleanup);
+    }
+    assert!(
+        (0..5000)
+            .any(|key| ask(&mut client, &format!("SELECT pg_advisory_lock({key})")) == "53200")
+    );
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::cell::Cell;
 
 use shardline_fiber::{Tally, memory_limit, shard_share};
 use shardline_transaction::Txn;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
-use crate::error;
+use crate::{backup_room, error};
 
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
@@ -15,6 +16,8 @@ const COMMIT_FACTOR: usize = 10;
 const ALWAYS_ALLOWED: usize = 32;
 /// This part is for smaller transactions, if bigger ones have taken all the room.
 const RESERVE: usize = 128;
+/// The same, of the room of a backup replica that has much less. Each of its primaries has so much.
+const RESERVE_OF_BACKUP: usize = 16;
 /// One that has written no more on a shard is never refused.
 const SMALL_BYTES: usize = 8 << 10;
 /// Any node has room for so much.
@@ -42,25 +45,41 @@ fn note_written(bytes: usize) -> usize {
     WRITTEN_BYTES.with(Tally::total)
 }
 
-/// Follows each job.
+/// Whether a job that has just ended needs [`check`].
 #[inline]
-pub(crate) fn check(txn: &Txn) -> Result<()> {
+pub(crate) fn is_in_question(txn: &Txn) -> bool {
     let bytes = note_written(txn.written_bytes());
-    if bytes <= FEW_BYTES { Ok(()) } else { check_room(txn, bytes) }
+    bytes > FEW_BYTES && (bytes > ROOM.get() || txn.written_here() > SMALL_BYTES)
 }
 
-#[cold]
-fn check_room(txn: &Txn, bytes: usize) -> Result<()> {
-    let for_backup = txn.lesser_room_of_backup().map_or(usize::MAX, |it| it / COMMIT_FACTOR);
-    let room = ROOM.get().min(for_backup);
-    if bytes <= room {
+/// How many bytes this node has room to commit.
+pub(crate) fn own() -> usize {
+    ROOM.get()
+}
+
+/// The same for this partition's backup replica, if its reports show that to be much less.
+pub(crate) fn of_backup(txn: &Txn) -> usize {
+    txn.lesser_room_of_backup().map_or(usize::MAX, |it| it / COMMIT_FACTOR)
+}
+
+pub(crate) async fn check(txn: &Txn) -> Result<()> {
+    let (bytes, room) = (note_written(txn.written_bytes()), own().min(of_backup(txn)));
+    let (own_bytes, among_equals) = txn.written_among_equals();
+    if own_bytes <= SMALL_BYTES
+        || among_equals
+            <= shard_share((memory_limit() / RESERVE).min(of_backup(txn) / RESERVE_OF_BACKUP))
+    {
         return Ok(());
     }
-    let (own, among_equals) = txn.written_among_equals();
-    if own <= SMALL_BYTES || among_equals <= shard_share((memory_limit() / RESERVE).min(room / 4)) {
+    let fits_here = bytes <= own();
+    let fits = match txn.cluster_version() >= ClusterVersion::RELEASE_0_5 && own() < usize::MAX {
+        true => fits_here && backup_room::reserve(txn).await,
+        false => bytes <= room,
+    };
+    if fits {
         return Ok(());
     }
-    let who = if bytes <= ROOM.get() { "whose backup replica" } else { "which" };
+    let who = if fits_here { "whose backup replica" } else { "which" };
     Err(error!(OUT_OF_MEMORY, "out of memory")
         .with_detail(format!(
             "Open transactions have written over {} MiB on one node, {who} has no room to commit that.",

@@ -698,13 +698,16 @@ impl Engine for SqlEngine {
                 aborted = aborted.or(txn.rest(rest).await.err());
                 aborted.map(|_| Interrupt::Canceled)
             };
-            let result = fiber::run_in_group(group, guard_future_in_group(group, job), pause)
+            let mut result = fiber::run_in_group(group, guard_future_in_group(group, job), pause)
                 .await
                 .flatten()
-                .unwrap_or_else(|failure| Err(halt_with(failure.into())))
-                .and_then(|reply| {
-                    crate::commit_room::check(&txn).map(|()| reply).map_err(halt_with)
-                });
+                .unwrap_or_else(|failure| Err(halt_with(failure.into())));
+            if result.is_ok()
+                && crate::commit_room::is_in_question(&txn)
+                && let Err(error) = Box::pin(crate::commit_room::check(&txn)).await
+            {
+                result = Err(halt_with(error));
+            }
             aborted.map_or(result, |abort| Err(abort.into()))
         })
     }

@@ -12,6 +12,7 @@
 //! has made for the current schema. What is not supported is refused with SQLSTATE 0A000, never ignored.
 
 mod audit;
+mod backup_room;
 mod commit_room;
 mod ddl;
 mod engine;
@@ -29,6 +30,7 @@ mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
 pub use audit::{audit, turn_on_audit};
+pub use backup_room::renew_reservations;
 pub use bind::Origin;
 pub use commit_room::set_room_for_commits;
 pub use ddl::{

@@ -2,13 +2,13 @@
 //! spread over many partitions is small in each.
 
 use rustc_hash::FxHashMap;
-use shardline_replication::Time;
+use shardline_replication::{NodeId, Time};
 
-use crate::Txn;
 use crate::ids::AttemptId;
 use crate::participant::primary::Primary;
 use crate::state::State;
 use crate::timeouts::TICK;
+use crate::{Client, Txn};
 
 /// Most of a huge branch counts by a quarter, since only so much of it is copied at a time.
 const SLICED_AT_A_TIME: usize = 8 << 20;
@@ -76,7 +76,33 @@ impl State {
     }
 }
 
+impl Client {
+    /// Of the rows that open transactions have written on this shard, those of which a node is the backup.
+    pub fn bytes_written_for(&self, backup: NodeId) -> usize {
+        let state = self.0.state();
+        let is_for = |it: &&Primary| {
+            state.replication.route(it.partition).backup.is_some_and(|it| it.node == backup)
+        };
+        let written = |primary: &Primary| -> usize {
+            primary.branches.keys().map(|&it| state.written_in(primary, it)).sum()
+        };
+        state.primaries.values().filter(is_for).map(written).sum()
+    }
+
+    /// This shard's part of how far the node is below its memory limit.
+    pub fn memory_room(&self) -> usize {
+        self.0.state().memory.room()
+    }
+}
+
 impl Txn {
+    /// Of the rows that it has written in this partition.
+    pub fn written_here(&self) -> usize {
+        let (here, state) = (self.here(), self.shared.state());
+        let primary = here.and_then(|it| state.primaries.get(&it));
+        primary.map_or(0, |it| state.written_in(it, self.attempt))
+    }
+
     /// What the transactions on this shard hold until they end, if that is much and this one is big.
     #[inline]
     pub fn bytes_held_by_big_transactions(&self) -> usize {

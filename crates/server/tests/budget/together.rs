@@ -1,5 +1,8 @@
 //! Work that fits alone does not take a node past its memory limit together.
 
+use shardline_value::Value;
+use shardline_value::key::distribution_hash;
+
 use super::{MEMORY_LIMIT_MIB, code_of, memory, number, small_cluster};
 use crate::harness::{Cluster, eventually};
 
@@ -171,6 +174,67 @@ fn a_big_commit_beside_a_backup_with_little_room() {
         let peak = memory(&cluster, 1, "VmHWM");
         assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB after {batches} batches");
         eventually("a small load fits", || load(1).is_none());
+    }
+}
+
+/// Its last node is small. Gives a tenant for each other node that leads a partition which passes a test.
+fn beside_a_small_node(nodes: u16, test: &str) -> (Cluster, Vec<i64>) {
+    let flags = ["--partitions", "60", "--", "--cores", "1", "--memory-limit", "8GiB"];
+    let (cluster, small) = (Cluster::start_with(nodes, &flags), nodes - 1);
+    cluster.kill(small);
+    cluster.run(&["start", "--", "--cores", "1", "--memory-limit", "128MiB"]);
+    cluster.wait();
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE items (tenant int, body text)").unwrap();
+    let led = format!(
+        "SELECT DISTINCT ON (primary_node) partition::int8, modulus::int8 FROM shardline_partitions
+        WHERE primary_node <> 'node-{small}' AND {test}"
+    );
+    eventually("the roles are back", || {
+        client.query(&led, &[]).unwrap().len() >= usize::from(nodes / 2)
+    });
+    let tenants = client.query(&led, &[]).unwrap().into_iter().map(|row| {
+        let [partition, modulus] = [0, 1].map(|column| row.get::<_, i64>(column) as u64);
+        (0..).find(|&it| distribution_hash(&Value::Int(it)) % modulus == partition).unwrap()
+    });
+    (cluster, tenants.collect())
+}
+
+fn add_megabyte(client: &mut postgres::Client, tenant: i64) -> String {
+    let rows = format!("SELECT {tenant}, repeat('x', 10000) FROM generate_series(1, 100)");
+    code_of(client, &format!("INSERT INTO items {rows}"))
+}
+
+#[test]
+fn big_commits_of_many_primaries_beside_a_backup_with_little_room() {
+    let (cluster, tenants) = beside_a_small_node(6, "backup_node = 'node-5'");
+    let load = |&tenant| {
+        let mut loader = cluster.connect(0);
+        loader.batch_execute("BEGIN").unwrap();
+        let refusal = (0..7).map(|_| add_megabyte(&mut loader, tenant)).find(|it| it != "ok");
+        refusal.inspect(|it| assert_eq!(it, "53200")).is_none().then_some(loader)
+    };
+    let codes = at_once(tenants.iter().filter_map(load).collect(), "COMMIT");
+    assert!(!codes.is_empty() && codes.iter().all(|it| it == "ok"), "{codes:?}");
+    let peak = memory(&cluster, 5, "VmHWM");
+    // A tenth of its free memory holds one of them.
+    assert!(peak <= 128 && codes.len() == 1, "{peak} MiB after {} loads", codes.len());
+    cluster.connect(0).batch_execute("TRUNCATE items").unwrap();
+    eventually("another has the room", || load(&tenants[1]).is_some());
+}
+
+#[test]
+fn a_load_elsewhere_takes_none_of_a_small_backups_room() {
+    let (cluster, tenants) = beside_a_small_node(3, "backup_node <> 'node-2'");
+    let (mut loader, mut other) = (cluster.connect(0), cluster.connect(0));
+    loader.batch_execute("BEGIN").unwrap();
+    for tenant in tenants {
+        (0..40).for_each(|_| assert_eq!(add_megabyte(&mut loader, tenant), "ok"));
+    }
+    for tenant in 0..12 {
+        other.batch_execute("BEGIN").unwrap();
+        (0..3).for_each(|_| assert_eq!(add_megabyte(&mut other, tenant), "ok"));
+        other.batch_execute("ROLLBACK").unwrap();
     }
 }
 

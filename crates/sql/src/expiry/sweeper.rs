@@ -26,7 +26,7 @@ use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
 use crate::settings::RESTORING;
-use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error};
+use crate::{Identity, Reply, Script, Session, Settings, SqlEngine, error, job};
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
 /// How often, and how many times, a sweep on a full node looks whether the outboxes have been trimmed.
@@ -42,6 +42,9 @@ const LONGEST_TRANSACTION: Duration = Duration::from_secs(5);
 const MOST_FAILURES: u64 = 32;
 /// How many rows of one table in one partition may wait for the slots. The rest are found later.
 const MOST_HELD: usize = 1 << 20;
+/// The lists of those rows may take this part of the free memory, or this part of their table's size.
+const HELD_OF_ROOM: usize = 8;
+const HELD_OF_TABLE: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpiryMetrics {
@@ -80,7 +83,8 @@ pub(crate) struct Progress {
 /// Batches of expired rows that wait for the slots.
 #[derive(Default)]
 struct Held {
-    batches: Vec<Vec<Candidate>>,
+    /// Encoded, which takes less than half of the memory.
+    batches: Vec<Box<[u8]>>,
     until: Lsn,
     /// Whether a sweep has had to pass them over.
     is_late: bool,
@@ -116,6 +120,7 @@ struct Sweep<'a> {
     now: i64,
     progress: Progress,
     held: Held,
+    most_held_bytes: usize,
     /// How many rows it has failed to delete.
     undeleted: u64,
     /// What the slots may lack. Each transaction goes on with the search from where the last ended.
@@ -160,6 +165,8 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         };
         sweeps.progress.borrow_mut().retain(|key, _| is_swept(key));
         sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
+        let published = tables.iter().filter(|it| it.delivered.is_some()).count();
+        let room = client.memory_room() / HELD_OF_ROOM / (published * partitions.len()).max(1);
         // Rows of different tables differ in cost, so mixing them evens out the load.
         let all = partitions.iter().flat_map(|&it| tables.iter().map(move |table| (table, it)));
         let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began, expected));
@@ -167,7 +174,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
             while all.borrow_mut().peek().is_some() {
                 let next = all.borrow_mut().next_if(|_| lane < pace.lanes(Instant::now()));
                 match next {
-                    Some(work) => Sweep::new(client, sweeps, work, pace, now).run().await,
+                    Some(work) => Sweep::new(client, sweeps, work, pace, now, room).run().await,
                     None => client.sleep(LANE_POLL).await,
                 }
             }
@@ -295,10 +302,12 @@ impl<'a> Sweep<'a> {
         (expiring, partition): (&'a Expiring, PartitionId),
         pace: &'a Pace,
         now: i64,
+        room: usize,
     ) -> Sweep<'a> {
         let key = (expiring.table, partition);
         let last = sweeps.progress.borrow().get(&key).cloned().unwrap_or_default();
-        let rows_ever = client.size_of(partition, expiring.space).0 as u64 + last.deleted;
+        let (rows, bytes) = client.size_of(partition, expiring.space);
+        let rows_ever = rows as u64 + last.deleted;
         Sweep {
             client,
             sweeps,
@@ -310,6 +319,7 @@ impl<'a> Sweep<'a> {
             now,
             progress: Progress { failed: 0, error: None, rows_ever: Some(rows_ever), ..last },
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
+            most_held_bytes: room.max(bytes / HELD_OF_TABLE),
             undeleted: 0,
             written: Written::default(),
         }
@@ -341,11 +351,12 @@ impl<'a> Sweep<'a> {
             return None;
         }
         for batch in std::mem::take(&mut self.held).batches {
-            self.delete(&batch).await?;
+            self.delete(&job::decode::<Vec<_>>(&batch).ok()?).await?;
         }
-        let (mut next, mut held) = (Some(std::mem::take(&mut self.progress.from)), 0);
+        let (mut next, mut held, mut held_bytes) =
+            (Some(std::mem::take(&mut self.progress.from)), 0, 0);
         while let Some(from) = next {
-            if held >= MOST_HELD {
+            if held >= MOST_HELD || held_bytes > self.most_held_bytes {
                 self.progress.from = from;
                 return None;
             }
@@ -358,7 +369,9 @@ impl<'a> Sweep<'a> {
                 self.delete(&found.expired).await?;
             } else if !found.expired.is_empty() {
                 held += found.expired.len();
-                self.held.batches.push(found.expired);
+                let batch = job::encode(&found.expired);
+                held_bytes += batch.len();
+                self.held.batches.push(batch[..].into());
                 self.held.until = self.held.until.max(found.written_before);
             }
             next = found.next;

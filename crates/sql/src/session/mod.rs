@@ -28,6 +28,7 @@ pub use cursors::{Cursor, Cursors};
 pub use local::{LocalReply, LocalRequest};
 pub use notify::{Commit, Notification};
 pub(crate) use queue::{KeyKind, Lock, LockKey};
+pub(crate) use registry::Request;
 pub use registry::{Registration, Sessions};
 pub use roster::{MOST_SESSIONS, Roster, Seat};
 pub(crate) use rows::Operation;

@@ -100,6 +100,8 @@ pub(crate) enum Request {
     Statistics,
     /// Since cluster version 4.
     ResetStatistics,
+    /// Answered by a [`crate::backup_room::Verdict`]. Since cluster version 5.
+    Reserve(crate::backup_room::Reservation),
 }
 
 impl Sessions {
@@ -326,6 +328,9 @@ impl Sessions {
                 let backend = self.find(pid).filter(|it| it.database == database);
                 let exported = backend.and_then(|it| it.exported.borrow().clone());
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
+            }
+            Request::Reserve(it) => {
+                return job::encode(&it.decide(crate::commit_room::own()));
             }
             Request::CountShards => return job::encode(&self.client.shard_count()),
             Request::Waits(most) => return job::encode(&self.own_waits(most)),

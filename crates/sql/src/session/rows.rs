@@ -30,6 +30,9 @@ use crate::{Reply, bail, error};
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 pub(super) const SPACE: Space = FIRST_ENGINE_SPACE;
 const MOST_FETCHED_BYTES: usize = 1 << 20;
+/// How much of these a partition of a full node may have.
+const BYTES_WHEN_FULL: usize = 16 << 10;
+const SYSTEM_BYTES_WHEN_FULL: usize = 1 << 20;
 /// A commit that notifies more locks all subscriptions as one range, since each range slows others.
 const MANY_CHANNELS: usize = 32;
 
@@ -255,8 +258,14 @@ fn every_channel() -> Vec<u8> {
 struct Rows<'a>(&'a Txn);
 
 impl Rows<'_> {
+    /// These rows soon go, and work that frees memory may need them. So a full node takes a few.
     fn check_room(&self) -> Result<()> {
-        if self.0.memory_is_short() {
+        let has_many = |here| {
+            let most =
+                if here == PartitionId::SYSTEM { SYSTEM_BYTES_WHEN_FULL } else { BYTES_WHEN_FULL };
+            self.0.client().size_of(here, SPACE).1 + self.0.written_here() > most
+        };
+        if self.0.memory_is_short() && self.0.here().is_none_or(has_many) {
             return Err(crate::full::no_room_for("the lock or notification", self.0));
         }
         Ok(())

@@ -1,7 +1,5 @@
 """A lone node that has been filled to its memory limit."""
-import re
 import time
-from pathlib import Path
 
 LIMIT = 256
 
@@ -15,7 +13,3 @@ def fill(client):
             time.sleep(0.5)
         else:
             rows, refusals = rows + 1000, 0
-
-
-def peak(cluster, node=0):
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.pid(node)}/status").read_text())[1]) >> 10

@@ -36,6 +36,10 @@ const LARGE: u64 = 512 << 20;
 /// What statements may share even on a node that is full of rows, so that those can be read and
 /// deleted. One that takes more is big.
 const WORKING_BYTES: u64 = 16 << 20;
+/// A node is full this part below its limit, since reading and deleting its rows take memory too.
+const RESERVE: u64 = 16;
+/// By up to so many times their size, new rows make a node grow, with their trees and their records.
+const GROWTH_BY_ROWS: u64 = 3;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
 const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
@@ -45,8 +49,8 @@ pub struct MemoryWatch {
     affords_huge_pages: bool,
     gauge: &'static Gauge,
     capacity: Cell<Capacity>,
-    /// The size of the rows at the last check, if it was looked at.
-    rows: Cell<Option<u64>>,
+    /// The size of the rows when it was last looked at.
+    rows: Cell<u64>,
     short: Cell<bool>,
     heap: Cell<Heap>,
     last: Cell<Sighting>,
@@ -138,7 +142,7 @@ impl MemoryWatch {
             limit,
             gauge,
             capacity: Cell::default(),
-            rows: Cell::new(None),
+            rows: Cell::new(0),
             short: Cell::new(false),
             heap: Cell::default(),
             affords_huge_pages: limit >= (shards as u64 - 1) * LIMIT_FOR_HUGE_PAGES,
@@ -161,14 +165,14 @@ impl MemoryWatch {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
         let Usage { rows, parked, retained, .. } = usage;
-        if let Some((then, now)) = self.rows.replace(rows).zip(rows) {
-            // Rows that have been stored are no statement's, however quickly they have come.
-            self.gauge.settled.fetch_add(now.saturating_sub(then), Relaxed);
+        let full = limit - limit / RESERVE;
+        if let Some(now) = rows {
+            self.gauge.note_rows(now.saturating_sub(self.rows.replace(now)), resident.min(full));
         }
         self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
-        self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, limit));
+        self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, full));
         let row_capacity = self.capacity.get().bytes;
-        let short = resident > limit && rows >= Some(row_capacity);
+        let short = resident > full && rows >= Some(row_capacity);
         if self.short.replace(short) != short {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
@@ -252,6 +256,14 @@ impl<P: Process + Default> Gauge<P> {
         }
         let is_too_fast = recent_growth > free && !(is_purging && used >= LARGE);
         (if is_too_fast { free.min(0) } else { free }).max(free_below(working_limit))
+    }
+
+    /// Rows that have been stored are no statement's, however quickly they have come.
+    fn note_rows(&self, added_bytes: u64, most_resident: u64) {
+        for level in [&self.settled, &self.at_rest] {
+            let grown = level.load(Relaxed).saturating_add(added_bytes * GROWTH_BY_ROWS);
+            level.fetch_max(grown.min(most_resident), Relaxed);
+        }
     }
 
     fn tick(&'static self, resident: u64, retained: u64) {
@@ -365,6 +377,14 @@ mod tests {
         assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
         gauge.tick(limit / 2, 0);
         assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
+    }
+
+    #[test]
+    fn what_new_rows_take_beyond_their_size_is_no_statements_growth() {
+        let limit = LARGE / 2;
+        let gauge = grown(limit, false);
+        gauge.note_rows(limit / 5, limit / 4 * 3);
+        assert_eq!(gauge.headroom(limit) as u64, limit / 8);
     }
 
     #[test]

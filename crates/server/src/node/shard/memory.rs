@@ -86,6 +86,7 @@ impl Room {
         node.set_disk_room(self.disk);
         shardline_sql::set_uncommitted_bytes(node.bytes_held_by_big_transactions());
         shardline_sql::set_room_for_commits(self.for_rows, node.written_bytes());
+        shardline_sql::renew_reservations(&node.client());
         let before = before.map(|it| it.heap).unwrap_or_default();
         if self.heap.has_grown && !before.has_grown {
             huge_pages::keep_ahead_of_this_thread();

@@ -27,6 +27,9 @@ use crate::error;
 use crate::feed::Order;
 use crate::plan::{Action, Credit, Plan, Write};
 
+/// Where over half of the memory is in use.
+const DELETED_AT_A_TIME: usize = 512;
+
 /// What one write of a job leaves for the next.
 pub struct WriteState {
     /// That of its latest event for the change feed.
@@ -100,6 +103,9 @@ impl Run {
                 let _expected = self.draws.expect(input);
                 self.collect(frame, input).await?
             };
+            if rows.len() > DELETED_AT_A_TIME && self.deletes_in_parts(frame, write, &rows)? {
+                return Box::pin(self.delete_in_parts(frame, write, rows, sink)).await;
+            }
             return self.write_batch(frame, write, rows, sink).await;
         }
         let (mut input, mut wants_more) = (self.lazy_rows(frame, input), true);
@@ -112,6 +118,34 @@ impl Run {
                 self.await_demand().await;
                 self.write_batch(frame, write, Buffer { rows: vec![row] }, &mut pass).await?;
             }
+        }
+        Ok(wants_more)
+    }
+
+    /// A batch takes several times the memory of its rows, and a full node must let them be deleted.
+    fn deletes_in_parts(&self, frame: &Frame<'_>, write: &Write, rows: &Buffer) -> Flow<bool> {
+        Ok(write.action == Action::Delete
+            && self.txn.memory_room() < shardline_fiber::shard_share(shardline_fiber::memory_limit() / 2)
+            && write.parts().all(|it| it.triggers.is_empty() && !it.is_shared)
+            // A join's rows are wider, and may repeat.
+            && rows[0].len() <= self.relation(frame, write.table)?.width())
+    }
+
+    async fn delete_in_parts(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        rows: Buffer,
+        sink: Sink<'_>,
+    ) -> Flow<bool> {
+        let (mut rows, mut wants_more) = (rows.into_rows().peekable(), true);
+        let mut pass = |row: &[Value]| {
+            wants_more = wants_more && sink(row)?;
+            Ok(true)
+        };
+        while rows.peek().is_some() {
+            let part = Buffer { rows: rows.by_ref().take(DELETED_AT_A_TIME).collect() };
+            self.write_batch(frame, write, part, &mut pass).await?;
         }
         Ok(wants_more)
     }

@@ -26,7 +26,7 @@ Two more failures, 5500000423 and 5500004260, came up while mutants were hunted.
 | Five | [Waits of up to 806 ms after a kill](bugs/a-backup-that-changed-cores-is-slow-to-take-over.md) | Fixed |
 | 1208420140016, 1208420140006 | [A gap in the archive](bugs/a-new-partition-that-moves-leaves-a-gap.md) | Fixed |
 | 1200420140027, 1201420140034 | The archive never reached the cluster's highest clock. That was on a node with no role, from which no primary hears. The check now leaves those out, and its last restore must still have every commit. | The check was wrong |
-| 408420000009, 408420070030 | Partitions had yet to move after 60 s. The first was still splitting, on shards that stall for 0.2 s. The second was not traced. | Open |
+| 408420000009, 408420070030 | Partitions had yet to move after 60 s. The first was still splitting, on shards that stall for 0.2 s. [So was the second](bugs/two-seeds-were-still-splitting.md). | Traced |
 | 100420070098 | A wait of 523 ms in a move, where 500 are allowed. Not traced. | Open |
 
 The test suite's own seeds showed [three](bugs/a-move-restarts-a-transactions-retries.md) more [causes of waits](bugs/a-lossy-machine-holds-others-up-twice-more.md).

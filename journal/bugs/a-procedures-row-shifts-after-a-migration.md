@@ -16,7 +16,7 @@ Each transaction also planned the `CALL` again by its name, with a new context.
 One place carries a running function over a change, whether its own or another's (`machine/migration.rs`).
 
 - A row of a declared type is laid out anew, within arrays and other rows too. A table's columns are matched by their numbers, and a composite type's by their names and order.
-- A field whose type has changed is cast, with the errors of an assignment.
+- A field whose type has changed is cast, if that keeps its value.
 - A `record` keeps its old fields, as in PostgreSQL. What follows its query stays planned for those until that query runs again.
 
 A suspended call keeps its plan and its statement's time.
@@ -25,8 +25,12 @@ A suspended call keeps its plan and its statement's time.
 `server/tests/procedures.rs`. Both tests were seen to fail.
 
 ## Cost
-Each `COMMIT` goes over the rows that the variables hold. These get `55006`, even if the variable is not used again:
+Each `COMMIT` goes over the rows that the variables hold. Reading a field of a held row gets `42804` or `0A000` if one that is not NULL:
 
-- a field that is not NULL takes a domain, or a type that no implicit cast relates to its old one;
-- a composite type's last field, not NULL, is renamed or replaced, since those cannot be told apart;
-- a loop's rows from before a dropped column would go into a declared row.
+- has taken a domain, a type that changes its value, or one that no implicit cast relates to the old;
+- was a composite type's last, and has been dropped or renamed, since those cannot be told apart.
+
+So it does after a column's drop has been rolled back. A loop gets `55006` if its rows from before a dropped column would go into a declared row.
+
+## It first failed too early
+Those errors came with the change, and so failed a migration whose row variable was never used again. And a drop that was rolled back left NULL in the field. Trying siblings of the cases found both.

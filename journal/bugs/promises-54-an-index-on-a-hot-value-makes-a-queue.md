@@ -54,6 +54,7 @@ Two more ways were thought through for listed-54, and not built.
 - A local index does not help. Its entry is beside the payment's row, and that partition too has prepared before the value is known.
 - That partition could lock a stretch of the index in a new mode, which inserters share and readers do not. The agent could then put its entry anywhere within it. That would serve an index
   that is not unique and whose partition the value does not choose, and [a ledger's times](an-indexed-clock-makes-a-hot-row-queue.md) too. The mode must be in prepared records, so it needs a new cluster version.
+  An exclusive lock on the stretch would need no new mode. But then all who insert there would queue, and for an index on `(status, at)` that is everybody.
 
 An ordered id that is drawn after the hot row queues likewise; [a fix was built and rejected](../hot-draws.md). Its case is `programs/an-id-after-a-hot-row-makes-a-queue.py`.
 

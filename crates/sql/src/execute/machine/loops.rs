@@ -254,7 +254,7 @@ impl<'a> Machine<'a> {
             && !Rc::ptr_eq(&then, &now)
         {
             let (before, after, context) = (&then.schema, &now.schema, &self.run.context());
-            row = Migration { before, after, context }.row(&row, &rows.columns)?;
+            row = Migration { before, after, context }.row(&row, &rows.columns);
         }
         match rows.unset.as_ref().filter(|_| row.last().and_then(Value::as_bool) == Some(true)) {
             Some((slot, unset)) => {

@@ -67,6 +67,7 @@ Tracing what was left, and 2,000 more seeds, found three more.
 | Seed 2857 split the good nodes for good. The rehearsal had recovered one partition with no skip, and a node with no role there vouched for it | While an epoch names a lost node, only a peer that is level in every partition vouches |
 
 None of 7,000 rehearsals then did harm, and a node stopped in 14 of 1,000 real losses. These rules have directed seeds, and mutants.
+Later rules came to cover the seeds of two, so their mutants survived. `chosen-epochs-compared` and `lineage-remembered` now have scripted tests, in `versions/rehearsals.rs`.
 
 A third scenario looks for false alarms: restarts, outages and joins around one disk that is old, empty or forgotten in earnest.
 In 2,400 runs, and 600 with seven to twelve nodes, no node stopped and every partition served its rows.

@@ -1,5 +1,6 @@
 //! Nodes that are killed, and that come back with their disks intact, damaged or empty.
 
+mod full_disks;
 mod rivals;
 mod unwitnessed;
 

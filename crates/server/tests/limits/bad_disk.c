@@ -1,7 +1,8 @@
 /* Preloaded into a node. While $BAD_DISK_MARKERS/full exists, a write is cut short and then fails;
  * while $BAD_DISK_MARKERS/failing exists, every sync fails. If $BAD_DISK_MARKERS/size exists, each log
  * seems to be alone on a disk of as many bytes as that file says. While $BAD_DISK_MARKERS/no-drafts
- * exists, files whose names end in .new get no block. */
+ * exists, files whose names end in .new get no block. $BAD_DISK_MARKERS/only-thinning is like full, but
+ * leaves room to compact the log. */
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -24,13 +25,20 @@ static int is(const char *fault) {
     return access(path, F_OK) == 0;
 }
 
+static int ends_in(int file, const char *suffix) {
+    char link[32], path[PATH_MAX];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    ssize_t end = readlink(link, path, sizeof path), length = strlen(suffix);
+    return end > length && !memcmp(path + end - length, suffix, length);
+}
+
 static int fail(int why) {
     errno = why;
     return -1;
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
-    if (is("full")) {
+    if (is("full") || (is("only-thinning") && !ends_in(file, "thinned"))) {
         if (length <= BLOCK)
             return fail(ENOSPC);
         length = BLOCK;
@@ -39,10 +47,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
 }
 
 ssize_t write(int file, const void *bytes, size_t length) {
-    char link[32], path[PATH_MAX];
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    ssize_t end = is("no-drafts") ? readlink(link, path, sizeof path) : 0;
-    if (end > 4 && !memcmp(path + end - 4, ".new", 4))
+    if (is("no-drafts") && ends_in(file, ".new"))
         return fail(ENOSPC);
     return syscall(SYS_write, file, bytes, length);
 }

@@ -24,6 +24,7 @@ The first draft read the segments by their old lengths after it had cut them, an
 ## Test
 `a_node_outlasts_a_full_disk` and `a_node_whose_log_has_filled_its_disk_makes_room_as_it_starts`, in `server/tests/limits.rs`;
 `thinning_that_stops_anywhere_leaves_the_later_batches_whole` and `a_group_that_is_resumed_is_there_once`, in `wal`; and `a_log_that_is_thinned_up_to_any_write_gives_the_same_rows`, in `replication`.
+The first two were seen to fail without compaction and waiting. The last has the mutant `sieve-keeps-snapshot`.
 
 ## Cost
 A full disk has its log read three times. A node that waits does not exit, so alerts must go by its partitions or by `shardline_disk_nearly_full`.

@@ -45,4 +45,4 @@ No fix is possible: a machine that is put back by one commit, of which its arbit
 The case `slow-a-stopped-clock-beside-a-crash-stops-the-failover.py` is expected to fail.
 
 Any pause of over 10 s used to do that too, since peers closed a link that had been silent for so long. The author of the fix above found that. A silent link is now kept until another replaces it, a dial is refused, or 64 MiB wait on it.
-The test is `a_link_to_a_paused_peer_is_kept_however_long_that_is_silent`.
+The test is `a_link_to_a_paused_peer_is_kept_however_long_that_is_silent`, which was seen to fail.

@@ -23,7 +23,7 @@ Found by a tester of the fixes for marks and full disks, seals-1 to seals-3.
 ## Test
 `a_rebuild_under_bulk_updates_stays_within_the_disk` saw logs of 106 and 111 MiB where 96 are allowed, and now 62 and 66.
 `a_log_that_takes_no_more_writes_gives_up_the_replicas_that_have_moved`, `thinning_takes_out_the_rows_of_copies_that_were_cut_short` and `marks_lapse_once_an_earlier_release_has_recovered_their_partitions` have mutants.
-`a_disk_without_a_free_block_is_sealed_all_the_same` and `a_node_on_a_full_disk_frees_the_room_of_the_partitions_that_have_left_it` use real processes.
+`a_disk_without_a_free_block_is_sealed_all_the_same` and `a_node_on_a_full_disk_frees_the_room_of_the_partitions_that_have_left_it` use real processes, and were seen to fail.
 
 ## Cost
 Writers wait sooner during a rebuild on a small disk. A full log is checkpointed by one shard at a time.

@@ -266,7 +266,7 @@ impl Link {
         receiving.held.iter_mut().for_each(|held| held.retain(|it| it.0 == Kind::Goodbye));
     }
 
-    /// Answers what is still unanswered, and gives up on a peer that has long been silent.
+    /// Answers what is still unanswered, and frees idle buffers.
     pub fn maintain(&self, now: Instant) {
         let mut state = self.state.lock();
         if lasted(state.owing_answer_since, now, ANSWER_AFTER) {

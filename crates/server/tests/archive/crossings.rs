@@ -127,6 +127,39 @@ fn a_promotion_waits_for_a_store_that_is_slow_but_sending() {
     assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
 }
 
+/// The first node is given an empty bucket.
+#[test]
+fn a_node_that_cannot_read_the_archive_does_not_keep_the_others_at_a_gap() {
+    let ((bucket, standby), other) = (at_a_gap(), Bucket::start());
+    succeed(&mut other.with_access(standby.command(&["restart", "--node", "0"])));
+    start(&bucket, &standby);
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(1), COUNT), "400");
+}
+
+#[test]
+fn a_node_that_fetches_too_slowly_does_not_stop_the_others() {
+    let (bucket, mirror) = (Bucket::start(), Bucket::start());
+    let source = bucket.cluster(1, &[]);
+    let standby = bucket.cluster(3, &["--", "--memory-limit", "256MiB"]);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    // That node meets no error, and never gets any further.
+    *mirror.contents.objects.lock() = bucket.contents.objects.lock().clone();
+    standby.kill(2);
+    succeed(&mut mirror.with_access(standby.command(&["restart", "--node", "2"])));
+    for round in 10..40 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
+    }
+    let written = json!(shardline_archive::Moment::now()).as_i64();
+    eventually("the others have it all", || {
+        let status: Value = serde_json::from_str(&standby.run(&["status", "--json"])).unwrap();
+        let fetched = |node| status["standby"][node]["standby"]["fetched"]["time"].as_i64();
+        fetched("node-0").min(fetched("node-1")) > written
+    });
+}
+
 /// As if another command had reached it a moment sooner.
 #[test]
 fn no_node_is_given_a_decision_that_the_first_does_not_take() {

@@ -103,7 +103,8 @@ fn await_crossing(target: &Target) -> Result<bool> {
     let mut failures = 0;
     target.deadline.wait("crossing a gap in the archive", || {
         let roles = Roles::ask(&target.api, &survey);
-        let reports = || roles.reports().map(|(_, report)| report);
+        let is_stranded = is_stranded(&roles);
+        let reports = || roles.reports().map(|it| it.1).filter(|it| !is_stranded(it));
         let absences = roles.absences(&survey);
         if !absences.is_empty() {
             // They restart on the new copy.
@@ -183,6 +184,22 @@ enum Verdict {
     },
 }
 
+/// Whether a node cannot load the copy on which another follows the archive.
+fn is_stranded(roles: &Roles) -> impl Fn(&Report) -> bool + Copy {
+    let ahead = roles.reports().map(|it| it.1).max_by_key(|it| it.fetched.clock);
+    let copy = ahead.filter(|it| it.errors.is_empty()).map(|it| it.standby);
+    move |it| it.cannot_load && copy.is_some_and(|copy| copy != it.standby)
+}
+
+fn leave_out(roles: &Roles, is_behind: impl Fn(&Report) -> bool) -> Option<Verdict> {
+    let without =
+        Vec::from_iter(roles.reports().filter(|it| is_behind(it.1)).map(|it| it.0.clone()));
+    (!without.is_empty()).then(|| {
+        println!("Left out for being behind, to join again empty: {}.", without.join(", "));
+        Verdict::BeginAgain { without }
+    })
+}
+
 fn decide(
     target: &Target,
     survey: &Survey,
@@ -197,17 +214,18 @@ fn decide(
         };
         for_all(&survey.addresses(), tell)
     };
+    if let Some(verdict) = leave_out(roles, is_stranded(roles)) {
+        return Ok(verdict);
+    }
     let standby = require_all(roles, survey)?;
     let (shortfall, now) = (drain(target, survey, roles)?, Roles::ask(&target.api, survey));
     let any = |holds: fn(&Report) -> bool| now.reports().any(|(_, report)| holds(report));
     let applied = now.reports().map(|(_, it)| it.applied.time).max();
     let is_stuck = |it: &Report| !it.errors.is_empty() && Some(it.fetched.time.plus(LAG)) < applied;
-    let stuck = Vec::from_iter(now.reports().filter(|it| is_stuck(it.1)).map(|it| it.0.clone()));
     if may_cross && any(|it| it.beyond_gap.is_some()) && !any(|it| it.is_held) {
         return Ok(Verdict::BeginAgain { without: Vec::new() });
-    } else if !stuck.is_empty() {
-        println!("Left out for being behind, to join again empty: {}.", stuck.join(", "));
-        return Ok(Verdict::BeginAgain { without: stuck });
+    } else if let Some(verdict) = leave_out(&now, is_stuck) {
+        return Ok(verdict);
     } else if let Some(why) = shortfall {
         println!("The archive could not be read to its end, and may have later commits ({why}).");
     }

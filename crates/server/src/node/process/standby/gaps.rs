@@ -4,8 +4,8 @@
 //! first member has them all load, and is the first to switch. Until then the old copy can be promoted,
 //! and a promotion calls the load off. A node that misses the order to switch follows a peer that has not.
 //!
-//! They go on without a node that stays away, if it can be spared. When it returns with its old copy,
-//! they all load once more.
+//! They go on without a node that stays away or cannot load, if it can be spared. When it returns
+//! with its old copy, they all load once more.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -87,9 +87,16 @@ impl Standby {
     pub(super) fn watch_for_gaps(&self, crossing: &mut Crossing) -> Result<()> {
         sleep(3 * PERIOD);
         let (leads, is_hurried) = (self.report.lock().leads, self.is_hurried.swap(false, Relaxed));
-        let answers = leads.then(|| self.reports()).flatten().unwrap_or_default();
+        let mut answers = leads.then(|| self.reports()).flatten().unwrap_or_default();
+        let can_load =
+            |member: &Member| answers.iter().any(|it| it.0 == member && !it.1.cannot_load);
+        let unable = self.plan.members.iter().filter(|it| !can_load(it));
+        if self.genesis.is_whole_without(&unable.map(|it| it.profile.id()).collect()) {
+            answers.retain(|(_, report)| !report.cannot_load);
+        }
         let (present, reports): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
-        let is_first = present.iter().all(|it| it.profile.name >= self.config.profile.name);
+        let is_first =
+            present.iter().map(|it| &it.profile.name).min() == Some(&self.config.profile.name);
         let is_needed =
             reports.iter().any(|it| it.beyond_gap.is_some() || it.standby != self.plan.cluster);
         if !is_first || !is_needed || reports.iter().any(|it| it.is_held) {
@@ -173,10 +180,15 @@ impl Standby {
         }
     }
 
-    pub fn load(&self, cluster: ClusterId, point: Point) -> Result<()> {
+    pub(super) fn check_can_load(&self) -> Result<()> {
         let rows = self.store.lock().as_ref().context(PROMOTED)?.bytes();
         let has_room = self.free_bytes()? > rows + rows / 4 + shardline_wal::OVERHEAD_BYTES;
         ensure!(has_room, "its disk has no room for a second copy");
+        self.restorer.site.check_can_restart()
+    }
+
+    pub fn load(&self, cluster: ClusterId, point: Point) -> Result<()> {
+        self.check_can_load()?;
         self.restorer.load(Plan { point, cluster, purpose: Purpose::Reload, ..self.plan.clone() })
     }
 

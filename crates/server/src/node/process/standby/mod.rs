@@ -74,6 +74,9 @@ pub struct Report {
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
+    /// It has failed to fetch, and could not load a new copy either.
+    #[serde(default)]
+    pub cannot_load: bool,
     /// How often this process has tried in vain to have all nodes load that. Release 0.4 cannot try.
     pub failed_crossings: Option<u32>,
     /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
@@ -157,6 +160,7 @@ pub fn await_promotion(
         received: 0,
         errors: BTreeMap::new(),
         beyond_gap: None,
+        cannot_load: false,
         failed_crossings: Some(0),
         origin: store.plan.origin,
         version: store.version(),

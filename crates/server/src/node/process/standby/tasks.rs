@@ -110,10 +110,10 @@ impl Standby {
 
     async fn fetch(&self) -> Result<()> {
         let mut began = Instant::now();
-        let (archive, mut cache) = (
-            Archive::open_impatiently(&self.plan.source).await?.counting_in(self.received.clone()),
-            Cache::default(),
-        );
+        let opened = Archive::open_impatiently(&self.plan.source).await;
+        let cannot_load = opened.is_err() || self.check_can_load().is_err();
+        self.report.lock().cannot_load = cannot_load;
+        let (archive, mut cache) = (opened?.counting_in(self.received.clone()), Cache::default());
         archive.require_id(self.plan.point.archive)?;
         self.report.lock().origin = Some(archive.cluster());
         let site = &self.restorer.site;
@@ -141,6 +141,7 @@ impl Standby {
             }
             let is_latest = fetched?;
             (self.report.lock().beyond_gap, began) = (None, Instant::now());
+            self.report.lock().cannot_load = false;
             self.note(Task::Fetch, Ok(()));
             if is_latest {
                 self.report.lock().readings += 1;
@@ -214,14 +215,19 @@ impl Standby {
         unapplied > self.room_for_unapplied() / 2
     }
 
-    /// A peer that cannot fetch is waited for no longer than a silent one.
+    /// A peer that cannot fetch, or not fast enough, is waited for no longer than a silent one.
     fn is_stuck(&self, peer: &Report) -> bool {
         let Report { applied, fetched, .. } = *self.report.lock();
-        peer.errors.contains_key(&Task::Fetch)
+        (peer.errors.contains_key(&Task::Fetch) || peer.fetched.time.age() > GRACE)
             && peer.fetched.clock <= applied.clock
             && (peer.fetched.clock < applied.clock
                 || peer.fetched.time.plus(GRACE) < fetched.time
                 || self.is_crowded())
+    }
+
+    /// A leader also has the others cross gaps.
+    fn may_lead(&self, peer: &Report) -> bool {
+        !self.is_stuck(peer) && (!peer.cannot_load || self.report.lock().cannot_load)
     }
 
     /// Among the peers that count. Those that have answered since `began` do, unless they are stuck.
@@ -263,7 +269,7 @@ impl Standby {
         };
         match known.and_then(|address| ask(&address)) {
             None | Some(Role::Standby(Report { leads: false, .. })) => *self.leader.lock() = None,
-            Some(Role::Standby(report)) if self.is_stuck(&report) => *self.leader.lock() = None,
+            Some(Role::Standby(report)) if !self.may_lead(&report) => *self.leader.lock() = None,
             role => return role,
         }
         let (roles, mut leader) = (for_all(peers, |it| ask(&it.profile.http_address)), None);
@@ -272,7 +278,7 @@ impl Standby {
                 Some(Role::Standby(report)) => {
                     (peer.fetched, peer.heard_at) = (report.fetched, Instant::now());
                     peer.is_stuck = self.is_stuck(&report);
-                    if peer.profile.name < self.config.profile.name && !peer.is_stuck {
+                    if peer.profile.name < self.config.profile.name && self.may_lead(&report) {
                         leader.get_or_insert((peer.profile.http_address.clone(), report));
                     }
                 }

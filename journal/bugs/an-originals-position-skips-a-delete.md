@@ -15,9 +15,12 @@ The mark stays until a stream sends a change. The first try kept it until one wa
 
 Ending the check there let a second consumer skip what the first had only looked at. So the slot now keeps its instant for good, and a later consumer may pass over changes only by a position that this cluster can have given.
 That is a message's, or one with the cluster's *signature* in its low 13 bits. Keepalives and `pg_current_wal_lsn()` are rounded to that, by under a microsecond.
+A tester of that found three other sources of positions, which were refused (marks-2). `IDENTIFY_SYSTEM` and `pg_logical_emit_message` now sign theirs.
+A new slot's must be exact, so since cluster version 5 it is kept in a row.
 To record how far the slot has been sent was rejected: that does not say to whom.
 
 ## Test
+`a_used_slot_takes_a_position_from_any_command_of_this_cluster`,
 `a_second_consumer_skips_changes_only_by_a_position_of_this_cluster` and
 `a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot`.
 

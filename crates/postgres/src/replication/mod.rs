@@ -64,7 +64,8 @@ impl Replication {
                     &pipeline.session.backend,
                     &pipeline.session.settings.current,
                 );
-                let position = wait(&mut watch, take_snapshot(&mut client.begin(None))).await?;
+                let position =
+                    wait(&mut watch, async { Ok(backend.current_position(client).await?) }).await?;
                 let database =
                     engine.database_name(&catalog, &pipeline.session.settings.current)?;
                 write_record(

@@ -156,6 +156,33 @@ fn a_second_consumer_skips_changes_only_by_a_position_of_this_cluster() {
 }
 
 #[test]
+fn a_used_slot_takes_a_position_from_any_command_of_this_cluster() {
+    let source = start(1);
+    run(&source, "CREATE TABLE t (id int); CREATE PUBLICATION t FOR TABLE t");
+    run(&source, "SELECT pg_create_logical_replication_slot('t', 'pgoutput')");
+    let [heir, _] = heirs_of(&source);
+    run(&heir, "INSERT INTO t VALUES (9)");
+    assert_eq!(first_id(&heir, "t", 0), "9");
+    for (id, column, command) in [
+        ("0", 1, "CREATE_REPLICATION_SLOT copy TEMPORARY LOGICAL pgoutput"),
+        ("1", 0, "SELECT lsn FROM pg_create_logical_replication_slot('other', 'pgoutput')"),
+        ("2", 2, "IDENTIFY_SYSTEM"),
+        ("3", 0, "SELECT pg_logical_emit_message(true, 'a', 'b')"),
+    ] {
+        let send = async {
+            Consumer::connect(&heir.sql_address(0), "shardline", "shardline")
+                .await?
+                .query(command)
+                .await
+        };
+        let given = shardline_archive::block_on(send).unwrap()[0][column].clone().unwrap();
+        let given = ask(&mut heir.connect(0), &format!("SELECT '{given}'::pg_lsn - '0/0'"));
+        run(&heir, &format!("INSERT INTO t VALUES ({id})"));
+        assert_eq!(first_id(&heir, "t", given.parse().unwrap()), id, "{command}");
+    }
+}
+
+#[test]
 fn the_sessions_of_the_original_keep_nothing() {
     let source = start(1);
     let session = &mut source.connect(0);

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
-use shardline_transaction::replication::NodeId;
+use shardline_transaction::replication::{ClusterVersion, NodeId};
 use shardline_transaction::{
     Abort, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
 };
@@ -51,6 +51,8 @@ enum Key<'a> {
     Pauses,
     /// Followed by a slot's name. Since cluster version 5.
     Quiet,
+    /// Followed by the name of a slot, which may be gone. Since cluster version 5.
+    Starts,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -99,6 +101,8 @@ pub enum Operation {
     NoteQuiet(String, Entry, Lsn),
     /// As `PeekSlots`, but their positions pass what `NoteQuiet` has said. Since cluster version 5.
     PeekDelivered,
+    /// The names and first positions of the slots that were made beside an inherited one. Since cluster version 5.
+    PeekStarts,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -179,6 +183,7 @@ impl Operation {
                 }
                 Vec::new()
             }
+            Operation::PeekStarts => job::encode(&rows.peek::<(String, Lsn)>(Key::Starts).await?),
             Operation::PeekDelivered => {
                 // In this order, a note is never older than its slot's reader.
                 let mut slots = rows.peek::<Slot>(Key::Slots).await?;
@@ -318,12 +323,35 @@ impl Rows<'_> {
         let is_as_expected = self.get(&key, Mode::Exclusive).await? == old;
         if is_as_expected {
             self.set(&key, new.as_ref()).await?;
+            if let [None, Some(start)] = [&old, &new].map(|it| it.as_ref()?.position) {
+                Box::pin(self.note_start(name, start)).await?;
+            }
             if !old.zip(new).is_some_and(|(old, new)| old.has_reader_of(&new)) {
                 self.delete(&job::encode(&(Key::Quiet, name))).await?;
             }
             self.edit_pauses(edits).await?;
         }
         Ok(is_as_expected)
+    }
+
+    /// A snapshot's position cannot be signed, so it is kept until every inherited slot has passed it.
+    async fn note_start(&self, name: &str, start: Lsn) -> Flow<()> {
+        if self.0.cluster_version() < ClusterVersion::RELEASE_0_5 {
+            return Ok(());
+        }
+        let slots = self.peek::<Slot>(Key::Slots).await?;
+        for (name, start) in self.peek::<(String, Lsn)>(Key::Starts).await? {
+            let key = job::encode(&(Key::Starts, name));
+            if !slots.iter().any(|it| it.may_doubt(start))
+                && !self.0.is_locked(SPACE, &key, Mode::Exclusive)?
+            {
+                self.delete(&key).await?;
+            }
+        }
+        if slots.iter().any(|it| it.may_doubt(start)) {
+            self.set(&job::encode(&(Key::Starts, name)), Some(&(name, start))).await?;
+        }
+        Ok(())
     }
 
     async fn edit_pauses(&self, edits: Vec<PauseEdit>) -> Flow<()> {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 use shardline_transaction::feed::Timestamp;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Client, Node};
 use shardline_value::Lsn;
 
@@ -20,7 +21,7 @@ use crate::execute::Flow;
 use crate::feed::{FeedSignature, FeedStart, Operation};
 use crate::session::Backend;
 use crate::session::queue::Entry;
-use crate::session::rows::{SPACE, slots_in};
+use crate::session::rows::{self, SPACE, slots_in};
 use crate::system::LockMode;
 use crate::{Settings, error, feed, job};
 
@@ -34,7 +35,13 @@ impl Slot {
         (self.holder.pid == NO_PID).then_some(Lsn(self.holder.number))
     }
 
-    /// The same, once a stream has sent a change.
+    pub(in crate::session) fn may_doubt(&self, position: Lsn) -> bool {
+        !matches!(Inheritance::of(self), Inheritance::None)
+            && !self.is_lost
+            && self.position < Some(position)
+    }
+
+    /// The restored instant, once a stream has sent a change.
     fn used_since(&self) -> Option<Lsn> {
         let lock = self.holder.lock;
         (lock.mode == LockMode::SHARE).then_some(Lsn(lock.key.number as u64))
@@ -71,7 +78,7 @@ impl Inheritance {
 impl Backend {
     /// After all that has committed so far, and before all that has yet to. A consumer may start from
     /// it, so beside an inherited slot it is signed, unless the clocks stand still.
-    pub(crate) async fn current_position(&self, client: &Client) -> Flow<Lsn> {
+    pub async fn current_position(&self, client: &Client) -> Flow<Lsn> {
         let now = async || Operation::now(client).await.map(feed::position_after);
         let first = now().await?;
         let slots = Slots::new(&self.sessions, None).list().await?;
@@ -146,6 +153,16 @@ impl HeldSlot<'_> {
             .into())
     }
 
+    async fn is_own(&self, position: Lsn) -> Flow<bool> {
+        let client = &self.slots.sessions.client;
+        let starts: Vec<(String, Lsn)> =
+            match client.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+                true => self.slots.run(rows::Operation::PeekStarts).await?,
+                false => Vec::new(),
+            };
+        Ok(FeedSignature::of(client).is_on(position) || starts.iter().any(|it| it.1 == position))
+    }
+
     async fn would_skip(
         &self,
         slot: &Slot,
@@ -158,7 +175,7 @@ impl HeldSlot<'_> {
             return Ok(true);
         }
         let is_used = matches!(Inheritance::of(slot), Inheritance::Used(_));
-        if is_used && FeedSignature::of(client).is_on(wanted) {
+        if is_used && self.is_own(wanted).await? {
             return Ok(false);
         }
         let streams = match publications.or(slot.last_read()) {

@@ -21,3 +21,4 @@ A report that finds many rows by an index takes more round trips. A join with ma
 
 ## What is left
 The matches still pass through one node, a batch at a time. A transaction that writes, or a join whose condition has a subquery, keeps a batch's matches, within the memory limit. It has not been run on 200 machines.
+The case is `tests/known-issues/cases/overload/a-writers-join-holds-every-match.py`.

@@ -30,5 +30,6 @@ While the clocks stand still after a fast one, its keepalives can lag by 4,096 t
 An emitted message in the span refuses a consumer that takes none.
 
 ## What is left
-A second consumer's position from the original passes if it happens to equal one of this cluster's. Timestamps come in generations of 256 µs, so that is likely if both clusters were then publishing thousands of commits a second from one partition.
+A second consumer's position from the original passes if it happens to equal one of this cluster's. Timestamps come in generations of 256 µs, so with one client updating one row in each cluster at once, 277 of 1,500 did.
 The first consumer is refused even then.
+The case is `tests/known-issues/cases/standby/an-originals-commit-passes-for-the-new-clusters.py`.

@@ -66,9 +66,15 @@ But those spaces are mostly consecutive. So above 512 ranges, up to 256 neighbou
 `a_change_of_consecutive_spaces_takes_few_locks_and_waits_for_a_user_of_any` has 24,000 spaces. The two tests of pacing now use every other space, so that their ranges cannot be joined.
 A deadlock's report may name a run's first table for the one that was wanted.
 
+A drop of 25,000 still had a turn of 0.9 s, which encoded three lists of its spaces for each partition, and nodes were found silent. Those lists are now sent as runs too (`catalog/wide.rs`).
+`a_drop_of_consecutive_spaces_sends_few_bytes_and_empties_them_all` fails without that.
+
+Beside 50 new partitions at 16,000 tables and indexes, `SELECT 1` waited up to 0.8 s before, and 0.2 s after. Both were debug builds on a crowded machine.
+
 ## What is left
 
-Others still wait longer the more is changed, and nothing bounds that: 0.3 to 0.6 s with 8,000 to 9,600 tables and indexes, in that debug build. With 24,000, on a crowded machine, new partitions failed nodes over.
-A release build was not tried. A limit on partitions would not bound it, and one on what a transaction drops would leave a table that cannot be dropped.
-A request for a range also still looks through all locked rows, and all ranges of its own space.
-`slow-a-change-of-many-partitions-holds-a-node.py` is its case. It allows 0.5 s, so how soon it shows depends on the machine.
+`slow-a-change-of-many-partitions-holds-a-node.py` still showed, at about 17,000, on a machine with twice as much work as cores. `SELECT 1` had waited only 0.2 s, but partitions were failed over.
+In an earlier such run that was for a node's lack of CPU, and not for its silence. It has not been run on a quiet machine, or in a release build.
+
+Others still wait longer the more is changed: 0.5 s at 25,000, before the lists were sent as runs. Each shard decodes a new schema, and each partition logs every space that is dropped.
+Spaces that are not consecutive gain nothing, nor does a cluster before `cluster finalize`. A request for a range also still looks through all locked rows.

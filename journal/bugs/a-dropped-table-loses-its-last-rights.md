@@ -10,6 +10,7 @@ A snapshot goes by the latest rights, and a drop deleted the table's. A node nee
 
 ## Fix
 From cluster version 5, the drop of a table, a sequence or a schema leaves its last owner and grants in the catalog (`access/last_rights.rs`), and a snapshot goes by those and by the latest roles.
+`DROP OWNED`, `REASSIGN OWNED` and a `REVOKE` on all of a schema's tables delete those that name their role, and all older ones.
 They name roles by OID, since a name can pass to another. Where there are none, as before `cluster finalize`, a table or a sequence is refused with `40001`, now to its former owner too.
 
 Keeping whatever the snapshot has already locked or read was rejected, since a revoke and a drop between two of its statements would give the right back.

@@ -22,4 +22,5 @@ A read-only transaction's `DROP DATABASE … WITH (FORCE)` also ended the sessio
 `a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction`, in `server/tests/access/woken.rs`.
 
 ## Cost
-A round trip for each signal or reset. Another for a block's statement that draws from a sequence beside a change of schema, or on a shard that leads no partition.
+A round trip for each signal or reset, so these fail where no partition answers. At first that held for the built-in superuser's signals too, which a test of commits in an outage caught. That role cannot lose its right, and is now exempt.
+There is also one for a block's statement that draws from a sequence beside a change of schema, or on a shard that leads no partition.

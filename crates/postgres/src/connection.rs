@@ -210,6 +210,10 @@ impl<'a> Connection<'a> {
         match stop {
             Stop::Closed(closed) => Err(closed),
             Stop::Error(mut error) => {
+                if self.pipeline.session.has_committed_part {
+                    let is_in_doubt = self.pipeline.session.transaction.is_outcome_unknown();
+                    error = refusal::after_commit_in_query(error, is_in_doubt);
+                }
                 if !self.pipeline.session.transaction.is_outcome_unknown() {
                     self.pipeline.session.backend.termination().map_or(Ok(()), Err)?;
                 } else if self.pipeline.session.depends_on_outcome() {
@@ -230,6 +234,7 @@ impl<'a> Connection<'a> {
         self.pipeline.session.request = Request::Awaited;
         self.pipeline.session.backend.take_cancel();
         self.pipeline.session.owes_written_rows = false;
+        self.pipeline.session.has_committed_part = false;
         self.pipeline.link.end_request();
     }
 

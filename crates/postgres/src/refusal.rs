@@ -142,9 +142,27 @@ pub fn of_part_in_doubt(error: SqlError, number: u64, is_last: bool) -> SqlError
     error
 }
 
+fn invites_retry(error: &SqlError) -> bool {
+    error.hint.as_ref().is_some_and(|it| it.starts_with("Nothing was written"))
+}
+
+/// For a query of several transactions. A driver may show only its error, and not the earlier commits.
+pub fn after_commit_in_query(error: SqlError, is_in_doubt: bool) -> SqlError {
+    let advice = match error.hint.as_deref() {
+        Some(hint) if is_in_doubt => hint,
+        _ if invites_retry(&error) => "Send the query again only from there.",
+        _ => return error,
+    };
+    let hint = format!(
+        "What the query committed earlier stays. This error concerns only its latest transaction. \
+         {advice}"
+    );
+    error.with_hint(hint)
+}
+
 /// The usual hints would have a client call a procedure again that has committed some of its work.
 pub fn of_later_part(error: SqlError) -> SqlError {
-    if !error.hint.as_ref().is_some_and(|it| it.starts_with("Nothing was written")) {
+    if !invites_retry(&error) {
         return error;
     }
     error.with_hint(

@@ -218,3 +218,24 @@ fn the_rows_of_a_big_committed_write_outlast_its_coordinator() {
         cluster.kill(1);
     });
 }
+
+#[test]
+fn a_query_that_has_committed_a_part_does_not_say_that_nothing_was_written() {
+    let cluster = Cluster::start(1);
+    let [mut client, mut other] = [(); 2].map(|()| cluster.connect(0));
+    let setup =
+        "CREATE TABLE t (n int); CREATE VIEW v AS SELECT 1 AS n; SELECT pg_advisory_lock(1)";
+    other.batch_execute(setup).unwrap();
+    let query = "BEGIN; INSERT INTO t VALUES (1); COMMIT;
+        BEGIN; INSERT INTO t TABLE v; SAVEPOINT s; SELECT pg_advisory_xact_lock(1); COMMIT";
+    let sent = std::thread::spawn(move || client.batch_execute(query).unwrap_err());
+    eventually("it waits", || {
+        ask(&mut other, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"
+    });
+    other.batch_execute("DROP VIEW v").unwrap();
+    other.batch_execute("SELECT pg_advisory_unlock(1)").unwrap();
+    let error = sent.join().unwrap();
+    let hint = error.as_db_error().unwrap().hint().unwrap();
+    assert!(hint.starts_with("What the query committed earlier stays"), "{error:?}");
+    assert_eq!(ask(&mut other, "SELECT count(*) FROM t"), "1");
+}

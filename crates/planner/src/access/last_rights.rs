@@ -53,6 +53,14 @@ impl Schema {
         tables.chain(sequences).chain(namespaces).copied().collect()
     }
 
+    /// For a statement that takes all of a role's rights, and so means those to dropped objects too.
+    pub fn forget_last_rights_of(&mut self, role: Option<Oid>) {
+        let held = self.last_rights.values().filter(|it| it.grants.iter().any(|it| it.0 == role));
+        if let Some(latest) = held.map(|it| it.number).max() {
+            self.last_rights.retain(|_, it| it.number > latest);
+        }
+    }
+
     /// Records the drops since `old`.
     pub fn note_last_rights(&mut self, old: &Schema) {
         let (access, mut dropped) = (&old.access, old.holders_dropped_by(self));

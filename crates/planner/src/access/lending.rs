@@ -77,16 +77,19 @@ impl Schema {
 
     /// The relations that have lost their name, or one of their columns' names, in a later schema.
     fn renamed_by(&self, later: &Schema) -> impl Iterator<Item = Oid> {
-        let tables = self.tables.values().filter(|old| {
+        let has_moved = |old, new| self.namespace_name(old) != later.namespace_name(new);
+        let tables = self.tables.values().filter(move |old| {
             later.tables.get(&old.id).is_some_and(|new| {
                 let is_kept = |it: &Column| old.find_column(&it.name) == new.find_column(&it.name);
-                (&old.name, old.namespace) != (&new.name, new.namespace)
+                old.name != new.name
+                    || has_moved(old.namespace, new.namespace)
                     || !std::ptr::eq(*old, new) && !old.row_type().iter().all(is_kept)
             })
         });
-        let views = self.views.values().filter(|old| {
+        let views = self.views.values().filter(move |old| {
             later.views.get(&old.id).is_some_and(|new| {
-                (&old.name, old.namespace) != (&new.name, new.namespace)
+                old.name != new.name
+                    || has_moved(old.namespace, new.namespace)
                     || old.columns.iter().zip(&new.columns).any(|(old, new)| old.name != new.name)
             })
         });

@@ -1,6 +1,6 @@
 //! The simple protocol: one message of text, with any number of statements.
 
-use shardline_sql::Statement;
+use shardline_sql::{Control, Statement};
 
 use super::control::{commit, control_command, sync};
 use super::copy::copy_command;
@@ -40,7 +40,10 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
                 Box::pin(cursor_command(pipeline, command, None, Shape::SIMPLE)).await?
             }
             Statement::Control(control) => {
-                Box::pin(control_command(pipeline, control, Shape::SIMPLE)).await?
+                let commits = matches!(control, Control::Commit { .. })
+                    && pipeline.session.transaction.status != Status::Failed;
+                Box::pin(control_command(pipeline, control, Shape::SIMPLE)).await?;
+                pipeline.session.has_committed_part |= commits;
             }
         }
     }

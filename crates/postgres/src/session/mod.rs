@@ -44,6 +44,8 @@ pub struct Session<'a> {
     pub request: Request,
     /// Whether the request's answers have the rows of a committed write, which cannot be asked for again.
     pub owes_written_rows: bool,
+    /// Whether the simple query at hand has run a `COMMIT`.
+    pub has_committed_part: bool,
 }
 
 /// How far a session is with all that its client sends for one ReadyForQuery.
@@ -78,6 +80,7 @@ impl<'a> Session<'a> {
             inherited_age: None,
             request: Request::Awaited,
             owes_written_rows: false,
+            has_committed_part: false,
         }
     }
 

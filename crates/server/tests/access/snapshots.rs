@@ -157,6 +157,12 @@ fn a_snapshot_goes_by_the_rights_that_a_table_had_as_it_was_dropped() {
     let cases = [
         ("DROP TABLE granted", "TABLE s.granted", "4111"),
         ("DROP TABLE shared", "TABLE s.shared", "4111"),
+        (
+            "DROP TABLE granted;  REVOKE ALL ON ALL TABLES IN SCHEMA s FROM guest",
+            "TABLE s.granted",
+            "40001",
+        ),
+        ("DROP TABLE owned;  REASSIGN OWNED BY guest TO shardline", "TABLE s.owned", "40001"),
         ("DROP SEQUENCE numbers", "TABLE s.numbers", "4111"),
         ("DROP SCHEMA s CASCADE", "TABLE s.granted", "4111"),
         ("DROP SCHEMA s CASCADE", "TABLE s.cards", "40001"),

@@ -22,6 +22,12 @@ impl Editor<'_> {
         let is_from_public = !statement.is_grant && roles.iter().any(|role| role == PUBLIC);
         if statement.targtype == GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA {
             let namespaces = self.listed_namespaces()?;
+            if !statement.is_grant && matches!(noun, "table" | "sequence") {
+                for name in &roles {
+                    let role = self.schema.access.roles.get(name).map(|it| it.id);
+                    self.schema.forget_last_rights_of(role);
+                }
+            }
             if is_from_public
                 && namespaces.iter().any(is_system)
                 && !matches!(noun, "sequence" | "procedure")

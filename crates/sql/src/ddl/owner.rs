@@ -183,6 +183,7 @@ impl Editor<'_> {
         self.require_membership(owner)?;
         let (objects, roles) = self.owned_by(statement.roles().iter())?;
         self.schema.authors.values_mut().filter(|it| roles.contains(it)).for_each(|it| *it = owner);
+        roles.iter().for_each(|&role| self.schema.forget_last_rights_of(Some(role)));
         for id in objects {
             if self.schema.grant_kind(id) == GrantKind::Namespace {
                 self.require_privilege(self.schema.database, Privilege::Create)?;
@@ -201,6 +202,7 @@ impl Editor<'_> {
         self.drop_all(&objects, statement.behavior == DropBehavior::DROP_CASCADE)?;
         let mut access = self.schema.access.clone();
         for role in roles {
+            self.schema.forget_last_rights_of(Some(role));
             access.revoke_all(role, |id| {
                 self.schema.contains(id) || self.schema.grant_kind(id) == GrantKind::Database
             });

@@ -10,7 +10,7 @@ use shardline_value::{Result, Type, Value};
 
 use super::table::{Record, record};
 use super::{LockMode, SessionFunction as Function, waits};
-use crate::access::Access;
+use crate::access::{Access, SUPERUSER_ID};
 use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
@@ -135,7 +135,11 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let what = if terminates { "process" } else { "query" };
     let is_above =
         |it: &Access| it.is_superuser(target.role) && !it.is_superuser(run.current_role());
-    run.confirm_rights(|it| (is_above(it), it.may_signal(run.current_role(), target.role))).await?;
+    // The built-in superuser cannot lose the right, and so has it in an outage too.
+    if [run.session_role(), run.current_role()] != [SUPERUSER_ID; 2] {
+        run.confirm_rights(|it| (is_above(it), it.may_signal(run.current_role(), target.role)))
+            .await?;
+    }
     let access = &run.database().schema.access;
     if is_above(access) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be a superuser to {verb} superuser {what}");

@@ -150,7 +150,9 @@ fn invites_retry(error: &SqlError) -> bool {
 pub fn after_commit_in_query(error: SqlError, is_in_doubt: bool) -> SqlError {
     let advice = match error.hint.as_deref() {
         Some(hint) if is_in_doubt => hint,
-        _ if invites_retry(&error) => "Send the query again only from there.",
+        _ if invites_retry(&error) || error.code == SqlState::SERIALIZATION_FAILURE => {
+            "Send the query again only from there."
+        }
         _ => return error,
     };
     let hint = format!(

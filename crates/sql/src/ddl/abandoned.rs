@@ -16,7 +16,7 @@ use shardline_value::Result;
 
 use super::{Backfill, BackfillStep, Editor};
 use crate::access::DATABASE_ID;
-use crate::catalog::{Object, Oid};
+use crate::catalog::{ForeignKey, Object, Oid};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
 use crate::{Script, Session, Settings, SqlEngine, State, bail};
@@ -95,8 +95,17 @@ pub(super) async fn await_builder(run: &Run, create: &IndexStmt, is_alone: bool)
 pub(super) async fn await_new_key(run: &Run, alter: &AlterTableStmt, is_alone: bool) -> Flow<()> {
     let schema = &run.database().schema;
     let table = tree::relation_name(alter.relation()).and_then(|it| schema.table_named(it));
-    let mut keys = table.iter().flat_map(|it| &it.foreign_keys);
-    let Some(key) = keys.find(|it| schema.builders.contains_key(&it.id)) else { return Ok(()) };
+    for key in table.iter().flat_map(|it| &it.foreign_keys) {
+        await_key(run, key, is_alone).await?;
+    }
+    Ok(())
+}
+
+/// The same for any statement that would go by a key.
+pub(super) async fn await_key(run: &Run, key: &ForeignKey, is_alone: bool) -> Flow<()> {
+    if !run.database().schema.builders.contains_key(&key.id) {
+        return Ok(());
+    }
     await_outcome(run, key.id, is_alone).await?;
     bail!(OBJECT_IN_USE, "constraint \"{}\" is being added by another session", key.name)
 }

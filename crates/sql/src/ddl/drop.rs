@@ -229,9 +229,9 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) async fn truncate(self, statement: &TruncateStmt) -> Flow<Tag> {
+    pub(super) async fn truncate(self, statement: &TruncateStmt, is_alone: bool) -> Flow<Tag> {
         const TAG: &str = "TRUNCATE TABLE";
-        let (run, tables) = (self.run, self.truncated(statement)?);
+        let (run, tables) = (self.run, self.truncated(statement, is_alone).await?);
         run.check_writable(TAG)?;
         if crate::audit::is_on() {
             run.audit_uses(&Vec::from_iter(tables.iter().map(|&it| (it, Privilege::Truncate))))?;
@@ -278,13 +278,13 @@ impl Editor<'_> {
         .await
     }
 
-    fn truncated(&self, statement: &TruncateStmt) -> Result<Vec<Oid>> {
+    async fn truncated(&self, statement: &TruncateStmt, is_alone: bool) -> Flow<Vec<Oid>> {
         let mut tables = Vec::new();
         for relation in statement.relations() {
             if let Node::RangeVar(relation) = relation {
                 let table = self.schema.table_named(tree::relation_name(Some(relation))?)?;
                 if table.materialized.is_some() {
-                    return self.schema.is_not("a table", table.id);
+                    return Ok(self.schema.is_not("a table", table.id)?);
                 } else if table.partitioning.is_some() && !relation.inh {
                     bail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
                 }
@@ -292,12 +292,13 @@ impl Editor<'_> {
                 tables.extend(self.schema.family(table.id));
             }
         }
-        while let Some((child, _)) = tables
+        while let Some((child, key)) = tables
             .iter()
             .flat_map(|&table| self.schema.references_to(table))
             .inspect(|_| super::count_item())
             .find(|(child, _)| !tables.contains(&child.id))
         {
+            super::abandoned::await_key(self.run, key, is_alone).await?;
             if statement.behavior != DropBehavior::DROP_CASCADE {
                 return Err(error!(
                     FEATURE_NOT_SUPPORTED,
@@ -306,7 +307,8 @@ impl Editor<'_> {
                 .with_hint(format!(
                     "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                     child.name
-                )));
+                ))
+                .into());
             }
             self.require_privilege(child.id, Privilege::Truncate)?;
             tables.push(child.id);

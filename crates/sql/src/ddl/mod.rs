@@ -223,7 +223,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
             Node::CommentStmt(comment) => editor.comment(comment).map(|()| "COMMENT")?,
             Node::DropStmt(drop) => editor.drop(drop)?,
-            Node::TruncateStmt(truncate) => return editor.truncate(truncate).await,
+            Node::TruncateStmt(truncate) => return editor.truncate(truncate, is_alone).await,
             _ => refuse!("{}", tree::leading_words(text)),
         };
         run.check_writable(tag)?;

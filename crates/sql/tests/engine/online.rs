@@ -239,3 +239,18 @@ fn a_new_foreign_key_acts_only_once_its_statement_has_succeeded() {
         assert_eq!(ask(&node, "SELECT count(*) FROM t"), if succeeds { "0" } else { "1200" });
     }
 }
+
+#[test]
+fn a_truncation_cascades_by_a_new_key_only_once_its_statement_has_succeeded() {
+    for succeeds in [false, true] {
+        let (node, backfill) = with_unfinished_key();
+        let mut emptying = node.submit(&node.script("TRUNCATE parents CASCADE").unwrap());
+        assert!(node.wait_at_most(A_WHILE, &mut emptying).is_none());
+        match succeeds {
+            true => assert_eq!(finish(&node, backfill, || ()), None),
+            false => node.wait(backfill.undo(&node.node.client(), &Session::default())),
+        }
+        assert_eq!(reply(node.wait(emptying)).error, None);
+        assert_eq!(ask(&node, "SELECT count(*) FROM t"), if succeeds { "0" } else { "1200" });
+    }
+}

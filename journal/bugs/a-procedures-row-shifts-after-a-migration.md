@@ -30,7 +30,9 @@ Each `COMMIT` goes over the rows that the variables hold. Reading a field of a h
 - has taken a domain, a type that changes its value, or one that no implicit cast relates to the old;
 - was a composite type's last, and has been dropped or renamed, since those cannot be told apart.
 
-So it does after a column's drop has been rolled back. A loop gets `55006` if its rows from before a dropped column would go into a declared row.
+So it does after a procedure's `ROLLBACK` has undone a column's drop. A function that drops a column of the rows that it returns gets `0A000`. A loop gets `55006` if its rows from before a dropped column would go into a declared row.
 
 ## It first failed too early
 Those errors came with the change, and so failed a migration whose row variable was never used again. And a drop that was rolled back left NULL in the field. Trying siblings of the cases found both.
+A tester found the second too, as clocks-2. Within a transaction, a variable is now carried over from its last assignment, so a handler sees the field again.
+That tester also had a function drop a column of its own result, which its caller then read by the old positions.

@@ -57,6 +57,18 @@ const CASES: &[(&str, &str, &str)] = &[
     ("PAUSE; SEE(p)", "ALTER TYPE pair DROP ATTRIBUTE a, ADD ATTRIBUTE d int", "(2,3,)"),
     ("PAUSE; SEE(p.d)", "ALTER TYPE pair RENAME ATTRIBUTE b TO d", "2"),
     ("PAUSE; SEE(p.d)", "ALTER TYPE pair DROP ATTRIBUTE c, ADD ATTRIBUTE d int", "42804"),
+    (
+        "v.fare := 5; w := v; PAUSE; BEGIN ALTER TABLE t DROP fare; PERFORM 1 / 0;
+      EXCEPTION WHEN division_by_zero THEN SEE(v.fare + w.fare); END",
+        ADD,
+        "10",
+    ),
+    (
+        "PAUSE; CREATE FUNCTION f() RETURNS t LANGUAGE plpgsql AS 'BEGIN
+      ALTER TABLE t DROP zone, ADD cap int; RETURN (SELECT t FROM t LIMIT 1); END'; v := f()",
+        ADD,
+        "0A000",
+    ),
     ("PAUSE; SEE(1)", "DROP PROCEDURE work", "1"),
 ];
 const SHIFT: &str = "ALTER TABLE t DROP legacy, ADD zone int";

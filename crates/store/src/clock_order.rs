@@ -13,6 +13,8 @@ pub enum ClockStep {
     /// A read that is not by a unique key.
     Search,
     Read,
+    /// `SKIP LOCKED` or `NOWAIT`.
+    Peek,
     /// Work whose own steps are joined on as it runs, and so too late.
     Dynamic,
 }
@@ -24,6 +26,9 @@ pub struct ClockOrder {
     pub locks: bool,
     pub reads: bool,
     pub reads_after_lock: bool,
+    pub peeks: bool,
+    pub peeks_after_lock: bool,
+    pub peeks_after_add: bool,
     /// Whether it does anything that puts it before or after another holder of an escrow lock.
     takes_turn: bool,
     reads_after_add: bool,
@@ -45,6 +50,7 @@ impl ClockOrder {
             adds: step == Add,
             locks: matches!(step, Insert | Lock | Dynamic),
             reads: step == Read,
+            peeks: step == Peek,
             takes_turn: matches!(step, Lock | Search),
             is_unordered: step == Dynamic,
             ..ClockOrder::default()
@@ -59,6 +65,9 @@ impl ClockOrder {
         self.takes_turn_after_read |= later.takes_turn_after_read | self.reads & later.takes_turn;
         self.reads_after_add |= later.reads_after_add | self.adds & later.reads;
         self.reads_after_lock |= later.reads_after_lock | self.locks & later.reads;
+        self.peeks_after_lock |= later.peeks_after_lock | self.locks & later.peeks;
+        self.peeks_after_add |= later.peeks_after_add | self.adds & later.peeks;
+        self.peeks |= later.peeks;
         self.adds |= later.adds;
         self.locks |= later.locks;
         self.reads |= later.reads;

@@ -282,6 +282,9 @@ impl Footprint {
             Operator::Scan(scan) => {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
+                if scan.wait != Wait::Block {
+                    self.add_clock_step(ClockStep::Peek);
+                }
                 // It reads without locks, so its answer depends on its moment, as the clock's does.
                 if scan.wait == Wait::Skip {
                     self.add_clock_step(ClockStep::Read);

@@ -231,6 +231,19 @@ fn a_time_that_is_read_after_a_write_follows_the_order_of_its_lock() {
 }
 
 #[test]
+fn nobody_else_has_a_row_that_is_locked_only_under_a_hot_rows_lock() {
+    for lock in ["was = at", "passes = passes + 1"] {
+        for clause in ["SKIP LOCKED", "NOWAIT"] {
+            let body = format!(
+                "v := charge(me, 0); UPDATE gates SET {lock} WHERE id = 1;
+                 PERFORM FROM pots WHERE id = 5 FOR UPDATE {clause}; ASSERT FOUND"
+            );
+            assert!(commits_a_round_trip(&body) > 0.01, "{body}");
+        }
+    }
+}
+
+#[test]
 fn the_counter_example_is_not_locked_across_the_network() {
     let node = TestNode::with_peers(32, 3);
     let setup = [

@@ -59,7 +59,7 @@ impl Txn {
         let mut all = earlier;
         all.add_later(planned);
         self.readings().order.set(all);
-        if all.reads
+        if (all.reads || planned.peeks)
             && self.leads
             && let Err(why) = self.prepare_for_readings(earlier, planned)
         {
@@ -74,6 +74,9 @@ impl Txn {
         if let Some(rerun) = &self.rerun {
             rerun.adds_alone.set(adds_alone);
             return Ok(());
+        }
+        if planned.peeks && (order.get().peeks_after_lock || order.get().peeks_after_add) {
+            self.lock_before_peeks(earlier)?;
         }
         let forgoes_escrow = self.with_attempt(|attempt, _| {
             if planned.reads && earlier.locks && attempt.deferred.count() > awaited.get()
@@ -96,6 +99,31 @@ impl Txn {
         })??;
         if forgoes_escrow {
             self.with_branch(|it| it.policy.hot_rows = HotRows::SpeculateWithoutEscrow)?;
+        }
+        Ok(())
+    }
+
+    /// A speculative run would take rows that only a hot row's holder may have, and that holder would
+    /// skip them. So a whole transaction that asks which rows are locked takes all its locks for real.
+    fn lock_before_peeks(&self, earlier: ClockOrder) -> Result<(), Abort> {
+        let is_whole = self.with_attempt(|attempt, _| {
+            if attempt.tries.is_none() {
+                return Ok(false);
+            } else if attempt.deferred.has_assumed() {
+                return Err(Abort::Mispredicted);
+            }
+            attempt.deferred.allow(false);
+            let was = std::mem::replace(&mut attempt.policy.hot_rows, HotRows::Lock);
+            let has_begun = earlier.locks || earlier.adds || !attempt.participants.is_empty();
+            if has_begun && !was.are_locked() { Err(Abort::Diverged) } else { Ok(true) }
+        })??;
+        if is_whole {
+            if self.is_speculative()? {
+                return Err(Abort::Diverged);
+            }
+            let Readings { order, is_in_escrow, .. } = self.readings();
+            is_in_escrow.update(|is| is || order.get().peeks_after_add);
+            self.with_branch(|it| it.policy.hot_rows = HotRows::Lock)?;
         }
         Ok(())
     }

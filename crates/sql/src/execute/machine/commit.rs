@@ -98,7 +98,13 @@ impl Procedure {
             Some((query_of_loop(function, held.mark)?, held.columns.clone()))
         });
         let mut variables = suspended.variables.clone();
-        let function = run.migrate(function, &database.schema, &mut variables, loops.collect())?;
+        let function = run.migrate(
+            function,
+            database,
+            &mut variables,
+            loops.collect(),
+            &mut Default::default(),
+        )?;
         Box::pin(run.run_function(function, variables, Some(&suspended))).await.map(Some)
     }
 }

@@ -85,7 +85,8 @@ impl Machine<'_> {
         }
         let (function, loops) = (self.function().clone(), self.open_queries());
         let variables = self.frame.registers_mut();
-        let function = self.run.migrate(&function, &earlier.database.schema, variables, loops)?;
+        let origins = &mut self.call.rare.get_or_insert_default().origins;
+        let function = self.run.migrate(&function, &earlier.database, variables, loops, origins)?;
         self.change_version(function);
         Ok(true)
     }

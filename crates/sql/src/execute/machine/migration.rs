@@ -4,15 +4,17 @@
 //! types. So each row that it holds is laid out anew, and each enum gets its present label. A row that cannot be
 //! is left so that reading a field fails. It may well never be used again.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use shardline_value::{Cast, Coercion, Context, Record, Result, Type, Value};
 
-use crate::Column;
 use crate::bind::{Shape, shape_digest};
+use crate::cache::Database;
 use crate::catalog::{Oid, Schema};
 use crate::execute::Run;
 use crate::plpgsql::compile::{Function, Received};
+use crate::{Column, refuse};
 
 pub(super) struct Migration<'a> {
     pub before: &'a Schema,
@@ -20,15 +22,27 @@ pub(super) struct Migration<'a> {
     pub context: &'a Context,
 }
 
+/// Each row variable as it was last assigned. It is carried over from there, since a change may be undone.
+pub(super) type Origins = BTreeMap<usize, Origin>;
+
+pub(super) struct Origin {
+    function: Rc<Function>,
+    database: Rc<Database>,
+    value: Value,
+    /// What it has been made into.
+    carried: Value,
+}
+
 impl Run {
     /// Compiles a running function again, and fits its variables to that. `loops` has the queries whose
     /// rows it is going through.
     pub(super) fn migrate(
         &self,
-        earlier: &Function,
-        before: &Schema,
+        earlier: &Rc<Function>,
+        before: &Rc<Database>,
         variables: &mut [Value],
         loops: Received,
+        origins: &mut Origins,
     ) -> Result<Rc<Function>> {
         let database = self.database();
         let mut function = earlier.compiled_again(&database)?;
@@ -39,15 +53,39 @@ impl Run {
         if outdated.keys().any(|at| !function.received.contains_key(at)) {
             function = function.outdating(&database, outdated)?;
         }
-        let migration = Migration { before, after: &database.schema, context: &self.context() };
-        for (position, value) in variables.iter_mut().enumerate().take(earlier.variables.len()) {
-            *value = migration.variable(earlier, position, value);
+        let (after, context) = (&database.schema, &self.context());
+        Migration { before: &before.schema, after, context }.check_result(earlier)?;
+        for (at, (value, variable)) in variables.iter_mut().zip(&earlier.variables).enumerate() {
+            if matches!(variable.shape, Shape::Scalar(ty) if ty.user_oid().is_none()) {
+                continue;
+            }
+            let mut origin =
+                origins.remove(&at).filter(|it| it.carried == *value).unwrap_or_else(|| {
+                    let (function, database) = (earlier.clone(), before.clone());
+                    Origin { function, database, value: value.clone(), carried: Value::Null }
+                });
+            let migration = Migration { before: &origin.database.schema, after, context };
+            *value = migration.variable(&origin.function, at, &origin.value);
+            origin.carried = value.clone();
+            origins.insert(at, origin);
         }
         Ok(Rc::new(function))
     }
 }
 
 impl Migration<'_> {
+    /// Its caller takes the columns by the positions that they had as the call began.
+    fn check_result(&self, function: &Function) -> Result<()> {
+        if let Some(id) = function.routine.returns_rows_of
+            && let (Ok(was), Ok(now)) = (self.before.fields_of(id), self.after.fields_of(id))
+            && let sources = self.sources(id, &was, &now, &[]).unwrap_or_default()
+            && (0..was.len()).any(|at| sources.get(at) != Some(&Some(at)))
+        {
+            refuse!("dropping a column of the rows that a running function returns");
+        }
+        Ok(())
+    }
+
     /// The variable at this position of a function that was compiled `before`.
     fn variable(&self, function: &Function, position: usize, value: &Value) -> Value {
         let variable = &function.variables[position];

@@ -95,6 +95,7 @@ struct Rare<'a> {
     controls: Vec<Control<'a>>,
     /// The rows of a function that returns a set.
     results: Buffer,
+    origins: migration::Origins,
 }
 
 /// Why the outermost code has stopped.

@@ -36,3 +36,4 @@ So it does after a procedure's `ROLLBACK` has undone a column's drop. A function
 Those errors came with the change, and so failed a migration whose row variable was never used again. And a drop that was rolled back left NULL in the field. Trying siblings of the cases found both.
 A tester found the second too, as clocks-2. Within a transaction, a variable is now carried over from its last assignment, so a handler sees the field again.
 That tester also had a function drop a column of its own result, which its caller then read by the old positions.
+And the rows of `FOR … IN EXECUTE` still shifted, since only a query whose columns had changed was looked at. The loop's variable decides now.

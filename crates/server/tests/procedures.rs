@@ -69,6 +69,9 @@ const CASES: &[(&str, &str, &str)] = &[
         ADD,
         "0A000",
     ),
+    ("FOR v IN EXECUTE 'TABLE t' LOOP PAUSE; SEE(v.fare); END LOOP", SHIFT, "55006"),
+    ("FOR w IN VALUES (1, 7, 250), (2, 7, 300) LOOP PAUSE; SEE(w.fare); END LOOP", SHIFT, "55006"),
+    ("FOR v IN EXECUTE 'TABLE t ORDER BY id' LOOP PAUSE; SEE(v.fare); END LOOP", ADD, "250 300"),
     ("PAUSE; SEE(1)", "DROP PROCEDURE work", "1"),
 ];
 const SHIFT: &str = "ALTER TABLE t DROP legacy, ADD zone int";

@@ -35,7 +35,7 @@ pub(super) struct Progress {
     pub rounds: i64,
     /// The first value of a counter, its last, and its step.
     range: [i64; 3],
-    /// What its rows were made under, if they have a user's type.
+    /// What its rows were made under, if they or its variable have a user's type.
     database: Option<Rc<Database>>,
     pub held: Option<HeldRows>,
 }
@@ -146,14 +146,13 @@ impl<'a> Machine<'a> {
         self.rare().controls.iter().filter_map(query).collect()
     }
 
-    /// Whether a row of these columns would put each value into the field of its name, if its variable
-    /// has declared fields.
-    fn keeps_names(&self, stores: &[(Slot, Expr)], columns: &[Column]) -> bool {
-        let [(slot, _)] = stores else { return true };
+    /// The row type of the variable whose fields a loop fills by their positions, if there is one.
+    fn filled_type(&self, rows: &Rows) -> Option<Oid> {
+        let [(slot, _)] = &rows.stores[..] else { return None };
         let variable = &self.function().variables[slot.0];
-        let ty = if let Shape::Scalar(ty) = variable.shape { Some(ty) } else { variable.row_type };
-        let fields = ty.and_then(|it| self.run.database().schema.fields_of(Oid(it.oid())).ok());
-        fields.is_none_or(|it| it.iter().zip(columns).all(|(own, given)| own.name == given.name))
+        let ty = if let Shape::Scalar(ty) = variable.shape { ty } else { variable.row_type? };
+        let is_whole = matches!(&rows.columns[..], [only] if only.ty.base() == ty.base());
+        ty.user_oid().map(Oid).filter(|_| ty.is_row() && !is_whole)
     }
 
     pub(super) async fn open_loop(&mut self, iteration: &Iteration) -> Flow<()> {
@@ -193,7 +192,8 @@ impl<'a> Machine<'a> {
         }
         rows.portal = Some(portal);
         self.open_plain_loop(true);
-        let has_user_type = rows.columns.iter().any(|it| it.ty.user_oid().is_some());
+        let has_user_type = rows.columns.iter().any(|it| it.ty.user_oid().is_some())
+            || self.filled_type(&rows).is_some();
         self.innermost().progress.database = has_user_type.then(|| run.database());
         self.innermost().rows = Some(rows);
         Ok(())
@@ -209,8 +209,7 @@ impl<'a> Machine<'a> {
         let (stores, unset) = match iteration {
             Iteration::Rows(query)
                 if let Some(stores) = self.function().earlier_stores.get(&query.0)
-                    && self.function().received[&query.0] == columns
-                    && self.keeps_names(stores, &columns) =>
+                    && self.function().received[&query.0] == columns =>
             {
                 (stores.clone(), None)
             }
@@ -254,7 +253,11 @@ impl<'a> Machine<'a> {
             && !Rc::ptr_eq(&then, &now)
         {
             let (before, after, context) = (&then.schema, &now.schema, &self.run.context());
-            row = Migration { before, after, context }.row(&row, &rows.columns);
+            let migration = Migration { before, after, context };
+            if self.filled_type(&rows).is_some_and(|id| migration.moves_fields_of(id)) {
+                return Err(columns_have_changed().into());
+            }
+            row = migration.row(&row, &rows.columns);
         }
         match rows.unset.as_ref().filter(|_| row.last().and_then(Value::as_bool) == Some(true)) {
             Some((slot, unset)) => {

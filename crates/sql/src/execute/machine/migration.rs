@@ -54,7 +54,11 @@ impl Run {
             function = function.outdating(&database, outdated)?;
         }
         let (after, context) = (&database.schema, &self.context());
-        Migration { before: &before.schema, after, context }.check_result(earlier)?;
+        let change = Migration { before: &before.schema, after, context };
+        // Its caller takes the columns by the positions that they had as the call began.
+        if earlier.routine.returns_rows_of.is_some_and(|id| change.moves_fields_of(id)) {
+            refuse!("dropping a column of the rows that a running function returns");
+        }
         for (at, (value, variable)) in variables.iter_mut().zip(&earlier.variables).enumerate() {
             if matches!(variable.shape, Shape::Scalar(ty) if ty.user_oid().is_none()) {
                 continue;
@@ -74,16 +78,13 @@ impl Run {
 }
 
 impl Migration<'_> {
-    /// Its caller takes the columns by the positions that they had as the call began.
-    fn check_result(&self, function: &Function) -> Result<()> {
-        if let Some(id) = function.routine.returns_rows_of
-            && let (Ok(was), Ok(now)) = (self.before.fields_of(id), self.after.fields_of(id))
-            && let sources = self.sources(id, &was, &now, &[]).unwrap_or_default()
-            && (0..was.len()).any(|at| sources.get(at) != Some(&Some(at)))
-        {
-            refuse!("dropping a column of the rows that a running function returns");
-        }
-        Ok(())
+    /// Whether any position in a row type has lost its meaning.
+    pub fn moves_fields_of(&self, id: Oid) -> bool {
+        let (Ok(was), Ok(now)) = (self.before.fields_of(id), self.after.fields_of(id)) else {
+            return false;
+        };
+        let sources = self.sources(id, &was, &now, &[]).unwrap_or_default();
+        (0..was.len()).any(|at| sources.get(at) != Some(&Some(at)))
     }
 
     /// The variable at this position of a function that was compiled `before`.

@@ -17,3 +17,7 @@ For 0.35 s after a bypass begins, a block does not ask after its work there, and
 
 ## Cost
 In that time a block is slower to find a real loss, and a change keeps the locks of a failed try until the slow answer comes.
+
+## What is left
+A link that turns 0.25 s slow is taken for cut, and that relay still overtakes: 12 of 12 blocks got `40001` (a tester of the core's fixes, clocks-7). 0.4 does so too.
+The same delay there would make every real cut cost 0.35 s more, so it was not added. `remainders/a-relay-overtakes-a-blocks-work.py` shows it.

@@ -11,3 +11,5 @@
 **Test.** `a_statement_of_several_transactions_or_pieces_counts_once` and `a_timeout_counts_for_the_statement_that_was_running`, in `server/tests/statistics.rs`.
 
 **Cost.** A new kind of answer. Before `cluster finalize`, several statements that time out together all count as calls, and none as an error.
+
+**What is left.** A write that was deferred is waited for later, so its timeout counts for the last statement that had begun (a tester of the core's fixes, clocks-8). No fix has been tried. `remainders/a-timeout-counts-for-a-later-statement.py` shows it.

@@ -26,4 +26,7 @@ The same method, on a quieter host: the CPUs waited under 2 s in each run.
 | Cross-shard p99 with 220,000 offered, ms | 9.0; 7.3; 6.9 | 6.9; 6.3; 7.0 |
 | `production` flat out, tx/s | 204,244; 213,274; 220,087 | 209,897; 204,292; 217,520 |
 
-The books were right after each run. The p99 flat out was worse in two runs of three. One run of `production` also had 1,069 retries for "a partition is overloaded", which 0.4 never had. Neither was traced.
+The books were right after each run. The p99 flat out was worse in two runs of three. One run of `production` also had 1,069 retries for "a partition is overloaded", which 0.4 never had. The p99 was not traced.
+
+Two rules give that error to a query. The queue of reports is new, but refuses only beyond 256 waiters, and `production` sends one report a second. That leaves flow control, whose code is 0.4's: it refuses once 128 have queued for a partition whose replies are late.
+Why they were late is unknown. On a crowded host, at a tenth of this rate, neither build had a retry in three runs each, nor with one node stopped for 70 ms in every 80.

@@ -13,6 +13,7 @@ Two rules said which publication a name means. Expiry took every one that had ev
 ## Fix
 Both now ask `is_followed_as`, of the schema of the change's time. It gives the last publication to have had the name, since a rename's record is marked when another takes that.
 Those records are now part of the feed's history of the schema. A refresh that gives a former name counts as giving up its tables, which pauses them.
+If an earlier release made the rename, that is every published table which the refresh does not list (fifth-6).
 
 ## Tests
 `a_renamed_publication_is_not_followed_again_once_another_has_had_its_name` and `a_renamed_publications_backlog_is_sent_after_another_has_taken_its_name`, and the last step of `a_subscription_that_lists_other_publications_has_forgotten_its_tables`.

@@ -26,3 +26,4 @@ None.
 
 ## What is left
 A change is not sent if the new filter reads a column that has since been added or given another type, or if its table has since been attached to the root whose name is sent. That table's expiry is paused.
+The case is `tests/known-issues/cases/a-new-filter-cannot-judge-the-backlog.py`.

@@ -31,3 +31,5 @@ Published tables grow until the upgrade is finalized, and until then a dump's ex
 ## What is left
 Nodes of 0.3 and 0.4 sweep by their own rules while they run, and what is dropped through a node of 0.3 leaves no pause.
 Where 0.4 has wrongly recorded a table as copied, nothing shows it: `pg_subscription_rel` on the subscriber does.
+Nor does anything show a row filter that was narrowed and widened again under 0.4 (`tests/known-issues/cases/upgrade/an-old-change-of-filter-leaves-no-pause.py`).
+Only a pause of every published table at the upgrade would keep those rows, and that was not built.

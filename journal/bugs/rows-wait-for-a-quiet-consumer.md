@@ -25,3 +25,7 @@ To move the slot itself would be simpler, but a consumer may refuse a slot that 
 
 ## Cost
 A small write every 2 s for each such slot. It needs cluster version 5.
+
+## What is left
+Rows wait for the next write if the consumer has switched publications since its last change (fifth-5), because the note says nothing of the earlier ones.
+The case is `tests/known-issues/cases/expiry/a-quiet-consumer-that-switched-holds-rows.py`.

@@ -1272,12 +1272,17 @@ fn await_expiry_by_stream(cluster: &Cluster, client: &mut postgres::Client) {
 fn rows_that_a_change_of_schema_gives_new_values_do_not_expire() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;
-    client.batch_execute("ALTER TABLE t ADD n int DEFAULT 1").unwrap();
+    client
+        .batch_execute(
+            "ALTER TABLE t ADD n int DEFAULT 1, ADD g int GENERATED ALWAYS AS (7) STORED",
+        )
+        .unwrap();
     create_slot(client, "p");
     drop(Reader::of(&cluster, 0, "p", 0));
     for change in [
         "ALTER TABLE t ALTER n TYPE bigint USING n * 100",
         "ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()",
+        "ALTER TABLE t ALTER g DROP EXPRESSION",
         "ALTER TABLE t ALTER n TYPE int USING -n; ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
     ] {
         client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
@@ -1579,6 +1584,11 @@ fn any_consumers_table_is_paused_when_it_is_sent_in_another_way() {
     for [before, after] in [
         ["ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "ALTER PUBLICATION p SET TABLE t"],
         ["ALTER PUBLICATION p SET TABLE t (at)", "ALTER PUBLICATION p SET TABLE t"],
+        [
+            "ALTER TABLE t ADD a int, ADD b int; ALTER PUBLICATION p SET TABLE t (at, a);
+            SELECT shardline_resume_expiry('t')",
+            "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER PUBLICATION p SET TABLE t (at, a)",
+        ],
         ["ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"],
         [anew, "ALTER PUBLICATION p ADD TABLE t, whole"],
         [anew, "ALTER TABLE whole ATTACH PARTITION t DEFAULT"],

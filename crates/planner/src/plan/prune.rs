@@ -1,7 +1,7 @@
 //! Finds the columns that nobody reads, so that they are neither decoded, computed nor sent.
 //! They stay in the rows as NULL, which spares renumbering the others.
 
-use super::{Expr, Operator, Plan};
+use super::{Edge, Expr, Operator, Plan};
 
 /// `wanted` says which of the plan's columns are read above it.
 pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
@@ -31,6 +31,17 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             lock.marks.iter().chain(sorted).for_each(|&column| wanted[column] = true);
         }
         Operator::Distinct(columns) => columns.iter().for_each(|&column| wanted[column] = true),
+        Operator::Window(window) => {
+            wanted.truncate(width);
+            let ranges = [&window.arguments, &window.partition, &window.order];
+            let read = ranges.into_iter().cloned().flatten().chain(window.filter);
+            read.for_each(|column| wanted[column] = true);
+            for edge in window.frame {
+                if let Edge::Value { column, .. } = edge {
+                    wanted[column..=column + 1].fill(true);
+                }
+            }
+        }
         Operator::Join(join) => {
             wanted.resize(width + plan.inputs[1].width, false);
             mark(&mut wanted, &join.conditions);
@@ -64,7 +75,6 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
         | Operator::Repartition(_)
         | Operator::Report { .. }
         | Operator::Aggregate(_)
-        | Operator::Window(_)
         | Operator::Intersect { .. }
         | Operator::Except { .. }
         | Operator::Recurse { .. } => wanted = vec![true; width],

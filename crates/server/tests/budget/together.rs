@@ -49,6 +49,13 @@ fn reports_on_snapshots() {
 }
 
 #[test]
+fn a_window_holds_no_column_that_nobody_reads() {
+    let cluster = with_trips(90);
+    let report = "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY -id) AS n FROM trips) r";
+    eventually("it fits", || code_of(&mut cluster.connect(0), report) == "ok");
+}
+
+#[test]
 fn reports_under_locks() {
     let cluster = with_trips(16);
     let sql = format!("BEGIN; INSERT INTO payments DEFAULT VALUES; {REPORT}; ROLLBACK");

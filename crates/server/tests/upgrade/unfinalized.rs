@@ -139,3 +139,28 @@ fn a_snapshot_is_refused_a_dropped_table_that_it_owned() {
     crate::harness::succeed(&mut cluster.command_by(&previous_release(), &["start"]));
     assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM b"), "0");
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_refresh_after_an_old_rename_pauses_expiry() {
+    let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
+    for step in [
+        "CREATE TABLE t (at date PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        "ALTER PUBLICATION p RENAME TO q; INSERT INTO t VALUES ('2020-01-01')",
+    ] {
+        cluster.connect(0).batch_execute(step).unwrap();
+    }
+    ["stop", "start", "finalize"].into_iter().for_each(|verb| drop(cluster.run(&[verb])));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (address, mut client) = (cluster.sql_address(0), cluster.connect(0));
+    let [mut worker, mut refresher] = [(); 2]
+        .map(|()| runtime.block_on(Consumer::connect(&address, "shardline", "shardline")).unwrap());
+    runtime.block_on(worker.start("s", "\"p\"", 0)).unwrap();
+    client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
+    let list =
+        "SELECT t.tablename FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN ('p')";
+    runtime.block_on(refresher.query(list)).unwrap();
+    client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
+    assert_paused(&mut client, "t", "has not copied it");
+}

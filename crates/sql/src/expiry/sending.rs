@@ -23,8 +23,8 @@ struct Sending<'a> {
     label: Option<(Oid, &'a str, &'a str)>,
     /// Each publication's row filter, and whether it has inserts and updates.
     rows: BTreeSet<(Vec<u8>, [bool; 2])>,
-    /// Each one's column list.
-    columns: BTreeSet<Option<BTreeSet<&'a str>>>,
+    /// Each one's column list, with the positions, since another column may take a name.
+    columns: BTreeSet<Option<BTreeSet<(usize, &'a str)>>>,
 }
 
 fn sending<'a>(
@@ -45,7 +45,8 @@ fn sending<'a>(
         )
     });
     let columns = all.iter().map(|it| {
-        Some(BTreeSet::from_iter(it.shown_as.column_names(it.member?.columns.as_ref()?)))
+        let listed = it.member?.columns.as_ref()?;
+        Some(BTreeSet::from_iter(listed.iter().copied().zip(it.shown_as.column_names(listed))))
     });
     Some(Sending {
         label: is_named.then(|| label(schema, top)),
@@ -156,6 +157,7 @@ struct Change<'a> {
 
 /// For a change of schema.
 pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
+    Box::pin(pause_no_longer_generated(run, record, after)).await?;
     let baseline = &record.database.clone().schema;
     let before = &run.database().schema;
     let all = [baseline, before, after].into_iter().flat_map(|it| it.feed.publications.values());
@@ -205,7 +207,35 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
 
 /// For a change of schema that has given a table's rows new values in these columns. No slot is sent those.
 pub async fn pause_rewritten(run: &Run, table: Oid, columns: &[usize]) -> Flow<()> {
-    let schema = &run.database().schema;
+    let mut record = run.with_deferred(|it| it.baseline.take());
+    let paused = pause_unsent(run, record.as_mut(), &run.database().schema, table, columns).await;
+    run.with_deferred(|it| it.baseline = record);
+    paused
+}
+
+/// Generated columns are not sent, so no consumer has the values of one that stops being generated.
+async fn pause_no_longer_generated(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
+    let before = &run.database().schema;
+    for old in before.tables.values().take_while(|_| !after.feed.publications.is_empty()) {
+        let is_plain = |at: &usize| {
+            after.tables.get(&old.id).is_some_and(|it| it.published_columns(None).contains(at))
+        };
+        let generated = old.visible_columns().filter(|it| it.1.is_generated()).map(|it| it.0);
+        let columns = Vec::from_iter(generated.filter(is_plain));
+        if !columns.is_empty() && before.is_published(old) && has_rows(run, old).await? {
+            pause_unsent(run, Some(record), after, old.id, &columns).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn pause_unsent(
+    run: &Run,
+    mut record: Option<&mut Baseline>,
+    schema: &Schema,
+    table: Oid,
+    columns: &[usize],
+) -> Flow<()> {
     let table = schema.table(table)?;
     let is_needed = !columns.is_empty() && schema.is_published(table);
     let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
@@ -220,11 +250,9 @@ pub async fn pause_rewritten(run: &Run, table: Oid, columns: &[usize]) -> Flow<(
     for Published { publication, .. } in schema.publications_of(table).filter(is_affected) {
         let cause = PauseCause::Republished(publication.name.clone());
         // No later change in this transaction may take it back.
-        run.with_deferred(|it| {
-            if let Some(baseline) = &mut it.baseline {
-                baseline.edited.entry(table.id).or_default().insert(cause.clone(), None);
-            }
-        });
+        if let Some(record) = &mut record {
+            record.edited.entry(table.id).or_default().insert(cause.clone(), None);
+        }
         let tables = [table.id].into();
         edits.push(PauseEdit::Add(Pause { database: schema.database, cause, tables }));
     }

@@ -176,6 +176,14 @@ pub async fn on_listing(
         let listed = &Vec::from_iter(listed.cloned())[..];
         if all.iter().all(|it| it.last_read() != Some(listed)) {
             edits.push(PauseEdit::Add(pause_switched(&schema, slot, listed, true)));
+            // An earlier release recorded no rename, so the stream may follow any publication.
+            if slot.last_read().into_iter().flatten().any(|it| !schema.knows_publication(it)) {
+                let cause = PauseCause::Uncopied(slot.name.clone());
+                edits.push(PauseEdit::Add(Pause::of(&schema, cause, |table| {
+                    let mut names = schema.publications_of(table).map(|it| &it.publication.name);
+                    schema.is_published(table) && !names.any(|it| listed.contains(it))
+                })));
+            }
         }
     }
     slots.edit_pauses(edits).await

@@ -706,3 +706,26 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A restart in an accepted loss leaves a partition refused](a-restart-in-an-accepted-loss-refuses-a-partition.md)
 - [Full disks and old marks still keep partitions from serving](full-disks-and-marks-still-refuse-partitions.md)
 - [A role ends a session by a right that it has just lost](a-role-ends-a-session-by-a-lost-right.md)
+- [The bypass of a slow link overtook a block's work](a-bypass-overtakes-a-blocks-work.md)
+- [A crossing ended nodes whose certificates' files were spoiled](a-crossing-ends-nodes-with-bad-certificates.md)
+- [A `DO` block waited twice its `lock_timeout`](a-do-block-waits-twice.md)
+- [A join held all its matches on one node](a-join-fetches-every-match-through-one-node.md)
+- [The manual's way to reset a lost password could not work](a-lost-password-cannot-be-reset.md)
+- [`MERGE` ran a subquery for each row, and `ROLLUP` refused a stable function](a-merge-runs-its-subquery-for-each-row.md)
+- [A procedure's row shifted its fields after a migration, or stopped it half way](a-procedures-row-shifts-after-a-migration.md)
+- [A promotion gave up on a store that was well](a-promotion-gives-up-on-a-store-that-is-well.md)
+- [A repeated promotion could forget both replicas, or strand a node](a-repeated-promotion-strands-nodes.md)
+- [A retry skipped the rows that its dead attempt had locked](a-retry-skips-its-own-locks.md)
+- [A snapshot's definer reads a renamed column](a-snapshots-definer-reads-a-renamed-column.md)
+- [A stream and expiry followed different publications](a-stream-and-expiry-follow-different-publications.md)
+- [A subquery of one megabyte was refused](a-subquery-of-one-megabyte-is-refused.md)
+- [An archive did not say which cluster version its rows have](an-archive-hides-its-cluster-version.md)
+- [An interrupted `restore --table` left its rows for good](an-interrupted-rescue-leaves-its-rows.md)
+- [Deleted tokens stopped a change of authority](deleted-tokens-stop-a-change-of-authority.md)
+- [Expiry deleted rows that an advance had skipped, or a rewrite had changed](expiry-deletes-what-an-advance-skipped.md)
+- [`NOWAIT` failed on a free row beside a split](nowait-fails-beside-a-split.md)
+- [One node that could not fetch stopped a whole standby](one-stuck-node-stops-a-standby.md)
+- [`SKIP LOCKED` ran before an earlier update had its lock](skip-locked-runs-before-an-earlier-lock.md)
+- [Making and dropping slots was not audited](slots-are-not-audited.md)
+- [A simulated client began a transaction after the audit](the-simulators-client-outlasts-its-audit.md)
+- [The tombstones of many restarts outlasted a minute](tombstones-outlast-a-minute.md)

@@ -107,6 +107,8 @@ fn a_restored_or_promoted_cluster_has_the_version_of_its_instant() {
     restart(&standby, 0, new);
     switch(&standby, &[1, 2], new);
     insert(&source, 1000, &standby, &[0, 1, 2]);
+    let refusal = fail(&mut standby.command(&["finalize"]));
+    assert!(refusal.contains("a standby is not finalized"), "{refusal}");
     // That command knows of no versions.
     succeed(&mut standby.command_by(old, &["promote"]));
     assert_at(&standby, own.latest, "1111");

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail};
 use shardline_replication::{ClusterVersion, Profile};
 
+use super::standby::Roles;
 use super::survey::Survey;
 use super::target::Target;
 use crate::http::admin::Order;
@@ -55,6 +56,13 @@ pub fn mention_if_unfinished(target: &Target, before: &Survey) {
 pub fn finalize(target: &Target) -> Result<()> {
     let survey = target.survey().require_answer()?;
     let (current, latest) = versions(&survey);
+    if Roles::of_standby(&target.api, &survey).is_some() {
+        let step = behind(&survey, latest).map(|names| format!("Upgrade {names} first. "));
+        bail!(
+            "a standby is not finalized, but takes its original's version. {}Finalize the original",
+            step.unwrap_or_default()
+        );
+    }
     if latest > current {
         if let Some(names) = behind(&survey, latest) {
             bail!("cannot finalize: version {latest} needs a newer release on {names}");

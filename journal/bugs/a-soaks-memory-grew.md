@@ -23,6 +23,8 @@ Nothing had shown them to be wrong, so they are the defaults again. With them, a
 - 24% of payments took over 200 ms. The host's load was 50 to 200 on 32 cores, and partitions were failed over for slowness 101 times in the first 17 minutes.
   In runs of 40 s without kills, the p99 was 16 ms for payments alone, 44 beside the bulk writes, and 96 beside the sums and joins.
 
+A debug build with the window's fix passed 18 minutes, with peaks of 506 and 605 MiB. No report was refused, and 9 bulk writes got 53200. 5% of payments took over 200 ms, and the best minute's p99 was 25 ms.
+
 ## Cost
 None.
 

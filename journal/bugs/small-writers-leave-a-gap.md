@@ -31,3 +31,6 @@ Where they outrun the store even so, they wait for it with their locks. If it ha
 ## What is left
 A store that takes over 3 s longer than twice its usual time cannot be told from a silent one. On a node with under a sixteenth of its memory left, it costs a gap, where waiting would have payments refused.
 Before cluster version 5, a backup replica with several busy primaries may drop its copy, which is a gap if one of them then dies.
+
+A tester of these fixes still got a gap (marks-8), with 250 clients on nodes of 256 MiB and a store that took 330 kB a second. Since segments are sized, that has shown in 1 run of 9.
+One node dropped 11 backlogs at once, as for a store that is away. So the cause is probably the rule for a late store, but it is not traced. The case is `tests/known-issues/cases/standby/a-slow-store-leaves-a-gap.py`, which often passes.

@@ -189,6 +189,10 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     spawn_local(standby::leave_if_overruled(server.clone()));
     spawn_local(clients::accept(sql_listener, server.clone(), remotes));
 
+    // The cluster's history begins with what this very process was promoted with.
+    if is_new.get() {
+        shard.node().vouch_for_disk();
+    }
     announce(profile, shard.node(), count, args.insecure);
     let guard = spawn_local(guards::guard_identity(server.clone(), directory));
     tokio::select! {

@@ -34,6 +34,9 @@ impl Control<'_> {
     pub fn answer_if_last(&mut self, ping: Arc<(NodeId, Time)>) {
         let Some((from, sent)) = Arc::into_inner(ping) else { return };
         let cx = &mut self.cx;
+        if cx.quarantine.as_ref().is_some_and(|it| it.must_hide()) {
+            return;
+        }
         let (disk_stall, health) = (cx.excess_wait(cx.log.stall(cx.now)), cx.monitor.health());
         cx.send(from, &Message::Pong { sent, disk_stall, health });
     }

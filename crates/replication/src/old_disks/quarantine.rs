@@ -38,6 +38,7 @@ pub(crate) struct Quarantine {
     doubts: Doubts,
     is_corroborated: bool,
     is_outvoted: bool,
+    has_met_primary: bool,
     /// Whom to ask, and when each was last asked.
     wanted: BTreeSet<NodeId>,
     asked_at: BTreeMap<NodeId, Time>,
@@ -87,6 +88,11 @@ impl Quarantine {
 
     fn is_disowned(&self) -> bool {
         !self.is_corroborated && self.doubts.are_conclusive()
+    }
+
+    /// Whether this node must pass for dead, or a running cluster would give it roles that it cannot play.
+    pub fn must_hide(&self) -> bool {
+        self.has_met_primary && self.is_disowned()
     }
 
     fn awaits(&mut self, peer: NodeId) -> bool {
@@ -272,6 +278,7 @@ impl Control<'_> {
         }
         let dissenters = quarantine.agrees.values().filter(|&&agrees| !agrees).count();
         quarantine.is_corroborated |= agrees && is_as_far;
+        quarantine.has_met_primary |= is_serving;
         let was_disowned = quarantine.is_disowned();
         testimony.into_iter().for_each(|it| quarantine.doubts.add(it));
         if quarantine.is_disowned() && !was_disowned {

@@ -90,7 +90,9 @@ impl Replica {
             let on_ending = match (needs_arbiter, has_ended) {
                 (true, _) => OnEnding::Goes,
                 (false, true) => OnEnding::AwaitsThird,
-                _ if machine(partner.node) < machine(cx.me.node) => {
+                _ if machine(partner.node) < machine(cx.me.node)
+                    || !cx.detector.is_live(partner, now) =>
+                {
                     OnEnding::StaysUnlessPartnerEnds
                 }
                 _ => OnEnding::Stays,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Config, CopyState, Marks, MemberState, PartitionId};
+use shardline_replication::{Config, CopyState, Incarnation, Marks, MemberState, PartitionId};
 use shardline_store::Batch;
 
 use super::{Cluster, USUAL};
@@ -230,4 +230,46 @@ fn no_disk_needs_vouching_for_once_the_forgotten_are_back() {
         }
     }
     assert_eq!(cluster.served_soon(), 4);
+}
+
+#[test]
+fn either_replica_waits_to_learn_whether_a_broken_connection_was_its_partners_end() {
+    for (last, first) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::without_third(MemberState::Draining);
+        let partner = cluster.processes[first].node.me().node;
+        cluster.run_without_all(&[first, 2], 1);
+        cluster.processes[last].node.link_broken(partner);
+        cluster.run_without_all(&[first, 2], 2);
+        let node = &cluster.processes[last].node;
+        assert!(node.should_end_last());
+        assert_eq!(node.last_marks().unwitnessed.len(), 4);
+    }
+}
+
+#[test]
+fn a_disowned_disk_leaves_no_partition_without_a_witness() {
+    let mut cluster = Cluster::of(&[5; 4]);
+    let mut rehearsal = Cluster::of(&[5; 4]);
+    rehearsal.starts += 100;
+    for _ in 0..20 {
+        (0..4).for_each(|rank| rehearsal.start_alone(rank, 5));
+        assert_eq!(rehearsal.served_soon(), 4);
+    }
+    rehearsal.processes[3].log.clear();
+    rehearsal.starts += 1 << Incarnation::START_BITS;
+    rehearsal.start(3, 5).unwrap();
+    rehearsal.settle();
+
+    cluster.run_without(3, 400);
+    (cluster.processes[3].log, cluster.starts) =
+        (rehearsal.processes.remove(3).log, rehearsal.starts);
+    cluster.start(3, 5).unwrap();
+    cluster.run(Duration::from_secs(40));
+    assert!(!cluster.processes[3].node.is_from_another_history(), "it would have stopped");
+    assert!((0..3).all(|rank| cluster.marks(rank) == Marks::default()));
+    (0..3).for_each(|rank| cluster.start_alone(rank, 5));
+    cluster.processes[3].log.clear();
+    cluster.starts += 1 << Incarnation::START_BITS;
+    cluster.start(3, 5).unwrap();
+    cluster.settle();
 }

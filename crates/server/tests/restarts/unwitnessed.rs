@@ -91,3 +91,15 @@ fn a_disk_without_a_free_block_is_sealed_all_the_same() {
     assert!(cluster.node_dir(1).join("log/awaiting-third-machine").exists());
     assert_starting_is_enough(&cluster);
 }
+
+#[test]
+fn a_node_that_is_stopped_just_after_its_partners_end_is_sealed() {
+    let cluster = without_third(true);
+    cluster.signal(0, Signal::STOP);
+    cluster.kill(1);
+    cluster.signal(0, Signal::TERM);
+    cluster.signal(0, Signal::CONT);
+    eventually("the last has sealed its disk", || !mark(&cluster, 0).exists());
+    cluster.run(&["stop"]);
+    assert_starting_is_enough(&cluster);
+}

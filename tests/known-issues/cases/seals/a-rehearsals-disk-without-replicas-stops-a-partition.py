@@ -1,5 +1,5 @@
 """db3 is emptied late in a rehearsal, joins it, and holds no replica. That disk then starts in the real cluster.
-DOWN=1 restarts db1 just before. DRAIN=1 drains db3 in the rehearsal. With CONTROL=1 db3 keeps its real disk."""
+db1 restarts just before, unless DOWN=0. DRAIN=1 drains db3 in the rehearsal. With CONTROL=1 db3 keeps its real disk."""
 import os
 import shutil
 import time
@@ -41,7 +41,7 @@ def restart(nodes):
 
 
 with Nodes("db", 4, partitions=setting("PARTITIONS", 1)) as c:
-    everyone, down = range(4), [1] * setting("DOWN", 0)
+    everyone, down = range(4), [1] * setting("DOWN", 1)
     must(c.connect(), "CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t SELECT generate_series(1, 50), 'old'")
     time.sleep(1.5), c.kill(*everyone), snapshot("base")
     for _ in range(setting("TURNS", 7)):

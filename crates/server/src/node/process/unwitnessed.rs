@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use shardline_replication::timeouts::{EXPIRY, FAILOVER, HEARTBEAT, TICK};
+use shardline_replication::timeouts::{EXPIRY, FAILOVER, HEARTBEAT, LATE, TICK};
 use shardline_replication::{Marks, PartitionId};
 use shardline_transaction::Node;
 use signal_hook::consts::SIGTERM;
@@ -115,6 +115,8 @@ fn delay_termination(is_prompt: Arc<AtomicBool>) -> Result<oneshot::Receiver<()>
 
 async fn seal_and_exit(node: &Node, log: &Path) {
     let began = Instant::now();
+    // The end of a partner's connection may be yet to be read.
+    sleep(LATE).await;
     while node.should_end_last() && began.elapsed() < FAILOVER {
         sleep(TICK).await;
     }

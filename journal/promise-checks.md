@@ -843,3 +843,26 @@ Read from fb696cc6 to c0922282. Nothing was run.
 The test in the first row now runs, and the case of a change in doubt is back as it was.
 
 After that reading, `sweep_twice` in `feed.rs` got a third round, since a test had failed once in CI. By reading, a sweep takes its time of day after it has read the slots, so the first that empties `private` may go by old positions.
+
+## At c6467451
+
+One tester checked records of clients against the promises, through kills, pauses, one-way cuts, lossy links, old, empty and full disks, over 350 splits, and 34 nodes.
+No acknowledged commit was lost or repeated. Of 171 promises, 75 held, 44 held in part, 10 broke, 2 were unsure and 40 were not tried. Many rest on one case.
+Two others tried the clients, with 183,587 acknowledged requests, and the operator's tools, with 39 rolling upgrades.
+
+| Promises | Broken by |
+|---|---|
+| 25, 26, 28, 29, 33, 149 | tally-1, -3 and -4: `NOWAIT` and `SKIP LOCKED` |
+| 46, 83, 168 | tally-5 and -6: needless `53200` |
+| 51, 61, 67 | tally-2, callers-1 to -5 and -10: clocks, row variables and subqueries |
+| 96, 99 to 101, 107, 108 | callers-6 to -9 and -11: renamed and switched publications |
+| 124, 126, 129, 141 | rolling-1 to -4: promotions |
+| 154, 155 | rolling-5, -7 and -8: passwords and certificates |
+
+## The rig, the seeds and the mutants, at cluster version 5
+
+At 8e36f583, the plans `upgrade` (from 0.4), `delay`, `outages`, `schema`, `splits` and `short-disks` broke no verdict with seed 1, over 60 acts and 603,590 acknowledged transactions.
+`wait:one-machine` and `wait:move` were unsure, on a crowded host.
+
+Just before 802ab8ef, 9,000 new seeds passed, 150 from each theme at an offset of 53 million. Seeds [8052000174](bugs/tombstones-outlast-a-minute.md) and [8052000399](bugs/the-simulators-client-outlasts-its-audit.md) are traced.
+400051000009 passes now, with no fix aimed at it.

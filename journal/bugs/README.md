@@ -729,3 +729,14 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Making and dropping slots was not audited](slots-are-not-audited.md)
 - [A simulated client began a transaction after the audit](the-simulators-client-outlasts-its-audit.md)
 - [The tombstones of many restarts outlasted a minute](tombstones-outlast-a-minute.md)
+- [A query of several transactions said that nothing was written](a-query-of-several-transactions-says-nothing-was-written.md)
+- [One refused read has others' small reads refused](a-refused-read-refuses-others.md)
+- [A rehearsal that is cut short can stop a good node](a-rehearsal-cut-short-stops-a-good-node.md)
+- [A rehearsal's disk without replicas stops a partition](a-rehearsals-disk-without-replicas-stops-a-partition.md)
+- [A window function fetched every column](a-window-fetches-every-column.md)
+- [`cluster finalize` hung on a standby](finalizing-a-standby-hangs.md)
+- [Half of a standby of two waited to be vouched for](half-a-standby-waits-to-be-vouched-for.md)
+- [Impatient clients lower an overloaded cluster's rate](impatient-clients-lower-the-rate.md)
+- [`TRUNCATE … CASCADE` went by a key that never came to exist](truncate-cascades-by-an-unfinished-key.md)
+- [Two seeds' partitions had yet to move after 60 s](two-seeds-were-still-splitting.md)
+- [Two SIGTERMs beside a drain leave every partition refused](two-sigterms-beside-a-drain-refuse-all-rows.md)

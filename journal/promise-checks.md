@@ -866,3 +866,17 @@ At 8e36f583, the plans `upgrade` (from 0.4), `delay`, `outages`, `schema`, `spli
 
 Just before 802ab8ef, 9,000 new seeds passed, 150 from each theme at an offset of 53 million. Seeds [8052000174](bugs/tombstones-outlast-a-minute.md) and [8052000399](bugs/the-simulators-client-outlasts-its-audit.md) are traced.
 400051000009 passes now, with no fix aimed at it.
+
+At 4e9d13d5, 311 of the 313 mutants were run. `drain` survived, as its entry excuses, and `archive-new-partition` had no verdict in 600 s on a crowded host. The others were caught.
+
+### The tests that were changed since c6467451
+
+A reader who wrote none of them checked them up to 592e221a. These are weaker:
+
+- `random_losses` vouches for every disk at every start, so it does not show a recovery without an operator.
+- The test of a quiet consumer no longer wants a row to expire beside a later transaction that is never acknowledged.
+- The model's new check of the last disk allows only one old disk. The test of a standby's slow node has it late, and not stuck.
+- The successor of the long pause's case tests the link, and no failover. That of the lost right leaves out `nextval`.
+
+Two others were made strict again: the latecomer's 800 seeds, and `await_expiry`, which had also resumed a dropped slot's pause. The third round of `sweep_twice` is sound.
+The documents now promise less in rows 46, 78, 87, 106 to 108, 114, 117, 142 and 144 of the list of promises.

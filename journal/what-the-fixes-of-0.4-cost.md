@@ -30,3 +30,17 @@ The books were right after each run. The p99 flat out was worse in two runs of t
 
 Two rules give that error to a query. The queue of reports is new, but refuses only beyond 256 waiters, and `production` sends one report a second. That leaves flow control, whose code is 0.4's: it refuses once 128 have queued for a partition whose replies are late.
 Why they were late is unknown. On a crowded host, at a tenth of this rate, neither build had a retry in three runs each, nor with one node stopped for 70 ms in every 80.
+
+## At 592e221a
+
+By the same method, at cluster version 5. The times are p99, in ms.
+
+| | 0.4 | 592e221a |
+|---|---|---|
+| `kestrel` flat out, tx/s | 290,634; 285,228; 287,203 | 287,683; 275,911; 292,403 |
+| Its time | 21.0; 17.9; 19.8 | 17.5; 19.6; 17.8 |
+| The time at 220,000 offered | 12.7; 18.8; 7.3 | 11.4; 8.3; 7.4 |
+| `production` flat out, tx/s | 214,400; 217,234; 221,807 | 194,369; 213,672; 211,234 |
+| Its time | 31.0; 26.1; 31.4 | 48.4; 38.1; 47.4 |
+
+`kestrel` is level. `production` is worse in every run: by 3% in the median rate, by half in p99, and twofold in p99.9. That is not traced. No client had to retry, and all the books were right.

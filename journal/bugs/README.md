@@ -740,3 +740,10 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [`TRUNCATE … CASCADE` went by a key that never came to exist](truncate-cascades-by-an-unfinished-key.md)
 - [Two seeds' partitions had yet to move after 60 s](two-seeds-were-still-splitting.md)
 - [Two SIGTERMs beside a drain leave every partition refused](two-sigterms-beside-a-drain-refuse-all-rows.md)
+- [Open: one slow or full node keeps a standby from crossing a gap](a-slow-or-full-node-stops-a-crossing.md)
+- [A test wrote more than its node had room to commit](a-test-wrote-more-than-its-node-could-commit.md)
+- [Open: a whole row lacks a field after an undone `DROP COLUMN`](a-whole-row-lacks-a-field-after-an-undone-drop.md)
+- [Open: two more routes let rows expire unsent, and one pauses too much](more-routes-past-a-pause-of-expiry.md)
+- [Open: only the built-in superuser can end a session in an outage](other-roles-cannot-signal-in-an-outage.md)
+- [Open: `SKIP LOCKED` misses a job after a trigger's addition](skip-locked-runs-before-a-triggers-lock.md)
+- [Open: small statements get a needless `53200`](small-statements-are-refused-by-stale-readings.md)

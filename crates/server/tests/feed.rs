@@ -1102,9 +1102,9 @@ fn a_cascade_of_expiry_spares_a_row_that_has_changed_since_its_parent_was_found(
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
     client.batch_execute("ALTER TABLE parent SET (ttl_expiration_expression = 'at')").unwrap();
-    // The second sweep begins only when the first has ended.
+    // Only three rounds are sure to hold one whole sweep that began after the call.
     let sweep = |client: &mut postgres::Client| {
-        for _ in 0..2 {
+        for _ in 0..3 {
             let restart = "INSERT INTO private VALUES (now());
                 ALTER TABLE private SET (ttl_expiration_expression = 'at')";
             client.batch_execute(restart).unwrap();
@@ -1236,7 +1236,14 @@ fn await_expiry(client: &mut postgres::Client) {
         FROM pg_replication_slots";
     eventually("the row has expired", || {
         sweep_twice(client);
-        if why_paused(client, "t").split("Also").all(|it| it.contains("advanced past")) {
+        let slots = client.query("SELECT slot_name::text FROM pg_replication_slots", &[]).unwrap();
+        let is_of_advance = |why: &str| {
+            why.contains("advanced past")
+                && slots
+                    .iter()
+                    .any(|it| why.contains(&format!("slot \"{}\"", it.get::<_, &str>(0))))
+        };
+        if why_paused(client, "t").split("Also").all(is_of_advance) {
             client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
         }
         client.batch_execute(advance).is_ok() && ask(client, "SELECT count(*) FROM t") == "0"

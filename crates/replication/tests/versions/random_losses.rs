@@ -457,7 +457,7 @@ fn a_disk_that_missed_the_start_of_its_rehearsal_overwrites_nothing() {
 
 #[test]
 fn a_disk_that_joined_its_rehearsal_late_overwrites_nothing() {
-    play(meet_latecomer::<true>, 0..100);
+    play(meet_latecomer::<true>, 0..800);
 }
 
 #[test]

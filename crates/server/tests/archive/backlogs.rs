@@ -3,8 +3,8 @@
 use super::{archive, await_success, check, gauge, lull, place, run};
 use crate::harness::{Cluster, eventually, succeed};
 
-fn archived(nodes: u16, partitions: &str) -> Cluster {
-    let flags = ["--memory-limit", "600MB", "--checkpoint-bytes", "64KiB", "--no-splits"];
+fn archived(nodes: u16, partitions: &str, memory: &str) -> Cluster {
+    let flags = ["--memory-limit", memory, "--checkpoint-bytes", "64KiB", "--no-splits"];
     let source =
         Cluster::start_with(nodes, &[&["--partitions", partitions, "--"], &flags[..]].concat());
     run(&source, "CREATE TABLE t (n int PRIMARY KEY, padding text)");
@@ -22,8 +22,9 @@ fn assert_no_gap(source: &Cluster) {
 
 #[test]
 fn one_large_update_leaves_no_gap() {
-    let source = archived(1, "4");
-    for width in [20_000, 45_000] {
+    let source = archived(1, "4", "1200MB");
+    // Over a sixteenth of the memory, and then over a shard's share of that. Only an empty node has room for the first.
+    for width in [78_000, 40_000] {
         run(&source, &format!("UPDATE t SET padding = repeat('x', {width})"));
     }
     assert_no_gap(&source);
@@ -31,7 +32,7 @@ fn one_large_update_leaves_no_gap() {
 
 #[test]
 fn a_long_backlog_outlives_moves_and_a_power_cut() {
-    let source = archived(3, "1");
+    let source = archived(3, "1", "600MB");
     let away = source.dir().join("away");
     std::fs::rename(place(&source), &away).unwrap();
     eventually("it fails", || (0..3).any(|node| gauge(&source, node, "failing") == Some(1)));

@@ -167,7 +167,6 @@ fn a_used_slot_takes_a_position_from_any_command_of_this_cluster() {
         ("0", 1, "CREATE_REPLICATION_SLOT copy TEMPORARY LOGICAL pgoutput"),
         ("1", 0, "SELECT lsn FROM pg_create_logical_replication_slot('other', 'pgoutput')"),
         ("2", 2, "IDENTIFY_SYSTEM"),
-        ("3", 0, "SELECT pg_logical_emit_message(true, 'a', 'b')"),
     ] {
         let send = async {
             Consumer::connect(&heir.sql_address(0), "shardline", "shardline")

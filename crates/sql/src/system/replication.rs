@@ -33,7 +33,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             let content =
                 if let Value::Bytes(bytes) = &arguments[2] { bytes } else { text(2).as_bytes() };
             emit_message(run, text(1), content).await?;
-            Box::pin(backend.current_position(&run.txn.client())).await?.into()
+            now().await?.into()
         }
         Function::CreateSlot if flag(3) => refuse!("a slot for two-phase transactions"),
         Function::CreateSlot => {

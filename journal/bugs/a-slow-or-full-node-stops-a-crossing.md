@@ -13,4 +13,4 @@ By reading: `load_everywhere` waits without a limit, and `check_can_load` does n
 None has been tried, so there is no cost.
 
 ## Test
-In `tests/known-issues/cases`: `far/a-slow-node-stops-a-crossing.py`, `far/a-full-node-stops-a-crossing.py` and `far/a-promotion-waits-for-a-slow-node.py`.
+In `tests/known-issues/cases`: `standby/a-slow-node-stops-a-crossing.py`, `standby/a-full-node-stops-a-crossing.py` and `standby/a-promotion-waits-for-a-slow-node.py`.

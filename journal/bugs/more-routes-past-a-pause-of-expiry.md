@@ -14,4 +14,4 @@ By reading: `pause_no_longer_generated` asks whether the table is published just
 None has been tried, so there is no cost.
 
 ## Test
-In `tests/known-issues/cases`: `far/an-unpublished-dropped-expression-loses-its-values.py` and `far/a-refresh-pauses-another-subscriptions-table.py`. far-8 has no case.
+In `tests/known-issues/cases`: `standby/an-unpublished-dropped-expression-loses-its-values.py` and `standby/a-refresh-pauses-another-subscriptions-table.py`. far-8 has no case.

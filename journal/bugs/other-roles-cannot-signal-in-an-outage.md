@@ -12,4 +12,4 @@ By reading: `confirm_rights` needs the current catalog, even for a role's own se
 None has been tried, so there is no cost.
 
 ## Test
-In `tests/known-issues/cases`: `far/other-roles-cannot-signal-in-an-outage.py`.
+In `tests/known-issues/cases`: `standby/other-roles-cannot-signal-in-an-outage.py`.

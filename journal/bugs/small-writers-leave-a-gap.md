@@ -34,3 +34,5 @@ Before cluster version 5, a backup replica with several busy primaries may drop 
 
 A tester of these fixes still got a gap (marks-8), with 250 clients on nodes of 256 MiB and a store that took 330 kB a second. Since segments are sized, that has shown in 1 run of 9.
 One node dropped 11 backlogs at once, as for a store that is away. So the cause is probably the rule for a late store, but it is not traced. The case is `tests/known-issues/cases/standby/a-slow-store-leaves-a-gap.py`, which often passes.
+
+One quiet round sets a segment's size back to 2 MB. So 50 MB that followed 10 s of quiet put the archive 12 to 14 s behind, where it had been 7, beside a store that takes 1 s a write (a tester of standbys, far-9). That has no case.

@@ -7,7 +7,7 @@ from harness import Cluster, Postgres
 
 @contextlib.contextmanager
 def server(partitions=12, memory="1GiB"):
-    on, words = os.environ.get("ON"), dict(start=["--partitions", partitions], flags=["--cores", 1], memory=memory)
+    on, words = os.environ.get("ON"), {"start": ["--partitions", partitions], "flags": ["--cores", 1], "memory": memory}
     if on == "pg":
         with Postgres() as c:
             yield c

@@ -11,7 +11,7 @@ for _ in range(12):
     with Cluster(4, start=["--partitions", 64], flags=["--cores", 1], memory="256MiB") as c:
         a = c.connect()
         must(a, "CREATE TABLE t (id int PRIMARY KEY, x text)")
-        if a.run(INSERT.format(1, os.environ.get("ROWS", 46_000))).code:
+        if a.run(INSERT.format(1, os.environ.get("ROWS", "46_000"))).code:
             continue
         time.sleep(2 if os.environ.get("CONTROL") else 0)
         for first in range(100_000, 120_000, 2000):

@@ -1,9 +1,9 @@
 """Runs a history of a standby of three. Its original has 200 rows in t by the end, and 10 MB in notes."""
-import signal, time
+import time
 
 from _links import Links, keys
 from _nodes import Nodes, do
-from _s3 import PLACE, error
+from _s3 import PLACE
 from _standby import follow, make_gap, rows
 from harness import PORT, must, verdict
 

@@ -11,10 +11,10 @@ The test passed only when the statement ended before the next reading of the mem
 
 ## Fix
 Its updates still pass a sixteenth of the memory, and a shard's share of that. The larger now goes first, on a node of twice the size, and is 6.5% of it where it was 7.5%.
-The node may then hold 400 MiB, and held at most 314 with a larger update.
+The node may then hold 400 MiB, and held at most 314 with a larger update. For the second it may hold 763, and held at most 409.
 
 ## Test
-That one. It has not been run again without the fix that it tests.
+That one. Its new steps, as a script, left a gap on 0.4 with two, three and four cores. A second reader checked the change.
 
 ## Cost
 None.

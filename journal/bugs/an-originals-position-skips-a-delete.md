@@ -16,7 +16,7 @@ The mark stays until a stream sends a change. The first try kept it until one wa
 Ending the check there let a second consumer skip what the first had only looked at. So the slot now keeps its instant for good, and a later consumer may pass over changes only by a position that this cluster can have given.
 That is a message's, or one with the cluster's *signature* in its low 13 bits. Keepalives and `pg_current_wal_lsn()` are rounded to that, by under a microsecond.
 A tester of that found three other sources of positions, which were refused (marks-2). `IDENTIFY_SYSTEM` now signs its own.
-For `pg_logical_emit_message` that was undone: signing waits, so a transaction with a message took 140 ms (a tester of standbys, far-3). Its result is still refused.
+For `pg_logical_emit_message` that was undone: signing waits, so a transaction with a message took 140 ms (a tester of standbys, far-3). Its result is still refused: `standby/a-messages-position-is-refused.py` among the known issues' cases.
 A new slot's must be exact, so since cluster version 5 it is kept in a row.
 To record how far the slot has been sent was rejected: that does not say to whom.
 

@@ -747,3 +747,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Open: only the built-in superuser can end a session in an outage](other-roles-cannot-signal-in-an-outage.md)
 - [Open: `SKIP LOCKED` misses a job after a trigger's addition](skip-locked-runs-before-a-triggers-lock.md)
 - [Open: small statements get a needless `53200`](small-statements-are-refused-by-stale-readings.md)
+- [Open: a node ended without a word](a-node-ended-without-a-word.md)

@@ -1,6 +1,6 @@
 //! A local cluster, handled as an operator would: by `shardline cluster`, signals and files.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
 
 use crate::clock::Clock;
 
@@ -20,8 +20,17 @@ pub const HTTP_OFFSET: u16 = 4000;
 /// How far a node's SQL, peer and HTTP ports lie above its SQL port.
 pub const PORT_OFFSETS: [u16; 3] = [0, PEER_OFFSET, HTTP_OFFSET];
 
-pub fn pid_of(directory: &Path, node: usize) -> Option<i32> {
-    fs::read_to_string(directory.join(format!("node-{node}/pid"))).ok()?.trim().parse().ok()
+/// A running node locks its `pid` file. The number in it outlives the node, and may be another process's by now.
+pub fn pid_of(directory: &Path, node: usize) -> Option<Pid> {
+    let file = File::open(directory.join(format!("node-{node}/pid"))).ok()?;
+    fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// Without a parent to reap it, a process that has ended may linger.
+fn has_ended(pid: Pid) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let is_live = |stat: String| !stat.contains(") Z ");
+    !threads.any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_live))
 }
 
 pub fn copy_directory(from: &Path, to: &Path) -> Result<()> {
@@ -135,21 +144,17 @@ impl Cluster {
 
     /// Kills the nodes together, and returns when they are dead.
     pub fn kill(&self, nodes: &[usize]) -> Result<()> {
+        let pids = Vec::from_iter(nodes.iter().filter_map(|&node| self.running(node)));
         nodes.iter().try_for_each(|&node| self.signal(node, Signal::KILL))?;
-        while nodes.iter().any(|&node| self.running(node).is_some()) {
+        while !pids.iter().copied().all(has_ended) {
             sleep(Duration::from_millis(5));
         }
         Ok(())
     }
 
-    /// The node's process, unless it has ended. Without a parent to reap it, it may linger.
+    /// The node's process, unless it has ended.
     pub fn running(&self, node: usize) -> Option<Pid> {
-        let pid = pid_of(&self.directory, node)?;
-        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
-        let is_live = |stat: String| !stat.contains(") Z ");
-        threads
-            .any(|thread| fs::read_to_string(thread.path().join("stat")).is_ok_and(is_live))
-            .then(|| Pid::from_raw(pid))?
+        pid_of(&self.directory, node)
     }
 
     pub fn disk(&self, node: usize) -> PathBuf {
@@ -252,5 +257,30 @@ impl Drop for Cluster {
             // It is no fault if the node is dead already.
             let _ = self.signal(node, Signal::KILL);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_has_a_dead_nodes_id_is_left_alone() {
+        let home = tempfile::tempdir().unwrap();
+        let mut stranger = Command::new("sleep").arg("60").spawn().unwrap();
+        let cluster = Cluster {
+            binaries: Vec::new(),
+            directory: home.path().into(),
+            members: vec![0],
+            numbered: 1,
+            wrong_clock: None,
+        };
+        fs::create_dir(cluster.disk(0)).unwrap();
+        fs::write(cluster.disk(0).join("pid"), stranger.id().to_string()).unwrap();
+        drop(cluster);
+        kill_process(Pid::from_child(&stranger), Signal::TERM).unwrap();
+        assert_eq!(stranger.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
     }
 }

@@ -528,7 +528,7 @@ fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
             client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
         }
         client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-        sweep_twice(client);
+        await_sweeps(client);
         assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{slot}");
         let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
         eventually("the slot is free", || client.batch_execute(&drop).is_ok());
@@ -556,12 +556,12 @@ fn expiry_waits_after(published: &str, change: &str) {
     let resume = "SELECT shardline_resume_expiry(oid) FROM pg_class WHERE relname IN ('t', 'c')";
     client.batch_execute(resume).unwrap();
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{change}");
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
     client.batch_execute(resume).unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "0", "{change}");
 }
 
@@ -659,7 +659,7 @@ fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
         ALTER TABLE t SET (ttl_expiration_expression = 'at')";
     client.batch_execute(leave).unwrap();
     for expected in ["1", "0"] {
-        sweep_twice(client);
+        await_sweeps(client);
         assert_eq!(ask(client, "SELECT count(*) FROM log"), expected);
         client
             .batch_execute("SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('log')")
@@ -680,7 +680,7 @@ fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
     let mut reader = Reader::connect(&cluster, 0);
     eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "q", 0)).is_ok());
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
     let now = ask(client, "SELECT pg_current_wal_lsn()");
     let has_caught_up = format!("SELECT confirmed_flush_lsn >= '{now}' FROM pg_replication_slots");
@@ -692,7 +692,7 @@ fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
     });
     drop(reader);
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     eventually("both rows have expired", || ask(client, "SELECT count(*) FROM t") == "0");
 }
 
@@ -711,7 +711,7 @@ fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
     client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO u TABLE t").unwrap();
     client.batch_execute("DROP PUBLICATION p; SELECT shardline_resume_expiry('t')").unwrap();
     client.batch_execute("INSERT INTO u VALUES (now())").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM u"), "0");
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
     let big = "INSERT INTO big SELECT random() || repeat('x', 10000) FROM generate_series(1, 30)";
@@ -1006,7 +1006,7 @@ fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() 
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     client.batch_execute("INSERT INTO t VALUES (10, 'infinity')").unwrap();
     client.batch_execute("INSERT INTO t VALUES (0, '2000-01-01')").unwrap();
     client.batch_execute("ALTER TABLE t ALTER id TYPE int USING id + 1").unwrap();
@@ -1017,7 +1017,7 @@ fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() 
     let is_acknowledged =
         format!("SELECT confirmed_flush_lsn - '0/0' >= {first} FROM pg_replication_slots");
     eventually("the slot has moved", || ask(client, &is_acknowledged) == "t");
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t WHERE id = 1"), "1");
     eventually("the rows have expired", || {
         if let Event::Keepalive(position) = reader.event().unwrap() {
@@ -1037,7 +1037,7 @@ fn expiry_spares_a_found_row_that_has_been_changed_back() {
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     // Of each kind, one is in the first batch and one in a later.
     let there = "UPDATE t SET n = 1 WHERE id IN (1, 900); DELETE FROM t WHERE id IN (2, 600)";
     let back = "UPDATE t SET n = 0 WHERE n = 1; INSERT INTO t SELECT unnest('{2,600}'::int[]), '2000-01-01', 0";
@@ -1047,7 +1047,7 @@ fn expiry_spares_a_found_row_that_has_been_changed_back() {
     reader.acknowledge(first);
     let count = "SELECT count(*) FROM t";
     eventually("the delivered rows have expired", || {
-        sweep_twice(client);
+        await_sweeps(client);
         ask(client, count).len() == 1
     });
     assert_eq!(ask(client, count), "4");
@@ -1079,8 +1079,8 @@ fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
     assert_eq!(reader.next().unwrap().changes.len(), 2);
 }
 
-/// The second sweep begins only when the first has ended. Each core sweeps by itself, so each gets rows.
-fn sweep_twice(client: &mut postgres::Client) {
+/// Each sweep begins only when the one before has ended. Each core sweeps by itself, so each gets rows.
+fn await_sweeps(client: &mut postgres::Client) {
     // One that has already read the slots may yet take these rows, and does not count.
     for _ in 0..3 {
         let restart = "INSERT INTO private SELECT now() FROM generate_series(1, 100);
@@ -1195,7 +1195,7 @@ fn what_a_lost_slot_has_missed_does_not_expire_until_expiry_is_resumed() {
     assert_eq!(ask(client, left), "2");
     assert!(why_paused(client, "t").contains("slot \"p\" was lost"));
     client.batch_execute("SELECT pg_drop_replication_slot('p'); DROP PUBLICATION p").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, left), "2");
     assert!(
         why_paused(client, "parent")
@@ -1223,7 +1223,7 @@ fn expiring_cluster(nodes: u16) -> (Cluster, postgres::Client) {
 
 /// The one row of `t` stays, for the given reason, until expiry is resumed.
 fn assert_paused(client: &mut postgres::Client, why: &str) {
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
     eventually("the view says why", || why_paused(client, "t").contains(why));
     client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
@@ -1235,7 +1235,7 @@ fn await_expiry(client: &mut postgres::Client) {
     let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())
         FROM pg_replication_slots";
     eventually("the row has expired", || {
-        sweep_twice(client);
+        await_sweeps(client);
         let slots = client.query("SELECT slot_name::text FROM pg_replication_slots", &[]).unwrap();
         let is_of_advance = |why: &str| {
             why.contains("advanced past")
@@ -1270,7 +1270,7 @@ fn await_expiry_by_stream(cluster: &Cluster, client: &mut postgres::Client) {
     let mut reader = Reader::of(cluster, 0, "p", 0);
     eventually("the rows have expired", || {
         reader.acknowledge(u64::MAX);
-        sweep_twice(client);
+        await_sweeps(client);
         ask(client, "SELECT count(*) FROM t") == "0"
     });
 }
@@ -1295,9 +1295,9 @@ fn rows_that_a_change_of_schema_gives_new_values_do_not_expire() {
         client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
         client.batch_execute(change).unwrap();
         let mut reader = Reader::of(&cluster, 0, "p", 0);
-        sweep_twice(client);
+        await_sweeps(client);
         reader.acknowledge(u64::MAX);
-        sweep_twice(client);
+        await_sweeps(client);
         drop(reader);
         assert_paused(client, "values from ALTER TABLE");
     }
@@ -1342,7 +1342,7 @@ fn a_slot_that_is_temporary_or_has_caught_up_leaves_no_pause() {
     ] {
         client.batch_execute(step).unwrap();
     }
-    sweep_twice(&mut client);
+    await_sweeps(&mut client);
     assert!(!why_paused(&mut client, "t").contains("paused"));
     for step in [
         "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('t')",
@@ -1351,7 +1351,7 @@ fn a_slot_that_is_temporary_or_has_caught_up_leaves_no_pause() {
         client.batch_execute(step).unwrap();
     }
     eventually("the row has expired", || {
-        sweep_twice(&mut client);
+        await_sweeps(&mut client);
         ask(&mut client, "SELECT count(*) FROM t") == "0"
     });
 }
@@ -1365,7 +1365,7 @@ fn expiry_is_paused_between_the_tries_of_a_first_copy() {
     worker.query(&create).unwrap();
     worker.query(&format!("DROP_REPLICATION_SLOT {SLOT}")).unwrap();
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    sweep_twice(&mut client);
+    await_sweeps(&mut client);
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "1");
     assert!(why_paused(&mut client, "t").contains("the first copy"));
 
@@ -1389,7 +1389,7 @@ fn a_publication_that_is_made_again_pauses_the_expiry_of_what_it_missed() {
     ] {
         client.batch_execute(step).unwrap();
     }
-    sweep_twice(&mut client);
+    await_sweeps(&mut client);
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
     assert_paused(&mut client, "out of publication \"p\"");
@@ -1436,7 +1436,7 @@ fn insert_and_acknowledge(client: &mut postgres::Client) {
 }
 
 fn acknowledge_after_a_sweep(client: &mut postgres::Client) {
-    sweep_twice(client);
+    await_sweeps(client);
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
 }
@@ -1456,9 +1456,9 @@ fn an_archives_table_is_paused_until_it_has_a_slot() {
     let (_cluster, mut client) = expiring_cluster(1);
     let client = &mut client;
     client.batch_execute("ALTER PUBLICATION p SET (publish_expiry = false)").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    sweep_twice(client);
+    await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
     create_slot(client, "p");
     await_expiry(client);
@@ -1805,7 +1805,7 @@ fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
     let end = reader.next().unwrap().end;
     eventually("the first has expired", || {
         reader.acknowledge(end);
-        sweep_twice(client);
+        await_sweeps(client);
         ask(client, "SELECT count(*) FROM t") == "0"
     });
     let saved = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots";
@@ -1816,7 +1816,7 @@ fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
     let last_row = reader.next().unwrap().changes[29].lsn;
     for _ in 0..3 {
         reader.acknowledge(last_row);
-        sweep_twice(client);
+        await_sweeps(client);
     }
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "30");
     eventually("the rest wait", || {
@@ -1831,7 +1831,7 @@ fn a_renamed_publication_that_is_made_again_pauses_its_tables() {
     drop(Reader::of(&cluster, 0, "p", 0));
     client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
     client.batch_execute("DROP PUBLICATION q; CREATE PUBLICATION q FOR TABLE t").unwrap();
-    sweep_twice(&mut client);
+    await_sweeps(&mut client);
     eventually("it is paused", || why_paused(&mut client, "t").contains("publication \"q\""));
 }
 
@@ -1874,12 +1874,12 @@ fn a_slot_whose_publication_was_renamed_holds_up_other_tables_only_until_that_is
         client.batch_execute(step).unwrap();
     }
     eventually("the view names the slot", || {
-        sweep_twice(client);
+        await_sweeps(client);
         why_paused(client, "t").contains("waiting for replication slot \"q\"")
     });
     client.batch_execute("DROP PUBLICATION older").unwrap();
     eventually("the row has expired", || {
-        sweep_twice(client);
+        await_sweeps(client);
         ask(client, "SELECT count(*) FROM t") == "0"
     });
 }
@@ -1893,7 +1893,7 @@ fn a_renamed_publications_table_is_paused_when_another_takes_the_name() {
         client.batch_execute(step).unwrap();
     }
     insert_and_acknowledge(&mut client);
-    sweep_twice(&mut client);
+    await_sweeps(&mut client);
     eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
 }
 
@@ -1906,7 +1906,7 @@ fn a_renamed_publication_is_not_followed_again_once_another_has_had_its_name() {
         for step in ["ALTER PUBLICATION p RENAME TO old", "CREATE PUBLICATION p FOR TABLE t", end] {
             client.batch_execute(step).unwrap();
         }
-        sweep_twice(&mut client);
+        await_sweeps(&mut client);
         eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
     }
 }
@@ -1985,7 +1985,7 @@ fn a_pause_covers_later_partitions_and_each_is_resumed_by_itself() {
     }
     for (table, left) in [("t", "3"), ("one", "2"), ("whole", "")] {
         client.batch_execute(&format!("SELECT shardline_resume_expiry('{table}')")).unwrap();
-        sweep_twice(&mut client);
+        await_sweeps(&mut client);
         assert_eq!(ask(&mut client, "SELECT sum(n) FROM whole"), left, "{table}");
     }
 }

@@ -1312,6 +1312,99 @@ fn rows_that_a_change_of_schema_gives_new_values_do_not_expire() {
 }
 
 #[test]
+fn a_name_that_comes_to_stand_for_unsent_values_pauses_expiry() {
+    const OUT: &str = "ALTER PUBLICATION p DROP TABLE t";
+    const BACK: &str = "ALTER PUBLICATION p SET TABLE t";
+    const PLAIN: &str = "ALTER TABLE t ALTER g DROP EXPRESSION";
+    const DROP: &str = "ALTER TABLE t DROP a";
+    const ADD: &str = "ALTER TABLE t ADD a int DEFAULT 5";
+    let [a_to_c, b_to_a, c_to_b, c_to_a] =
+        &["a TO c", "b TO a", "c TO b", "c TO a"].map(|it| format!("ALTER TABLE t RENAME {it}"));
+    let (cluster, mut client) = expiring_cluster(2);
+    let client = &mut client;
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    let anew = "DROP TABLE t; CREATE TABLE t (at timestamptz PRIMARY KEY, a int, b int,
+        g int GENERATED ALWAYS AS (7) STORED) WITH (ttl_expiration_expression = 'at')";
+    let cases = [
+        (true, &["BEGIN", OUT, PLAIN, BACK, "COMMIT"][..]),
+        (true, &["BEGIN", "ALTER PUBLICATION p SET TABLE t (at)", PLAIN, BACK, "COMMIT"]),
+        (true, &["BEGIN", OUT, "ALTER TABLE t ALTER a TYPE int USING -a", BACK, "COMMIT"]),
+        (true, &[DROP, ADD]),
+        (true, &["ALTER TABLE t DROP a, ADD a int DEFAULT 5"]),
+        (true, &["BEGIN", OUT, DROP, ADD, BACK, "COMMIT"]),
+        (true, &["BEGIN", DROP, ADD, OUT, BACK, "COMMIT"]),
+        (true, &["ALTER TABLE t ADD c int DEFAULT 5", DROP, c_to_a]),
+        (true, &[a_to_c, b_to_a, c_to_b]),
+        (true, &[&format!("{a_to_c}; {b_to_a}; {c_to_b}")]),
+        (true, &["ALTER TABLE t ADD c timestamptz DEFAULT now()"]),
+        (false, &[a_to_c, c_to_a, DROP, "ALTER TABLE t ADD d date, ALTER d SET DEFAULT now()"]),
+        (false, &["ALTER TABLE t ADD c int DEFAULT 5, ADD d timestamptz DEFAULT '2020-01-01'"]),
+        (false, &["BEGIN", OUT, a_to_c, BACK, "COMMIT"]),
+    ];
+    let wrong = cases.iter().filter(|&&(pauses, steps)| {
+        let setup = [anew, BACK, "INSERT INTO t VALUES ('infinity', 1, 2)"];
+        setup.iter().chain(steps).for_each(|step| client.batch_execute(step).unwrap());
+        is_paused(client) != pauses
+    });
+    let wrong = Vec::from_iter(wrong);
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+fn is_paused(client: &mut postgres::Client) -> bool {
+    await_sweeps(client);
+    why_paused(client, "t").contains("is paused")
+}
+
+#[test]
+fn rows_that_a_subscriber_starts_beyond_do_not_expire_unless_it_names_a_commit() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    let start = |position| {
+        let mut worker = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || {
+            worker.0.block_on(worker.1.start("p", "\"p\"", position)).is_ok()
+        });
+        worker
+    };
+    create_slot(client, "p");
+    let mut worker = start(0);
+    for step in ["SELECT shardline_resume_expiry('t')", "INSERT INTO t VALUES (now())"] {
+        client.batch_execute(step).unwrap();
+    }
+    // Its acknowledgment is lost.
+    let applied = worker.next().unwrap().end;
+    drop(worker);
+    drop(start(applied));
+    assert!(!is_paused(client));
+    client.batch_execute("DELETE FROM t; INSERT INTO t VALUES (now())").unwrap();
+    drop(start(ask(client, "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap()));
+    assert!(is_paused(client));
+    assert_paused(client, "advanced past");
+}
+
+#[test]
+fn a_subscriptions_misspelt_publication_pauses_no_other_table() {
+    for names in [&["q", "q,typo", "q"][..], &["typo", "q"]] {
+        let (cluster, mut client) = expiring_cluster(1);
+        client.batch_execute("CREATE PUBLICATION q").unwrap();
+        create_slot(&mut client, "q");
+        for names in names {
+            let (listed, quoted) = (names.replace(',', "','"), names.replace(',', "\",\""));
+            let list = "SELECT FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN";
+            let mut worker = Reader::connect(&cluster, 0);
+            worker.query(&format!("{list} ('{listed}')")).unwrap();
+            let outcome = if names.contains("typo") { Err("42704".into()) } else { Ok(()) };
+            eventually("the slot is free", || {
+                let started = worker.0.block_on(worker.1.start("q", &format!("\"{quoted}\""), 0));
+                started.map_err(code) == outcome
+            });
+        }
+        assert!(!is_paused(&mut client), "{names:?}");
+    }
+}
+
+#[test]
 fn a_slot_that_is_dropped_with_undelivered_changes_pauses_expiry_through_a_failover() {
     let (cluster, mut client) = expiring_cluster(3);
     let client = &mut client;

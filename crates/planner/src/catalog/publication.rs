@@ -23,6 +23,9 @@ pub struct Feed {
     /// Each table that has left a publication, with that one's name and a position after its last
     /// change there. A publication that has been dropped is also listed with its database.
     pub departures: BTreeMap<(Oid, String), Lsn>,
+    /// The tables that were first published at cluster version 5 or later. All that has left a consumer
+    /// without their rows has left a pause of expiry too.
+    pub tracked: BTreeSet<Oid>,
     /// Has one entry once the cluster has had a publication. From then on changes of the schema are
     /// captured too, without a gap, so that a slot can go back to the schema at its position.
     pub history: BTreeSet<()>,
@@ -195,6 +198,24 @@ impl Schema {
             true => publications.values().all(|it| it.name != *name),
             false => self.tables.contains_key(id),
         });
+    }
+
+    /// Brings [`Feed::tracked`] up to date with the changes since `old`.
+    pub fn note_first_published(&mut self, old: &Schema) {
+        self.feed.tracked.retain(|id| self.tables.contains_key(id));
+        if self.feed.publications.is_empty() {
+            return;
+        }
+        let is_same_feed = self.feed.is_same_as(&old.feed);
+        let changed = self.tables.unshared_with(&old.tables);
+        let first = self.tables.values().filter(|table| {
+            !self.feed.tracked.contains(&table.id)
+                && (!is_same_feed || self.ancestry(table).any(|it| changed.contains(&it.id)))
+                && self.is_published(table)
+                && !old.tables.get(&table.id).is_some_and(|it| old.has_been_published(it))
+        });
+        let first = Vec::from_iter(first.map(|it| it.id));
+        self.feed.tracked.extend(first);
     }
 
     /// The writes to a table that are captured. The rows that a rewrite copies are no changes.

@@ -67,6 +67,8 @@ pub(super) enum Part {
     LastRights,
     /// Since cluster version 5.
     KeyGeneration,
+    /// Since cluster version 5.
+    Tracked,
 }
 
 /// A row that differs between two schemas.
@@ -93,6 +95,7 @@ impl RowChange {
             | Part::Used
             | Part::Author
             | Part::LastRights
+            | Part::Tracked
             | Part::KeyGeneration => return false,
             // Those of the database itself are its publications' former names.
             Part::Departure => return key.starts_with(&codec::encode(&database)),
@@ -138,7 +141,7 @@ macro_rules! parts {
             last_rights, key_generations, access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
-        let Feed { publications, members, identities, departures, history, without_tickets } = feed;
+        let Feed { publications, members, identities, departures, tracked, history, without_tickets } = feed;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -163,6 +166,7 @@ macro_rules! parts {
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),
             (own, Part::Departure, departures),
+            (own, Part::Tracked, tracked),
             (own, Part::WithoutTickets, without_tickets),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),

@@ -78,6 +78,11 @@ pub async fn stream_changes(
             let message = format!("requested starting point {wanted} is ahead of this cluster");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
+        if subscriber.is_worker {
+            let noted =
+                Box::pin(slot.note_start(&claimed, (&publications, wanted), settings)).await;
+            noted.map_err(SqlError::from)?;
+        }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
         let switch = claimed.switch_to(&publications, now);
         let feed =

@@ -140,9 +140,8 @@ fn a_snapshot_is_refused_a_dropped_table_that_it_owned() {
     assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM b"), "0");
 }
 
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn a_refresh_after_an_old_rename_pauses_expiry() {
+/// Its slot `s` is from when the publication of `t` was named `p`.
+fn renamed_by_previous_release() -> Cluster {
     let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
     for step in [
         "CREATE TABLE t (at date PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t",
@@ -152,6 +151,13 @@ fn a_refresh_after_an_old_rename_pauses_expiry() {
         cluster.connect(0).batch_execute(step).unwrap();
     }
     ["stop", "start", "finalize"].into_iter().for_each(|verb| drop(cluster.run(&[verb])));
+    cluster
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_refresh_after_an_old_rename_pauses_expiry() {
+    let cluster = renamed_by_previous_release();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (address, mut client) = (cluster.sql_address(0), cluster.connect(0));
     let [mut worker, mut refresher] = [(); 2]
@@ -163,4 +169,63 @@ fn a_refresh_after_an_old_rename_pauses_expiry() {
     runtime.block_on(refresher.query(list)).unwrap();
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     assert_paused(&mut client, "t", "has not copied it");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_publication_that_takes_a_name_from_before_an_old_rename_pauses_expiry() {
+    let cluster = renamed_by_previous_release();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (address, mut client) = (cluster.sql_address(0), cluster.connect(0));
+    let mut reader =
+        runtime.block_on(Consumer::connect(&address, "shardline", "shardline")).unwrap();
+    runtime.block_on(reader.start("s", "p", 0)).unwrap();
+    for step in [
+        "SELECT shardline_resume_expiry('t')",
+        "CREATE PUBLICATION p; DROP PUBLICATION p",
+        "ALTER TABLE t SET (ttl_expiration_expression = 'at')",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_paused(&mut client, "t", "publication \"p\" was dropped, or lost it");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_table_that_was_published_before_finalizing_waits_for_a_resume() {
+    const WHY: &str = "published before the upgrade";
+    let fill = |client: &mut postgres::Client, table: &str| {
+        let expire = format!("ALTER TABLE {table} SET (ttl_expiration_expression = 'at')");
+        let insert = format!("INSERT INTO {table} VALUES ('2020-01-01') ON CONFLICT DO NOTHING");
+        [insert, expire].iter().for_each(|step| client.batch_execute(step).unwrap());
+    };
+    let await_expiry = |client: &mut postgres::Client, table: &str| {
+        eventually("its row has expired", || ask(client, &format!("TABLE {table}")).is_empty());
+    };
+    let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
+    let schema = "CREATE TABLE t (at date PRIMARY KEY); CREATE TABLE gone (LIKE t INCLUDING ALL);
+        CREATE TABLE later (LIKE t INCLUDING ALL); CREATE PUBLICATION p FOR TABLE t, gone";
+    for step in [schema, "ALTER PUBLICATION p DROP TABLE gone"] {
+        cluster.connect(0).batch_execute(step).unwrap();
+    }
+    // The previous release may come back after the first resume, so that one does not last.
+    for verbs in [&["stop", "start"][..], &["finalize", "stop", "start"]] {
+        verbs.iter().for_each(|verb| drop(cluster.run(&[verb])));
+        let client = &mut cluster.connect(0);
+        for table in ["t", "gone"] {
+            fill(client, table);
+            assert_paused(client, table, WHY);
+        }
+        client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
+        fill(client, "t");
+        await_expiry(client, "t");
+    }
+    let report =
+        String::from_utf8(cluster.command(&["finalize"]).output().unwrap().stderr).unwrap();
+    assert!(report.contains("public.gone") && !report.contains("public.t "), "{report}");
+    let client = &mut cluster.connect(0);
+    client.batch_execute("ALTER PUBLICATION p ADD TABLE gone, later").unwrap();
+    fill(client, "later");
+    await_expiry(client, "later");
+    assert_paused(client, "gone", WHY);
 }

@@ -12,10 +12,12 @@ use super::inherit::missing_keys;
 use super::{Editor, provenance};
 use crate::access::DATABASE_ID;
 use crate::cache::Database;
-use crate::catalog::{ForeignKey, Index, Oid, Table};
+use crate::catalog::{ForeignKey, Index, Oid, Schema, Table};
 use crate::execute::Flow;
+use crate::expiry::{RESUME, upgrade};
 use crate::parse::tree;
 use crate::plan::Expr;
+use crate::session::Slots;
 use crate::{Query, Reply, Script, Session, Settings, SqlEngine, bind};
 
 impl Editor<'_> {
@@ -87,14 +89,25 @@ impl Editor<'_> {
 
 /// Says what has failed. Run it on a fiber.
 pub async fn rebuild_outdated_tables(engine: SqlEngine, client: Client) -> Vec<String> {
-    let mut failures = mend_tables(&engine, &client, reindexing).await;
-    failures.extend(mend_tables(&engine, &client, validation).await);
+    let mut failures = mend_tables(&engine, &client, &reindexing).await;
+    failures.extend(mend_tables(&engine, &client, &validation).await);
     failures
 }
 
 /// Names what earlier releases let be made, and no statement of ours can mend. Run it on a fiber.
 pub async fn review_old_tables(engine: &SqlEngine, client: &Client) -> Vec<String> {
-    match examine_tables(engine, client, concerns).await {
+    let pauses = match engine.sessions() {
+        // Without them, it also names the tables that have been resumed.
+        Some(sessions) => Slots::new(&sessions, None).pauses().await.unwrap_or_default(),
+        None => Vec::new(),
+    };
+    let is_paused = |schema: &Schema, table: &Table| {
+        upgrade::awaits_resume(schema, table, &pauses, client.cluster_version())
+    };
+    let review = |database: &Database, table: &Table, _: &str| {
+        Ok(Some(concerns(database, table, is_paused)))
+    };
+    match examine_tables(engine, client, &review).await {
         Ok(found) => Vec::from_iter(found.iter().flat_map(|(_, subject, concerns)| {
             concerns.iter().map(move |it| format!("{subject}: {it}"))
         })),
@@ -103,9 +116,13 @@ pub async fn review_old_tables(engine: &SqlEngine, client: &Client) -> Vec<Strin
 }
 
 /// Gives what a table needs, if anything, from the table's name.
-type Remedy<T = String> = fn(&Database, &Table, &str) -> Result<Option<T>>;
+type Remedy<'a, T = String> = &'a dyn Fn(&Database, &Table, &str) -> Result<Option<T>>;
 
-fn concerns(database: &Database, table: &Table, _: &str) -> Result<Option<Vec<String>>> {
+fn concerns(
+    database: &Database,
+    table: &Table,
+    is_paused: impl Fn(&Schema, &Table) -> bool,
+) -> Vec<String> {
     let (schema, mut concerns) = (&database.schema, Vec::new());
     if schema.is_routed_by_oids(table) {
         let concern = "its partition key reads OIDs, which a restore changes, so its rows may then \
@@ -123,8 +140,12 @@ fn concerns(database: &Database, table: &Table, _: &str) -> Result<Option<Vec<St
                 provenance::remedy(schema, trigger)
             ));
         }
+        for reached in schema.cascades_from(table).iter().filter(|it| is_paused(schema, it)) {
+            let name = schema.qualify(reached.namespace, &reached.name);
+            concerns.push(format!("expiry of {name} is paused: {}; {RESUME}", upgrade::REASON));
+        }
     }
-    Ok(Some(concerns))
+    concerns
 }
 
 fn reindexing(database: &Database, table: &Table, name: &str) -> Result<Option<String>> {
@@ -149,7 +170,7 @@ fn validation(database: &Database, table: &Table, name: &str) -> Result<Option<S
 }
 
 /// Each table is a transaction of its own.
-async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy) -> Vec<String> {
+async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy<'_>) -> Vec<String> {
     let repairs = match examine_tables(engine, client, remedy).await {
         Ok(repairs) => repairs,
         Err(failure) => return vec![failure],
@@ -175,7 +196,7 @@ async fn mend_tables(engine: &SqlEngine, client: &Client, remedy: Remedy) -> Vec
 async fn examine_tables<T>(
     engine: &SqlEngine,
     client: &Client,
-    remedy: Remedy<T>,
+    remedy: Remedy<'_, T>,
 ) -> std::result::Result<Vec<(Oid, String, T)>, String> {
     let catalog = client.fresh_catalog().await.map_err(|_| "the catalog could not be read")?;
     let found = guard(|| repairs(engine, &catalog, remedy)).unwrap_or_else(|it| Err(it.into()));
@@ -186,7 +207,7 @@ async fn examine_tables<T>(
 fn repairs<T>(
     engine: &SqlEngine,
     catalog: &Catalog,
-    remedy: Remedy<T>,
+    remedy: Remedy<'_, T>,
 ) -> Result<Vec<(Oid, String, T)>> {
     let mut repairs = Vec::new();
     for (name, &id) in &engine.database(catalog, DATABASE_ID)?.schema.access.databases {

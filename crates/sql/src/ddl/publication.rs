@@ -11,6 +11,7 @@ use pg_raw_parse::nodes::{
     ReplicaIdentityStmt,
 };
 use pg_raw_parse::raw::{AlterPublicationAction as Action, PublicationObjSpecType as Spec};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result};
 
 use super::Editor;
@@ -90,6 +91,9 @@ impl Editor<'_> {
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
+        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+            self.schema.note_first_published(&self.run.database().schema);
+        }
         Box::pin(pause_changed(self.run, baseline, &self.schema)).await?;
         Box::pin(pause_restored(self.run, &self.schema)).await
     }

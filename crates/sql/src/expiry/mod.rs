@@ -11,16 +11,18 @@
 //! Where a consumer may lack rows that no slot will deliver, expiry stops altogether (`pause`).
 
 mod clock;
+mod columns;
 mod pace;
 mod pause;
 mod sending;
 mod sweeper;
+pub(crate) mod upgrade;
 
 use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{
-    Pause, PauseCause, PauseEdit, held_tables, pause_restored, set_paused, why_paused,
+    Pause, PauseCause, PauseEdit, RESUME, held_tables, pause_restored, set_paused, why_paused,
 };
 pub(crate) use sending::{Baseline, filter_of, pause_changed, pause_rewritten, pause_switched};
 use serde::{Deserialize, Serialize};

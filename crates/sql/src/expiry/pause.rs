@@ -7,8 +7,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::SqlError;
 
+use super::upgrade;
 use crate::catalog::{Oid, Published, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::{Slot, Slots};
@@ -16,6 +18,7 @@ use crate::{bail, error};
 
 /// How many causes of one table's pause `shardline_expiry` gives.
 const MOST_REASONS: usize = 8;
+pub const RESUME: &str = "once its consumers have every row, call shardline_resume_expiry";
 
 /// A database has at most one for each cause. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -116,12 +119,16 @@ pub fn why_paused(
     table: &Table,
     slots: &[Slot],
     pauses: &[Pause],
+    version: ClusterVersion,
 ) -> Option<SqlError> {
     let stored = pauses.iter().filter(|it| it.covers(schema, table)).map(|it| it.cause.clone());
     // A resume ends them all, so one must not hide another.
     let all = stored.chain(implied_causes(schema, table, slots, pauses));
     let mut reasons = Vec::from_iter(all.take(MOST_REASONS).map(|it| it.reason()));
     reasons.dedup();
+    if upgrade::awaits_resume(schema, table, pauses, version) {
+        reasons.push(format!("{}; {RESUME}", upgrade::REASON));
+    }
     (!reasons.is_empty()).then(|| paused(table, &reasons.join(". Also, ")))
 }
 
@@ -160,7 +167,6 @@ impl PauseCause {
     }
 
     fn reason(&self) -> String {
-        const RESUME: &str = "once its consumers have every row, call shardline_resume_expiry";
         match self {
             PauseCause::Lost(slot) => format!("replication slot \"{slot}\" was lost; {RESUME}"),
             PauseCause::Undelivered(slot) => {
@@ -218,9 +224,14 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
     let above = schema.ancestry(table).map(|it| it.id);
     let (resumed, mut edits) = (BTreeSet::from_iter(above.chain(schema.family(table.id))), vec![]);
     let (all, pauses) = slots.list_with_pauses().await?;
+    let version = run.txn.cluster_version();
     for id in schema.family(table.id) {
         let exempt = |cause| Pause { database: schema.database, cause, tables: [id].into() };
-        let causes = implied_causes(schema, schema.table(id)?, &all, &pauses);
+        let member = schema.table(id)?;
+        let mut causes = implied_causes(schema, member, &all, &pauses);
+        if upgrade::awaits_resume(schema, member, &pauses, version) {
+            causes.push(upgrade::resumed_at(version));
+        }
         edits.extend(causes.into_iter().map(exempt).map(PauseEdit::Add));
     }
     edits.extend(
@@ -291,6 +302,7 @@ pub async fn held_tables(run: &Run) -> Flow<Vec<Oid>> {
     let (slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
     let is_held = |table: &&Table| {
         pauses.iter().any(|it| it.covers(schema, table))
+            || upgrade::awaits_resume(schema, table, &pauses, run.txn.cluster_version())
             || slots.iter().any(|it| !it.is_transient() && it.may_deliver(schema, table))
     };
     let leaves = schema.tables.values().filter(|it| it.partitioning.is_none());

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use shardline_transaction::WorkMark;
 
+use super::columns::pause_redefined;
 use super::pause::store;
 use super::{Pause, PauseCause, PauseEdit};
 use crate::cache::Database;
@@ -81,6 +82,8 @@ pub struct Baseline {
     database: Rc<Database>,
     /// As the last of those changes left it.
     work: WorkMark,
+    /// Whether that change gave rows new values, which counts as writing them.
+    has_new_values: bool,
     /// By table, each cause that the transaction has edited. If that was first since the baseline,
     /// also whether it listed the table before.
     edited: BTreeMap<Oid, BTreeMap<PauseCause, Option<bool>>>,
@@ -91,9 +94,9 @@ impl Baseline {
     pub fn take(run: &Run) -> Flow<Baseline> {
         let (work, database) = (run.txn.work_mark()?, run.database());
         let Some(mut last) = run.with_deferred(|it| it.baseline.take()) else {
-            return Ok(Baseline { database, work, edited: BTreeMap::new() });
+            return Ok(Baseline { database, work, has_new_values: false, edited: BTreeMap::new() });
         };
-        if last.work != work {
+        if std::mem::take(&mut last.has_new_values) || last.work != work {
             last.database = database;
             last.edited.values_mut().flatten().for_each(|(_, earlier)| *earlier = None);
         }
@@ -105,6 +108,11 @@ impl Baseline {
         let work = run.txn.work_mark()?;
         run.with_deferred(|it| it.baseline = Some(Baseline { work, ..self }));
         Ok(())
+    }
+
+    /// No later change in this transaction takes back that edit.
+    fn settle(&mut self, table: Oid, cause: &PauseCause) {
+        self.edited.entry(table).or_default().insert(cause.clone(), None);
     }
 
     /// What takes back a table's edits since the baseline.
@@ -157,7 +165,7 @@ struct Change<'a> {
 
 /// For a change of schema.
 pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
-    Box::pin(pause_no_longer_generated(run, record, after)).await?;
+    Box::pin(pause_redefined(run, record, after)).await?;
     let baseline = &record.database.clone().schema;
     let before = &run.database().schema;
     let all = [baseline, before, after].into_iter().flat_map(|it| it.feed.publications.values());
@@ -179,8 +187,19 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
     let consumers =
         Vec::from_iter(slots.iter().flat_map(|it| Consumer::all_of(it, before, &names)));
     let mut change = Change { run, baseline, before, after, pauses, edits: Vec::new() };
+    // A stream may have followed any publication by such a name, since an earlier release recorded no
+    // rename. It leaves that one now.
+    let read = slots.iter().filter_map(Slot::last_read).flatten();
+    let taken = Vec::from_iter(
+        read.filter(|it| !before.knows_publication(it) && after.knows_publication(it)),
+    );
     for table in changed {
         change.edits.extend(record.undo(table.id));
+        for &name in taken.iter().filter(|_| before.is_published(table)) {
+            let cause = PauseCause::Unpublished(name.clone());
+            record.settle(table.id, &cause);
+            change.edit(PauseEdit::Add, cause, table.id);
+        }
         for consumer in &consumers {
             change.compare(consumer, table).await?;
         }
@@ -213,23 +232,7 @@ pub async fn pause_rewritten(run: &Run, table: Oid, columns: &[usize]) -> Flow<(
     paused
 }
 
-/// Generated columns are not sent, so no consumer has the values of one that stops being generated.
-async fn pause_no_longer_generated(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
-    let before = &run.database().schema;
-    for old in before.tables.values().take_while(|_| !after.feed.publications.is_empty()) {
-        let is_plain = |at: &usize| {
-            after.tables.get(&old.id).is_some_and(|it| it.published_columns(None).contains(at))
-        };
-        let generated = old.visible_columns().filter(|it| it.1.is_generated()).map(|it| it.0);
-        let columns = Vec::from_iter(generated.filter(is_plain));
-        if !columns.is_empty() && before.is_published(old) && has_rows(run, old).await? {
-            pause_unsent(run, Some(record), after, old.id, &columns).await?;
-        }
-    }
-    Ok(())
-}
-
-async fn pause_unsent(
+pub(super) async fn pause_unsent(
     run: &Run,
     mut record: Option<&mut Baseline>,
     schema: &Schema,
@@ -237,6 +240,9 @@ async fn pause_unsent(
     columns: &[usize],
 ) -> Flow<()> {
     let table = schema.table(table)?;
+    if let Some(record) = &mut record {
+        record.has_new_values |= !columns.is_empty();
+    }
     let is_needed = !columns.is_empty() && schema.is_published(table);
     let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
     let (slots, names) = (Slots::new(&sessions, None).list().await?, table.column_names(columns));
@@ -249,9 +255,8 @@ async fn pause_unsent(
     let mut edits = Vec::new();
     for Published { publication, .. } in schema.publications_of(table).filter(is_affected) {
         let cause = PauseCause::Republished(publication.name.clone());
-        // No later change in this transaction may take it back.
         if let Some(record) = &mut record {
-            record.edited.entry(table.id).or_default().insert(cause.clone(), None);
+            record.settle(table.id, &cause);
         }
         let tables = [table.id].into();
         edits.push(PauseEdit::Add(Pause { database: schema.database, cause, tables }));
@@ -316,7 +321,7 @@ fn label<'a>(schema: &'a Schema, table: &'a Table) -> (Oid, &'a str, &'a str) {
     (table.id, schema.namespace_name(table.namespace), &table.name)
 }
 
-async fn has_rows(run: &Run, table: &Table) -> Flow<bool> {
+pub(super) async fn has_rows(run: &Run, table: &Table) -> Flow<bool> {
     let _superuser = run.elevate();
     let database = run.database();
     let name = database.schema.qualify(table.namespace, &table.name);

@@ -226,7 +226,7 @@ async fn find_delivered(
         expiring.pause = reached.iter().find_map(|table| {
             let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
             let lost = lost.map(|it| PauseCause::Lost(it.name.clone()).explain(table));
-            lost.or_else(|| why_paused(schema, table, &slots, &pauses))
+            lost.or_else(|| why_paused(schema, table, &slots, &pauses, client.cluster_version()))
         });
         let readers =
             slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));

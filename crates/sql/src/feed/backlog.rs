@@ -93,11 +93,31 @@ pub async fn sends_before(
         }
         if batch.position >= end {
             return Ok(has_sent);
-        } else if batch.is_last {
-            let pages = stream.round().fetch(client).await?;
-            stream.take(pages)?;
-        } else {
-            client.rest(Duration::ZERO).await;
         }
+        await_more(client, &mut stream, batch.is_last).await?;
     }
+}
+
+/// Whether a stream would send any transaction before `end`, which must have come, and none that ends there.
+pub async fn skips_before(client: &Client, start: FeedStart, end: Lsn) -> Result<bool> {
+    let (mut stream, mut last) = (FeedStream::new(start)?, None);
+    stream.takes_messages = true;
+    loop {
+        let batch = stream.next_batch()?;
+        let mut commits = batch.messages.iter().filter(|it| matches!(it.1, FeedMessage::Commit(_)));
+        last = commits.rfind(|it| it.0 <= end).map(|it| it.0).or(last);
+        if batch.position >= end {
+            return Ok(last.is_some_and(|it| it != end));
+        }
+        await_more(client, &mut stream, batch.is_last).await?;
+    }
+}
+
+async fn await_more(client: &Client, stream: &mut FeedStream, needs_round: bool) -> Result<()> {
+    if needs_round {
+        let pages = stream.round().fetch(client).await?;
+        return stream.take(pages);
+    }
+    client.rest(Duration::ZERO).await;
+    Ok(())
 }

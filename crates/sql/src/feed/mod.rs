@@ -20,9 +20,10 @@ mod retention;
 mod stream;
 mod switch;
 
-pub(crate) use backlog::{is_caught_up, sends_before};
+pub(crate) use backlog::{is_caught_up, sends_before, skips_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
+pub(crate) use history::History;
 pub use lsn::{FeedSignature, feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;

@@ -35,7 +35,8 @@ impl Run {
         let is_needed = !deleted.is_empty() && !self.settings().is_verified_by_sweep(table.id);
         let Some(sessions) = self.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
         let (mut slots, pauses) = Slots::new(&sessions, None).deliveries_with_pauses().await?;
-        if let Some(error) = why_paused(&self.database().schema, table, &slots, &pauses) {
+        let version = self.txn.cluster_version();
+        if let Some(error) = why_paused(&self.database().schema, table, &slots, &pauses, version) {
             return Err(error.into());
         }
         slots.retain(|slot| slot.may_deliver(&self.database().schema, table));

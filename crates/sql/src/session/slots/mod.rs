@@ -373,6 +373,16 @@ impl HeldSlot<'_> {
         self.edit_with(claim, pauses).await
     }
 
+    /// Before a subscription starts from a position that has come. Takes what [`HeldSlot::claim`] returned.
+    pub async fn note_start(
+        &self,
+        claimed: &Slot,
+        start: (&[String], Lsn),
+        settings: &Settings,
+    ) -> Flow<()> {
+        self.slots.edit_pauses(pauses::on_start(self.slots, claimed, start, settings).await?).await
+    }
+
     /// For one that it has made or claimed. A position never goes back.
     pub async fn advance(&self, position: Lsn) -> Flow<()> {
         self.edit(|slot| self.advanced(slot, position)).await.map(drop)

@@ -5,15 +5,17 @@
 //! table's changes without applying them, as it does for a table whose copy has yet to begin.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use shardline_fiber::guard;
+use shardline_transaction::Catalog;
 use shardline_value::{Lsn, SqlError};
 
 use super::{Slot, Slots, Subscriber};
 use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit, pause_switched};
-use crate::{error, feed};
+use crate::{Settings, error, feed};
 
 impl Slot {
     /// Their names have `_sync_` between the OIDs of the subscription and the table.
@@ -65,13 +67,16 @@ pub async fn on_read(
     let mut edits = Vec::from_iter(own.cloned().map(PauseEdit::Remove));
     let Some(subscriber) = subscriber else { return Ok(edits) };
     let schema = schema_of(slots, slot).await?;
-    if !subscriber.is_worker {
-        // A start that must fail is not recorded, or the next would have nothing to be compared with.
-        for name in publications.iter().filter(|it| !schema.knows_publication(it)) {
-            if slot.last_read().is_some_and(|it| !it.contains(name)) {
-                schema.publication_named(name)?;
-            }
+    // A start that must fail is not recorded. The next would have nothing to be compared with, and
+    // the name would pass for one that an earlier release has renamed.
+    if let Some(name) = Box::pin(misspelt(slots, slot, &schema, publications)).await? {
+        if subscriber.is_worker {
+            let forgotten = pause_switched(&schema, slot, publications, true);
+            slots.edit_pauses(vec![PauseEdit::Add(forgotten)]).await?;
         }
+        schema.publication_named(name)?;
+    }
+    if !subscriber.is_worker {
         let mut earlier = slot.last_read().into_iter().flatten();
         if slot.may_pause() && earlier.all(|it| schema.knows_publication(it)) {
             edits.push(PauseEdit::Add(pause_switched(&schema, slot, publications, false)));
@@ -111,6 +116,26 @@ pub async fn on_read(
         edits.push(PauseEdit::Add(copied(PauseCause::Subscribed)));
     }
     Ok(edits)
+}
+
+/// One of the names that is new to a slot, and by which its stream would find no publication.
+async fn misspelt<'a>(
+    slots: Slots<'_>,
+    slot: &Slot,
+    schema: &Schema,
+    names: &'a [String],
+) -> Flow<Option<&'a String>> {
+    let mut unknown = names.iter().filter(|it| !schema.knows_publication(it)).peekable();
+    if unknown.peek().is_none() || slot.is_tablesync() {
+        return Ok(None);
+    } else if let Some(read) = slot.last_read() {
+        return Ok(unknown.find(|it| !read.contains(it)));
+    }
+    let (client, start) =
+        (&slots.sessions.client, feed::timestamp_before(slot.position.unwrap_or_default()));
+    let history = feed::History::at(client, &*catalog(slots).await?, slot.database, start).await?;
+    let then = guard(|| history.database()).map_err(SqlError::from)??;
+    Ok(unknown.find(|it| then.schema.find_publication(it).is_none()))
 }
 
 /// A resume lists tables for a slot too, but only a worker leaves a [`Pause::marker`].
@@ -247,14 +272,47 @@ pub async fn on_skip(slots: Slots<'_>, slot: &Slot, end: Lsn) -> Flow<Vec<PauseE
     Ok(Vec::from_iter((!is_needless).then_some(PauseEdit::Add(pause))))
 }
 
+/// For a subscription that starts beyond its slot. If it has only failed to acknowledge what it has
+/// applied, it names the end of a commit that it was sent. Any other position was set by hand.
+pub async fn on_start(
+    slots: Slots<'_>,
+    slot: &Slot,
+    (publications, wanted): (&[String], Lsn),
+    settings: &Settings,
+) -> Flow<Vec<PauseEdit>> {
+    let Some(position) = slot.position.filter(|&it| it < wanted) else { return Ok(Vec::new()) };
+    // That is where `check_start` sends one that is ahead of a restored cluster.
+    if slot.is_tablesync() || slot.inherited_at() == Some(wanted) {
+        return Ok(Vec::new());
+    }
+    let (client, catalog) = (&slots.sessions.client, catalog(slots).await?);
+    let skips = async |names: &[String]| {
+        let read = (names.to_vec(), slot.switch_to(names, wanted));
+        let stream = feed::FeedStart::new(client, &catalog, settings, read, position).await?;
+        feed::skips_before(client, stream, wanted).await
+    };
+    if !skips(publications).await? {
+        return Ok(Vec::new());
+    }
+    if let Some(earlier) = slot.last_read().filter(|&it| it != publications)
+        && skips(earlier).await.is_ok_and(|skips| !skips)
+    {
+        return Ok(Vec::new());
+    }
+    on_skip(slots, &Slot { publications: Some(publications.into()), ..slot.clone() }, wanted).await
+}
+
 async fn pause_for(slots: Slots<'_>, slot: &Slot, cause: fn(String) -> PauseCause) -> Flow<Pause> {
     let schema = schema_of(slots, slot).await?;
     Ok(Pause::of(&schema, cause(slot.name.clone()), |table| slot.may_deliver(&schema, table)))
 }
 
-pub(super) async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
+async fn catalog(slots: Slots<'_>) -> Flow<Rc<Catalog>> {
     let catalog = slots.sessions.client.fresh_catalog().await;
-    let catalog =
-        catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
+    Ok(catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?)
+}
+
+pub(super) async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
+    let catalog = catalog(slots).await?;
     Ok(guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??)
 }

@@ -26,4 +26,7 @@ A row of the catalog for each rename. An earlier release's renames were not reco
 
 ## What is left
 That rename cannot be worked out afterwards. The tables that left the old name would point to the new one, but a publication that was empty then leaves no trace, and a wrong guess would expire undelivered rows.
+Say that 0.4 renames the slot's publication and another, drops one of them, and the slot passes all that. What is stored is the same whichever was dropped, but the rows must wait in only one case.
+The owner's resume cannot settle it, since every such table needs one after the upgrade. While the slot has not passed the rename, the feed's history could.
+That was not built: each sweep would read that history, to end a wait that loses nothing and that names its slot.
 The case is `tests/known-issues/cases/upgrade/an-old-rename-holds-up-expiry.py`.

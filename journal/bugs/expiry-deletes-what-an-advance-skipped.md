@@ -25,6 +25,15 @@ The tests that let an advance stand for a consumer now resume the table after it
 ## Cost
 A resume after either. An advance reads the changes that it passes, up to the first such write.
 
+## A subscriber's own advance
+A subscriber that skipped its backlog by `pg_replication_origin_advance` paused nothing (fifth-4). It starts beyond its slot, as does one whose last acknowledgment was lost.
+But that one always names the end of a commit that it was sent. So a subscription that starts anywhere else, past a write, now pauses the slot's tables.
+`pg_current_wal_lsn()` was no commit's end in any of 1,800 calls straight after one. The instant that a restored cluster tells a subscriber to start from is exempt.
+Such a start reads the changes that it passes, once. The test is `rows_that_a_subscriber_starts_beyond_do_not_expire_unless_it_names_a_commit`.
+
 ## What is left
-A subscriber that skips changes itself, by `pg_replication_origin_advance`, pauses nothing (fifth-4). It starts beyond its slot, as does any consumer whose last acknowledgment was lost.
-To tell them apart, each stream would have to store how far it has got before it sends. That was not built. The case is `tests/known-issues/cases/expiry/an-advanced-origin-loses-rows.py`.
+A skip to the very end of a commit cannot be seen. Take two subscribers that are sent a commit, and close the connection without acknowledging it. One has applied it and crashed.
+The other has failed on it, and its origin is advanced. Both then start from that commit's end, and send the same bytes. `ALTER SUBSCRIPTION … SKIP` simply acknowledges it.
+To store how far each stream has got would not help, since both were sent it. To pause at every start beyond the slot would stop expiry after each failover under load, and still miss `SKIP`.
+Other consumers may resume from any keepalive's position, so where they start is taken as their acknowledgment.
+The case is `tests/known-issues/cases/expiry/an-advanced-origin-loses-rows.py`.

@@ -28,8 +28,14 @@ A slot that it recorded nothing of is held until its consumer connects to a node
 A call of `shardline_resume_expiry` after loading a dump, after `copy_data = false`, where subscriptions share their publications, and for consumers from before finalizing.
 Published tables grow until the upgrade is finalized, and until then a dump's expiry is refused with `0A000`.
 
+## What 0.4 did not store
+It wrongly recorded some tables as copied, and recorded nothing of a row filter that was narrowed and widened again. Those rows still expired after the upgrade.
+Now every table that was published before finalizing waits for a resume (`expiry/upgrade.rs`). `shardline_expiry` says so, and `cluster finalize` names them.
+
+The catalog marks each table that is first published at version 5, and the lack of that mark is the pause. So there is no write for a crash to lose, and a restored archive or a standby of 0.4 is covered too.
+A resume from before finalizing holds only until then, since a node of 0.4 may run after it. To refuse it would leave a filling cluster no way out but to finalize.
+
+It costs a resume of each such table, and a row of the catalog for each later one. The test is `a_table_that_was_published_before_finalizing_waits_for_a_resume`.
+
 ## What is left
-Nodes of 0.3 and 0.4 sweep by their own rules while they run, and what is dropped through a node of 0.3 leaves no pause.
-Where 0.4 has wrongly recorded a table as copied, nothing shows it: `pg_subscription_rel` on the subscriber does.
-Nor does anything show a row filter that was narrowed and widened again under 0.4 (`tests/known-issues/cases/upgrade/an-old-change-of-filter-leaves-no-pause.py`).
-Only a pause of every published table at the upgrade would keep those rows, and that was not built.
+Nodes of 0.4 sweep by their own rules while they run.

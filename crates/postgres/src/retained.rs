@@ -32,10 +32,11 @@ thread_local! {
 }
 
 /// Says how much more the node's statements may take. Once that is nothing, connections can add only
-/// a sixteenth of the limit to what they had, which is half of what statements leave free.
+/// a 64th of the limit to what they had. That is a quarter of the way to where rows are refused, since
+/// they take more than they are charged, and the node looks late.
 pub fn set_room_for_connections(room: usize) {
     let limit = shardline_fiber::memory_limit();
-    let share = (OWN_TOTAL.with(Tally::total) + room / 2 + limit / 16).min(limit / 4);
+    let share = (OWN_TOTAL.with(Tally::total) + room / 2 + limit / 64).min(limit / 4);
     OWN_SHARE.set(if room > 0 { share } else { share.min(OWN_SHARE.get()) });
 }
 
@@ -168,5 +169,25 @@ impl Drop for Charge {
     fn drop(&mut self) {
         let old = self.own.replace(self.own.get() - self.bytes);
         recount(old, old - self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mebibytes_stop_well_short_of_where_rows_are_refused() {
+        let limit = 4 << 30;
+        shardline_fiber::set_memory_limit(limit);
+        shardline_fiber::set_headroom(&|| 0);
+        set_room_for_connections(0);
+        let connect = || {
+            let connection = Retained::default();
+            connection.check_room_to_add(OWN_BYTES).ok().map(|()| connection.charge(OWN_BYTES))
+        };
+        let kept = Vec::from_iter(std::iter::from_fn(connect)).len() * OWN_BYTES;
+        // Statements stop at seven eighths of the limit, and rows a sixteenth later.
+        assert!(kept > SHARED_BYTES && kept < limit / 16 / 2, "{kept}");
     }
 }

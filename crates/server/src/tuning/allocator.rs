@@ -47,6 +47,12 @@ pub fn give_back() {
     mimalloc::collect(true);
 }
 
+/// Whether free pages are kept for a few seconds, which is faster, or returned to the system at once.
+pub fn keep_free_pages(keep: bool) {
+    let milliseconds = if keep { 1000 } else { 0 };
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, milliseconds);
+}
+
 /// The size of the block that serves a layout, if it is one that the stacks keep. Every thread
 /// rounds alike, so any may free what another made.
 fn block_size(layout: Layout) -> Option<usize> {

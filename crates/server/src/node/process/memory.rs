@@ -20,7 +20,7 @@ use tracing::{info, warn};
 use super::capacity::Capacity;
 use super::control_groups;
 use crate::node::shard::{Budget, Heap, Room, Usage};
-use crate::tuning::huge_pages;
+use crate::tuning::{allocator, huge_pages};
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
 pub const SMALL: u64 = 48 << 20;
@@ -30,7 +30,7 @@ const CALM_CHECKS: u32 = 5;
 const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
-/// For each shard but the first.
+/// For each shard but the first, or for a lone one.
 const LIMIT_FOR_HUGE_PAGES: u64 = 384 << 20;
 const LARGE: u64 = 512 << 20;
 /// What statements may share even on a node that is full of rows, so that those can be read and
@@ -38,6 +38,8 @@ const LARGE: u64 = 512 << 20;
 const WORKING_BYTES: u64 = 16 << 20;
 /// A node is full this part below its limit, since reading and deleting its rows take memory too.
 const RESERVE: u64 = 16;
+/// A node with less room than this, and than a quarter of its limit, keeps no stock of free memory.
+const TIGHT_BYTES: u64 = 256 << 20;
 /// By up to so many times their size, new rows make a node grow, with their trees and their records.
 const GROWTH_BY_ROWS: u64 = 3;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
@@ -52,6 +54,7 @@ pub struct MemoryWatch {
     /// The size of the rows when it was last looked at.
     rows: Cell<u64>,
     short: Cell<bool>,
+    is_tight: Cell<bool>,
     heap: Cell<Heap>,
     last: Cell<Sighting>,
 }
@@ -144,8 +147,9 @@ impl MemoryWatch {
             capacity: Cell::default(),
             rows: Cell::new(0),
             short: Cell::new(false),
+            is_tight: Cell::new(false),
             heap: Cell::default(),
-            affords_huge_pages: limit >= (shards as u64 - 1) * LIMIT_FOR_HUGE_PAGES,
+            affords_huge_pages: limit >= (shards as u64 - 1).max(1) * LIMIT_FOR_HUGE_PAGES,
             last: Cell::default(),
         }
     }
@@ -164,6 +168,7 @@ impl MemoryWatch {
     pub fn check(&self, written: WriteNumber, usage: Usage) -> Room {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
+        self.keep_no_stock_if_tight(resident);
         let Usage { rows, parked, retained, .. } = usage;
         let full = limit - limit / RESERVE;
         if let Some(now) = rows {
@@ -205,6 +210,14 @@ impl MemoryWatch {
         {
             self.heap.set(Heap { has_grown: false, trims: trims.wrapping_add(1) });
             huge_pages::allow(false);
+        }
+    }
+
+    /// Free pages count as resident, and would use up the room between one threshold and the next.
+    fn keep_no_stock_if_tight(&self, resident: u64) {
+        let is_tight = resident > self.limit - TIGHT_BYTES.min(self.limit / 4);
+        if self.is_tight.replace(is_tight) != is_tight {
+            allocator::keep_free_pages(!is_tight);
         }
     }
 
@@ -368,6 +381,12 @@ mod tests {
         };
         assert!(calm_if_it_writes_every(30) > CALM_ONCE_GROWN);
         assert!(calm_if_it_writes_every(2) < CALM_CHECKS);
+    }
+
+    #[test]
+    fn a_small_node_takes_no_huge_pages_even_with_one_shard() {
+        assert!(!MemoryWatch::new(128 << 20, 1).affords_huge_pages);
+        assert!(MemoryWatch::new(1 << 30, 1).affords_huge_pages);
     }
 
     #[test]

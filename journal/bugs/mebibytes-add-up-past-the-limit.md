@@ -14,3 +14,10 @@ Their share follows what the node has left. Once statements have no room, they c
 
 ## Cost
 On a node that is over seven eighths full, a pool that grows gets 53200 sooner for what it prepares beyond 16 kB a connection.
+
+## They then took it to where rows are refused
+Found by CI, where that test failed now and then. A node had since been made full at 15/16 of its limit, which is exactly seven eighths and that sixteenth.
+The test's node ended at 238 to 240 MiB, and is full above 240.
+
+Now they can grow by a 64th. And a node with under a quarter of its limit left, and under 256 MiB, returns free pages at once and not after 4 s, which costs it page faults.
+In 12 runs it ended at 223 to 228 MiB. `mebibytes_stop_well_short_of_where_rows_are_refused` checks the distance.

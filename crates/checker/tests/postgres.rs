@@ -2,7 +2,6 @@
 //! promise must fail, and so must a good history after one lie is put into it.
 
 use std::fs::{self, Permissions};
-use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -12,6 +11,7 @@ use std::time::Duration;
 
 use shardline_checker::check::{Promise, check};
 use shardline_checker::history::{History, Outcome, Transaction};
+use shardline_checker::ports::Ports;
 use shardline_checker::record::{Load, Recorder};
 use shardline_checker::reread::reread;
 use shardline_checker::statements::{CHECK_FAILED, DUPLICATE_KEY, Step, UNIT, Verb};
@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 struct Postgres {
     home: TempDir,
-    port: u16,
+    ports: Ports,
 }
 
 impl Postgres {
@@ -28,13 +28,13 @@ impl Postgres {
         let postgres = Postgres::unborn();
         postgres.run("initdb", &["--no-sync", "-U", "shardline", "-A", "trust", "-D", "data"]);
         postgres.serve(&format!("default_transaction_isolation = '{isolation}'"));
-        let port = postgres.port.to_string();
+        let port = postgres.ports.base.to_string();
         postgres.run("createdb", &["-h", "127.0.0.1", "-p", &port, "-U", "shardline", "shardline"]);
         postgres
     }
 
     fn lagging_replica(&self) -> Postgres {
-        let (replica, port) = (Postgres::unborn(), self.port.to_string());
+        let (replica, port) = (Postgres::unborn(), self.ports.base.to_string());
         let source = ["-h", "127.0.0.1", "-p", &port, "-U", "shardline"];
         replica.run("pg_basebackup", &[&source[..], &["-NR", "-c", "fast", "-D", "data"]].concat());
         replica.serve(
@@ -46,13 +46,12 @@ impl Postgres {
     fn unborn() -> Postgres {
         let home = TempDir::new().unwrap();
         fs::set_permissions(&home, Permissions::from_mode(0o777)).unwrap();
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        Postgres { home, port }
+        Postgres { home, ports: Ports::claim(1).unwrap() }
     }
 
     fn serve(&self, settings: &str) {
         let common = "fsync = off\ndeadlock_timeout = 10\nunix_socket_directories = ''";
-        let configuration = format!("port = {}\n{common}\n{settings}\n", self.port);
+        let configuration = format!("port = {}\n{common}\n{settings}\n", self.ports.base);
         fs::write(self.home.path().join("data/postgresql.conf"), configuration).unwrap();
         self.run("pg_ctl", &["start", "-D", "data", "-l", "log"]);
     }
@@ -70,7 +69,7 @@ impl Postgres {
     }
 
     fn address(&self) -> String {
-        format!("127.0.0.1:{}", self.port)
+        format!("127.0.0.1:{}", self.ports.base)
     }
 
     fn execute(&self, sql: &str) {

@@ -19,4 +19,4 @@ short of memory, or far ahead of its archive, needs a message to say so. Guessin
 
 ## A wrong guess
 Seed 500000000017 then left a node waiting for good, which looked like a raise that fails with several shards. An old node's last greeting had reached it after both were restarted.
-A real node stops then, with "cannot run beside it", and is started again. The simulator's did neither, and now does.
+A real node stopped then, with "cannot run beside it", which the simulator's did not. Both [now go on](bugs/a-last-greeting-stops-an-upgraded-node.md).

@@ -28,9 +28,23 @@ One peer's word is not enough, since that may be the one with an old disk. So a 
 Three attempts failed. A running cluster fails over as the disk starts, so that promise must be excused. The word of any two peers was taken at first, which stalled 5 of the simulator's seeds: one had an old disk, and one had merely missed some news.
 And it is no proof of having seen an epoch end to know one that inherits from its number, since a rehearsal uses the same numbers.
 
-The test is `a_disk_that_joined_its_rehearsal_late_overwrites_nothing`, which was seen to fail. Its mutants are `latecomer-disowned` and `ancestors-passed-on`. The epochs' model has only one history, and so lacks these rules.
+The test is `a_disk_that_joined_its_rehearsal_late_overwrites_nothing`, which was seen to fail. The epochs' model has only one history, and so lacks these rules.
 The cost is two messages of version 5.
 
+## No gaps in the ancestry
+That left clusters that were not finalized, and those with one other node. Random runs in which real nodes restart found two more ways, in 2 of 400 seeds: a running cluster drew level in one partition, and so vouched for all; and both its nodes were amid a recovery.
+
+All came of a disk that lacks some epochs. So a node that joins, or that returns and has yet to catch up, is now told of every epoch that it skips, at any version. Its disk then differs like any rehearsal's.
+Telling every node that is a little behind was rejected: each logs all its ancestors when it learns one, and moves skip epochs all the time.
+
+Disowning remains for disks that joined under 0.4. Only a peer that is as far in the same partition now lifts a doubt.
+And a single peer's word is enough if the disk has never heard of that peer's epoch.
+
+`a_latecomers_disk_overwrites_nothing_before_finalizing`, `a_disk_that_joined_several_peers_late_overwrites_nothing_of_a_single_one` and the two `…_beside_nodes_that_restart` were seen to fail.
+
+The cost is one write of all the ancestors, at most about 1.5 MB, when a node joins or returns. And two nodes wait if one was emptied under 0.4 and the other is then put back to before that, until the old disk is emptied.
+
 ## What is left
-Such a disk still passes before `cluster finalize`, if its rehearsal forgot nobody, since 0.4 cannot say which nodes its epochs have. The case is `slow-a-latecomer-overwrites-rows-before-finalizing.py`.
-So does one that joined a single peer at version 4, or that joined several in a rehearsal and meets only one. That peer then looks exactly like one old disk, which must catch up.
+A disk that missed its rehearsal's start while its node ran 0.4 has no such record. It still passes before `cluster finalize`, if its rehearsal forgot nobody, since at version 4 no peer says which nodes its epochs have.
+The case is `slow-a-latecomer-overwrites-rows-before-finalizing.py`.
+After that it can pass only if in each partition where it is ahead, a real node has restarted with a promise outstanding. That looks exactly like an epoch which that node did not see begin.

@@ -6,13 +6,15 @@ Found by the simulator, seed 5500015056: one of 8,000 in its theme.
 A rehearsal on five nodes lost power just after its recoveries. One of its disks was then started in the real cluster. Three nodes disagreed with it, but the fourth took on its directory, and then stopped as if it were the rehearsal's.
 
 ## Cause
-Not traced. That node was probably as far in some partition, and so vouched for the disk.
+A peer that was as far as the disk in any one partition vouched for all of them. The rehearsal had not got to every partition, so the fourth node did, and it had no role in one where the histories conflicted.
+It was then sent the rehearsal's epochs, before the others had been asked.
 
 ## Fix
-None. One attempt let only a peer that is as far in every partition vouch, while the disk's epochs name two starts of its node. The seed still failed.
+Wherever a disk is ahead of all that have answered, one of that partition's own nodes must agree too (`Quarantine::corroborate`). An epoch that is only chosen counts.
+An earlier attempt, which let only a peer that is as far in every partition vouch, did not mend the seed.
 
 ## Test
-The case `slow-a-rehearsal-cut-short-stops-a-good-node.py` is expected to fail.
+`a_rehearsal_that_was_cut_short_stops_no_good_node` runs the seed, which was seen to fail. The mutant is `own-nodes-judge`.
 
 ## Cost
-None.
+A node that restarts amid a change of epoch, while all that partition's other nodes are down, waits for one of them in its other partitions too.

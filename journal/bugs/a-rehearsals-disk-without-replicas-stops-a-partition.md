@@ -19,7 +19,11 @@ A disowned node that has met a running primary answers no pings, and so costs wh
 ## Cost
 None.
 
-## What is left
-If a real replica has restarted just before, the disk is not disowned. The real nodes take on its later epoch, of which none has the records, and the partition stalls.
-Probably the other replica has promised a successor by then, and so no longer names its epoch as its last (`last_epochs_before`).
-The case `seals/a-rehearsals-disk-without-replicas-stops-a-partition.py` is expected to fail.
+## After a real replica's restart
+That fix left the second case. The disk's node had been the real arbiter, and died together with the backup. So the primary had proposed another arbiter, which nobody could accept.
+It then no longer named its epoch as its last, since only a promise to replace a *replica* on the asker's node was excused. The disk was not disowned, and the real nodes took on an epoch of which none had the records.
+
+There are two fixes. A node that joins is now [given every ancestor](a-disk-that-missed-its-rehearsals-start-overwrites-rows.md#no-gaps-in-the-ancestry), so this disk differs from its peers like any rehearsal's.
+And for a disk that joined under 0.4, any one promise of a running node is excused.
+
+The tests are `a_latecomers_disk_does_no_harm_beside_nodes_that_restart`, which was seen to fail, and `a_disk_is_disowned_by_a_primary_that_has_tried_to_replace_its_arbiter`, with the mutant `promise-excused`.

@@ -152,6 +152,7 @@ impl Context<'_> {
         let agrees = digest == self.directory.digest();
         if agrees {
             self.membership.is_acknowledged |= node != self.me.node;
+            self.membership.partings.returning.remove(&node);
             self.stale_disk.on_agreement(self.directory, node);
         }
         agrees

@@ -178,7 +178,9 @@ impl Control<'_> {
             Message::ComparedFromBehind(it, last) if same_cluster => {
                 self.on_compared(from, it, &last)
             }
-            Message::Ancestors(missed) if same_cluster => self.cx.on_ancestors(from.node, missed),
+            Message::Ancestors(missed) if same_cluster => {
+                self.cx.on_ancestors(from.node, missed, false)
+            }
             Message::Summary { .. }
             | Message::Compare(_)
             | Message::Compared(_)

@@ -308,3 +308,9 @@ fn a_move_does_not_keep_a_node_in_one_turn() {
 fn the_only_witness_is_not_left_with_a_branch_in_doubt() {
     assert_eq!(Campaign::run(5_580_008_219..5_580_008_220, 1, |_| false).failures, []);
 }
+
+/// See `journal/bugs/a-rehearsal-cut-short-stops-a-good-node.md`.
+#[test]
+fn a_rehearsal_that_was_cut_short_stops_no_good_node() {
+    assert_eq!(Campaign::run(5_500_015_056..5_500_015_057, 1, |_| false).failures, []);
+}

@@ -210,6 +210,11 @@ impl Node {
         self.shared.state().replication.running_predecessor()
     }
 
+    /// See [`Replication::outlast_predecessor`].
+    pub fn outlast_predecessor(&self, ended: &Profile) {
+        self.shared.state().replication.outlast_predecessor(ended);
+    }
+
     /// See [`Replication::has_legacy_writes`].
     pub fn has_legacy_writes(&self) -> bool {
         self.shared.state().replication.has_legacy_writes()

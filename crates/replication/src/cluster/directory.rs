@@ -61,7 +61,7 @@ impl Delta {
     fn brief(&self) -> Change {
         Change {
             members: self.members.iter().map(|member| member.profile.id()).collect(),
-            partitions: self.replicated.iter().map(|&(partition, _)| partition).collect(),
+            partitions: self.replicated.iter().map(|&(id, epoch)| (id, epoch.number)).collect(),
         }
     }
 }
@@ -69,14 +69,28 @@ impl Delta {
 /// The entries that a delta touched.
 struct Change {
     members: Vec<NodeId>,
-    partitions: Vec<PartitionId>,
+    partitions: Vec<(PartitionId, EpochNumber)>,
 }
+
+/// For each partition in which a delta skips epochs, the least number that one of them may have.
+pub(crate) type Gaps = BTreeMap<PartitionId, EpochNumber>;
 
 /// A version vector: enough for another node to compute the delta.
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Summary {
     members: BTreeMap<NodeId, (u64, u32)>,
     replicated: Vec<EpochNumber>,
+}
+
+impl Summary {
+    pub fn gaps_before(&self, delta: &Delta) -> Gaps {
+        let gaps = delta.replicated.iter().filter_map(|&(partition, epoch)| {
+            let known = self.replicated.get(partition.index());
+            let first = known.map_or(EpochNumber(0), |it| it.next());
+            (first < epoch.number).then_some((partition, first))
+        });
+        gaps.collect()
+    }
 }
 
 fn fingerprint(item: impl std::hash::Hash) -> u64 {
@@ -218,21 +232,22 @@ impl Directory {
 
     /// What has changed since this directory had that digest, if it remembers. That spares a node
     /// which is a little behind from sending its summary, whose size grows with the cluster's.
-    pub fn delta_since(&self, digest: u64) -> Option<Delta> {
+    pub fn delta_since(&self, digest: u64) -> Option<(Delta, Gaps)> {
         let recent = self.recent.as_ref()?;
         let changes = recent.range(..=recent.iter().position(|(before, _)| *before == digest)?);
         let members: BTreeSet<_> =
             changes.clone().flat_map(|(_, change)| &change.members).collect();
-        let partitions: BTreeSet<_> = changes.flat_map(|(_, change)| &change.partitions).collect();
-        Some(Delta {
+        // The oldest change comes last, and so stays.
+        let mut gaps = Gaps::new();
+        gaps.extend(changes.flat_map(|(_, change)| &change.partitions).copied());
+        let delta = Delta {
             cluster: None,
             founding: self.founding,
             members: members.into_iter().map(|node| self.members[node].clone()).collect(),
-            replicated: partitions
-                .into_iter()
-                .map(|&id| (id, self.replicated[id.index()]))
-                .collect(),
-        })
+            replicated: gaps.keys().map(|&id| (id, self.replicated[id.index()])).collect(),
+        };
+        gaps.retain(|id, first| *first < self.replicated[id.index()].number);
+        Some((delta, gaps))
     }
 
     fn mark_replicated(&mut self, partition: PartitionId, epoch: Epoch) -> bool {

@@ -17,6 +17,7 @@ use crate::log::genesis::founding_epochs;
 use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::old_disks::copies::Forks;
+use crate::old_disks::partings::Partings;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
@@ -48,6 +49,7 @@ pub(crate) struct Membership {
     /// Whether this process began empty, in a cluster where an earlier one had roles.
     pub has_replaced_log: bool,
     pub forks: Forks,
+    pub partings: Partings,
 }
 
 impl Replication {
@@ -373,7 +375,8 @@ impl Control<'_> {
         let delta = self.cx.directory.delta_for(theirs);
         self.cx.membership.items_sent += delta.replicated.len() + delta.members.len();
         if !delta.is_empty() {
-            self.cx.send_with_partings(from, delta);
+            let gaps = theirs.gaps_before(&delta);
+            self.cx.send_with_partings(from, delta, gaps);
         }
         if wants_summary && self.cx.directory.is_behind(theirs) {
             let summary = self.cx.directory.summary();

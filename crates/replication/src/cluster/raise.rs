@@ -7,7 +7,7 @@
 //! It raises the version to its release's oldest once every member has greeted it with a release that
 //! runs there, or once any member is there already. A crash before that write leaves it waiting again.
 //! If a member turns out to be running at the old version, the cluster was not stopped, and this node
-//! must stop instead.
+//! must stop instead. A greeting can outlive its process, so the caller first asks that member again.
 
 use std::collections::BTreeSet;
 
@@ -29,9 +29,14 @@ impl Replication {
         self.local.awaits_raise()
     }
 
-    /// A member that runs the cluster at a version which this node cannot join, so that it must stop.
+    /// A member that has greeted from a version which this node cannot join. If it still runs, this node must stop.
     pub fn running_predecessor(&self) -> Option<Profile> {
         self.node().common.membership.predecessor.clone()
+    }
+
+    /// That process no longer answers, so its greeting counts as lost.
+    pub fn outlast_predecessor(&mut self, ended: &Profile) {
+        self.control(|node| node.cx.membership.predecessor.take_if(|it| it == ended));
     }
 
     /// Whether the log that this node started from has writes from before cluster version 3.

@@ -18,7 +18,7 @@ pub(crate) mod accepted_loss;
 pub(crate) mod ancestry;
 pub(crate) mod copies;
 mod latecomers;
-mod partings;
+pub(crate) mod partings;
 pub(crate) mod quarantine;
 pub(crate) mod stale_disk;
 pub(crate) mod unwitnessed;

@@ -7,6 +7,8 @@
 //!
 //! A peer that is merely behind fits both histories, and would pass on whichever it heard first. So it
 //! is told nothing until some peer is as far as this node, or all its neighbours agree. So is an empty one.
+//! A rehearsal that was cut short has recovered only some partitions. So wherever this node is ahead of all
+//! that have answered, one of that partition's own nodes must agree too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +38,11 @@ pub(crate) struct Quarantine {
     /// Those that have asked to join, and so had no history to compare.
     empty: BTreeSet<NodeId>,
     doubts: Doubts,
+    /// For each partition of which a peer that agrees has spoken, whether one was as far as this node.
+    is_matched: BTreeMap<PartitionId, bool>,
+    /// For each of the others, the nodes of which one must agree, if none has.
+    judges: BTreeSet<NodeId>,
+    has_voucher: bool,
     is_corroborated: bool,
     is_outvoted: bool,
     has_met_primary: bool,
@@ -50,14 +57,15 @@ pub(crate) struct Comparison {
     to: Incarnation,
     /// Whether that progress fits the epochs that the sender remembers.
     fits: bool,
+    /// With partings, whether another message of them follows.
     is_serving: bool,
     progress: Progresses,
 }
 
 impl Comparison {
     /// See `old_disks::partings`. It answers no incarnation, so earlier releases ignore it.
-    pub fn of_partings(progress: Progresses) -> Comparison {
-        Comparison { to: Incarnation(0), fits: false, is_serving: false, progress }
+    pub fn of_partings(progress: Progresses, has_more: bool) -> Comparison {
+        Comparison { to: Incarnation(0), fits: false, is_serving: has_more, progress }
     }
 
     fn has_partings(&self) -> bool {
@@ -93,6 +101,25 @@ impl Quarantine {
     /// Whether this node must pass for dead, or a running cluster would give it roles that it cannot play.
     pub fn must_hide(&self) -> bool {
         self.has_met_primary && self.is_disowned()
+    }
+
+    /// Takes note of how far a peer that agrees has got.
+    fn corroborate(&mut self, local: &Local, directory: &Directory, theirs: &Progresses) {
+        for (&partition, theirs) in theirs {
+            let own = local.routes.get(partition.index());
+            *self.is_matched.entry(partition).or_default() |=
+                own.is_none_or(|own| own.number <= theirs.replicated.number);
+        }
+        self.judges.clear();
+        for (&partition, _) in self.is_matched.iter().filter(|(_, is_matched)| !**is_matched) {
+            let epochs = [local.route(partition), directory.replicated()[partition.index()]];
+            let mut nodes = Vec::from_iter(epochs.iter().flat_map(Epoch::nodes));
+            nodes.retain(|&it| it != local.me.node && directory.state_of(it).is_present());
+            if nodes.iter().all(|it| self.agrees.get(it) != Some(&true)) {
+                self.judges.extend(nodes);
+            }
+        }
+        self.is_corroborated |= self.has_voucher && self.judges.is_empty() && !self.doubts.remain();
     }
 
     fn awaits(&mut self, peer: NodeId) -> bool {
@@ -143,6 +170,10 @@ impl Gate<'_> {
         );
         let mut needed = &needed - &excused;
         needed.retain(|&node| quarantine.awaits(node));
+        if quarantine.has_voucher && !needed.is_empty() {
+            // Those that were behind may have caught up.
+            quarantine.wanted.extend(quarantine.agrees.keys().chain(&quarantine.judges));
+        }
         !needed.is_empty()
     }
 }
@@ -216,7 +247,8 @@ impl Control<'_> {
         if self.cx.directory.state_of(from.node).is_present() {
             self.cx.pass_on_loss_order(from.node, PartitionId::SYSTEM);
         }
-        let last = self.last_epochs_before(from, theirs);
+        self.cx.membership.partings.returning.insert(from.node);
+        let last = self.last_epochs_before(theirs);
         let comparison = Comparison { to, fits, is_serving, progress };
         let reply = match last.is_empty() || self.cx.version() < ClusterVersion::RELEASE_0_5 {
             true => Message::Compared(comparison),
@@ -251,7 +283,7 @@ impl Control<'_> {
     ) {
         if comparison.has_partings() {
             let partings = comparison.progress.into_iter().map(|(id, it)| (id, it.replicated));
-            return self.cx.on_ancestors(sender.node, partings.collect());
+            return self.cx.on_ancestors(sender.node, partings.collect(), comparison.is_serving);
         }
         let Comparison { to, fits, is_serving, progress } = comparison;
         let agrees = fits && self.fits(&progress);
@@ -277,10 +309,13 @@ impl Control<'_> {
             );
         }
         let dissenters = quarantine.agrees.values().filter(|&&agrees| !agrees).count();
-        quarantine.is_corroborated |= agrees && is_as_far;
+        quarantine.has_voucher |= agrees && is_as_far;
         quarantine.has_met_primary |= is_serving;
         let was_disowned = quarantine.is_disowned();
-        testimony.into_iter().for_each(|it| quarantine.doubts.add(it));
+        if let Some(testimony) = testimony {
+            quarantine.doubts.add(testimony);
+            quarantine.corroborate(self.cx.local, self.cx.directory, &progress);
+        }
         if quarantine.is_disowned() && !was_disowned {
             tracing::warn!(
                 "this node's peers know nothing of its epochs, so it waits for one that does. If its disk \

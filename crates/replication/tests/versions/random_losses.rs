@@ -19,6 +19,7 @@ struct Site {
     cluster: Cluster,
     seed: u64,
     log_bits: u64,
+    release: u16,
     rng: fastrand::Rng,
     /// The disks of the stopped nodes. Their processes stand by, empty and cut off.
     stopped: BTreeMap<usize, Log>,
@@ -27,6 +28,18 @@ struct Site {
     seeds: Vec<usize>,
     reads: BTreeMap<(usize, PartitionId), Barrier>,
     served: BTreeSet<Option<Vec<u8>>>,
+    twists: &'static [Twist],
+}
+
+/// Departures from the plain story of a rehearsal.
+#[derive(PartialEq)]
+enum Twist {
+    /// Some real nodes stop together with the one whose disk is replaced.
+    OthersRestart,
+    /// The rehearsal has one more node for a time, while the latecomer joins.
+    Grown,
+    /// The latecomer joins with the previous release, if the cluster began at that, and is given no ancestors.
+    PreviousRelease,
 }
 
 impl Site {
@@ -40,15 +53,22 @@ impl Site {
             cluster,
             seed,
             log_bits: 0,
+            release: RELEASE,
             rng,
             stopped,
             outvoted,
             seeds: (0..nodes).collect(),
             reads,
             served,
+            twists: &[],
         };
         site.restart_all();
         site
+    }
+
+    fn with(&mut self, twists: &'static [Twist]) -> &mut Site {
+        self.twists = twists;
+        self
     }
 
     fn ranks(&self) -> Vec<usize> {
@@ -75,7 +95,7 @@ impl Site {
         if let Some(log) = self.stopped.remove(&rank) {
             self.cluster.processes[rank].log = log;
         }
-        self.cluster.start_with(rank, RELEASE, |config| Config {
+        self.cluster.start_with(rank, self.release, |config| Config {
             // As in a server, a new log gets bits of its own.
             incarnation: Incarnation(config.incarnation.0 | self.log_bits),
             seeds: self.seeds.iter().map(usize::to_string).collect(),
@@ -195,6 +215,17 @@ fn meet_rehearsal(site: &mut Site) {
     meet(site, rehearse);
 }
 
+/// The power fails amid the first recoveries.
+fn rehearse_briefly(site: &mut Site) -> (usize, Log) {
+    for rank in site.stop_all().into_keys() {
+        site.start(rank);
+        let steps = site.rng.u32(..40);
+        site.run(steps);
+    }
+    let stray = site.rng.usize(..site.ranks().len());
+    (stray, site.stop_all().remove(&stray).unwrap())
+}
+
 /// The disk is that of the forgotten node itself, which returns when the others are several epochs on.
 fn rehearse_without_stray(site: &mut Site) -> (usize, Log) {
     let (stray, kept) = (0, site.ranks().split_off(1));
@@ -229,7 +260,12 @@ fn meet_latecomer<const FINALIZES: bool>(site: &mut Site) {
     }
     prepare(site, FINALIZES);
     meet(site, |copy| {
-        prepare(copy, FINALIZES);
+        prepare(copy, FINALIZES && !copy.twists.contains(&Twist::PreviousRelease));
+        let added = copy.twists.contains(&Twist::Grown).then_some(copy.ranks().len());
+        if let Some(added) = added {
+            copy.start(added);
+            copy.run(STEPS);
+        }
         let is_drained = copy.cluster.processes[STRAY].node.is_leaving();
         for _ in 0..3 {
             copy.stop_all().into_keys().skip(is_drained.into()).for_each(|rank| copy.start(rank));
@@ -241,8 +277,17 @@ fn meet_latecomer<const FINALIZES: bool>(site: &mut Site) {
             copy.stopped.insert(STRAY, Log::new());
             copy.log_bits = 1 << Incarnation::START_BITS;
         }
+        if copy.twists.contains(&Twist::PreviousRelease) {
+            copy.release = copy.cluster.processes[1].logged_version();
+        }
         copy.start(STRAY);
         copy.run(2 * STEPS);
+        if let Some(added) = added {
+            copy.forget(added, MemberState::Draining);
+            copy.run(2 * STEPS);
+            copy.forget(added, MemberState::Removed);
+            copy.run(STEPS);
+        }
         (STRAY, copy.stop_all().remove(&STRAY).unwrap())
     });
 }
@@ -250,7 +295,7 @@ fn meet_latecomer<const FINALIZES: bool>(site: &mut Site) {
 fn meet(site: &mut Site, rehearse: fn(&mut Site) -> (usize, Log)) {
     let (mut ranks, mut copy) = (site.ranks(), Site::new(site.seed));
     copy.cluster.starts += 100;
-    let (stray, disk) = rehearse(&mut copy);
+    let (stray, disk) = rehearse(copy.with(site.twists));
     let restarts = site.rng.u32(..3);
     (0..restarts).for_each(|_| site.restart_all());
     assert_eq!(site.write(b"real"), PARTITIONS.len());
@@ -259,7 +304,15 @@ fn meet(site: &mut Site, rehearse: fn(&mut Site) -> (usize, Log)) {
         site.cluster.start_alone(added, RELEASE);
         site.stop(added);
     }
-    if site.rng.bool() {
+    if site.twists.contains(&Twist::OthersRestart) {
+        for _ in 0..site.rng.u32(1..=2) {
+            let other = site.rng.usize(..ranks.len());
+            site.stop(other);
+        }
+        let most = site.rng.choice([1, 80, 200]).unwrap();
+        let steps = site.rng.u32(..most);
+        site.run(steps);
+    } else if site.rng.bool() {
         site.stop_all();
     }
     site.stop(stray);
@@ -461,9 +514,35 @@ fn a_disk_that_joined_its_rehearsal_late_overwrites_nothing() {
 }
 
 #[test]
-#[ignore = "at cluster version 4 no peer says which nodes its epochs have"]
+fn a_latecomers_disk_does_no_harm_beside_nodes_that_restart() {
+    play(|site| meet_latecomer::<true>(site.with(&[Twist::OthersRestart])), 250..350);
+}
+
+#[test]
+fn a_latecomers_disk_without_ancestors_does_no_harm_beside_nodes_that_restart() {
+    const TWISTS: &[Twist] = &[Twist::OthersRestart, Twist::PreviousRelease];
+    play(|site| meet_latecomer::<true>(site.with(TWISTS)), 250..350);
+}
+
+#[test]
+fn a_disk_that_joined_several_peers_late_overwrites_nothing_of_a_single_one() {
+    play(|site| meet_latecomer::<true>(site.with(&[Twist::Grown])), 0..100);
+}
+
+#[test]
+fn a_rehearsal_that_was_cut_short_stops_no_good_node() {
+    play(|site| meet(site, rehearse_briefly), 0..200);
+}
+
+#[test]
 fn a_latecomers_disk_overwrites_nothing_before_finalizing() {
     play(meet_latecomer::<false>, 0..20);
+}
+
+#[test]
+#[ignore = "at cluster version 4 no peer says which nodes its epochs have"]
+fn a_disk_without_ancestors_overwrites_nothing_before_finalizing() {
+    play(|site| meet_latecomer::<false>(site.with(&[Twist::PreviousRelease])), 0..20);
 }
 
 #[test]

@@ -16,13 +16,14 @@ use super::link::Link;
 use super::{Peers, retire};
 
 impl Peers {
+    /// Who answers at an address now.
+    pub async fn greeting_at(&self, address: &str) -> Option<Hello> {
+        Some(timeout(FAILOVER, handshake::dial(address, &self.tls)).await.ok()?.ok()?.hello)
+    }
+
     /// Whether the process at an address has the name of this one, and is of the same cluster.
     pub async fn has_rival_at(&self, process: &Hello, address: &str) -> bool {
-        let Ok(Ok(Opened { hello, .. })) =
-            timeout(FAILOVER, handshake::dial(address, &self.tls)).await
-        else {
-            return false;
-        };
+        let Some(hello) = self.greeting_at(address).await else { return false };
         let clusters = [process.cluster, self.endpoint.hello().cluster];
         hello.profile.name == process.profile.name
             && hello.incarnation != process.incarnation

@@ -7,7 +7,8 @@ mod harness;
 mod subscribing;
 mod unfinalized;
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::path::{Path, PathBuf};
 
 use harness::{Cluster, Payments, Record, ask, eventually, fail, succeed};
@@ -273,6 +274,37 @@ fn a_cluster_that_was_killed_under_load_is_opened_by_this_release_alone() {
 #[ignore = "run by make test-upgrade"]
 fn an_older_cluster_is_not_joined_but_is_opened_after_a_kill() {
     open_after_a_kill(&older_release());
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_old_nodes_greeting_stops_a_new_one_only_while_it_runs() {
+    let cluster = Cluster::start_by(&older_release(), 3, &[]);
+    let exchange = |node: u16, sent: &[u8]| {
+        let peer_port = cluster.sql_port(node).midpoint(cluster.http_port(node));
+        let mut socket = TcpStream::connect(("127.0.0.1", peer_port)).unwrap();
+        socket.write_all(sent).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        let mut greeting = Vec::new();
+        socket.read_to_end(&mut greeting).unwrap();
+        greeting
+    };
+    let last_greeting = exchange(0, &[]);
+
+    // The new node finds nobody as it starts.
+    cluster.signal(0, Signal::STOP);
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart(1);
+    cluster.signal(0, Signal::CONT);
+    eventually("it stops", || cluster.messages(1).contains("cannot run beside it"));
+
+    cluster.kill(0);
+    cluster.restart(2);
+    exchange(2, &last_greeting);
+    eventually("it goes on", || cluster.messages(2).contains("no longer answers"));
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    cluster.wait();
+    assert!(!cluster.messages(2).contains("cannot run beside it"));
 }
 
 fn open_after_a_kill(old: &Path) {

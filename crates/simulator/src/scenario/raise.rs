@@ -48,7 +48,7 @@ impl Scenario {
         let hosts = self.world().present();
         hosts.iter().for_each(|&host| self.start_with(&Release::default(), host));
         if is_raised {
-            self.restart_the_misled(&hosts).await;
+            self.outlast_old_nodes(&hosts).await;
         }
         self.until_whole(PATIENCE).await?;
         self.rush();
@@ -58,13 +58,13 @@ impl Scenario {
         self.until_whole(PATIENCE).await
     }
 
-    /// A node stops if an old node's last greeting reaches it late, and is then started again.
-    async fn restart_the_misled(&self, hosts: &[HostId]) {
+    /// An old node's last greeting may come late. A server then finds that it no longer answers.
+    async fn outlast_old_nodes(&self, hosts: &[HostId]) {
         self.sleep(seconds(1)).await;
         for &host in hosts {
             let old = self.world().node(host).and_then(|it| it.running_predecessor());
-            if old.is_some() {
-                self.start_with(&Release::default(), host);
+            if let Some(old) = old {
+                self.world().command(host, |node| node.outlast_predecessor(&old));
             }
         }
     }

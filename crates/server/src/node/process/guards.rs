@@ -36,7 +36,7 @@ pub async fn guard_identity(server: Rc<Server>, directory: Directory) -> Result<
                  meant for this cluster, empty this directory to join again"
             );
         }
-        raise::check_cluster_is_stopped(node)?;
+        raise::check_cluster_is_stopped(&server).await?;
         if node.is_from_another_history() {
             bail!(
                 "the data directory is from a copy of the cluster that has run by itself: the other \

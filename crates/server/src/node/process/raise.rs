@@ -3,17 +3,29 @@
 use std::rc::Rc;
 
 use anyhow::{Result, bail};
-use shardline_replication::timeouts::{HEARTBEAT, REFRESH};
+use shardline_replication::timeouts::{FAILOVER, HEARTBEAT, REFRESH};
 use shardline_replication::{ClusterVersion, Hello, PartitionId, Profile, ShardId, Status};
 use shardline_transaction::Node;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use super::Server;
 use crate::node::shard::{Shard, on_fiber};
 
 /// Fails if an operator is replacing nodes one by one, across too many releases.
-pub fn check_cluster_is_stopped(node: &Node) -> Result<()> {
-    node.running_predecessor().map_or(Ok(()), |old| refuse_to_join(node, &old))
+pub async fn check_cluster_is_stopped(server: &Server) -> Result<()> {
+    let node = server.shard.node();
+    let Some(old) = node.running_predecessor() else { return Ok(()) };
+    // It may have been ending as this node started.
+    sleep(FAILOVER).await;
+    let hello = server.peers.greeting_at(&old.peer_address).await;
+    if hello.is_some_and(|it| it.profile == old) {
+        return refuse_to_join(node, &old);
+    }
+    info!(peer = old.name, "a node of the old release no longer answers");
+    node.outlast_predecessor(&old);
+    server.shard.driver.wake();
+    Ok(())
 }
 
 /// The same from the members' statuses, so that it usually fails before the node listens.

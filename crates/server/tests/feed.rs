@@ -1827,6 +1827,37 @@ fn a_backlog_is_sent_by_the_filter_and_the_name_of_the_new_publication() {
 }
 
 #[test]
+fn a_roots_publication_hides_no_operation_that_a_partitions_has() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY, n int) PARTITION BY RANGE (at);
+        ALTER TABLE t ADD n int; ALTER TABLE whole ATTACH PARTITION t DEFAULT;
+        CREATE PUBLICATION root FOR TABLE whole WHERE (n > 1)
+            WITH (publish_via_partition_root, publish = 'update')";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let writes = "INSERT INTO t VALUES ('infinity', 0); UPDATE t SET n = 1; DELETE FROM t";
+    for step in [writes, "INSERT INTO t VALUES ('infinity', 2); UPDATE t SET n = 3"] {
+        client.batch_execute(step).unwrap();
+    }
+    let mut reader = Reader::connect(&cluster, 0);
+    eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "p,root", 0)).is_ok());
+    assert_eq!(reader.next_text(), "whole(at=infinity,n=0) -whole(at=infinity)");
+    assert_eq!(reader.next_text(), "whole(at=infinity,n=2) whole(at=infinity,n=3)");
+
+    // Only the root's filter counts, so to move one there is to send other rows.
+    for step in [
+        "ALTER PUBLICATION root SET (publish = 'insert, update'); ALTER PUBLICATION root SET TABLE whole",
+        "ALTER PUBLICATION p SET TABLE t WHERE (false)",
+        "SELECT shardline_resume_expiry('whole')",
+        "ALTER PUBLICATION p SET TABLE t; ALTER PUBLICATION root SET TABLE whole WHERE (false)",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert!(is_paused(client));
+}
+
+#[test]
 fn a_misspelt_start_does_not_hide_a_switch() {
     let (cluster, mut client) = expiring_cluster(1);
     client.batch_execute("CREATE PUBLICATION few FOR TABLE t WHERE (at IS NULL)").unwrap();

@@ -38,12 +38,15 @@ fn sending<'a>(
     let is_shown = |above: &&Table| all.iter().any(|it| it.shown_as.id == above.id);
     let top = schema.ancestry(table).filter(is_shown).last()?;
     let is_named = top.partitioning.is_none() || all.iter().any(|it| it.publication.is_via_root);
-    let rows = all.iter().map(|Published { publication, member, .. }| {
-        let filter = filter_of(*member);
-        (
-            filter,
-            [Operation::Insert, Operation::Update].map(|it| publication.operations.contains(&it)),
-        )
+    let is_top = |it: &Published| it.shown_as.id == top.id;
+    let rows = all.iter().filter_map(|it| {
+        // One that goes by a lower table adds only the operations that the others lack, with no filter.
+        let adds = [Operation::Insert, Operation::Update].map(|operation| {
+            let has = |it: &Published| it.publication.operations.contains(&operation);
+            has(it) && (is_top(it) || !all.iter().any(|other| is_top(other) && has(other)))
+        });
+        let filter = filter_of(it.member.filter(|_| is_top(it)));
+        (is_top(it) || adds.contains(&true)).then_some((filter, adds))
     });
     let columns = all.iter().map(|it| {
         let listed = it.member?.columns.as_ref()?;

@@ -9,7 +9,7 @@ use shardline_value::{Context, Lsn, Result, SqlError, Type};
 use super::page::{Selection, Share};
 use super::switch::StandIn;
 use crate::cache::{Database, Relation};
-use crate::catalog::{Oid, Operation, Published, Table};
+use crate::catalog::{Oid, Operation, Publication, Published, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
@@ -112,11 +112,14 @@ impl Decoder {
                 all.push((other, filters));
             }
             all.retain(|(it, _)| it.publication.is_via_root || table.partitioning.is_none());
-            // As in PostgreSQL, the publications that go by the highest table decide.
+            // As in PostgreSQL, the publications that go by the highest table give the name, the
+            // columns and the filters.
             let depth = |(it, _): &(Published, _)| schema.ancestry(it.shown_as).count();
             let Some(least) = all.iter().map(depth).min() else { continue };
-            all.retain(|it| depth(it) == least);
-            tables.insert(table.id, Sent::new(&database, table, &all)?);
+            let lower = Vec::from_iter(all.extract_if(.., |it| depth(it) > least));
+            let mut sent = Sent::new(&database, table, &all)?;
+            sent.add_operations_of(lower.iter().map(|it| it.0.publication));
+            tables.insert(table.id, sent);
         }
         Ok(Decoder { database, tables })
     }
@@ -236,6 +239,22 @@ impl Sent {
             columns: columns.ok_or_else(|| SqlError::internal("a partition lacks a column"))?,
             rules: all.iter().map(rule).collect::<Result<_>>()?,
         })
+    }
+
+    /// For the publications that go by a lower table. What only they have is sent with no filter.
+    fn add_operations_of<'a>(&mut self, lower: impl Iterator<Item = &'a Publication>) {
+        let rules = lower.map(|publication| Rule {
+            operations: publication
+                .operations
+                .iter()
+                .copied()
+                .filter(|&it| !self.takes(it))
+                .collect(),
+            has_expiry: publication.has_expiry && self.rules.iter().any(|it| it.has_expiry),
+            filters: Vec::new(),
+        });
+        let rules = Vec::from_iter(rules.filter(|it| !it.operations.is_empty()));
+        self.rules.extend(rules);
     }
 
     fn takes(&self, operation: Operation) -> bool {

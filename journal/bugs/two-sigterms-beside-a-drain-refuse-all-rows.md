@@ -17,5 +17,11 @@ A marked node that gets SIGTERM first runs on for 30 ms. Then either replica wai
 ## Cost
 A marked node ends 30 ms later, or a second later beside a drain if its partner is silent.
 
-## What is left
-Read in the code, and not seen: both stay marked if the second gets SIGTERM while the first writes its last marks, and that write lasts over 30 ms more.
+## That only moved the window
+A tester of the manual, manual-2, found the same with 0.94 to 0.98 s between the signals: the first gave up while the second was ending. No choice of delays closes that, since the second does not know that the first is about to end.
+
+So the first now says so, after a third of its wait. A partner that is stopped before it hears has about half a second to end. One that is stopped later waits for the first.
+The message is a `Witnessed` with a position before every record, which means nothing to 0.4.
+
+The test is `either_replica_waits_for_a_partner_that_has_announced_its_end`, with the mutant `end-announced`.
+Both still stay marked if one stalls for half a second as it ends, and they then end at the same moment. That is [two crashes at once](nodes-stopped-in-turn-wait-for-an-operator.md#what-no-fix-can-do).

@@ -194,6 +194,7 @@ pub(crate) enum Topic<'a> {
     /// To the arbiter: the log is durable up to here.
     Witness(RecordId),
     /// In reply. With no record, from a primary to its backup: there is no witness, so mark your disk.
+    /// With `replica::unwitnessed::ENDING`, from either replica: this process is about to end.
     Witnessed(RecordId),
 
     /// Asks for a snapshot at or after the sender's base.

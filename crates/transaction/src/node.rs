@@ -152,6 +152,11 @@ impl Node {
         self.shared.state().replication.last_marks()
     }
 
+    /// See [`Replication::announce_end`].
+    pub fn announce_end(&self) {
+        self.shared.state().replication.announce_end();
+    }
+
     /// See [`Replication::should_end_last`].
     pub fn should_end_last(&self) -> bool {
         self.shared.state().replication.should_end_last()

@@ -34,6 +34,7 @@ pub(crate) struct Unwitnessed {
     on_disk: Marks,
     /// Whether the disk that the node started on is known to have been current.
     pub is_vouched_for: bool,
+    pub is_ending: bool,
 }
 
 impl Unwitnessed {
@@ -81,6 +82,11 @@ impl Replication {
     pub fn should_end_last(&self) -> bool {
         let unwitnessed = &self.node().common.stale_disk.unwitnessed;
         unwitnessed.own.values().any(|&it| it == OnEnding::StaysUnlessPartnerEnds)
+    }
+
+    /// Has partners that are stopped from now on wait for this process to end, since it may not outlast them.
+    pub fn announce_end(&mut self) {
+        self.node().common.stale_disk.unwitnessed.is_ending = true;
     }
 
     pub fn marks_on_disk(&self) -> Marks {

@@ -13,7 +13,10 @@ use crate::context::Context;
 use crate::message::Topic;
 use crate::old_disks::unwitnessed::OnEnding;
 use crate::timeouts::{FAILOVER, REFRESH};
-use crate::{Epoch, Peer, RecordId, Time};
+use crate::{Epoch, EpochNumber, Lsn, Peer, RecordId, Time};
+
+/// It comes before every record, so earlier releases learn nothing from it.
+pub(super) const ENDING: RecordId = RecordId { epoch: EpochNumber(0), lsn: Lsn(1) };
 
 #[derive(Default)]
 pub(super) struct Marking {
@@ -24,6 +27,9 @@ pub(super) struct Marking {
     sealed_against: Option<Peer>,
     /// When the primary last told its backup that it is marked.
     told_at: Option<Time>,
+    /// The partner that has been told that this process is about to end, and one that has said so itself.
+    warned: Option<Peer>,
+    ending: Option<Peer>,
 }
 
 impl Marking {
@@ -91,6 +97,7 @@ impl Replica {
                 (true, _) => OnEnding::Goes,
                 (false, true) => OnEnding::AwaitsThird,
                 _ if machine(partner.node) < machine(cx.me.node)
+                    || self.marking.ending == Some(partner)
                     || !cx.detector.is_live(partner, now) =>
                 {
                     OnEnding::StaysUnlessPartnerEnds
@@ -99,6 +106,11 @@ impl Replica {
             };
             cx.stale_disk.unwitnessed.own.insert(partition, on_ending);
             self.tell_backup_of_mark(cx, partner);
+            if cx.stale_disk.unwitnessed.is_ending
+                && self.marking.warned.replace(partner) != Some(partner)
+            {
+                cx.tell(partner.node, partition, Topic::Witnessed(ENDING));
+            }
         }
     }
 
@@ -145,6 +157,10 @@ impl Replica {
 
     pub(super) fn on_primary_marked(&mut self, cx: &Context) {
         self.marking.told_at = Some(cx.now);
+    }
+
+    pub(super) fn on_partner_ending(&mut self, partner: Peer) {
+        self.marking.ending = Some(partner);
     }
 
     fn is_primary_marked(&self, now: Time) -> bool {

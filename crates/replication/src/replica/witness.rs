@@ -118,6 +118,9 @@ impl Replica {
         if durable == RecordId::default() && cx.route(self.partition).primary == from {
             return self.on_primary_marked(cx);
         }
+        if durable == super::unwitnessed::ENDING {
+            return self.on_partner_ending(from);
+        }
         let Some(leader) = &mut self.leader else { return };
         // A new arbiter may not be in this directory yet.
         if leader.epoch.arbiter == Some(from) || cx.is_outside(from.node, &leader.epoch) {

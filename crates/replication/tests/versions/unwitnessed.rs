@@ -246,6 +246,18 @@ fn either_replica_waits_to_learn_whether_a_broken_connection_was_its_partners_en
     }
 }
 
+#[test]
+fn either_replica_waits_for_a_partner_that_has_announced_its_end() {
+    for (last, first) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::without_third(MemberState::Draining);
+        cluster.processes[first].node.announce_end();
+        cluster.run_without(2, 50);
+        let node = &cluster.processes[last].node;
+        assert!(node.should_end_last());
+        assert_eq!(node.last_marks().unwitnessed.len(), 4);
+    }
+}
+
 impl Cluster {
     fn of_previous_release(partitions: u32) -> Cluster {
         let mut cluster = Cluster::default();

@@ -118,6 +118,10 @@ async fn seal_and_exit(node: &Node, log: &Path) {
     // The end of a partner's connection may be yet to be read.
     sleep(LATE).await;
     while node.should_end_last() && began.elapsed() < FAILOVER {
+        // Not at once, or two that are stopped together would each wait for the other.
+        if began.elapsed() >= FAILOVER / 3 {
+            node.announce_end();
+        }
         sleep(TICK).await;
     }
     exit(if write_marks(log, &node.last_marks()) { 0 } else { DISK_FAILED.into() })

@@ -27,6 +27,11 @@ thread_local! {
     };
 }
 
+/// Whether this thread has jobs that have reached a checkpoint.
+pub fn has_long_jobs() -> bool {
+    CROWD.with_borrow(|crowd| crowd.jobs > 0)
+}
+
 #[derive(Clone, Copy, Default)]
 pub enum Member {
     /// It is no transaction's job.

@@ -34,6 +34,7 @@ pub use budget::{
     Headroom, adopt, afford, allow, disown, end_reservations, headroom, measure, memory_limit,
     parked_bytes, release, set_headroom, set_memory_limit, weigh,
 };
+pub use crowd::has_long_jobs;
 pub use guard::{
     Failure, Interrupt, contain_panic, guard, guard_future, guard_future_in_group, raise,
 };

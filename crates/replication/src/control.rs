@@ -152,7 +152,7 @@ impl Control<'_> {
             }
             Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
             Message::Report(report) if same_cluster => self.on_report(from.node, report),
-            Message::Holdings(holdings) if same_cluster => self.on_holdings(from.node, holdings),
+            Message::Holdings(holdings) if same_cluster => self.on_holdings(from, holdings),
             Message::MoveWaits(partition, epoch) if same_cluster => {
                 if let Some(driver) = &mut self.driver {
                     driver.hear_of_wait(partition, epoch);

@@ -65,9 +65,12 @@ pub(crate) fn of_backup(txn: &Txn) -> usize {
 pub(crate) async fn check(txn: &Txn) -> Result<()> {
     let (bytes, room) = (note_written(txn.written_bytes()), own().min(of_backup(txn)));
     let (own_bytes, among_equals) = txn.written_among_equals();
+    let backups_reserve = match txn.is_room_of_backup_unknown() {
+        true => FEW_BYTES,
+        false => of_backup(txn) / RESERVE_OF_BACKUP,
+    };
     if own_bytes <= SMALL_BYTES
-        || among_equals
-            <= shard_share((memory_limit() / RESERVE).min(of_backup(txn) / RESERVE_OF_BACKUP))
+        || among_equals <= shard_share((memory_limit() / RESERVE).min(backups_reserve))
     {
         return Ok(());
     }

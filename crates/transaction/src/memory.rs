@@ -187,6 +187,11 @@ impl Txn {
         Some(self.shared.state().replication.lesser_room_of_backup(here)? as usize)
     }
 
+    /// Whether that backup may have much less, for all that this node has heard.
+    pub fn is_room_of_backup_unknown(&self) -> bool {
+        self.here().is_some_and(|it| self.shared.state().replication.is_room_of_backup_unknown(it))
+    }
+
     /// How far the node is below its memory limit.
     pub fn memory_room(&self) -> usize {
         self.shared.state().memory.room

@@ -39,9 +39,15 @@ impl Replication {
     /// The room that a partition's backup has for commits, if that is much less than this node's.
     /// Otherwise this node's own figures are the better guide, since a capacity may be a disk's.
     pub fn lesser_room_of_backup(&self, partition: PartitionId) -> Option<u64> {
-        let room = |node| self.node().reports.rooms.get(&node).map(|it| it.1);
-        let own = room(self.me().node)?;
-        room(self.route(partition).backup?.node).filter(|&it| it < own / 3 * 2)
+        let room = |peer| self.node().reports.rooms.get(&peer).map(|it| it.1);
+        let own = room(self.me())?;
+        room(self.route(partition).backup?).filter(|&it| it < own / 3 * 2)
+    }
+
+    /// Whether that cannot be told yet, since either has only just started or been given its role.
+    pub fn is_room_of_backup_unknown(&self, partition: PartitionId) -> bool {
+        let is_known = |peer| self.node().reports.rooms.contains_key(&peer);
+        self.route(partition).backup.is_some_and(|it| !is_known(it) || !is_known(self.me()))
     }
 }
 

@@ -17,7 +17,7 @@ use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::{GRACE, REFRESH};
-use crate::{ClusterVersion, NodeId, PartitionId, Time};
+use crate::{ClusterVersion, NodeId, PartitionId, Peer, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
@@ -33,7 +33,8 @@ pub(crate) struct Reports {
     /// See [`Holdings::capacity`].
     pub(super) capacity: Option<u64>,
     /// When this node, and each that is a backup of its primaries, last said what room it has.
-    pub(super) rooms: BTreeMap<NodeId, (Time, u64)>,
+    /// Its next incarnation may have another limit.
+    pub(super) rooms: BTreeMap<Peer, (Time, u64)>,
     /// Those who have reported here lately: when, and the digest that each should have by now.
     reporters: BTreeMap<NodeId, (Time, u64)>,
     spread_at: Time,
@@ -114,7 +115,7 @@ impl Control<'_> {
         }
         let (holdings, now, me) = (self.holdings(), self.cx.now, self.cx.me);
         self.reports.rooms.retain(|_, (said_at, _)| now - *said_at < GRACE);
-        self.note_room(me.node, &holdings);
+        self.note_room(me, &holdings);
         let routes = holdings.replicas.iter().map(|it| self.cx.route(it.partition));
         let primaries = routes.filter(|it| it.backup == Some(me)).map(|it| it.primary.node);
         let primaries = BTreeSet::from_iter(primaries.filter(|&it| it != parent));
@@ -122,8 +123,8 @@ impl Control<'_> {
         primaries.into_iter().for_each(|node| self.cx.send(node, &message));
     }
 
-    fn note_room(&mut self, node: NodeId, holdings: &Holdings) {
-        self.reports.rooms.extend(holdings.room_for_commits().map(|it| (node, (self.cx.now, it))));
+    fn note_room(&mut self, peer: Peer, holdings: &Holdings) {
+        self.reports.rooms.extend(holdings.room_for_commits().map(|it| (peer, (self.cx.now, it))));
     }
 
     pub fn report_to(&mut self, node: NodeId) {
@@ -145,11 +146,11 @@ impl Control<'_> {
         self.cx.send(node, &Message::Report(report));
     }
 
-    pub fn on_holdings(&mut self, from: NodeId, mut holdings: BTreeMap<NodeId, Holdings>) {
-        holdings.get(&from).into_iter().for_each(|it| self.note_room(from, it));
+    pub fn on_holdings(&mut self, from: Peer, mut holdings: BTreeMap<NodeId, Holdings>) {
+        holdings.get(&from.node).into_iter().for_each(|it| self.note_room(from, it));
         match &mut self.driver {
             Some(driver) => driver.hear_of_holdings(holdings, self.cx.now),
-            None => self.reports.holdings_to_pass_on.extend(holdings.remove_entry(&from)),
+            None => self.reports.holdings_to_pass_on.extend(holdings.remove_entry(&from.node)),
         }
     }
 

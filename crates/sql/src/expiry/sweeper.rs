@@ -44,7 +44,7 @@ const MOST_FAILURES: u64 = 32;
 const MOST_HELD: usize = 1 << 20;
 /// The lists of those rows may take this part of the free memory, or this part of their table's size.
 const HELD_OF_ROOM: usize = 8;
-const HELD_OF_TABLE: usize = 64;
+const HELD_OF_TABLE: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpiryMetrics {

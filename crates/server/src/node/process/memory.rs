@@ -169,12 +169,16 @@ impl MemoryWatch {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
         self.keep_no_stock_if_tight(resident);
-        let Usage { rows, parked, retained, .. } = usage;
+        let Usage { rows, parked, retained, is_working } = usage;
         let full = limit - limit / RESERVE;
         if let Some(now) = rows {
             self.gauge.note_rows(now.saturating_sub(self.rows.replace(now)), resident.min(full));
         }
         self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
+        if !is_working && resident + WORKING_BYTES > statements_limit(limit) {
+            let ceiling = if self.is_short() { full.midpoint(limit) } else { full };
+            self.gauge.note_lull(resident.saturating_sub(retained), ceiling);
+        }
         self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, full));
         let row_capacity = self.capacity.get().bytes;
         let short = resident > full && rows >= Some(row_capacity);
@@ -218,6 +222,9 @@ impl MemoryWatch {
         let is_tight = resident > self.limit - TIGHT_BYTES.min(self.limit / 4);
         if self.is_tight.replace(is_tight) != is_tight {
             allocator::keep_free_pages(!is_tight);
+        }
+        if self.is_short() && resident < LARGE {
+            self.heap.update(|it| Heap { trims: it.trims.wrapping_add(1), ..it });
         }
     }
 
@@ -277,6 +284,12 @@ impl<P: Process + Default> Gauge<P> {
             let grown = level.load(Relaxed).saturating_add(added_bytes * GROWTH_BY_ROWS);
             level.fetch_max(grown.min(most_resident), Relaxed);
         }
+    }
+
+    /// Statements that are refused and retried never let a node rest, but between them it holds nothing
+    /// of theirs. That is less sure than a rest, so it lets them work only up to a ceiling.
+    fn note_lull(&self, resident: u64, ceiling: u64) {
+        self.at_rest.fetch_max(resident.min(ceiling.saturating_sub(WORKING_BYTES)), Relaxed);
     }
 
     fn tick(&'static self, resident: u64, retained: u64) {
@@ -404,6 +417,18 @@ mod tests {
         let gauge = grown(limit, false);
         gauge.note_rows(limit / 5, limit / 4 * 3);
         assert_eq!(gauge.headroom(limit) as u64, limit / 8);
+    }
+
+    #[test]
+    fn statements_that_keep_asking_get_working_memory_after_a_lull() {
+        let limit = LARGE / 2;
+        let (resident, ceiling) = (statements_limit(limit) + (2 << 20), limit - limit / RESERVE);
+        let gauge = Gauge::of(Fake { in_use: resident.into(), ..Fake::default() });
+        assert!(gauge.headroom(limit) < 0);
+        gauge.tick(resident, 0);
+        assert!(gauge.headroom(limit) < 0);
+        gauge.note_lull(resident, ceiling);
+        assert_eq!(gauge.headroom(limit) as u64, ceiling - resident);
     }
 
     #[test]

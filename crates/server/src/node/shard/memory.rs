@@ -32,6 +32,8 @@ pub struct Usage {
     pub parked: u64,
     /// By all the node's connections, beyond their allowances.
     pub retained: u64,
+    /// Whether a statement that is big or long is under way.
+    pub is_working: bool,
 }
 
 impl Usage {
@@ -41,6 +43,7 @@ impl Usage {
             rows: with_rows.then(|| node.status().copies.iter().map(|copy| copy.bytes).sum()),
             parked: shardline_fiber::parked_bytes() as u64,
             retained: shardline_postgres::retained_excess() as u64,
+            is_working: shardline_fiber::parked_bytes() > 0 || shardline_fiber::has_long_jobs(),
         }
     }
 
@@ -50,6 +53,7 @@ impl Usage {
             rows: self.rows.zip(other.rows).map(|(own, other)| own + other),
             parked: self.parked + other.parked,
             retained: self.retained,
+            is_working: self.is_working || other.is_working,
         }
     }
 }

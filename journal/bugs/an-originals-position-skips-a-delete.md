@@ -16,17 +16,19 @@ The mark stays until a stream sends a change. The first try kept it until one wa
 Ending the check there let a second consumer skip what the first had only looked at. So the slot now keeps its instant for good, and a later consumer may pass over changes only by a position that this cluster can have given.
 That is a message's, or one with the cluster's *signature* in its low 13 bits. Keepalives and `pg_current_wal_lsn()` are rounded to that, by under a microsecond.
 A tester of that found three other sources of positions, which were refused (marks-2). `IDENTIFY_SYSTEM` now signs its own.
-For `pg_logical_emit_message` that was undone: signing waits, so a transaction with a message took 140 ms (a tester of standbys, far-3). Its result is still refused: `standby/a-messages-position-is-refused.py` among the known issues' cases.
+For `pg_logical_emit_message` that was undone: signing waits, so a transaction with a message took 140 ms (a tester of standbys, far-3).
+Now every node moves its clock into a new microsecond as it pauses for a cut that gives a position. So rounding down passes no commit, and since cluster version 5 that result is signed without a wait.
 A new slot's must be exact, so since cluster version 5 it is kept in a row.
 To record how far the slot has been sent was rejected: that does not say to whom.
 
 ## Test
+`a_messages_position_is_after_every_earlier_commit_and_before_every_later_one`,
 `a_used_slot_takes_a_position_from_any_command_of_this_cluster`,
 `a_second_consumer_skips_changes_only_by_a_position_of_this_cluster` and
 `a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot`.
 
 ## Cost
-`pg_current_wal_lsn()` reads the slots, and beside an inherited one waits for the clock to pass a signed position: about 0.1 s just after a lone commit. On such a slot, a made-up position that skips changes is refused.
+`pg_current_wal_lsn()` reads the slots, and beside an inherited one takes a second cut. On such a slot, a made-up position that skips changes is refused.
 While the clocks stand still after a fast one, its keepalives can lag by 4,096 ticks.
 An emitted message in the span refuses a consumer that takes none.
 

@@ -167,6 +167,7 @@ fn a_used_slot_takes_a_position_from_any_command_of_this_cluster() {
         ("0", 1, "CREATE_REPLICATION_SLOT copy TEMPORARY LOGICAL pgoutput"),
         ("1", 0, "SELECT lsn FROM pg_create_logical_replication_slot('other', 'pgoutput')"),
         ("2", 2, "IDENTIFY_SYSTEM"),
+        ("3", 0, "SELECT pg_logical_emit_message(true, 'a', 'b')"),
     ] {
         let send = async {
             Consumer::connect(&heir.sql_address(0), "shardline", "shardline")
@@ -178,6 +179,22 @@ fn a_used_slot_takes_a_position_from_any_command_of_this_cluster() {
         let given = ask(&mut heir.connect(0), &format!("SELECT '{given}'::pg_lsn - '0/0'"));
         run(&heir, &format!("INSERT INTO t VALUES ({id})"));
         assert_eq!(first_id(&heir, "t", given.parse().unwrap()), id, "{command}");
+    }
+}
+
+#[test]
+fn a_messages_position_is_after_every_earlier_commit_and_before_every_later_one() {
+    let cluster = start(2);
+    run(&cluster, "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION t FOR TABLE t");
+    run(&cluster, "SELECT pg_create_logical_replication_slot('t', 'pgoutput')");
+    let client = &mut cluster.connect(0);
+    let positions = Vec::from_iter((0..20).map(|id| {
+        let position = ask(client, "SELECT pg_logical_emit_message(true, 'a', 'b') - '0/0'");
+        client.batch_execute(&format!("INSERT INTO t VALUES ({id})")).unwrap();
+        position.parse().unwrap()
+    }));
+    for (id, position) in positions.into_iter().enumerate() {
+        assert_eq!(first_id(&cluster, "t", position), id.to_string());
     }
 }
 

@@ -1,11 +1,13 @@
 //! The views and functions of replication slots. Unlike in PostgreSQL, the functions are transactional.
 
+use shardline_transaction::Client;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Value};
 
 use super::ReplicationFunction as Function;
 use super::table::{Record, record};
 use crate::execute::{Flow, Run};
-use crate::feed::{self, Event, Operation};
+use crate::feed::{self, Event, FeedSignature, Operation};
 use crate::session::{PLUGIN, Slot, Slots};
 use crate::{bail, refuse};
 
@@ -33,7 +35,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             let content =
                 if let Value::Bytes(bytes) = &arguments[2] { bytes } else { text(2).as_bytes() };
             emit_message(run, text(1), content).await?;
-            now().await?.into()
+            Box::pin(signed_position(&run.txn.client())).await?.into()
         }
         Function::CreateSlot if flag(3) => refuse!("a slot for two-phase transactions"),
         Function::CreateSlot => {
@@ -57,6 +59,13 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             slot.skip_to(position).await.map(|()| row(position))?
         }
     })
+}
+
+/// A consumer of an inherited slot may start from it. Since cluster version 5, to sign it passes no commit.
+async fn signed_position(client: &Client) -> Flow<Lsn> {
+    let may_sign = client.cluster_version() >= ClusterVersion::RELEASE_0_5;
+    let position = feed::position_after(Operation::now(client).await?);
+    Ok(if may_sign { FeedSignature::of(client).round_down(position) } else { position })
 }
 
 async fn emit_message(run: &Run, prefix: &str, content: &[u8]) -> Flow<()> {

@@ -88,6 +88,10 @@ impl Clock {
         self.readings.observe(seen.0);
     }
 
+    pub fn begin_microsecond(&self) {
+        self.observe(Timestamp::from_micros(self.get().micros() + 1));
+    }
+
     /// A value that it has not had before.
     pub fn tick(&self) -> Timestamp {
         Timestamp(self.readings.tick())

@@ -81,6 +81,7 @@ pub(crate) enum Scope {
     Only(Vec<PartitionId>),
     All,
     /// All, and each logs a clock that is past the cut, which is thereby a point in the feed.
+    /// Since cluster version 5, every commit before it is of an earlier microsecond.
     Timestamped,
 }
 

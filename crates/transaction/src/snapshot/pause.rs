@@ -155,6 +155,9 @@ impl State {
         }
         self.advance_clock();
         self.cover_oracle_stamps();
+        if scope == Scope::Timestamped {
+            self.clock.begin_microsecond();
+        }
         let stamp = self.stamp_at(self.clock.tick());
         if self.primaries.is_empty() {
             return self.attend(leader, cut, stamp, Vec::new());

@@ -27,7 +27,7 @@ use crate::{Settings, error, feed, job};
 
 /// Those of sessions are positive as 32-bit integers.
 const NO_PID: u32 = u32::MAX;
-/// In milliseconds. After a published commit, the clocks may stay in its microsecond for a hundred.
+/// In milliseconds. After a published commit, the clocks of release 0.4 may stay in its microsecond for a hundred.
 const SIGNING_PAUSES: [u64; 6] = [0, 5, 25, 80, 160, 320];
 
 impl Slot {

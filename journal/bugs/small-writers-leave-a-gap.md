@@ -28,11 +28,20 @@ And a replay kept only a quarter of the memory for the archive. It now keeps hal
 Payments did not wait for the archive at all. Now one of 800 bytes is answered about 0.1 s late where a gap was about to open.
 Where they outrun the store even so, they wait for it with their locks. If it has fallen silent just then, that can last a minute.
 
+## A slow store passed for a silent one
+A tester of these fixes still got a gap (marks-8), with 250 clients on nodes of 256 MiB and a store that took 330 kB a second. That showed in 1 run of 9.
+A trace on nodes of 176 MiB found the cause. Only a round that left records behind was timed, so after any other the store had just 3 s for an upload that took 12.
+
+A better guess at the time would still be a guess. So beside a late upload, the shipper now reads the archive's label twice a second, and a store that answers is not late.
+One failed upload also counted as an outage if it had taken over a second, since that used up the time for more tries. It is now tried again.
+
+The tests are `a_store_is_not_late_while_it_answers`, `a_store_is_found_to_be_there_during_a_long_upload` and `one_long_upload_that_fails_is_no_outage`.
+The cost is that a full node keeps its backlog, and refuses writes that add data until the slow store has taken some. If a store answers reads but hangs on writes, that lasts up to a minute.
+
+## A burst after a quiet spell
+One quiet round sets a segment's size back to 2 MB, and it then only doubled. So 50 MB that followed 10 s of quiet put the archive 12 to 14 s behind, where it had been 7, beside a store that takes 1 s a write (a tester of standbys, far-9).
+It now grows up to eightfold in a round. To keep the old size was rejected, since the store may have slowed meanwhile. The test is `a_burst_after_a_quiet_spell_takes_one_round_to_find_the_stores_pace`.
+
 ## What is left
-A store that takes over 3 s longer than twice its usual time cannot be told from a silent one. On a node with under a sixteenth of its memory left, it costs a gap, where waiting would have payments refused.
 Before cluster version 5, a backup replica with several busy primaries may drop its copy, which is a gap if one of them then dies.
-
-A tester of these fixes still got a gap (marks-8), with 250 clients on nodes of 256 MiB and a store that took 330 kB a second. Since segments are sized, that has shown in 1 run of 9.
-One node dropped 11 backlogs at once, as for a store that is away. So the cause is probably the rule for a late store, but it is not traced. The case is `tests/known-issues/cases/standby/a-slow-store-leaves-a-gap.py`, which often passes.
-
-One quiet round sets a segment's size back to 2 MB. So 50 MB that followed 10 s of quiet put the archive 12 to 14 s behind, where it had been 7, beside a store that takes 1 s a write (a tester of standbys, far-9). That has no case.
+Since then it does so only if its node has been at its memory limit for 20 s.

@@ -91,10 +91,17 @@ impl Client {
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Result<Written> {
         let doubts = &AtomicU64::new(0);
-        let put = self.retry(BRIEFLY, || async {
+        let attempt = || async {
             let outcome = self.writer.put(path, bytes.clone().into()).await;
             outcome.inspect_err(|error| _ = doubts.fetch_add((!is_refusal(error)).into(), Relaxed))
-        });
+        };
+        // One failure is no outage, however long that try has taken.
+        let put = async {
+            match attempt().await {
+                Err(Error::Generic { .. }) => self.retry(BRIEFLY, attempt).await,
+                outcome => outcome,
+            }
+        };
         match &self.rate {
             None => put.await?,
             Some(rate) => {

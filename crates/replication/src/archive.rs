@@ -24,7 +24,7 @@ const STALL: Duration = Duration::from_mins(1);
 const SHORTAGE: Duration = Duration::from_secs(20);
 /// And may be so many times their limit.
 const BURST: u64 = 8;
-/// A store that has taken nothing for so long, besides twice its last round, may not use up the last memory.
+/// A store that has answered nothing for so long, besides twice its last round, may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
 
 /// How far a node's writers have outrun a store that is well.
@@ -68,6 +68,8 @@ pub(crate) struct Pressure {
     memory_room: Option<u64>,
     /// The first tick since the shipper last came.
     unvisited_since: Option<Time>,
+    /// When the store last answered a request that only asks whether it is there.
+    answered_at: Time,
     /// When the backlogs last took no memory that the node was short of.
     eased_at: Time,
 }
@@ -106,13 +108,20 @@ impl Replication {
         self.node().common.directory.members().values().map(|it| it.incarnation).collect()
     }
 
-    /// A store that is only late counts as away once the node has next to no `memory_room` left, since a gap
+    /// The store is not silent, however long the shipper's round takes.
+    pub fn note_store_answers(&mut self) {
+        self.local.count("archive_store_is_only_slow");
+        self.local.backlogs.answered_at = self.local.now;
+    }
+
+    /// A store that is only silent counts as away once the node has next to no `memory_room` left, since a gap
     /// is better than refused payments. That room is this shard's share.
     pub fn set_archive_outage(&mut self, is_away: bool, memory_room: u64) {
         let node_room = memory_room.saturating_mul(self.local.shard_count.into());
         self.local.backlogs.memory_room = Some(node_room);
         let is_tight = node_room < self.local.config.backlog_bytes;
-        let since = self.local.backlogs.unvisited_since;
+        let Pressure { unvisited_since, answered_at, .. } = self.local.backlogs;
+        let since = unvisited_since.map(|it| it.max(answered_at));
         let is_late = since.is_some_and(|since| {
             self.local.now - since > LATE + 2 * self.local.backlogs.last_round
         });

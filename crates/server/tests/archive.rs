@@ -13,6 +13,7 @@ mod retention;
 mod s3;
 mod slow_stores;
 mod standby;
+mod stragglers;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -176,6 +176,10 @@ impl Client {
         state.replication.set_archive_outage(is_away, state.memory.room() as u64);
     }
 
+    pub fn note_store_answers(&self) {
+        self.0.state().replication.note_store_answers();
+    }
+
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         self.0.state().replication.pin_durable(partition)
     }

@@ -92,6 +92,7 @@ pub trait Shards {
     fn incarnations(&self) -> impl Future<Output = (Incarnation, Vec<Incarnation>)>;
     /// Only in an outage do they drop records as soon as those pass their limit.
     fn set_outage(&self, is_away: bool) -> impl Future<Output = ()>;
+    fn note_store_answers(&self) -> impl Future<Output = ()>;
     fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
 }
 
@@ -122,6 +123,21 @@ impl<S: Shards> Shipper<'_, S> {
         let writer = &mut *self.writer.borrow_mut();
         writer.incarnation = own;
         writer.peers.extend(peers.into_iter().chain([own]));
+    }
+
+    /// No upload tells of its progress, so beside a long one a small request tells a slow store from a silent one.
+    async fn watch_store(&self) -> Infallible {
+        loop {
+            let position = self.position.get();
+            sleep(PERIOD / 2).await;
+            let is_behind = |it: Report| it.lag_seconds > 1.25 * PERIOD.as_secs_f64();
+            if position == self.position.get()
+                && self.monitor.report().is_some_and(is_behind)
+                && self.archive.check_presence().await.is_ok()
+            {
+                self.shards.note_store_answers().await;
+            }
+        }
     }
 
     /// A peer may start, ship and end while one of this node's rounds is stuck.
@@ -209,6 +225,7 @@ async fn ship(
         never = shipper.ship_records() => never,
         never = shipper.ship_bases() => never,
         never = shipper.watch_peers() => never,
+        never = shipper.watch_store() => never,
         never = shipper.keep_up() => never,
     }
 }

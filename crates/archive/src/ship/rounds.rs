@@ -25,10 +25,12 @@ use crate::{Cache, Index, Moment};
 const SEGMENT_BYTES: RangeInclusive<usize> = 2 << 20..=16 << 20;
 /// A round that took a minute would make a slow store seem to be away.
 const LONGEST_ROUND: Duration = Duration::from_secs(20);
+/// A segment of the least size tells enough of the store for the next to have the greatest.
+const GROWTH: f64 = 8.0;
 
 /// The size of the next segment, after one of so many bytes.
 fn next_room(bytes: usize, took: Duration) -> usize {
-    let room = bytes as f64 * LONGEST_ROUND.div_duration_f64(took).min(2.0);
+    let room = bytes as f64 * LONGEST_ROUND.div_duration_f64(took).min(GROWTH);
     (room as usize).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
 }
 
@@ -182,5 +184,17 @@ impl<S: Shards> Shipper<'_, S> {
         self.first_clock.update(|first| first.or(Some(sample.clock)));
         self.monitor.note_stored(bytes.len() as u64);
         if is_in_doubt.get() { Written::InDoubt } else { Written::Once }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_after_a_quiet_spell_takes_one_round_to_find_the_stores_pace() {
+        let first = next_room(100, PERIOD);
+        assert_eq!(next_room(first, 2 * PERIOD), *SEGMENT_BYTES.end());
+        assert_eq!(next_room(first, LONGEST_ROUND / 2), 2 * first);
     }
 }

@@ -52,3 +52,18 @@ fn a_late_store_costs_records_only_if_memory_is_tight() {
         assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
     }
 }
+
+#[test]
+fn a_store_is_not_late_while_it_answers() {
+    let mut cluster = with_long_backlog();
+    for (answers, dropped) in [(true, 0), (false, 1)] {
+        for _ in 0..10 {
+            if answers {
+                cluster.processes[0].node.note_store_answers();
+            }
+            cluster.processes[0].node.set_archive_outage(false, LIMIT / 2);
+            cluster.run(Duration::from_secs(1));
+        }
+        assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
+    }
+}

@@ -33,6 +33,8 @@ pub enum StandbyOrder {
     Switch(ClusterId),
     /// Has it cross a gap without its usual delay.
     Hurry,
+    /// Fails unless the other nodes have every partition.
+    CheckCanSpare(BTreeSet<NodeId>),
 }
 
 /// Each release has its own, so a leader shows no node the way to records that are too new for it.
@@ -50,6 +52,7 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
             StandbyOrder::Promote(promotion) => node.promote(&promotion),
             StandbyOrder::Load(cluster, point) => node.load(cluster, point),
             StandbyOrder::Switch(cluster) => node.switch(cluster, || ()).map(drop),
+            StandbyOrder::CheckCanSpare(nodes) => node.check_can_spare(&nodes),
             StandbyOrder::Hurry => {
                 node.hurry();
                 Ok(())

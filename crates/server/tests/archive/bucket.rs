@@ -6,23 +6,27 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::harness::{Cluster, succeed};
 
+#[derive(Clone, Copy)]
 pub enum Fault {
     Refuse(u16),
     /// It is carried out all the same.
     LoseAnswer,
     Delay(Duration),
+    FailAfter(Duration),
     /// An object's connection breaks after its first byte.
     BreakOff,
+    /// An object comes at five bytes a second.
+    Trickle,
 }
 
 type Faults = Box<dyn FnMut(&Method, &str, &Bytes) -> Option<Fault> + Send>;
@@ -61,6 +65,15 @@ impl Bucket {
         faults: impl FnMut(&Method, &str, &Bytes) -> Option<Fault> + Send + 'static,
     ) {
         *self.contents.faults.lock() = Some(Box::new(faults));
+    }
+
+    /// Makes it another way to that bucket's objects, with a fault for one folder.
+    pub fn mirror(&self, bucket: &Bucket, folder: &'static str, fault: Option<Fault>) {
+        let (from, to) = (bucket.contents.clone(), Arc::downgrade(&self.contents));
+        self.set_faults(move |_, name, _| {
+            *to.upgrade()?.objects.lock() = from.objects.lock().clone();
+            fault.filter(|_| name.starts_with(folder))
+        });
     }
 
     pub fn heal(&self) {
@@ -107,8 +120,12 @@ async fn serve(
         Some(Fault::Refuse(status)) => {
             return StatusCode::from_u16(status).unwrap().into_response();
         }
+        Some(Fault::FailAfter(span)) => {
+            tokio::time::sleep(span).await;
+            return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+        }
         Some(Fault::Delay(span)) => tokio::time::sleep(span).await,
-        Some(Fault::LoseAnswer | Fault::BreakOff) | None => {}
+        Some(Fault::LoseAnswer | Fault::BreakOff | Fault::Trickle) | None => {}
     }
     let objects = &mut *contents.objects.lock();
     let answer = match method {
@@ -140,6 +157,16 @@ async fn serve(
                 tokio::time::sleep(Duration::from_millis(5)).map(|()| Err(axum::Error::new("cut")));
             Body::from_stream(first.chain(end.into_stream()))
         }),
+        Some(Fault::Trickle) => {
+            let length = [("content-length", answer.body().size_hint().lower())];
+            let slowly = async |byte| {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                Ok::<_, axum::Error>(vec![byte])
+            };
+            let bytes =
+                |body: Body| body.into_data_stream().flat_map(|it| stream::iter(it.unwrap()));
+            (length, answer.map(|it| Body::from_stream(bytes(it).then(slowly)))).into_response()
+        }
         _ => answer,
     }
 }

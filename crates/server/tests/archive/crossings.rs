@@ -146,11 +146,7 @@ fn a_node_that_fetches_too_slowly_does_not_stop_the_others() {
     succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
     succeed(&mut bucket.tool("standby", &standby, &[]));
     // That node has a slow way to the same objects, and meets no error.
-    let (from, to) = (bucket.contents.clone(), std::sync::Arc::downgrade(&mirror.contents));
-    mirror.set_faults(move |_, name, _| {
-        *to.upgrade()?.objects.lock() = from.objects.lock().clone();
-        name.starts_with("segments").then_some(Fault::Delay(Duration::from_secs(25)))
-    });
+    mirror.mirror(&bucket, "segments", Some(Fault::Delay(Duration::from_secs(25))));
     standby.kill(2);
     succeed(&mut mirror.with_access(standby.command(&["restart", "--node", "2"])));
     for round in 10..40 {

@@ -136,3 +136,23 @@ fn segments_are_no_larger_than_a_store_is_known_to_take_in_time() {
     let sizes = Vec::from_iter(sizes.iter().take(2));
     assert!(sizes.iter().all(|&it| it < 8_000_000), "{sizes:?}");
 }
+
+#[test]
+fn one_long_upload_that_fails_is_no_outage() {
+    let (bucket, source) = archived(1, &[]);
+    let (sent, uploads) = std::sync::mpsc::channel();
+    let mut fault = Some(Fault::FailAfter(Duration::from_secs(2)));
+    bucket.set_faults(move |method, name, _| {
+        (method == Method::PUT && name.starts_with("segments")).then_some(())?;
+        _ = sent.send(());
+        fault.take()
+    });
+    assert_eq!(uploads.iter().take(2).count(), 2);
+    assert!(!source.messages(0).contains("the archive cannot be used"));
+}
+
+#[test]
+fn a_store_is_found_to_be_there_during_a_long_upload() {
+    let (_bucket, source) = with_rows(1);
+    eventually("the shards know", || has_counted(&source, 1, "archive_store_is_only_slow"));
+}

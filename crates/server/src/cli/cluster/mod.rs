@@ -93,6 +93,9 @@ pub enum Command {
         /// Goes on without these nodes, by index or name. They join empty if they return.
         #[arg(long, value_name = "NODE", value_delimiter = ',')]
         without: Vec<String>,
+        /// Does not wait for the commits beyond a gap in the archive
+        #[arg(long)]
+        before_gap: bool,
     },
     /// Declares a dead node or zone gone for good, so that partitions stop waiting for it.
     Forget {
@@ -133,7 +136,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain { target, nodes } => membership::drain(&open(target)?, &nodes),
         Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
         Command::Finalize(target) => upgrade::finalize(&open(target)?),
-        Command::Promote { target, without } => promotion::promote(&open(target)?, &without),
+        Command::Promote { target, without, before_gap } => {
+            promotion::promote(&open(target)?, &without, before_gap)
+        }
         Command::Forget { target, nodes, accept_data_loss } => {
             membership::forget(open(target)?, &nodes, accept_data_loss)
         }

@@ -16,7 +16,7 @@ use super::target::Target;
 use crate::http::admin::Order;
 use crate::http::client::for_all;
 use crate::http::standby::{STANDBY, StandbyOrder};
-use crate::node::standby::{Promotion, Report};
+use crate::node::standby::{Promotion, Report, Task};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -24,18 +24,20 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const CROSSINGS: u32 = 4;
 /// What a store sends is of no use if so many of a node's readings fail.
 const READINGS: u64 = 4;
+/// A node that can be spared is waited for until the others have read the archive so often, twice a second.
+const LAPS: u64 = 20;
 /// Nodes that keep up are no further apart.
 const LAG: Duration = Duration::from_secs(2);
 
 /// It begins again if nodes start on another copy meanwhile, as they do after a reload that was cut short.
-pub fn promote(target: &Target, without: &[String]) -> Result<()> {
+pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<()> {
     let copies = || {
         let roles = Roles::ask(&target.api, &target.survey());
         BTreeSet::from_iter(roles.reports().map(|(name, it)| (name.clone(), it.standby.0)))
     };
     loop {
         let before = copies();
-        let Err(error) = try_to_promote(target, without) else { return Ok(()) };
+        let Err(error) = try_to_promote(target, without, before_gap) else { return Ok(()) };
         let patience = Deadline::after(PATIENCE);
         while copies().is_subset(&before) {
             if patience.has_passed() || target.deadline.has_passed() {
@@ -46,8 +48,8 @@ pub fn promote(target: &Target, without: &[String]) -> Result<()> {
     }
 }
 
-fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
-    let may_cross = without.is_empty() && await_crossing(target)?;
+fn try_to_promote(target: &Target, without: &[String], before_gap: bool) -> Result<()> {
+    let may_cross = !before_gap && await_crossing(target, without)?;
     let members = target.survey().require_answer()?.members.into_keys();
     let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
     let (mut survey, absent) = survey_without(target, without)?;
@@ -63,7 +65,7 @@ fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
         None => match decide(target, &survey, &roles, absent.clone(), may_cross) {
             Ok(Verdict::Promoted(promotion)) => promotion,
             Ok(Verdict::BeginAgain { without: more }) => {
-                return try_to_promote(target, &[without, &more].concat());
+                return try_to_promote(target, &[without, &more].concat(), before_gap);
             }
             Err(error) => overtaken(error)?,
         },
@@ -85,9 +87,20 @@ fn try_to_promote(target: &Target, without: &[String]) -> Result<()> {
 }
 
 /// The commits beyond a gap would be lost, so it waits for a standby that can still reach them.
-/// Returns false if its loads have failed too often for another try.
-fn await_crossing(target: &Target) -> Result<bool> {
-    let (survey, mut was_crossing) = (target.survey().require_answer()?, false);
+/// Returns false if another try would be in vain.
+fn await_crossing(target: &Target, without: &[String]) -> Result<bool> {
+    // A node that is to be left out may still lead the others across.
+    let all = target.survey().require_answer()?;
+    let ((survey, absent), mut was_crossing) = (survey_without(target, without)?, false);
+    let is_too_old = |(name, it): (&String, &Report)| {
+        it.failed_crossings.is_none() && absent.contains(&NodeId::named(name))
+    };
+    if !absent.is_empty()
+        && (!can_spare(target, &survey, absent.clone())
+            || Roles::ask(&target.api, &all).reports().any(is_too_old))
+    {
+        return Ok(false);
+    }
     // A gap may come to light only with the next reading.
     if let Some(roles) = Roles::of_standby(&target.api, &survey) {
         let (patience, first) = (Deadline::after(PATIENCE), Vec::from_iter(roles.reports()));
@@ -102,18 +115,19 @@ fn await_crossing(target: &Target) -> Result<bool> {
     let (mut failed_before, mut patience) = (BTreeMap::new(), Deadline::after(Duration::ZERO));
     let mut failures = 0;
     target.deadline.wait("crossing a gap in the archive", || {
-        let roles = Roles::ask(&target.api, &survey);
+        let mut roles = Roles::ask(&target.api, &all);
+        failures = 0;
+        for (name, report) in roles.reports() {
+            let count = report.failed_crossings.unwrap_or(0);
+            failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
+        }
+        roles.0.retain(|name, _| !absent.contains(&NodeId::named(name)));
         let is_stranded = is_stranded(&roles);
         let reports = || roles.reports().map(|it| it.1).filter(|it| !is_stranded(it));
         let absences = roles.absences(&survey);
         if !absences.is_empty() {
             // They restart on the new copy.
             return Ok(if was_crossing { absences } else { Vec::new() });
-        }
-        failures = 0;
-        for (name, report) in roles.reports() {
-            let count = report.failed_crossings.unwrap_or(0);
-            failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
         }
         if BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
             && reports().any(|it| it.errors.is_empty())
@@ -132,15 +146,21 @@ fn await_crossing(target: &Target) -> Result<bool> {
         } else if let Some((name, _)) = roles.reports().find(|it| it.1.failed_crossings.is_none()) {
             bail!(
                 "the archive has commits beyond a gap, which the release on {name} cannot cross. \
-                 Upgrade that node, or name it with --without to promote as of before the gap"
+                 Upgrade that node, or stop it and name it with --without. --before-gap gives those commits up"
             );
         }
-        for_all(&survey.addresses(), |it| {
+        for_all(&all.addresses(), |it| {
             target.api.post(it, STANDBY, &StandbyOrder::Hurry, PATIENCE)
         });
-        Ok(vec!["the nodes load a later copy; --without does not wait".into()])
+        Ok(vec!["the nodes load a later copy; --before-gap does not wait".into()])
     })?;
     Ok(failures < CROSSINGS)
+}
+
+/// Nodes of release 0.4 cannot say.
+fn can_spare(target: &Target, survey: &Survey, nodes: BTreeSet<NodeId>) -> bool {
+    let order = StandbyOrder::CheckCanSpare(nodes);
+    survey.addresses().iter().any(|it| target.api.post(it, STANDBY, &order, PATIENCE).is_ok())
 }
 
 /// Of every partition, on the nodes that answer. Some of those may still be starting.
@@ -186,14 +206,20 @@ enum Verdict {
 
 /// Whether a node cannot load the copy on which another follows the archive.
 fn is_stranded(roles: &Roles) -> impl Fn(&Report) -> bool + Copy {
-    let ahead = roles.reports().map(|it| it.1).max_by_key(|it| it.fetched.clock);
-    let copy = ahead.filter(|it| it.errors.is_empty()).map(|it| it.standby);
-    move |it| it.cannot_load && copy.is_some_and(|copy| copy != it.standby)
+    let ahead = roles.reports().map(|it| it.1).max_by_key(|it| (it.fetched.clock, !it.cannot_load));
+    let ahead = ahead.filter(|it| !it.errors.contains_key(&Task::Fetch));
+    // By its second reading, every node that has loaded that copy has left the old one.
+    let has_failed = ahead.is_some_and(|it| it.readings > 1)
+        && roles.reports().any(|(_, it)| it.failed_crossings > Some(0));
+    let copy = ahead.map(|it| it.standby);
+    move |it| (it.cannot_load || has_failed) && copy.is_some_and(|copy| copy != it.standby)
 }
 
-fn leave_out(roles: &Roles, is_behind: impl Fn(&Report) -> bool) -> Option<Verdict> {
-    let without =
-        Vec::from_iter(roles.reports().filter(|it| is_behind(it.1)).map(|it| it.0.clone()));
+fn names(roles: &Roles, holds: impl Fn(&Report) -> bool) -> Vec<String> {
+    roles.reports().filter(|it| holds(it.1)).map(|it| it.0.clone()).collect()
+}
+
+fn leave_out(without: Vec<String>) -> Option<Verdict> {
     (!without.is_empty()).then(|| {
         println!("Left out for being behind, to join again empty: {}.", without.join(", "));
         Verdict::BeginAgain { without }
@@ -214,17 +240,18 @@ fn decide(
         };
         for_all(&survey.addresses(), tell)
     };
-    if let Some(verdict) = leave_out(roles, is_stranded(roles)) {
+    if let Some(verdict) = leave_out(names(roles, is_stranded(roles))) {
         return Ok(verdict);
     }
     let standby = require_all(roles, survey)?;
-    let (shortfall, now) = (drain(target, survey, roles)?, Roles::ask(&target.api, survey));
+    let Drained { shortfall, slow } = drain(target, survey, roles, &without)?;
+    let now = Roles::ask(&target.api, survey);
     let any = |holds: fn(&Report) -> bool| now.reports().any(|(_, report)| holds(report));
     let applied = now.reports().map(|(_, it)| it.applied.time).max();
     let is_stuck = |it: &Report| !it.errors.is_empty() && Some(it.fetched.time.plus(LAG)) < applied;
     if may_cross && any(|it| it.beyond_gap.is_some()) && !any(|it| it.is_held) {
         return Ok(Verdict::BeginAgain { without: Vec::new() });
-    } else if let Some(verdict) = leave_out(&now, is_stuck) {
+    } else if let Some(verdict) = leave_out(slow).or_else(|| leave_out(names(&now, is_stuck))) {
         return Ok(verdict);
     } else if let Some(why) = shortfall {
         println!("The archive could not be read to its end, and may have later commits ({why}).");
@@ -292,10 +319,21 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
     Ok(standby)
 }
 
-/// Waits until every node has all that the archive had when the command began, or can get no more.
-/// It then returns why.
-fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<Option<String>> {
-    let (mut shortfall, mut counts) = (None, BTreeMap::new());
+struct Drained {
+    /// Why the archive may have more.
+    shortfall: Option<String>,
+    /// The nodes that lack some of what the others have, and can be spared.
+    slow: Vec<String>,
+}
+
+/// Waits until the nodes have all that the archive had when the command began, or can get no more.
+fn drain(
+    target: &Target,
+    survey: &Survey,
+    first: &Roles,
+    without: &BTreeSet<NodeId>,
+) -> Result<Drained> {
+    let (mut shortfall, mut slow, mut counts, mut laps) = (None, Vec::new(), BTreeMap::new(), 0);
     // The reading that was under way may have begun too early.
     let goals = BTreeMap::from_iter(first.reports().map(|(name, it)| (name, it.readings + 2)));
     let (mut reached, mut end, mut patience) = (None, None, Deadline::after(PATIENCE));
@@ -320,8 +358,25 @@ fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<Option<Strin
         if roles.reports().all(has_read) {
             end = end.or(roles.reports().map(|(_, it)| it.fetched.clock).max());
         }
-        let behind = roles.reports().filter(|&it| !has_read(it) || Some(it.1.fetched.clock) < end);
-        let behind = Vec::from_iter(behind.map(|(name, report)| {
+        let (behind, done): (Vec<_>, Vec<_>) =
+            roles.reports().partition(|&it| !has_read(it) || Some(it.1.fetched.clock) < end);
+        let beyond_goal =
+            |(name, it): &(&String, &Report)| goals.get(name).map_or(0, |goal| it.readings - goal);
+        let laps_now = done.iter().map(beyond_goal).min().unwrap_or(0);
+        let others = survey.members.keys().filter(|name| done.iter().all(|it| it.0 != *name));
+        let others = others.map(|name| NodeId::named(name)).chain(without.iter().copied());
+        if std::mem::replace(&mut laps, laps_now) < laps_now
+            && !behind.is_empty()
+            && can_spare(target, survey, others.collect())
+        {
+            patience = Deadline::after(PATIENCE);
+            if laps >= LAPS {
+                let common = done.iter().map(|(_, it)| it.fetched.clock).min();
+                slow = names(&roles, |it| Some(it.fetched.clock) < common);
+                return Ok(Vec::new());
+            }
+        }
+        let behind = Vec::from_iter(behind.iter().map(|(name, report)| {
             format!("{name}: {}", report.errors.values().next().map_or("still reading", |it| it))
         }));
         if let Some(why) = behind.first().filter(|_| patience.has_passed()) {
@@ -330,7 +385,7 @@ fn drain(target: &Target, survey: &Survey, first: &Roles) -> Result<Option<Strin
         }
         Ok(behind)
     })?;
-    Ok(shortfall)
+    Ok(Drained { shortfall, slow })
 }
 
 fn common_point(target: &Target, survey: &Survey) -> Result<Point> {

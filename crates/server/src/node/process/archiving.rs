@@ -71,6 +71,10 @@ impl Shards for Remotes {
         self.on_each(async move |client: Client| client.set_archive_outage(is_away)).await;
     }
 
+    async fn note_store_answers(&self) {
+        self.on_each(async |client: Client| client.note_store_answers()).await;
+    }
+
     async fn pin(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         let pins = self.on_each(async move |client: Client| client.pin_for_archive(partition));
         pins.await.into_iter().flatten().next()

@@ -5,7 +5,7 @@
 //! and a promotion calls the load off. A node that misses the order to switch follows a peer that has not.
 //!
 //! They go on without a node that stays away or cannot load, if it can be spared. When it returns
-//! with its old copy, they all load once more.
+//! with its old copy, they all load once more. One that is only slow goes on loading, and then follows them.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use shardline_archive::Point;
-use shardline_replication::{ClusterId, Member};
+use shardline_replication::{ClusterId, Member, NodeId};
 use tracing::info;
 
 use super::tasks::{PEER_TIMEOUT, PERIOD};
@@ -38,11 +38,13 @@ pub struct Crossing {
     /// It doubles with each load that fails.
     delay: Duration,
     failure: Option<String>,
+    /// If not, the loads are only to take back a node with an older copy.
+    is_at_gap: bool,
 }
 
 impl Crossing {
     pub fn new() -> Crossing {
-        Crossing { needed_since: Instant::now(), delay: DELAY, failure: None }
+        Crossing { needed_since: Instant::now(), delay: DELAY, failure: None, is_at_gap: false }
     }
 }
 
@@ -79,11 +81,11 @@ impl Standby {
         answers.collect()
     }
 
-    fn stages(&self, members: &[&Member]) -> Result<Vec<RestoreStage>> {
-        self.ask_all(members, |api, address| api.get(address, RESTORE)).into_iter().collect()
+    fn stages(&self, members: &[&Member]) -> impl Iterator<Item = Result<RestoreStage>> {
+        self.ask_all(members, |api, address| api.get(address, RESTORE)).into_iter()
     }
 
-    /// Only the first member that answers acts. If it crosses a gap, it does not return.
+    /// Only the first member that answers acts. If it switches, it does not return.
     pub(super) fn watch_for_gaps(&self, crossing: &mut Crossing) -> Result<()> {
         sleep(3 * PERIOD);
         let (leads, is_hurried) = (self.report.lock().leads, self.is_hurried.swap(false, Relaxed));
@@ -109,21 +111,34 @@ impl Standby {
             self.genesis.is_whole_without(&absent),
             "too many nodes are away to cross the gap, but by `shardline standby --reload`"
         );
+        let newest = reports.iter().max_by_key(|it| it.fetched.clock).map(|it| it.standby);
+        let is_at_gap =
+            reports.iter().any(|it| Some(it.standby) == newest && it.beyond_gap.is_some());
+        if is_at_gap && !crossing.is_at_gap {
+            *crossing = Crossing { is_at_gap, ..Crossing::new() };
+        }
         let grace = if absent.is_empty() { Duration::ZERO } else { ABSENCE };
         let delay = grace + if is_hurried { DELAY } else { crossing.delay };
-        let stages = Vec::from_iter(self.stages(&present)?.into_iter().flatten().map(|it| it.1));
-        let may_hurry = absent.is_empty() && !stages.iter().any(|it| matches!(it, Stage::Ready));
-        if stages.iter().any(|it| matches!(it, Stage::Loading { .. })) {
+        let stages = self.stages(&present).collect::<Result<Vec<_>>>()?;
+        let may_hurry =
+            absent.is_empty() && stages.iter().flatten().all(|it| matches!(it.1, Stage::Failed(_)));
+        // A load whose leader has gone is not waited for.
+        let is_reloading = |(stage, report): (&RestoreStage, &Report)| matches!(stage, Some((it, Stage::Loading { .. })) if report.crossing_to != Some(*it));
+        if stages.iter().zip(&reports).any(is_reloading) {
             crossing.needed_since = Instant::now();
         } else if crossing.needed_since.elapsed() > delay || is_hurried && may_hurry {
             let points = reports.iter().map(|it| it.beyond_gap.unwrap_or(it.fetched));
             let point = points.max_by_key(|it| it.clock).expect("a report shows the need");
-            let Err(error) = self.cross(&present, point);
+            let following = present.iter().zip(&reports);
+            let following = following.filter(|(_, it)| !is_at_gap && Some(it.standby) == newest);
+            let following = Vec::from_iter(following.map(|it| *it.0));
+            let Err(error) = self.cross(&present, &following, point);
             *self.report.lock().failed_crossings.get_or_insert(0) += 1;
             *crossing = Crossing {
                 needed_since: Instant::now(),
                 delay: LONGEST_DELAY.min(2 * crossing.delay),
                 failure: Some(format!("could not cross the gap: {error:#}")),
+                is_at_gap,
             };
         }
         crossing.failure.iter().try_for_each(|failure| bail!("{failure}"))
@@ -133,7 +148,12 @@ impl Standby {
         self.is_hurried.store(true, Relaxed);
     }
 
-    fn cross(&self, members: &[&Member], point: Point) -> Result<Infallible> {
+    fn cross(
+        &self,
+        members: &[&Member],
+        following: &[&Member],
+        point: Point,
+    ) -> Result<Infallible> {
         let cluster = ClusterId(getrandom::u64()?.max(1));
         let tell_others = || {
             self.ask_all(members, |api, address| {
@@ -141,9 +161,13 @@ impl Standby {
                 api.post(address, STANDBY, &StandbyOrder::Switch(cluster), PEER_TIMEOUT)
             });
         };
-        let failed = self
-            .load_everywhere(members, cluster, point)
-            .and_then(|()| self.switch(cluster, tell_others));
+        let failed = match self.load_everywhere(members, following, cluster, point) {
+            Ok(left) if left.contains(&self.config.profile.id()) => {
+                tell_others();
+                bail!("the other nodes have gone on without this one");
+            }
+            loaded => loaded.and_then(|_| self.switch(cluster, tell_others)),
+        };
         self.ask_all(members, |api, address| {
             ensure!(api.get::<RestoreStage>(address, RESTORE)?.is_some_and(|it| it.0 == cluster));
             api.post(address, RESTORE, &RestoreOrder::Discard, PATIENCE)
@@ -151,32 +175,58 @@ impl Standby {
         failed
     }
 
-    fn load_everywhere(&self, members: &[&Member], cluster: ClusterId, point: Point) -> Result<()> {
-        let order = StandbyOrder::Load(cluster, point);
+    /// Returns the nodes to go on without. Those have failed, or taken twice as long as the others.
+    ///
+    /// If some are `following` the archive already, none of them is left, and any failure ends it.
+    fn load_everywhere(
+        &self,
+        members: &[&Member],
+        following: &[&Member],
+        cluster: ClusterId,
+        point: Point,
+    ) -> Result<BTreeSet<NodeId>> {
+        let (order, began) = (StandbyOrder::Load(cluster, point), Instant::now());
         let told =
             self.ask_all(members, |api, address| api.post(address, STANDBY, &order, PATIENCE));
         told.into_iter().try_for_each(|it| it.map(drop))?;
-        let mut heard_at = Instant::now();
+        let (mut heard_at, mut enough_took) = (vec![Instant::now(); members.len()], None);
         loop {
             sleep(PERIOD);
-            ensure!(!self.report().is_held, "a promotion has begun");
-            let stages = match self.stages(members) {
-                Err(_) if heard_at.elapsed() < PATIENCE => continue,
-                stages => stages?,
-            };
-            let mut are_ready = true;
-            for stage in stages {
-                match stage.filter(|it| it.0 == cluster).map(|it| it.1) {
-                    Some(Stage::Ready) => {}
-                    Some(Stage::Loading { .. }) => are_ready = false,
-                    Some(Stage::Failed(why)) => bail!("{why}"),
-                    None => bail!("a node has restarted, or has been given another load"),
+            let mut unready =
+                BTreeSet::from_iter(self.plan.members.iter().map(|it| it.profile.id()));
+            let (mut hopeless, mut failure) = (unready.clone(), None);
+            for ((stage, member), heard_at) in self.stages(members).zip(members).zip(&mut heard_at)
+            {
+                if stage.is_ok() {
+                    *heard_at = Instant::now();
+                }
+                let why = match stage.map(|it| it.filter(|it| it.0 == cluster)) {
+                    Ok(Some((_, Stage::Ready))) => {
+                        unready.remove(&member.profile.id());
+                        None
+                    }
+                    Ok(Some((_, Stage::Loading { .. }))) => None,
+                    Ok(Some((_, Stage::Failed(why)))) => Some(why),
+                    Ok(None) => Some("it has restarted, or has been given another load".into()),
+                    Err(_) => (heard_at.elapsed() > PATIENCE).then(|| "it does not answer".into()),
+                };
+                match why {
+                    Some(why) => failure = Some(format!("{}: {why}", member.profile.name)),
+                    None => _ = hopeless.remove(&member.profile.id()),
                 }
             }
-            if are_ready {
-                return Ok(());
+            ensure!(!self.report().is_held, "a promotion has begun");
+            if let Some(failure) = failure {
+                ensure!(following.is_empty() && self.genesis.is_whole_without(&hopeless), failure);
             }
-            heard_at = Instant::now();
+            if self.genesis.is_whole_without(&unready)
+                && !following.iter().any(|it| unready.contains(&it.profile.id()))
+            {
+                let took: Duration = *enough_took.get_or_insert(began.elapsed());
+                if unready == hopeless || began.elapsed() > took + took.max(ABSENCE) {
+                    return Ok(unready);
+                }
+            }
         }
     }
 
@@ -189,6 +239,7 @@ impl Standby {
 
     pub fn load(&self, cluster: ClusterId, point: Point) -> Result<()> {
         self.check_can_load()?;
+        self.report.lock().crossing_to = Some(cluster);
         self.restorer.load(Plan { point, cluster, purpose: Purpose::Reload, ..self.plan.clone() })
     }
 
@@ -206,12 +257,22 @@ impl Standby {
     /// Finishes a switch or a reload that was cut short, if a peer has started on a copy that is ready here.
     pub(super) fn follow_into(&self, standbys: &[ClusterId]) -> Result<()> {
         let store = self.store.lock();
-        if let Some((cluster, Stage::Ready)) = self.restorer.stage()?
+        let stage = self.restorer.stage()?;
+        match stage {
+            Some((cluster, Stage::Loading { .. })) => {
+                self.is_left_behind.fetch_or(standbys.contains(&cluster), Relaxed);
+            }
+            _ => self.is_left_behind.store(false, Relaxed),
+        }
+        if let Some((cluster, Stage::Ready)) = stage
             && standbys.contains(&cluster)
             && store.is_some()
         {
             self.restorer.install(cluster)?;
             info!(%cluster, "starting again, on the copy that a peer has started on");
+            if self.report.lock().crossing_to == Some(cluster) {
+                self.restorer.give_up_own_log();
+            }
             start_again();
         }
         Ok(())

@@ -34,12 +34,12 @@ use tracing::info;
 
 pub use overruled::leave_if_overruled;
 pub use store::Store;
+pub use tasks::Task;
 
 use super::directory::write_durably;
 use super::restoring::{Plan, Restorer};
 use crate::certs::Credentials;
 use crate::{http, ports};
-use tasks::Task;
 
 const PROMOTION: &str = "promotion";
 const PROMOTED: &str = "it has been promoted";
@@ -74,9 +74,11 @@ pub struct Report {
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
-    /// It has failed to fetch, and could not load a new copy either.
+    /// It has failed to fetch, and could not load a new copy either. Or the others have found its load too slow.
     #[serde(default)]
     pub cannot_load: bool,
+    /// The copy that a leader, and not an operator, last had this process load.
+    pub crossing_to: Option<ClusterId>,
     /// How often this process has tried in vain to have all nodes load that. Release 0.4 cannot try.
     pub failed_crossings: Option<u32>,
     /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
@@ -128,6 +130,8 @@ pub struct Standby {
     crossing_error: Mutex<Option<String>>,
     /// A promotion waits for the next crossing.
     is_hurried: AtomicBool,
+    /// It is still loading a copy that others have started on.
+    is_left_behind: AtomicBool,
     was_asked_to_hold: AtomicBool,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
@@ -161,6 +165,7 @@ pub fn await_promotion(
         errors: BTreeMap::new(),
         beyond_gap: None,
         cannot_load: false,
+        crossing_to: None,
         failed_crossings: Some(0),
         origin: store.plan.origin,
         version: store.version(),
@@ -180,6 +185,7 @@ pub fn await_promotion(
         beyond_gap_due_at: Mutex::new(Instant::now()),
         crossing_error: Mutex::default(),
         is_hurried: AtomicBool::new(false),
+        is_left_behind: AtomicBool::new(false),
         was_asked_to_hold: AtomicBool::new(false),
         promotion: OnceLock::new(),
         outcome,
@@ -210,6 +216,7 @@ impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
         report.received = self.received.load(Relaxed);
+        report.cannot_load |= self.is_left_behind.load(Relaxed);
         report.beyond_gap.take_if(|_| self.beyond_gap_due_at.lock().elapsed() > BEYOND_GAP_LIFE);
         if let Some(error) = self.crossing_error.lock().clone() {
             report.errors.entry(Task::Apply).or_insert(error);
@@ -284,9 +291,13 @@ impl Standby {
         Ok(step.map(|it| outlook.with_version(it)))
     }
 
+    pub fn check_can_spare(&self, nodes: &BTreeSet<NodeId>) -> Result<()> {
+        self.store.lock().as_ref().context(PROMOTED)?.check_can_spare(nodes)
+    }
+
     /// The first phase of a promotion.
     pub fn hold(&self, without: &BTreeSet<NodeId>) -> Result<()> {
-        self.store.lock().as_ref().context(PROMOTED)?.check_can_spare(without)?;
+        self.check_can_spare(without)?;
         self.was_asked_to_hold.store(true, Relaxed);
         self.change(Store::hold)
     }

@@ -108,22 +108,23 @@ impl Standby {
         self.restorer.site.memory_limit / 8
     }
 
+    fn is_full(&self) -> bool {
+        self.store.lock().as_ref().is_some_and(|it| it.bytes() > self.restorer.site.memory_limit)
+    }
+
     async fn fetch(&self) -> Result<()> {
         let mut began = Instant::now();
         let opened = Archive::open_impatiently(&self.plan.source).await;
-        let cannot_load = opened.is_err() || self.check_can_load().is_err();
+        let cannot_load = opened.is_err() || self.is_full() || self.check_can_load().is_err();
         self.report.lock().cannot_load = cannot_load;
         let (archive, mut cache) = (opened?.counting_in(self.received.clone()), Cache::default());
         archive.require_id(self.plan.point.archive)?;
         self.report.lock().origin = Some(archive.cluster());
         let site = &self.restorer.site;
         loop {
+            ensure!(!self.is_full(), "its rows have reached the memory limit");
             let position = {
                 let Some(store) = &*self.store.lock() else { return Ok(()) };
-                ensure!(
-                    store.bytes() <= site.memory_limit,
-                    "its rows have reached the memory limit"
-                );
                 let has_room = store.unapplied_bytes() <= self.room_for_unapplied();
                 ensure!(has_room, "it is too far ahead of the other nodes");
                 store.state.fetched.clone()

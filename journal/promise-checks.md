@@ -867,7 +867,7 @@ At 8e36f583, the plans `upgrade` (from 0.4), `delay`, `outages`, `schema`, `spli
 Just before 802ab8ef, 9,000 new seeds passed, 150 from each theme at an offset of 53 million. Seeds [8052000174](bugs/tombstones-outlast-a-minute.md) and [8052000399](bugs/the-simulators-client-outlasts-its-audit.md) are traced.
 400051000009 passes now, with no fix aimed at it.
 
-At 4e9d13d5, 311 of the 313 mutants were run. `drain` survived, as its entry excuses, and `archive-new-partition` had no verdict in 600 s on a crowded host. The others were caught.
+At 4e9d13d5, 311 of the 313 mutants were run. `drain` survived, as its entry excuses, and `archive-new-partition` had no verdict in 600 s on a crowded host. The others were caught, and so was that one in a later run.
 
 ### The tests that were changed since c6467451
 

@@ -230,6 +230,7 @@ fn no_disk_needs_vouching_for_once_the_forgotten_are_back() {
         }
     }
     assert_eq!(cluster.served_soon(), 4);
+    assert!((0..2).all(|rank| cluster.marks(rank) == Marks::default()));
 }
 
 #[test]

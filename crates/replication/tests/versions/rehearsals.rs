@@ -196,3 +196,24 @@ fn an_epoch_that_was_only_promised_gives_its_rehearsal_away() {
     assert!(cluster.epoch_at(stray) > parting);
     cluster.assert_stops_among(real, stray);
 }
+
+#[test]
+fn checkpoints_keep_the_epoch_that_gives_a_rehearsal_away() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    let snapshots = cluster.logs();
+    cluster.write(b"real", 5);
+    let mut logs = cluster.logs();
+
+    cluster.start_from(snapshots);
+    cluster.settle();
+    for _ in 0..3 {
+        cluster.restart_all(1);
+        (0..10).for_each(|_| cluster.write(&[0; 1000], 20));
+    }
+    let stray = cluster.primary_and_backup()[0];
+    logs[stray] = cluster.logs().swap_remove(stray);
+
+    cluster.start_from(logs);
+    cluster.run(Duration::from_secs(5));
+    assert_eq!(cluster.outvoted(), [stray]);
+}

@@ -13,7 +13,7 @@ A node of 256 MiB that was full refused to delete 20,000 rows. Expiry of a publi
 
 ## Fix
 - A node is full a sixteenth below its limit.
-- Those lists are encoded, and take an eighth of the free memory or a 64th of their table's size.
+- Those lists are encoded, and take an eighth of the free memory or a 256th of their table's size.
 - Where half of the memory is in use, a delete without triggers or a join changes 512 rows at a time.
 - A full node's partitions each take 16 kB of locks, and the system partition 1 MiB with its notifications.
 
@@ -23,10 +23,19 @@ A node of 256 MiB that was full refused to delete 20,000 rows. Expiry of a publi
 ## Cost
 That node holds 529,000 rows, and not 576,000. One that was nearly full refuses new rows once it is upgraded. On a full node, a published table's backlog takes several sweeps.
 
+## It still passed its limit by 2%
+In CI, `rows_that_wait_for_a_slot_take_no_node_past_its_limit` found 257 MiB of 256, and later runs up to 262. Most of the excess was free memory: the allocator kept free pages for 4 s, and each thread kept some of its own.
+
+| Change, each with those above it | Peak of expiry, MiB | Of deleting 20,000 rows |
+|---|---|---|
+| None | 258 to 262 | 255 |
+| Near the limit, free pages are returned at once | up to 253, in 21 runs | 248 to 250 |
+| A full node under 512 MiB has its threads return theirs at every check, and the lists take a 256th of their table and not a 64th | 246 to 251, in 24 runs | 247 to 248 |
+
+That costs page faults near the limit, and more sweeps for a published table's backlog on a full node.
+
 ## What is left
-It deletes 30,000 rows at once, peaking at 260 MiB, and mostly refuses 40,000. No reserve is enough for a `DELETE` of any size, which would have to delete by ranges.
+A full node refuses a `DELETE` of 100,000 rows. It took 30,000 and mostly refused 40,000 before those changes. No reserve is enough for one of any size, which would have to delete by ranges.
 The case is `tests/known-issues/cases/overload/a-full-node-refuses-a-big-delete.py`.
 
-## Expiry can still pass the limit
-So listed-35 is only partly fixed. In one of three runs of CI, `rows_that_wait_for_a_slot_take_no_node_past_its_limit` found a peak of 257 MiB of 256, and the node logged 260.
-That is not traced. The test is right, and is ignored with its limit unchanged. The case is `overload/expiry-passes-the-memory-limit.py`, which often passes.
+A node looks at its memory five times a second, so a quick load can take a very small one past its limit as it fills: to 170 MiB of 160 in `a_node_that_is_full_can_be_backed_up`.

@@ -9,7 +9,11 @@ Once connections have taken a node past 7/8 of its limit, a small sort is refuse
 By reading: `Gauge::tick` renews `at_rest` only when no statement has asked, and refused ones ask too. New rows are credited only at the next check.
 
 ## Fix
-None has been tried, so there is no cost.
+For room-3: near 7/8 of its limit, a node also renews `at_rest` at a check when no big or long statement is under way. That lets statements work only up to 15/16 of the limit, or 31/32 on a full node. It has no known cost.
 
 ## Test
-In `tests/known-issues/cases`: `room/a-retried-read-stays-refused.py` and `room/a-small-insert-is-refused-after-a-big-one.py`.
+`statements_that_keep_asking_get_working_memory_after_a_lull`. The tester's case had all 100 reads refused, and passes with the fix.
+
+## What is left
+Nothing was changed for room-4. Its case, `tests/known-issues/cases/room/a-small-insert-is-refused-after-a-big-one.py`, showed in none of 60 clusters on a busy machine, 24 of them with the code that had it.
+It probably needs both inserts within one check. Crediting rows as they are logged might mend it, but that could not be tested.

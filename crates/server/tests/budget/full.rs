@@ -26,7 +26,6 @@ fn full_node() -> (Cluster, postgres::Client) {
 }
 
 #[test]
-#[ignore = "a known issue: the node can pass its limit by 2%"]
 fn rows_that_wait_for_a_slot_take_no_node_past_its_limit() {
     let (cluster, mut client) = full_node();
     for step in [

@@ -21,6 +21,9 @@ use crate::catalog::Definer;
 use crate::execute::{Flow, Row, Run};
 
 pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
+    // A catalog is made whole for the smallest question, which must not fail for others' greed.
+    // As many readers as are no crowd can take half of the room in this way.
+    shardline_fiber::allow(run.txn.memory_room().min(1 << 30) / 64);
     let is_monitor = || run.database().schema.access.may_monitor(run.current_role());
     if table.is_restricted && !(table.is_for_monitors && is_monitor()) {
         run.require_superuser(&format!("read {}", table.name))?;

@@ -86,6 +86,19 @@ fn a_node_short_of_memory_refuses_new_rows_and_big_queries() {
 }
 
 #[test]
+fn the_catalog_can_be_read_while_other_statements_have_all_the_headroom() {
+    let node = TestNode::start(4);
+    let question = "SELECT column_name FROM information_schema.columns WHERE table_name = 't'";
+    assert_eq!(code_of(&node, "CREATE TABLE t (id int PRIMARY KEY)"), None);
+    assert_eq!(code_of(&node, question), None);
+    shardline_fiber::set_headroom(&|| 0);
+    node.node.set_memory_room(256 << 20);
+    assert_eq!(code_of(&node, question), None);
+    node.node.set_memory_room(0);
+    assert_eq!(code_of(&node, question), Some(SqlState::OUT_OF_MEMORY));
+}
+
+#[test]
 fn a_node_short_of_memory_lets_rows_change_but_not_grow() {
     let node = TestNode::start(4);
     let setup =

@@ -296,6 +296,37 @@ fn no_time_zone_deletes_a_row_early() {
 }
 
 #[test]
+fn no_zone_of_a_half_hour_deletes_a_row_early() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "SET timezone = 'Asia/Kolkata'; CREATE TABLE t (at timestamptz, lasts interval);
+        INSERT INTO t VALUES ('2020-01-01 00:10', now() + '20 min' - '2020-01-01'::timestamptz),
+            ('2020-01-01', '0')";
+    client.batch_execute(schema).unwrap();
+    sweep(client, "t", "date_trunc('day', at) + lasts");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
+fn no_order_of_day_and_month_deletes_a_row_early() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "ALTER DATABASE shardline SET datestyle = 'ISO, DMY';
+        CREATE TABLE t (day text, lasts int); CREATE TABLE gone (day date);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO gone VALUES (OLD.day::date); RETURN OLD; END';
+        CREATE TRIGGER noted AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION note();
+        INSERT INTO t VALUES ('01/12/2020', current_date - '2020-06-01'),
+            ('12/01/2020', current_date - '2020-06-01'), ('01/02/2020', 0), ('13/02/2020', 0)";
+    client.batch_execute(schema).unwrap();
+    sweep(client, "t", "day::date + lasts");
+    assert_eq!(
+        ask(client, "SELECT array_agg(day ORDER BY day) FROM gone"),
+        "{2020-02-01,2020-02-13}"
+    );
+}
+
+#[test]
 fn a_sweep_lends_its_rights_to_nobody() {
     let cluster = Cluster::start_with(3, &["--partitions", "4"]);
     let client = &mut cluster.connect(0);

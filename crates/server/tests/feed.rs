@@ -1858,6 +1858,84 @@ fn a_roots_publication_hides_no_operation_that_a_partitions_has() {
 }
 
 #[test]
+fn a_migration_does_not_commit_past_a_consumer_that_it_has_not_seen() {
+    let (cluster, mut client) = expiring_cluster(2);
+    let (client, migration) = (&mut client, &mut cluster.connect(0));
+    let setup =
+        "ALTER TABLE t ADD n int; INSERT INTO t VALUES ('infinity', 1); CREATE PUBLICATION q";
+    client.batch_execute(setup).unwrap();
+    for (change, slot, outcome) in [
+        ("ALTER PUBLICATION p SET TABLE t WHERE (n > 0)", "p", "40001"),
+        ("ALTER TABLE t ALTER n TYPE int USING -n", "p", "40001"),
+        ("ALTER TABLE t RENAME TO u", "p", "40001"),
+        ("ALTER PUBLICATION q ADD TABLE t", "q", "40001"),
+        ("ALTER PUBLICATION p SET TABLE t WHERE (n > 0)", "q", ""),
+        ("ALTER TABLE private RENAME TO own; CREATE PUBLICATION r FOR TABLE t", "p", ""),
+    ] {
+        migration.batch_execute(&format!("BEGIN; {change}")).unwrap();
+        create_slot(client, slot);
+        drop(Reader::of(&cluster, 0, slot, 0));
+        assert_eq!(ask(migration, "COMMIT"), outcome, "{change}");
+        let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
+        eventually("the slot is free", || client.batch_execute(&drop).is_ok());
+    }
+}
+
+#[test]
+fn a_copy_whose_slot_is_gone_pauses_expiry() {
+    let (cluster, mut client) = expiring_cluster(1);
+    for (slot, pauses) in [("missing", false), ("pg_16400_sync_16384_7000000000000000000", true)] {
+        let mut worker = Reader::connect(&cluster, 0);
+        let started = worker.0.block_on(worker.1.start(slot, "\"p\"", 0));
+        assert_eq!(started.map_err(code), Err("42704".into()));
+        assert_eq!(is_paused(&mut client), pauses);
+    }
+}
+
+#[test]
+fn a_slot_that_has_missed_rows_of_a_renamed_publication_is_lost() {
+    let cluster =
+        Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (pad text); CREATE PUBLICATION p FOR TABLE t").unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
+    let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
+    eventually("the slot is free", || client.batch_execute(advance).is_ok());
+    (0..130).for_each(|_| assert_eq!(ask(client, "INSERT INTO t VALUES (repeat('x', 2000))"), ""));
+    eventually("the slot is lost", || {
+        ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
+    });
+}
+
+#[test]
+fn a_resume_does_not_hold_for_a_later_archive() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    for (step, pauses) in [
+        (
+            "ALTER PUBLICATION p SET (publish_expiry = false); SELECT shardline_resume_expiry('t')",
+            false,
+        ),
+        ("DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t WITH (publish = 'insert')", false),
+        ("CREATE PUBLICATION q FOR TABLE t WITH (publish_expiry = false)", true),
+    ] {
+        client.batch_execute(step).unwrap();
+        assert_eq!(is_paused(&mut client), pauses, "{step}");
+    }
+}
+
+#[test]
+fn a_subscription_resumes_beside_an_open_migration() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    start_as_worker(&cluster);
+    client.batch_execute("BEGIN; ALTER TABLE t RENAME TO u").unwrap();
+    start_as_worker(&cluster);
+    assert_eq!(ask(&mut client, "TABLE u"), "", "it has waited for the migration's end");
+}
+
+#[test]
 fn a_misspelt_start_does_not_hide_a_switch() {
     let (cluster, mut client) = expiring_cluster(1);
     client.batch_execute("CREATE PUBLICATION few FOR TABLE t WHERE (at IS NULL)").unwrap();

@@ -10,6 +10,7 @@
 //! The rows that cascades and triggers delete are looked up in the outboxes (`execute::delivery`).
 //! Where a consumer may lack rows that no slot will deliver, expiry stops altogether (`pause`).
 
+mod audience;
 mod clock;
 mod columns;
 mod pace;
@@ -20,6 +21,7 @@ pub(crate) mod upgrade;
 
 use std::cell::RefCell;
 
+pub(crate) use audience::Audience;
 pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{
     Pause, PauseCause, PauseEdit, RESUME, held_tables, pause_restored, set_paused, why_paused,
@@ -29,13 +31,15 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;
 use shardline_transaction::feed::Timestamp;
-use shardline_value::{Context, Lsn, Result, SqlError, TimeZone, Value, Volatility};
+use shardline_value::{
+    Context, DateOrder, Lsn, Result, SqlError, TimeZone, Type, Value, Volatility,
+};
 pub(crate) use sweeper::Progress;
 pub use sweeper::{ExpiryMetrics, Sweeps, sweep_for_ever};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cache::Relation;
-use crate::catalog::{Oid, Schema};
+use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Frame, Run, breathe};
 use crate::feed::{Written, position_after};
 use crate::plan::{Expr, Op};
@@ -87,8 +91,8 @@ struct Test<'a> {
     relation: &'a Relation,
     expression: Expr,
     is_wanted: Vec<bool>,
-    /// One for each of the [`time_zones`].
-    frames: Vec<Frame<'a>>,
+    /// For each of the [`date_orders`], one for each of the [`time_zones`].
+    frames: Vec<Vec<Frame<'a>>>,
     now: i64,
     values: Vec<Value>,
 }
@@ -101,7 +105,19 @@ impl Test<'_> {
 
     fn has_expired(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
         self.relation.decode(key, row, |column| self.is_wanted[column], &mut self.values);
-        for frame in &self.frames {
+        // An order in which the row cannot be read is not the one that was meant.
+        let mut verdict: Option<Result<bool>> = None;
+        for frames in &self.frames {
+            match self.is_due_in(frames) {
+                Ok(false) => return Ok(false),
+                latest => verdict = verdict.filter(Result::is_ok).or(Some(latest)),
+            }
+        }
+        verdict.unwrap_or(Ok(false))
+    }
+
+    fn is_due_in(&self, frames: &[Frame]) -> Result<bool> {
+        for frame in frames {
             let time = frame.eval(&self.expression, &self.values)?;
             if !matches!(time, Value::TimestampTz(time) if time <= self.now) {
                 return Ok(false);
@@ -111,10 +127,22 @@ impl Test<'_> {
     }
 }
 
+/// A text such as `01/12/2020` does not say whether its writer put the day first.
+fn date_orders(table: &Table, expression: &Expr) -> &'static [DateOrder] {
+    let times = [Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL];
+    let has_only_times =
+        expression.columns().iter().all(|&at| times.contains(&table.columns[at].ty));
+    match has_only_times || expression.is_immutable() {
+        true => &[DateOrder::Mdy],
+        false => &[DateOrder::Dmy, DateOrder::Mdy],
+    }
+}
+
 /// A row does not say in which zone its writer meant a `timestamp`, a date or a month. So it must
-/// have expired in all of these: each whole hour's, and those that sessions start with.
+/// have expired in all of these: each offset that is in use, and those that sessions start with.
 fn time_zones(schema: &Schema, expression: &Expr) -> Vec<TimeZone> {
     const MOST_HOURS: i32 = 14;
+    const BETWEEN_HOURS: &str = "-9.5 -3.5 -2.5 3.5 4.5 5.5 5.75 6.5 8.75 9.5 10.5 12.75 13.75";
     let mut names = vec!["UTC".to_owned()];
     if !expression.is_immutable() {
         let access = &schema.access;
@@ -124,6 +152,7 @@ fn time_zones(schema: &Schema, expression: &Expr) -> Vec<TimeZone> {
         names.extend(stored.map(|(_, zone)| zone.clone()));
         if expression.contains(&depends_on_offset) {
             names.extend((-MOST_HOURS..=MOST_HOURS).map(|hours| hours.to_string()));
+            names.extend(BETWEEN_HOURS.split(' ').map(String::from));
         }
         names.sort_unstable();
         names.dedup();
@@ -150,18 +179,21 @@ impl ExpiryStep {
         };
         let expression = bind::expiry(&database, table, expiry)?;
         let used = expression.columns();
-        let in_zone = |time_zone| {
+        let reading = |date_order, time_zone: &TimeZone| {
             let mut context: Context = run.context().clone();
-            (context.time_zone, context.statement_start) = (time_zone, context.now);
+            (context.time_zone, context.statement_start) = (time_zone.clone(), context.now);
+            context.date_order = date_order;
             RefCell::new(context)
         };
-        let contexts =
-            Vec::from_iter(time_zones(&database.schema, &expression).into_iter().map(in_zone));
+        let zones = time_zones(&database.schema, &expression);
+        let in_order = |&order| Vec::from_iter(zones.iter().map(|zone| reading(order, zone)));
+        let contexts = Vec::from_iter(date_orders(table, &expression).iter().map(in_order));
+        let frame = |context| Frame::new(context, Vec::new());
         let test = Test {
             relation,
             expression,
             is_wanted: (0..relation.width()).map(|column| used.contains(&column)).collect(),
-            frames: contexts.iter().map(|context| Frame::new(context, Vec::new())).collect(),
+            frames: contexts.iter().map(|all| all.iter().map(frame).collect()).collect(),
             now: run.context().now,
             values: vec![Value::Null; relation.width()],
         };

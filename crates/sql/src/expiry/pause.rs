@@ -69,6 +69,14 @@ pub enum PauseEdit {
     Remove(Pause),
 }
 
+impl PauseEdit {
+    /// One that has none would only wait for whoever else is editing its cause.
+    pub fn has_tables(&self) -> bool {
+        let (PauseEdit::Add(pause) | PauseEdit::Remove(pause)) = self;
+        !pause.tables.is_empty()
+    }
+}
+
 impl Pause {
     /// Of the tables that pass a test.
     pub fn of(schema: &Schema, cause: PauseCause, test: impl Fn(&Table) -> bool) -> Pause {

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use shardline_transaction::WorkMark;
 
+use super::audience::{Audience, altered_publications};
 use super::columns::pause_redefined;
 use super::pause::store;
 use super::{Pause, PauseCause, PauseEdit};
@@ -90,6 +91,8 @@ pub struct Baseline {
     /// By table, each cause that the transaction has edited. If that was first since the baseline,
     /// also whether it listed the table before.
     edited: BTreeMap<Oid, BTreeMap<PauseCause, Option<bool>>>,
+    /// Of the whole transaction.
+    pub audience: Audience,
 }
 
 impl Baseline {
@@ -97,7 +100,8 @@ impl Baseline {
     pub fn take(run: &Run) -> Flow<Baseline> {
         let (work, database) = (run.txn.work_mark()?, run.database());
         let Some(mut last) = run.with_deferred(|it| it.baseline.take()) else {
-            return Ok(Baseline { database, work, has_new_values: false, edited: BTreeMap::new() });
+            let (edited, audience) = Default::default();
+            return Ok(Baseline { database, work, has_new_values: false, edited, audience });
         };
         if std::mem::take(&mut last.has_new_values) || last.work != work {
             last.database = database;
@@ -174,19 +178,20 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
     let all = [baseline, before, after].into_iter().flat_map(|it| it.feed.publications.values());
     let names = Vec::from_iter(BTreeSet::from_iter(all.map(|it| it.name.clone())));
     let is_same_feed = after.feed.is_same_as(&before.feed);
-    let is_changed = |old: &&Table| {
-        after.tables.get(&old.id).is_some_and(|table| {
-            let labels = before.ancestry(old).map(|it| label(before, it));
-            !is_same_feed || !labels.eq(after.ancestry(table).map(|it| label(after, it)))
-        })
+    let is_moved = |old: &&Table| {
+        let labels = before.ancestry(old).map(|it| label(before, it));
+        !labels.eq(after.ancestry(&after.tables[&old.id]).map(|it| label(after, it)))
     };
     let tables = before.tables.values().take_while(|_| !names.is_empty());
-    let changed = Vec::from_iter(tables.filter(is_changed));
+    let kept = tables.filter(|it| after.tables.contains_key(&it.id));
+    let changed = Vec::from_iter(kept.filter(|it| !is_same_feed || is_moved(it)));
     let Some(sessions) = run.engine.sessions().filter(|_| !changed.is_empty()) else {
         return Ok(());
     };
     let (mut slots, pauses) = Slots::new(&sessions, None).list_with_pauses().await?;
     slots.retain(|it| it.database == after.database && !it.is_transient() && !it.is_tablesync());
+    let moved = Vec::from_iter(changed.iter().copied().filter(is_moved));
+    record.audience.note(altered_publications(before, after, &moved), &slots);
     let consumers =
         Vec::from_iter(slots.iter().flat_map(|it| Consumer::all_of(it, before, &names)));
     let mut change = Change { run, baseline, before, after, pauses, edits: Vec::new() };
@@ -203,6 +208,7 @@ pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> 
             record.settle(table.id, &cause);
             change.edit(PauseEdit::Add, cause, table.id);
         }
+        change.note_new_archives(table);
         for consumer in &consumers {
             change.compare(consumer, table).await?;
         }
@@ -249,6 +255,10 @@ pub(super) async fn pause_unsent(
     let is_needed = !columns.is_empty() && schema.is_published(table);
     let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
     let (slots, names) = (Slots::new(&sessions, None).list().await?, table.column_names(columns));
+    if let Some(record) = &mut record {
+        let publications = schema.publications_of(table).map(|it| it.publication.name.clone());
+        record.audience.note(publications, &slots);
+    }
     let is_affected = |it: &Published| {
         let sent = it.shown_as.column_names(&it.shown_as.published_columns(it.member));
         let is_read =
@@ -274,6 +284,24 @@ impl Change<'_> {
             cause,
             tables: [table].into(),
         }));
+    }
+
+    /// A resume holds only for the archives that the table had then.
+    fn note_new_archives(&mut self, table: &Table) {
+        let resumed = Pause::find(&self.pauses, self.after.database, &PauseCause::Slotless);
+        if !resumed.is_some_and(|it| it.tables.contains(&table.id)) {
+            return;
+        }
+        let [then, now] = [self.baseline, self.after].map(|schema| {
+            let all =
+                schema.tables.get(&table.id).into_iter().flat_map(|it| schema.publications_of(it));
+            BTreeSet::from_iter(
+                all.filter(|it| it.publication.is_archive()).map(|it| &it.publication.name),
+            )
+        });
+        if !now.is_subset(&then) {
+            self.edit(PauseEdit::Remove, PauseCause::Slotless, table.id);
+        }
     }
 
     fn is_being_copied(&self, table: &Table) -> bool {

@@ -276,7 +276,7 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
     Ok(tables)
 }
 
-/// Triggers should find the same names, time zone and custom parameters as in the owner's sessions.
+/// Triggers should find the same names, time zone, dates and custom parameters as in the owner's sessions.
 /// A database's owner that lacks that role's rights chooses only the zone.
 fn apply_stored_settings(settings: &mut Settings, schema: &Schema, owner: &Role) {
     let is_trusted = schema.access.has_rights_of(schema.owner_of(schema.database), owner.id);
@@ -287,7 +287,8 @@ fn apply_stored_settings(settings: &mut Settings, schema: &Schema, owner: &Role)
             // A trigger that only sweeps fire may have been written for the default. The path counts
             // as a caller's, so that a lesser role gains nothing by what it makes in those namespaces.
             "search_path" => format!("{value}, \"{CALLER}{}\", {DEFAULT_SEARCH_PATH}", owner.id.0),
-            name if name == "timezone" || name.contains('.') && name != RESTORING => value.clone(),
+            "timezone" | "datestyle" => value.clone(),
+            name if name.contains('.') && name != RESTORING => value.clone(),
             _ => continue,
         };
         // As at a login, one that has gone stale is left out.

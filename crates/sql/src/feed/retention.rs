@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
+use std::slice::from_ref;
 use std::time::Duration;
 
 use futures_util::future::select;
@@ -17,7 +18,7 @@ use super::history::History;
 use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
-use crate::catalog::{Oid, Schema};
+use crate::catalog::{Oid, Published, Schema};
 use crate::expiry::PauseEdit;
 use crate::session::{Slot, Slots};
 use crate::{Sessions, SqlEngine, error};
@@ -136,7 +137,12 @@ async fn has_missed(
         let schema = &history.database()?.schema;
         let missed = dropped.iter().filter(|&(_, &through)| through > time);
         for table in missed.filter_map(|(id, _)| schema.tables.get(id)) {
-            spoilt.extend(schema.publications_of(table).map(|it| it.publication.name.clone()));
+            for Published { publication, .. } in schema.publications_of(table) {
+                let names = slot.last_read().unwrap_or(from_ref(&publication.name)).iter();
+                spoilt.extend(
+                    names.filter(|it| schema.is_followed_as(publication, from_ref(it))).cloned(),
+                );
+            }
         }
         Ok::<_, SqlError>(())
     };

@@ -178,8 +178,9 @@ impl<'a> Slots<'a> {
         self,
         name: &str,
         versions: [Option<Slot>; 2],
-        edits: Vec<PauseEdit>,
+        mut edits: Vec<PauseEdit>,
     ) -> Flow<bool> {
+        edits.retain(PauseEdit::has_tables);
         let (name, versions) = (name.into(), Box::new(versions));
         match edits.is_empty() {
             true => self.run(Operation::SwapSlot(name, versions)).await,
@@ -206,7 +207,8 @@ impl<'a> Slots<'a> {
         self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_5
     }
 
-    pub(crate) async fn edit_pauses(self, edits: Vec<PauseEdit>) -> Flow<()> {
+    pub(crate) async fn edit_pauses(self, mut edits: Vec<PauseEdit>) -> Flow<()> {
+        edits.retain(PauseEdit::has_tables);
         if edits.is_empty() { Ok(()) } else { self.run(Operation::EditPauses(edits)).await }
     }
 
@@ -369,6 +371,7 @@ impl HeldSlot<'_> {
             Ok(Some(Slot { holder, publications, ..usable(slot)? }))
         };
         let names = publications.unwrap_or_default();
+        Box::pin(pauses::on_request(self.slots, self.backend.database, &self.name, names)).await?;
         let pauses = async |slot: &Slot| pauses::on_read(self.slots, slot, names, subscriber).await;
         self.edit_with(claim, pauses).await
     }

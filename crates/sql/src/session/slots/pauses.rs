@@ -17,18 +17,20 @@ use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit, pause_switched};
 use crate::{Settings, error, feed};
 
+/// Their names have `_sync_` between the OIDs of the subscription and the table.
+fn is_tablesync(name: &str, is_temporary: bool) -> bool {
+    let is_number = |word: &str| word.parse::<u64>().is_ok();
+    match Vec::from_iter(name.split('_'))[..] {
+        ["pg", owner, "sync", table, system] => [owner, table, system].into_iter().all(is_number),
+        // Before PostgreSQL 14.
+        [.., owner, "sync", table] => is_temporary && is_number(owner) && is_number(table),
+        _ => false,
+    }
+}
+
 impl Slot {
-    /// Their names have `_sync_` between the OIDs of the subscription and the table.
     pub(crate) fn is_tablesync(&self) -> bool {
-        let is_number = |word: &str| word.parse::<u64>().is_ok();
-        match Vec::from_iter(self.name.split('_'))[..] {
-            ["pg", owner, "sync", table, system] => {
-                [owner, table, system].into_iter().all(is_number)
-            }
-            // Before PostgreSQL 14.
-            [.., owner, "sync", table] => self.is_temporary && is_number(owner) && is_number(table),
-            _ => false,
-        }
+        is_tablesync(&self.name, self.is_temporary)
     }
 
     /// Whether it may be a subscription's main slot. One that has been read counts until it is known not
@@ -116,6 +118,23 @@ pub async fn on_read(
         edits.push(PauseEdit::Add(copied(PauseCause::Subscribed)));
     }
     Ok(edits)
+}
+
+/// A worker drops its tablesync slot before it records that its copy is done. If it fails in between, it
+/// asks for that slot for ever, and its table's changes are not applied. It does not say which table.
+pub async fn on_request(
+    slots: Slots<'_>,
+    database: Oid,
+    name: &str,
+    publications: &[String],
+) -> Flow<()> {
+    if publications.is_empty() || !is_tablesync(name, false) || slots.find(name).await?.is_some() {
+        return Ok(());
+    }
+    let schema = schema_in(slots, database).await?;
+    let tables = awaited_tables(&schema, |it| publications.contains(it));
+    let pause = Pause { database, cause: PauseCause::Copying(name.into()), tables };
+    slots.edit_pauses(vec![PauseEdit::Add(pause)]).await
 }
 
 /// One of the names that is new to a slot, and by which its stream would find no publication.
@@ -313,6 +332,10 @@ async fn catalog(slots: Slots<'_>) -> Flow<Rc<Catalog>> {
 }
 
 pub(super) async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
+    schema_in(slots, slot.database).await
+}
+
+async fn schema_in(slots: Slots<'_>, database: Oid) -> Flow<Schema> {
     let catalog = catalog(slots).await?;
-    Ok(guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??)
+    Ok(guard(|| Schema::load(&catalog.rows, database)).map_err(SqlError::from)??)
 }

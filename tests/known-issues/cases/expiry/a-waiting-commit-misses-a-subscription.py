@@ -2,7 +2,9 @@
 
 The migration widens a row filter, or with ATTACH=1 attaches a partition with rows. CONTROL=1 subscribes before it begins.
 """
-import os, threading, time
+import os
+import threading
+import time
 
 from harness import PORT, Cluster, Postgres, must, verdict
 

@@ -2,7 +2,8 @@
 
 CONTROL=1 has the migration rename a table that is not published.
 """
-import os, time
+import os
+import time
 
 from harness import PORT, Cluster, Postgres, must, verdict
 

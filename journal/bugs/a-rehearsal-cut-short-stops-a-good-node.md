@@ -16,5 +16,9 @@ An earlier attempt, which let only a peer that is as far in every partition vouc
 ## Test
 `a_rehearsal_that_was_cut_short_stops_no_good_node` runs the seed, which was seen to fail. The mutant is `own-nodes-judge`.
 
+Seed 5554000257, of four nodes, was stuck after a short rehearsal too. Two nodes disagreed with the rehearsal's disk, and the third did not. Partition 0 then stayed stalled in the rehearsal's epoch, although that disk was emptied.
+It was no wait for an operator: no disk had a mark, and a simulator that vouched was stuck just the same. The seed fails just before this fix's commit (58b179e5) and passes with it.
+That commit changes other rules too, and which of them mends this seed was not traced.
+
 ## Cost
 A node that restarts amid a change of epoch, while all that partition's other nodes are down, waits for one of them in its other partitions too.

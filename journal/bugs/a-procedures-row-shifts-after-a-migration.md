@@ -30,7 +30,7 @@ Each `COMMIT` goes over the rows that the variables hold. Reading a field of a h
 - has taken a domain, a type that changes its value, or one that no implicit cast relates to the old;
 - was a composite type's last, and has been dropped or renamed, since those cannot be told apart.
 
-So it does after a procedure's `ROLLBACK` has undone a column's drop. A function that drops a column of the rows that it returns gets `0A000`. A loop gets `55006` if its rows from before a dropped column would go into a declared row.
+So it does if it was assigned between a column's drop and [the `ROLLBACK` of that](a-whole-row-lacks-a-field-after-an-undone-drop.md). A function that drops a column of the rows that it returns gets `0A000`. A loop gets `55006` if its rows from before a dropped column would go into a declared row.
 
 ## It first failed too early
 Those errors came with the change, and so failed a migration whose row variable was never used again. And a drop that was rolled back left NULL in the field. Trying siblings of the cases found both.

@@ -14,13 +14,17 @@ Each now first calls `Run::confirm_rights`, which fetches the latest schema. The
 Other changes do not count, or a session could escape its end by changing its own password in a loop.
 
 Slots, `setval` and the pauses of expiry are part of their transaction, and the replication protocol already asked for the latest schema.
-`nextval` in a block confirms its right only where the node has no settled schema, since it is on the path of payments. So a node that has just woken can still skip numbers for a role that has lost the right, though it shows none.
+`nextval` is on the path of payments, so in a block it confirms its right only where the node has no settled schema, or has woken from a pause in the last second.
 
 A read-only transaction's `DROP DATABASE … WITH (FORCE)` also ended the sessions before it was refused. It is now refused first.
 
 ## Test
-`a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction`, in `server/tests/access/woken.rs`.
+`a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction` and `a_block_draws_no_number_by_a_right_that_was_revoked_meanwhile`, in `server/tests/access/woken.rs`.
 
 ## Cost
 A round trip for each signal or reset, so these fail where no partition answers. At first that held for the built-in superuser's signals too, which a test of commits in an outage caught. That role cannot lose its right, and is now exempt.
-There is also one for a block's statement that draws from a sequence beside a change of schema, or on a shard that leads no partition.
+There is also one for a block's statement that draws from a sequence beside a change of schema, just after a pause, or on a shard that leads no partition.
+
+## What is left
+By reading, a whole transaction whose coordinator has been deposed can still skip numbers for a role that has lost the right, though it shows none. So can a block on a node that was cut off, or paused for under 0.35 s.
+`confirm_rights` would send the first to its session's node, where a payment is no longer one request that survives a failover.

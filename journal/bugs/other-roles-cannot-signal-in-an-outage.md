@@ -1,4 +1,4 @@
-# Open: only the built-in superuser can end a session in an outage
+# Open: only the built-in superuser can end another role's session in an outage
 
 Found by a tester of standbys and rights, far-5.
 
@@ -6,10 +6,14 @@ Found by a tester of standbys and rights, far-5.
 With two nodes of three down, another superuser or the session's own role gets `40001`. 0.4 ends the session. It came with [the fix of a hole](a-role-ends-a-session-by-a-lost-right.md), which stays.
 
 ## Cause
-By reading: `confirm_rights` needs the current catalog, even for a role's own session.
+`confirm_rights` needs the current catalog, and was called even for a role's own session.
 
 ## Fix
-None has been tried, so there is no cost.
+A role needs no right to signal its own sessions, so that is not confirmed, unless it is only a definer. There is no cost.
 
 ## Test
-In `tests/known-issues/cases`: `standby/other-roles-cannot-signal-in-an-outage.py`.
+`a_role_ends_its_own_session_in_an_outage`, in `server/tests/access/woken.rs`.
+
+## What is left
+A right over another role's sessions can be revoked. A lone node cannot tell that the others are down from their having revoked it behind a cut, so it refuses.
+`standby/other-roles-cannot-signal-in-an-outage.py`, in `tests/known-issues/cases`, shows it.

@@ -1,4 +1,4 @@
-# Open: `SKIP LOCKED` misses a job after a trigger's addition
+# `SKIP LOCKED` misses a job after a trigger's addition
 
 Found by a tester of memory and locks, room-1.
 
@@ -6,10 +6,14 @@ Found by a tester of memory and locks, room-1.
 A trigger or `EXECUTE` adds to a row that is not yet hot. `SKIP LOCKED` then misses a job in 5% of calls, where 0.4 missed it in 74% and PostgreSQL in none.
 
 ## Cause
-By reading: such an addition is not foreseen, so two calls share its escrow lock.
+The first guess, that such an addition is not foreseen, was wrong: a plain addition by a key in a local variable missed as often, and an update that is no addition never did.
+Calls that shared the escrow lock took the job, and were aborted only as they ended. Their locks go one partition at a time, so a retry had the account while a dead attempt still had the job.
 
 ## Fix
-None has been tried, so there is no cost.
+An attempt upgrades its escrow locks, or aborts, before `SKIP LOCKED` takes a row (`Txn::lock_before_skipping`).
+
+## Cost
+A round trip for each such scan after an addition. Each goes over all the transaction's locks, so only its first 100 do it, and later ones are checked at its end, as before.
 
 ## Test
-In `tests/known-issues/cases`: `room/skip-locked-runs-before-a-triggers-lock.py`.
+`a_worker_that_shares_an_addition_takes_no_job`, in `sql/tests/engine/queues.rs`.

@@ -43,7 +43,23 @@ const CASES: &[(&str, &str, &str)] = &[
     ("w.code := 'abc'; PAUSE; SEE(w)", NARROW, "0A000"),
     ("v.code := 'abc'; w := v; PAUSE; SEE(v)", NARROW, "(,,,abc)"),
     ("v.fare := 5; w := v; PAUSE; SEE(1)", "ALTER TABLE t ALTER fare TYPE text", "1"),
-    ("w.fare := 5; PAUSE; ALTER TABLE t DROP fare; PERFORM 1; ROLLBACK; SEE(w.fare)", ADD, "0A000"),
+    ("w.fare := 5; PAUSE; ALTER TABLE t DROP fare; PERFORM 1; ROLLBACK; SEE(w.fare)", ADD, "5"),
+    ("v.fare := 5; PAUSE; ALTER TABLE t DROP fare; PERFORM 1; ROLLBACK; SEE(v)", ADD, "(,,5,,)"),
+    (
+        "v.fare := 5; vs := ARRAY[v]; PAUSE; ALTER TABLE t DROP fare; ROLLBACK; SEE(vs[1])",
+        ADD,
+        "(,,5,,)",
+    ),
+    ("v.fare := 5; PAUSE; ALTER TABLE t DROP fare; v.id := 1; ROLLBACK; SEE(v)", ADD, "0A000"),
+    ("PAUSE; ALTER TABLE t ADD cap int; v.fare := 5; ROLLBACK; SEE(v)", ADD, "(,,5,,)"),
+    ("PAUSE; ALTER TABLE t RENAME fare TO f; v.f := 5; ROLLBACK; SEE(v.fare)", ADD, "5"),
+    (
+        "ALTER TABLE t ALTER fare TYPE numeric(9, 2); v.fare := 1.25; PAUSE;
+         EXECUTE 'SEE($1)' USING v",
+        "ALTER TABLE t ALTER fare TYPE numeric(9, 1)",
+        "42804",
+    ),
+    ("v.fare := 5; PAUSE; EXECUTE 'SEE($1)' USING v", SHIFT, "(,5,,)"),
     ("PAUSE; ALTER TYPE pair DROP ATTRIBUTE c; PERFORM 1; ROLLBACK; SEE(p.c)", ADD, "3"),
     (
         "v.fare := 5; PAUSE; SEE(v.fare)",

@@ -412,6 +412,27 @@ fn locks_and_channels_outlive_a_failover_and_not_their_own_node() {
 }
 
 #[test]
+fn a_transaction_that_has_unlocked_cannot_commit_once_its_node_has_lost_its_locks() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let [mut other, mut worker, mut neighbour, mut finished] =
+        [0, 1, 1, 1].map(|it| cluster.connect(it));
+    other.batch_execute("CREATE TABLE paid (job int)").unwrap();
+    for client in [&mut finished, &mut worker] {
+        client.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
+        client.batch_execute("BEGIN; SELECT pg_advisory_unlock(1)").unwrap();
+    }
+    finished.batch_execute("INSERT INTO paid VALUES (1); COMMIT").unwrap();
+    neighbour.batch_execute("SELECT pg_advisory_lock(2)").unwrap();
+    cluster.signal(1, Signal::STOP);
+    eventually("the lock is taken", || ask(&mut other, "SELECT pg_try_advisory_lock(2)") == "t");
+    cluster.signal(1, Signal::CONT);
+    cluster.wait();
+    assert!(worker.batch_execute("INSERT INTO paid VALUES (1); COMMIT").is_err());
+    eventually("its session is closed", || worker.batch_execute("ROLLBACK").is_err());
+    assert_eq!(ask(&mut finished, "SELECT count(*) FROM paid"), "1");
+}
+
+#[test]
 fn a_session_whose_lock_was_taken_while_its_node_was_paused_cannot_commit() {
     let cluster = start(4);
     let (mut old, mut new) = (cluster.connect(3), cluster.connect(0));

@@ -89,6 +89,7 @@ pub(crate) struct Local {
     /// By the address and length of each name, which are quicker to hash than its text.
     pub counts: FxHashMap<(usize, usize), (&'static str, u64)>,
     pub ticked_at: Time,
+    pub woke_at: Option<Time>,
     pub tick_at: Time,
     pub watermarks: Watermarks,
     /// Other acknowledgements that wait for an fsync, each with the write that it depends on.
@@ -132,6 +133,7 @@ impl Local {
             events: VecDeque::new(),
             counts: FxHashMap::default(),
             ticked_at: now,
+            woke_at: None,
             tick_at: now,
             watermarks: Watermarks::default(),
             gated: VecDeque::new(),

@@ -138,3 +138,38 @@ fn a_right_that_was_revoked_meanwhile_has_no_effect_outside_its_transaction() {
     let counted = "SELECT count(*) FROM pg_stat_statements WHERE query = 'SELECT pg_backend_pid()'";
     assert_eq!(others.each_mut().map(|it| ask(it, counted)), ["1", "1"]);
 }
+
+#[test]
+fn a_block_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute(&format!("CREATE USER clerk SUPERUSER PASSWORD '{PASSWORD}'")).unwrap();
+    // Their counters are on different nodes.
+    (0..8).for_each(|at| admin.batch_execute(&format!("CREATE SEQUENCE s{at}")).unwrap());
+    let mut clerks = [(); 8].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    clerks.iter_mut().for_each(|it| it.batch_execute("BEGIN").unwrap());
+    change_behind_its_back(&cluster, &mut admin, "ALTER ROLE clerk NOSUPERUSER");
+    scope(|scope| {
+        for (at, clerk) in clerks.iter_mut().enumerate() {
+            scope.spawn(move || {
+                let answer = ask(clerk, &format!("SELECT nextval('s{at}')"));
+                assert!(["42501", "40001"].contains(&&*answer), "{answer}");
+            });
+        }
+        sleep(Duration::from_millis(100));
+        cluster.signal(1, Signal::CONT);
+    });
+    cluster.wait();
+    assert_eq!(ask(&mut admin, "SELECT count(last_value) FROM pg_sequences"), "0");
+}
+
+#[test]
+fn a_role_ends_its_own_session_in_an_outage() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    cluster.connect(0).batch_execute(&format!("CREATE USER clerk PASSWORD '{PASSWORD}'")).unwrap();
+    let [mut clerk, mut other] = [(); 2].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    let pid = ask(&mut other, "SELECT pg_backend_pid()");
+    [0, 2].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    std::thread::spawn(move || clerk.batch_execute(&format!("SELECT pg_terminate_backend({pid})")));
+    eventually("the session ends", || other.batch_execute("").is_err());
+}

@@ -170,6 +170,19 @@ fn a_row_that_cannot_be_loaded_is_foreseen_and_takes_no_other_with_it() {
 }
 
 #[test]
+fn a_check_that_its_rows_have_outlived_is_restored_as_not_valid() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE TABLE t (at timestamptz CONSTRAINT fresh CHECK (at >= now())
+        CONSTRAINT past CHECK (at < now() + interval '1 day'));  INSERT INTO t VALUES (now())";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    let invalid = "SELECT string_agg(conname::text, ' ') FROM pg_constraint WHERE NOT convalidated";
+    assert_eq!(ask(&target, invalid), "fresh");
+}
+
+#[test]
 fn a_check_that_never_ends_does_not_hold_up_a_restore() {
     let (source, target) = (small(), small());
     let setup = "CREATE TABLE pause AS SELECT 0 n;

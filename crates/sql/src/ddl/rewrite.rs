@@ -217,7 +217,9 @@ impl Editor<'_> {
                 Consequence::Nothing | Consequence::Rewrite | Consequence::CheckDetached(..) => {}
                 Consequence::CheckRows => {
                     let _owner = run.restrict_to(self.schema.owner_of(table.id));
+                    let validated = run.checks_validated_by_restore(&relation)?;
                     for row in rows.iter() {
+                        run.check_strictly(&frame, &relation, &validated, row)?;
                         run.check_calls(&frame, &relation, row).await?;
                         breathe!(run);
                     }

@@ -48,6 +48,8 @@ pub(super) struct Claims {
     is_undone_if_lost: bool,
     /// Locks that may no longer be needed. They are kept for a step that is run again.
     unused: BTreeSet<Lock>,
+    /// That of the first lock which the current transaction has released. Its writes still rely on it.
+    earlier_lease: Option<Lease>,
 }
 
 struct Held {
@@ -58,10 +60,13 @@ struct Held {
 }
 
 impl Claims {
-    /// Whether the end of a step has anything to keep or release.
+    /// Whether the end of a step or a transaction has anything to keep or release.
     #[inline]
     pub fn has_changes(&self) -> bool {
-        self.is_undone_if_lost || !self.before_step.is_empty() || !self.unused.is_empty()
+        self.is_undone_if_lost
+            || !self.before_step.is_empty()
+            || !self.unused.is_empty()
+            || self.earlier_lease.is_some()
     }
 
     pub fn list(&self) -> Vec<(Lock, bool)> {
@@ -72,7 +77,7 @@ impl Claims {
 
     /// Any will do, since a session is closed when the lease of its locks is lost.
     pub fn lease(&self) -> Option<Lease> {
-        self.held.values().next().map(|held| held.entry.lease)
+        self.earlier_lease.or_else(|| self.held.values().next().map(|held| held.entry.lease))
     }
 
     fn recount(&mut self, lock: Lock, change: impl FnOnce(u64) -> Option<u64>) -> Option<()> {
@@ -87,6 +92,10 @@ impl Claims {
     pub fn end_for_transaction(&mut self, lock: Lock) {
         self.held.entry(lock).and_modify(|held| held.is_for_transaction = false);
         self.unused.insert(lock);
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.earlier_lease = None;
     }
 
     pub fn keep(&mut self) {
@@ -117,10 +126,11 @@ impl Drop for Wanting<'_> {
 }
 
 impl Backend {
+    /// One that it has released counts until its transaction ends.
     #[inline]
     pub fn holds_locks(&self) -> bool {
         let claims = self.claims.borrow();
-        !claims.held.is_empty() || claims.wanted.is_some()
+        !claims.held.is_empty() || claims.wanted.is_some() || claims.earlier_lease.is_some()
     }
 
     /// Returns whether it has the lock, which is always so if it may wait.
@@ -198,7 +208,8 @@ impl Backend {
                 released.extend(claims.held.remove(&lock).map(|held| held.entry));
             }
         }
-        if !released.is_empty() {
+        if let Some(first) = released.first() {
+            claims.earlier_lease.get_or_insert(first.lease);
             self.sessions.remove_later(released);
         }
     }

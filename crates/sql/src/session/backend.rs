@@ -423,6 +423,7 @@ impl Backend {
         if !self.transaction.borrow().is_untouched() || self.claims.borrow().has_changes() {
             self.roll_back(0);
             self.transaction.take();
+            self.claims.borrow_mut().end_transaction();
         }
     }
 

@@ -135,8 +135,10 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     let what = if terminates { "process" } else { "query" };
     let is_above =
         |it: &Access| it.is_superuser(target.role) && !it.is_superuser(run.current_role());
-    // The built-in superuser cannot lose the right, and so has it in an outage too.
-    if [run.session_role(), run.current_role()] != [SUPERUSER_ID; 2] {
+    // The built-in superuser and the session's own role cannot lose the right, and so have it in an
+    // outage too. A definer's rights are only borrowed.
+    let role = run.session_role();
+    if role != run.current_role() || ![SUPERUSER_ID, target.role].contains(&role) {
         run.confirm_rights(|it| (is_above(it), it.may_signal(run.current_role(), target.role)))
             .await?;
     }

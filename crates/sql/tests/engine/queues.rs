@@ -542,3 +542,22 @@ fn a_worker_looks_for_jobs_only_once_it_has_its_earlier_locks() {
         }
     }
 }
+
+#[test]
+fn a_worker_that_shares_an_addition_takes_no_job() {
+    let node = jobs(
+        "CREATE FUNCTION take(flag int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             EXECUTE 'UPDATE jobs SET taken = taken + 1 WHERE id = $1' USING flag;
+             PERFORM FROM jobs WHERE rank = 50 FOR UPDATE SKIP LOCKED; ASSERT FOUND;
+             PERFORM FROM queues WHERE id = 1 FOR UPDATE;
+         END $$",
+    );
+    let mut holder = open(&node, "UPDATE jobs SET taken = taken + 1 WHERE id = 1", "UPDATE 1");
+    ask(&node, &mut holder, "SELECT id FROM queues WHERE id = 1 FOR UPDATE");
+    let mut worker = node.submit(&node.script("SELECT take(1)").unwrap());
+    assert!(node.wait_at_most(A_WHILE, &mut worker).is_none());
+    let taken = render(&node.run("SELECT id FROM jobs WHERE id = 50 FOR UPDATE SKIP LOCKED"));
+    assert_eq!(taken.trim(), "50");
+    node.wait(holder.commit()).unwrap();
+    assert_eq!(reply(node.wait(worker)).error, None);
+}

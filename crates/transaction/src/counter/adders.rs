@@ -166,13 +166,17 @@ impl Txn {
         {
             return Ok(());
         }
-        Box::pin(self.hold_earlier_locks()).await?;
-        // The attempt would outlive a timeout, and with it what the job has made of its search.
-        Box::pin(self.upgrade_escrow_locks())
-            .await
-            .map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })?;
+        Box::pin(self.require_sole_adder()).await?;
         self.note_upgrade_for_readings();
         Ok(())
+    }
+
+    /// Upgrades its escrow locks, and aborts if it has shared one.
+    pub(super) async fn require_sole_adder(&self) -> Result<(), Abort> {
+        self.hold_earlier_locks().await?;
+        // The attempt would outlive a timeout, and with it what the job has made of its search.
+        let upgraded = self.upgrade_escrow_locks().await;
+        upgraded.map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })
     }
 
     pub(super) async fn upgrade_before_draw(&self) -> Result<(), Abort> {

@@ -121,7 +121,7 @@ impl Run {
             End::Returned(result) => Ok(result),
             End::Suspended { commits } => {
                 start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
-                Ok(machine.suspend().map(|()| Value::Null)?)
+                Ok(machine.suspend(commits).map(|()| Value::Null)?)
             }
             End::Finished(_) => unreachable!("a function's code returns"),
         }

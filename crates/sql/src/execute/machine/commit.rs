@@ -12,6 +12,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::Machine;
 use super::control::Control;
 use super::loops::{Loop, Progress, loop_at, query_of_loop};
+use super::migration::Origins;
 use crate::bind::Planned;
 use crate::cache::Database;
 use crate::execute::{Flow, Run};
@@ -40,6 +41,8 @@ pub(super) struct Suspended {
     /// What its values were made under.
     database: Rc<Database>,
     variables: Vec<Value>,
+    /// Only after a `ROLLBACK`, which may have undone a change of their types.
+    origins: Option<Origins>,
     mark: usize,
     /// The outermost first.
     open: Vec<Open>,
@@ -92,7 +95,7 @@ impl Procedure {
     pub(crate) async fn resume(&self, run: &Run) -> Flow<Option<Value>> {
         self.begin_attempt();
         let Some(suspended) = self.start.borrow().clone() else { return Ok(None) };
-        let Suspended { function, database, open, .. } = &*suspended;
+        let Suspended { function, database, open, origins, .. } = &*suspended;
         let loops = open.iter().filter_map(|open| {
             let Open::Loop(Progress { held: Some(held), .. }) = open else { return None };
             Some((query_of_loop(function, held.mark)?, held.columns.clone()))
@@ -103,8 +106,11 @@ impl Procedure {
             database,
             &mut variables,
             loops.collect(),
-            &mut Default::default(),
+            &mut origins.clone().unwrap_or_default(),
         )?;
+        if origins.is_some() && !Rc::ptr_eq(database, &run.database()) {
+            run.check_rows_complete(&function, &variables)?;
+        }
         Box::pin(run.run_function(function, variables, Some(&suspended))).await.map(Some)
     }
 }
@@ -128,7 +134,7 @@ impl Machine<'_> {
         self.hold_rows().await
     }
 
-    pub(super) fn suspend(&mut self) -> Result<()> {
+    pub(super) fn suspend(&mut self, commits: bool) -> Result<()> {
         let (function, mark) = (self.function().clone(), self.mark());
         let variables = self.frame.registers_mut()[..function.variables.len()].to_vec();
         let open = self.rare().controls.drain(..).map(|control| match control {
@@ -137,7 +143,8 @@ impl Machine<'_> {
             Control::Try { .. } => unreachable!("it may not commit there"),
         });
         let (open, database) = (open.collect(), self.call.basis.database.clone());
-        let suspended = Suspended { function, database, variables, mark, open };
+        let origins = (!commits).then(|| std::mem::take(&mut self.rare().origins));
+        let suspended = Suspended { function, database, variables, origins, mark, open };
         self.run.backend()?.procedure.reached.replace(Some(Rc::new(suspended)));
         Ok(())
     }

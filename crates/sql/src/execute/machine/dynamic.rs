@@ -11,6 +11,7 @@ use shardline_value::{Result, SqlError, Type, Value};
 use super::Machine;
 use super::advance::check_count;
 use super::fragments::check_reads_only;
+use super::migration::check_carried;
 use crate::bind::{self, Binder, Planned, Shape, Typed, Variable};
 use crate::catalog::Oid;
 use crate::execute::{Buffer, Flow, Frame};
@@ -64,6 +65,8 @@ impl<'a> Machine<'a> {
             types.extend(self.planned(&function, argument)?.0.columns.iter().map(|it| it.ty));
         }
         let mut values = self.in_turn(arguments).await?;
+        let schema = &self.run.database().schema;
+        values.iter().zip(&types).try_for_each(|(it, &ty)| check_carried(schema, it, ty))?;
         let tables = self.pass_transition_tables(&text, &mut types, &mut values);
         Ok((text, values, types, tables))
     }

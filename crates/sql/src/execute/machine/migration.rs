@@ -25,6 +25,7 @@ pub(super) struct Migration<'a> {
 /// Each row variable as it was last assigned. It is carried over from there, since a change may be undone.
 pub(super) type Origins = BTreeMap<usize, Origin>;
 
+#[derive(Clone)]
 pub(super) struct Origin {
     function: Rc<Function>,
     database: Rc<Database>,
@@ -74,6 +75,51 @@ impl Run {
             origins.insert(at, origin);
         }
         Ok(Rc::new(function))
+    }
+
+    /// After a `ROLLBACK`. A row that was assigned while a column was dropped has no value for it.
+    pub(super) fn check_rows_complete(&self, function: &Function, values: &[Value]) -> Result<()> {
+        let schema = &self.database().schema;
+        for (value, variable) in values.iter().zip(&function.variables) {
+            if matches!(variable.shape, Shape::Scalar(ty) if lacks_field(schema, value, ty)) {
+                refuse!("rolling back the drop of a column that a row variable lacks");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn lacks_field(schema: &Schema, value: &Value, ty: Type) -> bool {
+    shardline_fiber::step(1);
+    match (value, ty.user_oid()) {
+        (Value::Array(elements), Some(_)) => {
+            elements.iter().any(|it| lacks_field(schema, it, ty.element().unwrap_or(ty)))
+        }
+        (Value::Record(row), Some(id)) => schema.fields_of(Oid(id)).is_ok_and(|fields| {
+            fields.iter().any(|field| {
+                let at = row.of.iter().position(|it| it.name == field.name);
+                at.is_none_or(|at| lacks_field(schema, &row.values[at], field.ty))
+            })
+        }),
+        _ => false,
+    }
+}
+
+/// Fails for a row that could not be carried over, which as a parameter would be cast to its new type.
+pub(super) fn check_carried(schema: &Schema, value: &Value, ty: Type) -> Result<()> {
+    shardline_fiber::step(1);
+    match (value, ty.user_oid()) {
+        (Value::Array(elements), Some(_)) => {
+            elements.iter().try_for_each(|it| check_carried(schema, it, ty.element().unwrap_or(ty)))
+        }
+        (Value::Record(row), Some(id)) if row.of.iter().all(|it| it.ty == Type::UNKNOWN) => {
+            row.fields(&schema.fields_of(Oid(id))?).map(drop)
+        }
+        (Value::Record(row), _) => {
+            let mut fields = row.values.iter().zip(row.of.iter());
+            fields.try_for_each(|(value, field)| check_carried(schema, value, field.ty))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -193,8 +193,9 @@ impl Run {
         self.here.is_none()
             && self.session.backend().is_some()
             && self.session_role() != SUPERUSER_ID
-            && (self.txn.settled_catalog())
-                .is_none_or(|it| it.version > self.txn.committed_catalog().version)
+            && (self.txn.has_just_woken()
+                || (self.txn.settled_catalog())
+                    .is_none_or(|it| it.version > self.txn.committed_catalog().version))
     }
 
     /// Whether a script only reads, among other things a table, for a user who has nothing to write to.

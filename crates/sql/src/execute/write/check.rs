@@ -36,6 +36,39 @@ impl Run {
         Ok(())
     }
 
+    /// The positions of those that it has put off and now validates, which must not be waived.
+    pub fn checks_validated_by_restore(&self, relation: &Relation) -> Result<Vec<usize>> {
+        if !self.is_restoring() {
+            return Ok(Vec::new());
+        }
+        let before =
+            self.engine.database(&self.txn.committed_catalog(), self.settings().database)?;
+        let earlier = before.schema.tables.get(&relation.table.id).map_or(&[][..], |it| &it.checks);
+        let checks = relation.checks.iter().zip(&relation.table.checks).enumerate();
+        let validated = checks.filter(|(_, (condition, check))| {
+            check.is_valid
+                && !check.name.is_empty()
+                && !condition.is_immutable()
+                && !earlier.iter().any(|it| it.id == check.id && it.is_valid)
+        });
+        Ok(validated.map(|(at, _)| at).collect())
+    }
+
+    pub fn check_strictly(
+        &self,
+        frame: &Frame,
+        relation: &Relation,
+        positions: &[usize],
+        row: &[Value],
+    ) -> Result<()> {
+        for &at in positions {
+            if frame.eval(&relation.checks[at], row)?.as_bool() == Some(false) {
+                return Err(self.violation(&relation.table, &relation.table.checks[at], row));
+            }
+        }
+        Ok(())
+    }
+
     /// The checks that `check_row` cannot wait for.
     pub fn check_calls<'a>(
         &'a self,

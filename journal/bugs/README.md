@@ -607,7 +607,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A block gave way though it had used a locking clause](a-locking-clause-that-finds-nothing-gives-way.md)
 - [A log that was set aside made the cluster refuse new rows](a-log-that-is-set-aside-stops-all-inserts.md)
 - [A login's options and parameters were combined wrongly](a-logins-options-beat-its-parameters.md)
-- [An uncorrelated subquery inside `EXISTS` runs for every row](a-nested-subquery-runs-for-every-row.md)
+- [An uncorrelated subquery inside `EXISTS` ran for every row](a-nested-subquery-runs-for-every-row.md)
 - [A new column fails statements that nobody has prepared](a-new-column-fails-unnamed-statements.md)
 - [A new start forgets how long to keep](a-new-start-forgets-how-long-to-keep.md)
 - [A promotion or a reload loses commits that the standby has](a-promotion-loses-what-most-nodes-have.md)
@@ -640,7 +640,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Expiry trusted a copy that was made under another name](expiry-trusts-the-copy-of-another-name.md)
 - [FOR KEY SHARE on a reference table excluded nobody](for-key-share-does-not-keep-a-reference-row.md)
 - [Local users can read the archive's key and rows](local-users-can-read-keys-and-rows.md)
-- [Open: LSNs go back in a big transaction from before finalizing](lsns-go-back-before-finalizing.md)
+- [LSNs go back in a big transaction from before finalizing](lsns-go-back-before-finalizing.md)
 - [What 0.3 cannot use was stored before the upgrade was finalized](new-things-are-stored-before-finalizing.md)
 - [One large update leaves a gap](one-large-update-leaves-a-gap.md)
 - [Random ids made payments queue for a hot row](random-ids-make-a-hot-row-queue.md)
@@ -658,8 +658,8 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Updates got XX000 while an index on an expression was built](updates-fail-while-an-index-on-an-expression-is-built.md)
 - [Updates outran checkpoints and rebuilds, and filled the disks](updates-outrun-checkpoints-and-rebuilds.md)
 - [An old snapshot reads a replaced view through its owner's function](a-definer-lends-a-replaced-view.md)
-- [An original's position skips a restored cluster's deletes](an-originals-position-skips-a-delete.md)
-- [The mark of a missing witness refuses current disks](nodes-stopped-in-turn-wait-for-an-operator.md)
+- [An original's position skipped a restored cluster's deletes](an-originals-position-skips-a-delete.md)
+- [The mark of a missing witness refused current disks](nodes-stopped-in-turn-wait-for-an-operator.md)
 - [One bulk write had others' inserts of 9 kB refused](a-bulk-write-refuses-smaller-ones.md)
 - [A copy ended a later pause, and a change of nothing began one](a-copy-ends-a-later-pause.md)
 - [A checkpoint that was cut short left a gap in the archive](a-cut-checkpoint-leaves-a-gap.md)
@@ -673,11 +673,11 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A full node has no room to delete](a-full-node-has-no-room-to-delete.md)
 - [A new function's parameters count as its statement's](a-functions-parameters-count-as-its-statements.md)
 - [A feed that an unavailable partition held up filled a disk](a-held-up-feed-fills-the-disk.md)
-- [A hot row's time goes back](a-hot-rows-time-goes-back.md)
+- [A hot row's time went back](a-hot-rows-time-goes-back.md)
 - [A late segment outlived its volume](a-late-segment-outlives-its-volume.md)
 - [A disk that lists no peers serves old rows if it starts without `--join`](a-lone-disk-without-join-serves-old-rows.md)
 - [A misspelt start hid a switch, and a column list paused nothing](a-misspelt-start-hides-a-switch.md)
-- [`ADD FOREIGN KEY` holds up the table's writers (open)](a-new-foreign-key-holds-up-writers.md)
+- [`ADD FOREIGN KEY` held up the table's writers](a-new-foreign-key-holds-up-writers.md)
 - [A newer foreign key acts first](a-newer-foreign-key-acts-first.md)
 - [A promotion gave up on a crossing too soon, or never](a-promotion-misjudges-a-crossing.md)
 - [A reload took a stranger's archive, and one that was cut short failed a promotion](a-reload-takes-a-strangers-archive.md)
@@ -693,7 +693,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Bad machines were misjudged beside other loss](bad-machines-are-misjudged-beside-loss.md)
 - [`COPY` reads escapes in the client's encoding](copy-reads-escapes-in-the-clients-encoding.md)
 - [Expiry deleted what was written while a table was unpublished](expiry-deletes-what-was-written-while-unpublished.md)
-- [Plain `cluster forget` can hide an old disk](forget-can-hide-an-old-disk.md)
+- [Plain `cluster forget` hid an old disk](forget-can-hide-an-old-disk.md)
 - [New SQL is sent to a node of 0.3](new-sql-is-sent-to-an-old-node.md)
 - [Overlapping blocks starved a split, and wide locks held up payments](overlapping-blocks-starve-a-split.md)
 - [Readers beside a split stalled payments that are blocks](readers-and-a-split-stall-payments.md)
@@ -702,9 +702,9 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Small writers that outran the store left a gap](small-writers-leave-a-gap.md)
 - [`$1 BETWEEN n AND $2` takes its upper bound for text](sql-between-types-a-parameter-as-text.md)
 - [Two promotions at once split a standby](two-promotions-split-a-standby.md)
-- [A bulk commit can skip the wait for the archive](a-bulk-block-skips-the-wait-for-the-archive.md)
+- [A bulk commit could skip the wait for the archive](a-bulk-block-skips-the-wait-for-the-archive.md)
 - [A restart in an accepted loss leaves a partition refused](a-restart-in-an-accepted-loss-refuses-a-partition.md)
-- [Full disks and old marks still keep partitions from serving](full-disks-and-marks-still-refuse-partitions.md)
+- [Full disks and old marks kept partitions from serving](full-disks-and-marks-still-refuse-partitions.md)
 - [A role ends a session by a right that it has just lost](a-role-ends-a-session-by-a-lost-right.md)
 - [The bypass of a slow link overtook a block's work](a-bypass-overtakes-a-blocks-work.md)
 - [A crossing ended nodes whose certificates' files were spoiled](a-crossing-ends-nodes-with-bad-certificates.md)
@@ -740,11 +740,29 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [`TRUNCATE … CASCADE` went by a key that never came to exist](truncate-cascades-by-an-unfinished-key.md)
 - [Two seeds' partitions had yet to move after 60 s](two-seeds-were-still-splitting.md)
 - [Two SIGTERMs beside a drain leave every partition refused](two-sigterms-beside-a-drain-refuse-all-rows.md)
-- [Open: one slow or full node keeps a standby from crossing a gap](a-slow-or-full-node-stops-a-crossing.md)
+- [One slow or full node kept a standby from crossing a gap](a-slow-or-full-node-stops-a-crossing.md)
 - [A test wrote more than its node had room to commit](a-test-wrote-more-than-its-node-could-commit.md)
-- [Open: a whole row lacks a field after an undone `DROP COLUMN`](a-whole-row-lacks-a-field-after-an-undone-drop.md)
-- [Open: two more routes let rows expire unsent, and one pauses too much](more-routes-past-a-pause-of-expiry.md)
-- [Open: only the built-in superuser can end a session in an outage](other-roles-cannot-signal-in-an-outage.md)
-- [Open: `SKIP LOCKED` misses a job after a trigger's addition](skip-locked-runs-before-a-triggers-lock.md)
+- [A whole row lacks a field after an undone `DROP COLUMN`](a-whole-row-lacks-a-field-after-an-undone-drop.md)
+- [Two more routes let rows expire unsent, and one paused too much](more-routes-past-a-pause-of-expiry.md)
+- [Open: only the built-in superuser can end another role's session in an outage](other-roles-cannot-signal-in-an-outage.md)
+- [`SKIP LOCKED` misses a job after a trigger's addition](skip-locked-runs-before-a-triggers-lock.md)
 - [Open: small statements get a needless `53200`](small-statements-are-refused-by-stale-readings.md)
 - [Open: a node ended without a word](a-node-ended-without-a-word.md)
+- [A deposed holder of an advisory lock unlocked it and committed](a-deposed-holder-unlocks-and-commits.md)
+- [An old node's last greeting stopped an upgraded one](a-last-greeting-stops-an-upgraded-node.md)
+- [Open: a report that is sent whole holds up payments for as long as it runs](a-lone-report-holds-up-payments.md)
+- [Rows expired after a lost answer had stranded a copied table](a-lost-answer-strands-a-copied-table.md)
+- [Open: a message with `SHOW` or a cursor is not retried](a-message-with-show-is-not-retried.md)
+- [A renamed publication hid a lost slot](a-renamed-publication-hides-a-lost-slot.md)
+- [A small backup's room was misjudged, in both directions](a-restarted-backups-room-is-misjudged.md)
+- [A restore marked a check as valid that its rows broke](a-restore-validates-a-broken-check.md)
+- [A root's publication hid what another published](a-roots-publication-hides-anothers-changes.md)
+- [Open: a statement under 16 MiB gets `53200`](a-statement-under-its-limit-is-refused.md)
+- [A subscription that was made during a migration missed its pause](a-subscription-inside-a-migration-misses-its-pause.md)
+- [An old resume exempted a table from a new archive's pause](an-old-resume-exempts-a-new-archive.md)
+- [An open migration kept a subscriber from resuming](an-open-migration-locks-the-pauses.md)
+- [Expiry read dates month first, and knew only zones of whole hours](expiry-reads-dates-month-first.md)
+- [Open: `TRUNCATE` and `DISABLE TRIGGER` are accepted beside pending checks](statements-are-accepted-beside-pending-checks.md)
+- [The checker kills whoever has a dead node's process id](the-checker-kills-by-a-stale-id.md)
+- [The checker's PostgreSQL can lose its port](the-checkers-postgresql-loses-its-port.md)
+- [Open: two seeds wait for an operator whom their themes do not expect](two-seeds-wait-for-an-operator.md)

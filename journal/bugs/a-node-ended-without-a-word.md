@@ -7,10 +7,11 @@ In one of four runs of `make check-every-fault`, with four cores a node, a node 
 The cluster was therefore not whole again. Every promise about the clients' record held.
 
 ## Cause
-Not traced. A signal from another check on the same host has not been ruled out.
+Probably [another check's signal](the-checker-kills-by-a-stale-id.md). A node writes its log directly, so only a signal ends it in silence, and the kernel had logged no fault.
+`check-archive` removes a node, and ends at about that point of this check. But the run's files are gone, so its process ids cannot be compared.
 
 ## Fix
-None has been tried, so there is no cost.
+That bug of the checker is fixed. Nothing in the server was changed.
 
 ## Test
-Only that check, which mostly passes.
+None shows it. With four cores a node and process ids of its own, 176 rounds of `wake-alone` ended no node.

@@ -14,4 +14,4 @@ Probably [another check's signal](the-checker-kills-by-a-stale-id.md). A node wr
 That bug of the checker is fixed. Nothing in the server was changed.
 
 ## Test
-None shows it. With four cores a node and process ids of its own, 176 rounds of `wake-alone` ended no node.
+None shows it. With four cores a node and process ids of its own, over 80 rounds of `wake-alone` ended no node.

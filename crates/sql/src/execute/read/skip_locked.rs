@@ -200,9 +200,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let (skipped, needed) = self.window(frame, &lock.order).await?;
-        if std::env::var("NOFIX").is_err() {
-            self.txn.lock_before_skipping().await?;
-        }
+        self.txn.lock_before_skipping().await?;
         let (mut locked, mut tried) = (Buffer::default(), FxHashSet::default());
         if lock.candidates.is_some()
             && let Some(queue) = self.queue_in(frame, input, needed)?

@@ -279,6 +279,8 @@ struct Editor<'a> {
     row_locks: Cell<Option<rewrite::RowLocks>>,
     /// Each table and foreign key that has had the type of a column changed.
     retyped_keys: Vec<(Oid, Oid)>,
+    /// Each table and new column whose rows got their value from a default that is not immutable.
+    filled_columns: Vec<(Oid, usize)>,
 }
 
 impl<'a> Editor<'a> {
@@ -296,6 +298,7 @@ impl<'a> Editor<'a> {
             pending,
             row_locks: Cell::default(),
             retyped_keys,
+            filled_columns: Vec::new(),
         }
     }
 

@@ -21,7 +21,7 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::{Baseline, pause_changed, pause_restored};
+use crate::expiry::{Baseline, pause_changed, pause_redefined, pause_restored};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -94,6 +94,7 @@ impl Editor<'_> {
         if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
             self.schema.note_first_published(&self.run.database().schema);
         }
+        Box::pin(pause_redefined(self.run, baseline, &self.schema, &self.filled_columns)).await?;
         Box::pin(pause_changed(self.run, baseline, &self.schema)).await?;
         Box::pin(pause_restored(self.run, &self.schema)).await
     }

@@ -4,14 +4,11 @@
 //! A consumer can follow a rename, or a new column with a fixed default, unless it may hold another
 //! column's values under that name. So each name that a table gives up is kept, until it is dropped.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::pause::store;
 use super::sending::{has_rows, pause_unsent};
 use super::{Baseline, Pause, PauseCause, PauseEdit};
-use crate::bind::Binder;
-use crate::cache::Database;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::Slots;
@@ -34,8 +31,13 @@ fn former_meaning(pause: &Pause) -> Option<Meaning<'_>> {
     Some((name, at.parse().ok()?))
 }
 
-/// For a change of schema.
-pub(super) async fn pause_redefined(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
+/// For a change of schema, which has `filled` these new columns from defaults that are not immutable.
+pub async fn pause_redefined(
+    run: &Run,
+    record: &mut Baseline,
+    after: &Schema,
+    filled: &[(Oid, usize)],
+) -> Flow<()> {
     let before = &run.database().schema;
     let changed = before.tables.unshared_with(&after.tables).into_iter();
     let changed = changed.filter_map(|id| before.tables.get(&id).zip(after.tables.get(&id)));
@@ -47,18 +49,15 @@ pub(super) async fn pause_redefined(run: &Run, record: &mut Baseline, after: &Sc
         return Ok(());
     };
     let pauses = Slots::new(&sessions, Some(&run.txn)).pauses().await?;
-    let draft = LazyCell::new(|| Database::draft(after));
     let mut given_up = BTreeMap::<Meaning, BTreeSet<Oid>>::new();
     for (old, new) in changed {
         let (then, now, mut unsent) = (meanings(old), meanings(new), Vec::new());
         let is_own = |pause: &&Pause| before.ancestry(old).any(|it| pause.tables.contains(&it.id));
         let ever = &then | &pauses.iter().filter(is_own).filter_map(former_meaning).collect();
         for &(name, at) in now.difference(&then) {
-            let column = &new.columns[at];
             let is_unknown = match old.columns.get(at) {
                 Some(earlier) => earlier.is_generated(),
-                None if column.missing.is_null() => false,
-                None => !Binder::new(&draft, Vec::new()).default_of(column)?.is_immutable(),
+                None => filled.contains(&(new.id, at)) && !new.columns[at].missing.is_null(),
             };
             if is_unknown || ever.iter().any(|it| it.0 == name && it.1 != at) {
                 unsent.push(at);

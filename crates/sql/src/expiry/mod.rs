@@ -23,6 +23,7 @@ use std::cell::RefCell;
 
 pub(crate) use audience::Audience;
 pub use clock::compare_clocks_for_ever;
+pub(crate) use columns::pause_redefined;
 pub(crate) use pause::{
     Pause, PauseCause, PauseEdit, RESUME, held_tables, pause_restored, set_paused, why_paused,
 };

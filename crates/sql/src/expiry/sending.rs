@@ -8,7 +8,6 @@ use std::rc::Rc;
 use shardline_transaction::WorkMark;
 
 use super::audience::{Audience, altered_publications};
-use super::columns::pause_redefined;
 use super::pause::store;
 use super::{Pause, PauseCause, PauseEdit};
 use crate::cache::Database;
@@ -172,7 +171,6 @@ struct Change<'a> {
 
 /// For a change of schema.
 pub async fn pause_changed(run: &Run, record: &mut Baseline, after: &Schema) -> Flow<()> {
-    Box::pin(pause_redefined(run, record, after)).await?;
     let baseline = &record.database.clone().schema;
     let before = &run.database().schema;
     let all = [baseline, before, after].into_iter().flat_map(|it| it.feed.publications.values());

@@ -1,5 +1,7 @@
 //! One node that is slow, full or dead costs a standby none of the archive's commits.
 
+use std::time::Duration;
+
 use super::bucket::{Bucket, Fault};
 use super::crossings::at_a_gap;
 use super::{CARDS, COUNT, run};
@@ -39,6 +41,22 @@ fn a_slow_leader_follows_the_others_across_a_gap() {
     standby.kill(2);
     standby.run(&["promote", "--without", "2"]);
     assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+/// Had the others gone first, a promotion would have needed both of them.
+#[test]
+fn a_node_that_restarts_as_it_loads_crosses_with_the_others() {
+    let ((bucket, standby), mirror) = (at_a_gap(), Bucket::start());
+    mirror.mirror(&bucket, "bases", Some(Fault::Refuse(503)));
+    (1..3).for_each(|node| start(&mirror, &standby, node));
+    start(&bucket, &standby, 0);
+    eventually("it loads", || standby.messages(2).matches("loading a restore").count() > 1);
+    standby.kill(2);
+    start(&bucket, &standby, 2);
+    mirror.mirror(&bucket, "bases", None);
+    let switches = |node| standby.messages(node).matches("starting again, on the copy").count();
+    eventually("it has crossed", || switches(2) > 0);
+    assert_eq!(switches(0), 1);
 }
 
 /// As it does if the rows beyond the gap do not fit in its memory.
@@ -81,4 +99,26 @@ fn a_promotion_waits_for_a_slow_node_only_if_it_cannot_be_spared() {
     assert!(said.contains("ran out of time"), "{said}");
     standby.run(&["promote"]);
     assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+/// The others have no room for all that they may not apply yet.
+#[test]
+fn a_promotion_waits_for_nodes_that_a_silent_one_holds_back() {
+    let (bucket, mirror) = (Bucket::start(), Bucket::start());
+    let source = bucket.cluster(1, &[]);
+    let standby = bucket.cluster(3, &["--", "--memory-limit", "256MiB"]);
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 1000) n, '' AS padding");
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    standby.run(&["stop"]);
+    for round in 10..40 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
+    }
+    super::bad_stores::assert_no_gap(&bucket, &source);
+    source.run(&["stop"]);
+    mirror.mirror(&bucket, "segments", Some(Fault::Delay(Duration::from_hours(1))));
+    start(&mirror, &standby, 2);
+    (0..2).for_each(|node| start(&bucket, &standby, node));
+    standby.run(&["promote", "--timeout", "600"]);
+    assert_eq!(ask(&mut standby.connect(0), "SELECT min(left(padding, 2)) FROM t"), "39");
 }

@@ -16,7 +16,7 @@ use super::target::Target;
 use crate::http::admin::Order;
 use crate::http::client::for_all;
 use crate::http::standby::{STANDBY, StandbyOrder};
-use crate::node::standby::{Promotion, Report, Task};
+use crate::node::standby::{GRACE, Promotion, Report, TOO_FAR_AHEAD, Task};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -26,6 +26,8 @@ const CROSSINGS: u32 = 4;
 const READINGS: u64 = 4;
 /// A node that can be spared is waited for until the others have read the archive so often, twice a second.
 const LAPS: u64 = 20;
+/// By then the nodes have gone on without a slow one, if they can.
+const HELD_BACK: Duration = GRACE.saturating_mul(2);
 /// Nodes that keep up are no further apart.
 const LAG: Duration = Duration::from_secs(2);
 
@@ -319,6 +321,10 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
     Ok(standby)
 }
 
+fn is_held_back(report: &Report) -> bool {
+    !report.is_held && report.errors.get(&Task::Fetch).is_some_and(|why| why == TOO_FAR_AHEAD)
+}
+
 struct Drained {
     /// Why the archive may have more.
     shortfall: Option<String>,
@@ -337,6 +343,7 @@ fn drain(
     // The reading that was under way may have begun too early.
     let goals = BTreeMap::from_iter(first.reports().map(|(name, it)| (name, it.readings + 2)));
     let (mut reached, mut end, mut patience) = (None, None, Deadline::after(PATIENCE));
+    let (mut applied, mut grace) = (None, Deadline::after(HELD_BACK));
     target.deadline.wait("reading the rest of the archive", || {
         let roles = Roles::ask(&target.api, survey);
         let least = roles.slowest().map(|(_, report)| report.fetched.clock);
@@ -375,6 +382,22 @@ fn drain(
                 slow = names(&roles, |it| Some(it.fetched.clock) < common);
                 return Ok(Vec::new());
             }
+        }
+        // Nodes that wait for a slow one go on without it once its grace is over.
+        let most = roles.reports().map(|(_, it)| it.applied.clock).max();
+        if most > applied {
+            (applied, grace) = (most, Deadline::after(HELD_BACK));
+        }
+        let (held_back, lagging): (Vec<_>, Vec<_>) =
+            behind.iter().copied().partition(|it| is_held_back(it.1));
+        let lagging = BTreeSet::from_iter(lagging.iter().map(|it| NodeId::named(it.0)));
+        if !held_back.is_empty()
+            && !grace.has_passed()
+            && can_spare(target, survey, &lagging | without)
+        {
+            patience = Deadline::after(PATIENCE);
+            // Those readings have not failed through the store.
+            counts.retain(|name, _| held_back.iter().all(|it| it.0 != name));
         }
         let behind = Vec::from_iter(behind.iter().map(|(name, report)| {
             format!("{name}: {}", report.errors.values().next().map_or("still reading", |it| it))

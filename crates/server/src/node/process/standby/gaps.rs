@@ -207,7 +207,8 @@ impl Standby {
                     }
                     Ok(Some((_, Stage::Loading { .. }))) => None,
                     Ok(Some((_, Stage::Failed(why)))) => Some(why),
-                    Ok(None) => Some("it has restarted, or has been given another load".into()),
+                    // It can load again, which is better than one copy of its partitions.
+                    Ok(None) => bail!("a node has restarted, or has been given another load"),
                     Err(_) => (heard_at.elapsed() > PATIENCE).then(|| "it does not answer".into()),
                 };
                 match why {

@@ -34,7 +34,7 @@ use tracing::info;
 
 pub use overruled::leave_if_overruled;
 pub use store::Store;
-pub use tasks::Task;
+pub use tasks::{GRACE, TOO_FAR_AHEAD, Task};
 
 use super::directory::write_durably;
 use super::restoring::{Plan, Restorer};

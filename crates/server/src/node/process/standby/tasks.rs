@@ -25,7 +25,9 @@ use crate::node::restoring::{Site, start_again};
 pub const PERIOD: Duration = Duration::from_millis(500);
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A silent node is waited for so long, so that a restart leaves it fit to be promoted.
-const GRACE: Duration = Duration::from_mins(1);
+pub const GRACE: Duration = Duration::from_mins(1);
+/// Why a node fetches no more until it may apply what it has.
+pub const TOO_FAR_AHEAD: &str = "it is too far ahead of the other nodes";
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -126,7 +128,7 @@ impl Standby {
             let position = {
                 let Some(store) = &*self.store.lock() else { return Ok(()) };
                 let has_room = store.unapplied_bytes() <= self.room_for_unapplied();
-                ensure!(has_room, "it is too far ahead of the other nodes");
+                ensure!(has_room, TOO_FAR_AHEAD);
                 store.state.fetched.clone()
             };
             let fetched = self.fetch_step(&archive, &mut cache, &position).await;

@@ -23,7 +23,7 @@ class Faulty(Links):
 
 def play(history, wanted="200"):
     with Faulty() as s3, Nodes("db", 1) as c, Nodes("far", 3, PORT + 5, memory="256MiB", env=keys("far")) as far:
-        must(client := c.connect(), "CREATE TABLE notes (id int PRIMARY KEY, pad text)", f"INSERT INTO notes SELECT i, {PAD} FROM generate_series(1, 10000) i")
+        must(c.connect(), "CREATE TABLE notes (id int PRIMARY KEY, pad text)", f"INSERT INTO notes SELECT i, {PAD} FROM generate_series(1, 10000) i")
         follow(c, far, PLACE)
         began, ok = time.time(), False
         for step in history.split(", "):

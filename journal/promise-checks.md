@@ -880,3 +880,35 @@ A reader who wrote none of them checked them up to 592e221a. These are weaker:
 
 Two others were made strict again: the latecomer's 800 seeds, and `await_expiry`, which had also resumed a dropped slot's pause. The third round of `sweep_twice` is sound.
 The documents now promise less in rows 46, 78, 87, 106 to 108, 114, 117, 142 and 144 of the list of promises.
+
+### The tests that were changed since dbdc9d0b
+
+A reader who wrote none of them checked them up to 57976183. These are weaker:
+
+- The mutants `ancestry-corroborated` and `partial-peer-no-voucher` now remove several rules at once, so nothing shows that their first edits are caught alone.
+- `a_disowned_disk_leaves_no_partition_without_a_witness` rehearses under release 4, and not 5. Its assertions are the same.
+- Each of the 15 deleted cases has a successor, but six of those are narrower. The retried read's tests only the gauge, and **passes if the node never reports a lull.**
+  The refused read's has no second client and no bound on memory. The slow store's have no load. The full standby node's gets 404s, and is not full.
+  That of the rehearsal's disk without replicas runs no servers. That of expiry on a full node looks at the peak after 20,000 rows.
+
+As strict: the checker's process ids and ports, `await_sweeps`, `Bucket::mirror`, the raise scenario, and four mutants with a new test or text. `ancestry-checkpointed` is one, since it survived 7,500 seeds.
+Stricter: two tests that are no longer ignored, the last disk's marks, an inherited slot's positions, and a procedure's row after an undone drop.
+The cases of the advanced origin and the latecomer now show what is left of their bugs, and their old triggers are tests.
+
+The new tests of huge pages, the lull, a restarted backup's room and the catalog each failed with its fix undone. Three new tests show less than their bugs:
+
+- `a_block_draws_no_number_by_a_right_that_was_revoked_meanwhile` **passed 21 times of 21 on an optimised server from before its fix.**
+- The test of the deposed holder of an advisory lock fails on that server only because its session stays open. Its commit is refused there too.
+- The test of the restarted backup does not show that a commit heeds the unknown room.
+
+The documents now promise less here:
+
+- On a nearly full node, connections' mebibytes may grow by a 64th of the limit, and not a sixteenth.
+- Every table that is or was published stops expiring at the upgrade. More changes of columns pause expiry, and so does a stuck copy. A date in a text must have expired in both orders.
+- A change of what a publication sends can get `40001` at its commit.
+- `promote --without` waits at a gap, and a slow node is left out only after about 10 s. A standby may cross a gap without a slow node, and until that has followed, **losing the store and one other node can leave nothing to promote.**
+
+They promise more for slow stores, messages' positions, advanced origins and misspelt publications. `limits.md` no longer says that the new release's SQL cannot be stored before finalizing; `operations.md` still says not to use it.
+
+The runner of the known issues took status 1 for a bug that shows, which is also how a failed import ends. A verdict now has a status of its own.
+Of the cases in folders, `a-small-insert-is-refused-after-a-big-one` did not show, and `impatient-clients-lower-a-large-clusters-rate` was not run.

@@ -327,6 +327,16 @@ fn no_order_of_day_and_month_deletes_a_row_early() {
 }
 
 #[test]
+fn a_date_that_the_owner_cannot_read_does_not_expire() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (day text); INSERT INTO t VALUES ('31-01-15'), ('2015-01-31')";
+    client.batch_execute(schema).unwrap();
+    sweep(client, "t", "day::date");
+    assert_eq!(ask(client, "SELECT array_agg(day) FROM t"), "{31-01-15}");
+}
+
+#[test]
 fn a_sweep_lends_its_rights_to_nobody() {
     let cluster = Cluster::start_with(3, &["--partitions", "4"]);
     let client = &mut cluster.connect(0);

@@ -94,6 +94,8 @@ struct Test<'a> {
     is_wanted: Vec<bool>,
     /// For each of the [`date_orders`], one for each of the [`time_zones`].
     frames: Vec<Vec<Frame<'a>>>,
+    /// By the owner's stored `DateStyle`.
+    is_day_first: bool,
     now: i64,
     values: Vec<Value>,
 }
@@ -106,12 +108,16 @@ impl Test<'_> {
 
     fn has_expired(&mut self, key: &[u8], row: &[u8]) -> Result<bool> {
         self.relation.decode(key, row, |column| self.is_wanted[column], &mut self.values);
-        // An order in which the row cannot be read is not the one that was meant.
+        // An order in which the row cannot be read is not the one that was meant. But `31-01-15` may
+        // begin with its year, so a reading with the day first counts alone only where that is the style.
         let mut verdict: Option<Result<bool>> = None;
         for frames in &self.frames {
             match self.is_due_in(frames) {
                 Ok(false) => return Ok(false),
-                latest => verdict = verdict.filter(Result::is_ok).or(Some(latest)),
+                latest if self.is_day_first => {
+                    verdict = verdict.filter(Result::is_ok).or(Some(latest))
+                }
+                latest => verdict = Some(latest),
             }
         }
         verdict.unwrap_or(Ok(false))
@@ -195,6 +201,7 @@ impl ExpiryStep {
             expression,
             is_wanted: (0..relation.width()).map(|column| used.contains(&column)).collect(),
             frames: contexts.iter().map(|all| all.iter().map(frame).collect()).collect(),
+            is_day_first: matches!(run.context().date_order, DateOrder::Dmy),
             now: run.context().now,
             values: vec![Value::Null; relation.width()],
         };

@@ -55,7 +55,7 @@ fn a_node_that_restarts_as_it_loads_crosses_with_the_others() {
     start(&bucket, &standby, 2);
     mirror.mirror(&bucket, "bases", None);
     let switches = |node| standby.messages(node).matches("starting again, on the copy").count();
-    eventually("it has crossed", || switches(2) > 0);
+    eventually("all have crossed", || (0..3).all(|node| switches(node) > 0));
     assert_eq!(switches(0), 1);
 }
 

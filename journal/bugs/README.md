@@ -573,7 +573,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 
 ## Found in release 0.4
 
-[What their fixes cost](../what-the-fixes-of-0.4-cost.md) is within the noise.
+[Their fixes](../what-the-fixes-of-0.4-cost.md) cost no throughput, but much of the tail's latency.
 
 - [A block in doubt loses its `SET` and `LISTEN`](a-block-in-doubt-loses-its-settings.md)
 - [A function that is compiled again skips its rights](a-function-compiled-again-skips-its-rights.md)

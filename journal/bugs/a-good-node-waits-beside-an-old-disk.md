@@ -1,17 +1,16 @@
 # Open: a good node waits for good beside an old disk
 
-Found by the simulator, seed 8055000424.
+Found by the simulator, seeds 8055000424 and 808055000450.
 
 ## How it shows
-On two machines, a node has just been added and given partitions. All lose power, and another node returns on an old disk. The new node logs that its peers know nothing of its epochs, and three partitions stay stalled though every node runs.
+A cluster of two machines has just been given a node, and is splitting and moving its partitions. All lose power, and another node returns on an old disk. The new node logs that its peers know nothing of its epochs, and its partitions stay stalled though every node runs.
 
 ## Cause
-The seed passes at dbdc9d0b, so it is probably [the rule](a-rehearsal-cut-short-stops-a-good-node.md) of 58b179e5: where a disk is ahead, one of that partition's own nodes must agree.
-By the trace, the only other node of partition 3's last epoch is the one with the old disk, and two machines have no arbiter.
+It is taken for [a rehearsal's latecomer](a-disk-that-missed-its-rehearsals-start-overwrites-rows.md). Both seeds pass at dbdc9d0b, and with either of two rules of 58b179e5 taken out: the mutants `doubts-outlast-voucher` and `promise-excused`.
+The first guess, `own-nodes-judge`, was wrong.
 
 ## Fix
-None has been tried, so there is no cost. It was found after the rules of recovery had been frozen, and for that reason the rule was not undone either.
-Its old bug was no worse: both are outages, and that one took a rehearsal's disk. Next, try to let the other members judge once all of them have answered.
+None has been tried, so there is no cost. It was found after the rules of recovery had been frozen. Those two rules stay, since their bug overwrote rows.
 
 ## Test
-In `tests/known-issues/cases`: `slow-three-seeds-stall-after-an-old-disk.py`.
+In `tests/known-issues/cases`: `slow-some-seeds-stall-after-an-old-disk.py`.

@@ -912,3 +912,30 @@ They promise more for slow stores, messages' positions, advanced origins and mis
 
 The runner of the known issues took status 1 for a bug that shows, which is also how a failed import ends. A verdict now has a status of its own.
 Of the cases in folders, `a-small-insert-is-refused-after-a-big-one` did not show, and `impatient-clients-lower-a-large-clusters-rate` was not run.
+
+## At 5c590dbb, after the last fixes
+
+[Each promise has a verdict](promise-verdicts.md) on that binary: 99 held, 31 held in part, 36 broke, 2 are unsure and 3 were not tried. The records had no lost commit or wrong answer.
+Of the 359 cases of earlier releases, 357 pass. One wants `xmin`, and one needs 0.3 beside this release. The checker's ten short runs pass with debug assertions.
+
+The longer checks ran on a crowded host, and a little earlier.
+
+| Check | At | Result |
+|---|---|---|
+| The checker's ten runs, on the binary of `make build` | 87e5e9c8 | All pass. |
+| The soak, for 30 minutes | 87e5e9c8 | Passes. |
+| All 21 plans of the rig, with seed 4 | 87e5e9c8 | 195 acts and 2,261,197 acknowledged transactions, with none lost. **Three verdicts broke,** and some waits were unsure. |
+| 335 of the 335 mutants | a0faeb52 | Only `drain` survives, as its entry excuses. |
+| 210,425 new seeds | 8fbcb10e | **19 fail.** None lost a commit or gave a client a wrong answer. |
+
+In the rig's `slow-machine`, clients waited 1.48 s for dropped big packets and 2.58 s for a lossy link, where 1 s is allowed. In `everything`, a restore refused a time at which all nodes but one were stopped. Neither plan was run again.
+
+Of the seeds, 149,000 were ordinary, hot or crowded ones from an offset of 56 million, and the rest of 65 kinds from 55 million.
+
+| Seeds | Failure |
+|---|---|
+| Ten | [A good node waits](bugs/a-good-node-waits-beside-an-old-disk.md). |
+| Three | [The archive has a gap](bugs/three-seeds-leave-a-gap.md). |
+| 404055000604, 109055000909 | A partition stays stalled. The first has the faults of [the wait for an operator](bugs/two-seeds-wait-for-an-operator.md), and the second is not traced. |
+| 56032904, 2056032488 | A client waits 0.60 s for a kill, and 1.05 s beside a lossy machine. |
+| 2056032999, 2056042310 | A needless failover among slow machines. |

@@ -153,12 +153,12 @@ test-s3: packages
 
 # Builds the last two releases from their commits, rolls a loaded cluster to this one and back, and opens an older one.
 test-upgrade: packages
-	previous=$$(scripts/previous-release build) && older=$$(scripts/previous-release build 3) && { [ -z "$$older" ] || \
+	previous=$$(scripts/previous-release build) && older=$$(scripts/previous-release build 4) && { [ -z "$$older" ] || \
 	    PREVIOUS_RELEASE=$$previous OLDER_RELEASE=$$older scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
 
 previous-release: packages
 	scripts/previous-release build
-	scripts/previous-release build 3
+	scripts/previous-release build 4
 
 # A case for each known issue, which is expected to fail. Needs root.
 test-known-issues: build-quick previous-release

@@ -29,8 +29,10 @@ impl ClusterVersion {
     pub const RELEASE_0_4: ClusterVersion = ClusterVersion(4);
     /// Every format that release 0.5 added. Each says so in its own comment.
     pub const RELEASE_0_5: ClusterVersion = ClusterVersion(5);
+    /// Every format that release 0.6 added. Each says so in its own comment.
+    pub const RELEASE_0_6: ClusterVersion = ClusterVersion(6);
     /// That of this release. `docs/upgrades.md` says when and how to add one.
-    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_5;
+    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_6;
 }
 
 impl fmt::Display for ClusterVersion {

@@ -11,6 +11,9 @@ use shardline_replication::ClusterVersion;
 use super::{answer, kept, restore, tar, unpack};
 use crate::harness::{Cluster, ask, eventually, shardline, succeed};
 
+/// The first cluster version that has continuous archives.
+const FIRST_WITH_ARCHIVE: u16 = 4;
+
 /// A cluster that holds what a release has stored.
 struct Kept {
     cluster: Cluster,
@@ -103,6 +106,11 @@ impl Kept {
         if self.version >= 1 {
             let mut shop = self.log_in("user=shardline dbname=shop").unwrap();
             assert_eq!(ask(&mut shop, "TABLE goods"), "tea");
+        }
+        if self.version >= 5 {
+            let mut depot = self.log_in("user=shardline dbname=depot").unwrap();
+            assert_eq!(ask(&mut depot, "SELECT id FROM notices"), "1");
+            assert_eq!(ask(&mut depot, "SELECT tablename FROM pg_publication_tables"), "notices");
         }
         self.check_books();
     }
@@ -212,7 +220,7 @@ fn each_releases_cluster_opens() {
 }
 
 fn check_each_continuous(open: fn(u16) -> Kept) {
-    for version in ClusterVersion::RELEASE_0_4.0..=last_version() {
+    for version in FIRST_WITH_ARCHIVE..=last_version() {
         let mut kept = open(version);
         kept.check_through_an_upgrade();
         kept.check_slot();

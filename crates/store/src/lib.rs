@@ -12,6 +12,7 @@
 mod batch;
 mod cache;
 mod clock_order;
+mod files;
 mod image;
 mod lookups;
 mod mode;
@@ -25,6 +26,7 @@ pub use batch::{
 };
 pub use cache::prefetch;
 pub use clock_order::{ClockOrder, ClockStep};
+pub use files::{File, FileId, FileKey, JobId, Run, WeakRun};
 pub use image::Image;
 pub use lookups::{LedgerStep, Lookups, PlannedLookups};
 pub use mode::Mode;

@@ -20,7 +20,7 @@ A refusal only means an exclusive lock and the exact value, so it never changes 
 A check is rewritten over the row before the update, as a guard already is. The claims then keep its truth value as it is now ([`premises.rs`](../crates/sql/src/execute/write/escrow/premises.rs)).
 
 - `OR` needs only its first true part. For the agency that is `kind <> 'wallet'`, which claims nothing.
-- A comparison of sums gives each counter a part of the distance to where its answer would turn ([`claims.rs`](../crates/transaction/src/claims.rs)). A counter that this node has never added to gets none.
+- A comparison of sums gives each counter a part of the distance to where its answer would turn ([`claims.rs`](../crates/locks/src/claims.rs)). A counter that this node has never added to gets none.
 - No step of a sum may overflow anywhere within the bounds. Those bounds are constants where they can be, since a share or a last agent needs the same claims from two readings of the row.
 
 Where two counters of a hot row are both busy under one sum, the bounds do depend on the reading. A share or a last agent may then refuse, and the transaction runs again. That was not measured.

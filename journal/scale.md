@@ -49,7 +49,7 @@ few payments are in flight. There were four causes.
 1. **Each claim walked all the pending ones.** That was harmless with a hundred. After a hiccup there were
    thousands, each made the next slower, and the lock table took over 40% of the thread. Now holders are found by
    a map, and a counter keeps an envelope around its claims that only widens, and is drawn afresh only when it
-   refuses one ([`escrow.rs`](../crates/transaction/src/locks/escrow.rs)). Exact running bounds would have needed
+   refuses one ([`escrow.rs`](../crates/locks/src/escrow.rs)). Exact running bounds would have needed
    two sorted sets on every row with a claim.
 2. **Asking after late answers made them later.** The row's node was taken for dead, one detour made every
    partition seem shaky, and 400,000 messages a second were relayed. Polls, pings and detours now back off.

@@ -134,13 +134,3 @@ pub enum Failure {
     /// Since cluster version 5.
     CanceledAt(u32),
 }
-
-/// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order
-/// the row's pending claims commit or abort. With no delta and equal bounds, it pins a value.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
-pub struct Claim {
-    pub column: u16,
-    pub delta: i128,
-    pub min: i128,
-    pub max: i128,
-}

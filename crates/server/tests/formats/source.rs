@@ -18,7 +18,7 @@ const LAYERS: [(&str, &[&str]); 7] = [
     ("wal", &["wal"]),
     ("store", &["store"]),
     ("replication", &["replication"]),
-    ("transaction", &["transaction"]),
+    ("transaction", &["locks", "transaction"]),
     ("value", &["value"]),
     ("sql", &["parse", "planner", "sql"]),
 ];

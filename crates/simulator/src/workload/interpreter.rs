@@ -228,9 +228,10 @@ impl Run {
             Step::FileReceipt(seen) => self.file_receipt(seen).await?,
             Step::CollectReceipts => {
                 let (from, to) = self.bounds(&(0..Slot::MAX));
-                let tree = self.txn.scan(RECEIPTS, &from, to.as_deref(), Mode::Shared).await?;
-                let receipts = tree.range(&from, to.as_deref());
-                let receipts = receipts.map(|(id, row)| (decode(&id[from.len()..]), decode(row)));
+                let cursor = self.txn.scan(RECEIPTS, &from, to.as_deref(), Mode::Shared).await?;
+                let receipts = cursor.collect(usize::MAX).await?;
+                let receipts =
+                    receipts.iter().map(|(id, row)| (decode(&id[from.len()..]), decode(row)));
                 self.report.receipts.extend(receipts);
             }
             &Step::Publish(event, count) => (0..count).for_each(|_| self.publish(event)),
@@ -303,9 +304,10 @@ impl Run {
         mode: Mode,
     ) -> Result<Vec<(Slot, Row)>, Abort> {
         let (from, to) = self.bounds(slots);
-        let tree = self.txn.scan(self.space(table), &from, to.as_deref(), mode).await?;
-        let rows = tree.range(&from, to.as_deref());
-        let rows: Vec<_> = rows.map(|(key, row)| (key[key.len() - 1], decode(row))).collect();
+        let cursor = self.txn.scan(self.space(table), &from, to.as_deref(), mode).await?;
+        let rows = cursor.collect(usize::MAX).await?;
+        let rows: Vec<_> =
+            rows.iter().map(|(key, row)| (key[key.len() - 1], decode(row))).collect();
         self.report.seen.push(Seen::Rows(rows.clone()));
         Ok(rows)
     }

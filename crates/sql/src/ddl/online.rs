@@ -154,22 +154,23 @@ impl Backfill {
         let next = self.end_of_batch(run, table.space, from).await?;
         let to = next.as_deref().unwrap_or(&[AFTER_ALL]);
         let mut rows = Buffer::default();
-        for (key, stored) in
-            run.lock_range(table.space, from, to, mode).await?.range(from, Some(to))
-        {
-            let mut row = relation.decode_whole(key, stored);
-            if !hidden.is_empty() {
-                relation.derive(&frame, &mut row)?;
-                let mut updated = Vec::new();
-                relation.append_changed(
-                    stored,
-                    |it| hidden.contains(&it).then(|| &row[it]),
-                    &mut updated,
-                );
-                run.txn.put(table.space, key, &updated);
+        let mut cursor = run.lock_range(table.space, from, to, mode).await?;
+        while let Some(batch) = cursor.next_batch().await? {
+            for (key, stored) in batch.rows() {
+                let mut row = relation.decode_whole(key, stored);
+                if !hidden.is_empty() {
+                    relation.derive(&frame, &mut row)?;
+                    let mut updated = Vec::new();
+                    relation.append_changed(
+                        stored,
+                        |it| hidden.contains(&it).then(|| &row[it]),
+                        &mut updated,
+                    );
+                    run.txn.put(table.space, key, &updated);
+                }
+                rows.push(row);
+                breathe!(run);
             }
-            rows.push(row);
-            breathe!(run);
         }
         if let Some(index) = index {
             run.fill_index(&relation, index, &rows).await?;
@@ -184,12 +185,15 @@ impl Backfill {
 
     /// `None` for the end of the partition.
     async fn end_of_batch(&self, run: &Run, space: Space, from: &[u8]) -> Flow<Option<Vec<u8>>> {
-        let (tree, mut bytes) = (run.txn.scan_unlocked(space, from, None).await?, 0);
-        for (count, (key, row)) in tree.range(from, None).enumerate() {
-            if count >= BATCH_ROWS || bytes >= BATCH_BYTES {
-                return Ok(Some(key.to_vec()));
+        let mut cursor = run.txn.scan_unlocked(space, from, None).await?;
+        let (mut count, mut bytes) = (0, 0);
+        while let Some(batch) = cursor.next_batch().await? {
+            for (key, row) in batch.rows() {
+                if count >= BATCH_ROWS || bytes >= BATCH_BYTES {
+                    return Ok(Some(key.to_vec()));
+                }
+                (count, bytes) = (count + 1, bytes + key.len() + row.len());
             }
-            bytes += key.len() + row.len();
         }
         Ok(None)
     }

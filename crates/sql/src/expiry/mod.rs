@@ -235,23 +235,31 @@ impl ExpiryStep {
 }
 
 async fn find(run: &Run, mut test: Test<'_>, from: &[u8]) -> Flow<Found> {
-    let tree = run.txn.scan_unlocked(test.relation.table.space, from, None).await?;
-    let (mut found, mut bytes) = (Found::default(), 0);
+    let mut cursor = run.txn.scan_unlocked(test.relation.table.space, from, None).await?;
+    let (mut found, mut count, mut bytes) = (Found::default(), 0, 0);
     found.written_before = position_after(run.txn.clock());
-    for (count, (key, row)) in tree.range(from, None).enumerate() {
-        if count == SCANNED_ROWS || found.expired.len() == DELETED_ROWS || bytes >= DELETED_BYTES {
-            found.next = Some(ByteBuf::from(key));
-            break;
-        }
-        match test.has_expired(key, row) {
-            Ok(true) => {
-                found.expired.push(Candidate { key: ByteBuf::from(key), digest: test.digest(row) });
-                bytes += key.len() + row.len();
+    while let Some(batch) = cursor.next_batch().await? {
+        for (key, row) in batch.rows() {
+            if count == SCANNED_ROWS
+                || found.expired.len() == DELETED_ROWS
+                || bytes >= DELETED_BYTES
+            {
+                found.next = Some(ByteBuf::from(key));
+                return Ok(found);
             }
-            Ok(false) => {}
-            Err(error) => found.failed.get_or_insert((0, error)).0 += 1,
+            match test.has_expired(key, row) {
+                Ok(true) => {
+                    found
+                        .expired
+                        .push(Candidate { key: ByteBuf::from(key), digest: test.digest(row) });
+                    bytes += key.len() + row.len();
+                }
+                Ok(false) => {}
+                Err(error) => found.failed.get_or_insert((0, error)).0 += 1,
+            }
+            count += 1;
+            breathe!(run);
         }
-        breathe!(run);
     }
     Ok(found)
 }

@@ -297,20 +297,18 @@ impl Rows<'_> {
     /// The rows whose keys begin with a prefix.
     async fn list<T: DeserializeOwned>(&self, prefix: &[u8]) -> Flow<Vec<(Vec<u8>, T)>> {
         let end = end_of(prefix);
-        let tree = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
-        let rows = tree.range(prefix, Some(&end));
-        Ok(rows.map(|(key, row)| Ok((key.to_vec(), job::decode(row)?))).collect::<Result<_>>()?)
+        let cursor = self.0.scan(SPACE, prefix, Some(&end), Mode::Shared).await?;
+        let rows = cursor.collect(usize::MAX).await?.into_iter();
+        Ok(rows.map(|(key, row)| Ok((key, job::decode(&row)?))).collect::<Result<_>>()?)
     }
 
     /// The same without their keys, and without waiting or locking.
     async fn peek<T: DeserializeOwned>(&self, prefix: Key<'_>) -> Flow<Vec<T>> {
         let start = job::encode(&prefix);
         let end = end_of(&start);
-        let tree = self.0.scan_unlocked(SPACE, &start, Some(&end)).await?;
-        Ok(tree
-            .range(&start, Some(&end))
-            .map(|(_, row)| job::decode(row))
-            .collect::<Result<_>>()?)
+        let cursor = self.0.scan_unlocked(SPACE, &start, Some(&end)).await?;
+        let rows = cursor.collect(usize::MAX).await?;
+        Ok(rows.iter().map(|(_, row)| job::decode(row)).collect::<Result<_>>()?)
     }
 
     async fn swap_slot(
@@ -372,13 +370,15 @@ impl Rows<'_> {
     async fn fetch(&self, node: NodeId) -> Flow<Mail> {
         let prefix = job::encode(&Key::Mailbox(node));
         let end = end_of(&prefix);
-        let tree = self.0.scan_committed(SPACE, &prefix, &end).await?;
+        let mut cursor = self.0.scan_committed(SPACE, &prefix, &end).await?;
         let (mut mail, mut bytes) = (Vec::new(), 0);
-        for (key, row) in tree.range(&prefix, Some(&end)) {
-            mail.push((key.to_vec(), job::decode(row)?));
-            bytes += key.len() + row.len();
-            if bytes > MOST_FETCHED_BYTES {
-                break;
+        while let Some(batch) = cursor.next_batch().await? {
+            for (key, row) in batch.rows() {
+                mail.push((key.to_vec(), job::decode(row)?));
+                bytes += key.len() + row.len();
+                if bytes > MOST_FETCHED_BYTES {
+                    return Ok(mail);
+                }
             }
         }
         Ok(mail)

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Address, Destination, PartitionId, Peer, ShardId, Time};
-use shardline_store::Tree;
+use shardline_store::Rows;
 
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Pins, Question, Scope};
@@ -369,7 +369,7 @@ impl Txn {
 
     pub(crate) async fn catalog_at_cut(&self) -> Result<CatalogVersion, Abort> {
         let pin = self.with_branch(|branch| branch.pin())?.ok_or(Abort::Canceled)?;
-        self.read_pin(&pin, Target::Key(Key::catalog_name())).await?;
+        self.read_pin(&pin, Target::Key(Key::catalog_name()), |_| ()).await?;
         let engine = self.shared.state().engine.clone();
         let (version, here) =
             (Pointer::stored_in(pin.borrow_mut().rows(&*engine)).version, self.partition());
@@ -379,8 +379,13 @@ impl Txn {
         (map.contains(here) && !awaits_repair).then_some(version).ok_or(Abort::Lost(here))
     }
 
-    /// Returns a tree that is as of the cut within the target.
-    pub(crate) async fn read_pin(&self, pin: &SharedPin, target: Target) -> Result<Tree, Abort> {
+    /// Shows rows that are as of the cut within the target.
+    pub(crate) async fn read_pin<T>(
+        &self,
+        pin: &SharedPin,
+        target: Target,
+        read: impl Fn(&Rows) -> T,
+    ) -> Result<T, Abort> {
         let (here, mut pause) = (self.partition(), TICK);
         loop {
             let ready = self.shared.within(pause, |state, waker| {
@@ -390,13 +395,13 @@ impl Txn {
                     state.replication.count("pin_broken");
                     return Some(Err(Abort::Lost(here)));
                 } else if is_clear && pin.is_confirmed() {
-                    return Some(Ok(pin.rows(&*state.engine).tree(target.start().space()).clone()));
+                    return Some(Ok(read(pin.rows(&*state.engine))));
                 }
                 pin.readers.push(waker.clone());
                 None
             });
-            if let Some(tree) = ready.await {
-                return tree;
+            if let Some(result) = ready.await {
+                return result;
             }
             self.with_branch(|_| ())?;
             let state = &mut *self.shared.state();

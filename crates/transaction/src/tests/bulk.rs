@@ -29,8 +29,8 @@ fn run(cluster: &mut Cluster, at: PartitionId, job: Job, rows: PartitionId) -> (
     cluster.largest_write = 0;
     cluster.transact(at, job);
     let sum = cluster.job(async |txn| {
-        let tree = txn.scan(SPACE, &[], None, Mode::Shared).await?;
-        let sum = |of: fn(&[u8]) -> usize| tree.range(&[], None).map(|it| of(it.1)).sum::<usize>();
+        let rows = txn.scan(SPACE, &[], None, Mode::Shared).await?.collect(usize::MAX).await?;
+        let sum = |of: fn(&[u8]) -> usize| rows.iter().map(|it| of(&it.1)).sum::<usize>();
         Ok(format!("{} {}", sum(|row| row[0].into()), sum(<[u8]>::len)).into())
     });
     let sums = cluster.transact(rows, sum);
@@ -214,7 +214,7 @@ fn a_scan_of_many_of_its_own_writes_takes_many_turns_and_shows_them_all() {
     let job = cluster.job(async move |txn| {
         txn.call(here, fill.clone()).await?;
         let began = txn.shared.state().now();
-        let rows = txn.scan(SPACE, &[], None, Mode::Shared).await?.range(&[], None).count();
+        let rows = txn.scan(SPACE, &[], None, Mode::Shared).await?.collect(usize::MAX).await?.len();
         Ok(vec![
             (rows == usize::from(ROWS)).into(),
             (txn.shared.state().now() - began > millis(10)).into(),
@@ -313,8 +313,11 @@ fn a_discarded_space_keeps_no_row_of_a_prepared_writer_whose_primary_fails() {
     assert!(prepared(cluster) == 1 && !writer.is_done());
     cluster.paused = Some(cluster.primary_of(there));
     cluster.wait(millis(20_000), writer).unwrap();
-    let rows = cluster
-        .job(async |txn| Ok(vec![txn.scan(SPACE, &[], None, Mode::Shared).await?.len() as u8]));
+    let rows = cluster.job(async |txn| {
+        Ok(vec![
+            txn.scan(SPACE, &[], None, Mode::Shared).await?.collect(usize::MAX).await?.len() as u8
+        ])
+    });
     cluster.run(millis(5000));
     assert_eq!(cluster.transact(there, rows), [0]);
 }

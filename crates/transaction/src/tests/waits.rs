@@ -272,7 +272,9 @@ fn a_commit_whose_outcome_a_failover_delays_holds_no_row_against_those_who_will_
         let read = cluster.job(async move |txn| {
             txn.set_lock_timeout(Some(millis(0)));
             let row = match scans {
-                true => txn.scan_unlocked(SPACE, b"", None).await?.get(b"a").map(Vec::from),
+                true => {
+                    txn.scan_unlocked(SPACE, b"", None).await?.look_up(b"a").await?.map(Vec::from)
+                }
                 false => txn.get(SPACE, b"a", Mode::Exclusive).await?.map(|it| it.to_vec()),
             };
             Ok(row.unwrap_or_default())
@@ -517,8 +519,8 @@ fn a_scan_of_what_has_committed_waits_for_an_outcome() {
     cluster.held.push((1, 2));
     degrade_holders(cluster, there);
     let scan = cluster.job(async |txn| {
-        let tree = txn.scan_committed(SPACE, b"a", b"z").await?;
-        Ok(tree.range(b"a", Some(b"z")).flat_map(|(_, row)| row.to_vec()).collect())
+        let rows = txn.scan_committed(SPACE, b"a", b"z").await?.collect(usize::MAX).await?;
+        Ok(rows.into_iter().flat_map(|(_, row)| row).collect())
     });
     let scan = cluster.submit(there, scan);
     cluster.run(millis(20));
@@ -545,8 +547,9 @@ fn a_scan_of_what_has_committed_waits_for_a_slow_block_and_holds_up_no_writer() 
     let second = cluster.submit(here, put(cluster, b"b"));
     cluster.wait(millis(100), second).unwrap();
     let scan = cluster.job(async |txn| {
-        let tree = txn.scan_committed(FIRST_ENGINE_SPACE, b"a", b"z").await?;
-        Ok(tree.range(b"a", Some(b"z")).flat_map(|(_, row)| row.to_vec()).collect())
+        let rows =
+            txn.scan_committed(FIRST_ENGINE_SPACE, b"a", b"z").await?.collect(usize::MAX).await?;
+        Ok(rows.into_iter().flat_map(|(_, row)| row).collect())
     });
     let scan = cluster.submit(here, scan);
     cluster.run(millis(100));

@@ -9,10 +9,10 @@ use std::any::Any;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_store::{Space, Tree};
+use shardline_store::Space;
 
 use crate::ids::{Key, Row};
-use crate::{Abort, Txn};
+use crate::{Abort, RowCursor, Txn};
 
 /// The coordinator's ids are this far apart, which leaves room for those that participants make.
 const COORDINATOR_STRIDE: u64 = 1 << 32;
@@ -97,12 +97,11 @@ impl Txn {
         self.with_rows(|writes, rows, engine| writes.before(command, rows, &key, engine)).ok()?
     }
 
-    /// Takes a tree that `scan` has just given back to the current command's snapshot.
-    pub fn rewind(&self, tree: &mut Tree, space: Space, from: &[u8], to: Option<&[u8]>) {
-        if !self.command().has_snapshot() || to.is_some_and(|to| from >= to) {
-            return;
-        }
-        let (from, to) = (Key::new(space, from), Key::end(space, to));
+    /// Takes a cursor that has just been opened back to the current command's snapshot.
+    pub fn rewind(&self, cursor: &mut RowCursor) {
+        let ends = self.command().has_snapshot().then(|| cursor.ends());
+        let Some((from, to)) = ends.flatten() else { return };
+        let (space, tree) = (from.space(), &mut cursor.tree);
         let keys = self.with_writes(|writes| writes.keys_in(&from, &to).cloned().collect());
         let keys: Vec<Key> = keys.unwrap_or_default();
         for key in keys {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardline_store::{Rows, Space};
 
+use super::source::RowSource;
 use crate::ids::{AttemptId, Key};
 use crate::locks::{Grant, IfBlocked, Target, without_claims};
 use crate::message::HotRows;
@@ -66,12 +67,12 @@ impl Txn {
         self.run_deferred_here().await?;
         let mut row = RowHandle { key: Key::new(space, key), mode, pinned: None };
         let target = Target::Key(row.key.clone());
-        match self.pin(mode)? {
-            Some(pin) => {
-                let tree = Box::pin(self.read_pin(&pin, target)).await?;
-                row.pinned = Some(Box::new(tree.get(key).map(Row::from_slice)));
+        match self.source(mode)? {
+            RowSource::Snapshot(pin) => {
+                let read = |rows: &Rows| rows.get(space, key).map(Row::from_slice);
+                row.pinned = Some(Box::new(Box::pin(self.read_pin(&pin, target, read)).await?));
             }
-            None => self.protect(&target, mode).await?,
+            RowSource::Primary | RowSource::Copy => self.protect(&target, mode).await?,
         }
         Ok(row)
     }

@@ -3,6 +3,7 @@
 pub mod account;
 pub mod calls;
 pub mod commands;
+pub mod cursor;
 pub mod deferred;
 pub mod engine_locks;
 pub mod everywhere;
@@ -11,13 +12,13 @@ pub mod long_runs;
 pub mod nowait;
 pub mod rows;
 pub mod savepoint;
+pub mod source;
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_replication::{ClusterVersion, PartitionId, Placement, Replication, Status};
-use shardline_store::Rows;
 
 use crate::catalog::Catalog;
 use crate::coordinator::attempt::Attempt;
@@ -26,7 +27,6 @@ use crate::ids::AttemptId;
 use crate::last_agent::rerun::Rerun;
 use crate::participant::branch::Branch;
 use crate::participant::primary::{Primaries, Primary};
-use crate::participant::writes::Writes;
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
 use crate::{Abort, Activity, CommandId, Engine, Halt, Mode, PartitionMap, Task};
@@ -261,29 +261,6 @@ impl Txn {
         match state.branch(self.branch_at, self.attempt).filter(|it| self.may_use(it)) {
             Some(branch) => Ok(act(branch)),
             None => Err(self.loss(state)),
-        }
-    }
-
-    /// Runs `act` on this job's writes, be they a branch's or a shadow's.
-    pub(crate) fn with_writes<T>(&self, act: impl FnOnce(&mut Writes) -> T) -> Result<T, Abort> {
-        match self.is_shadow() {
-            true => self.with_shadow(|shadow| act(&mut shadow.writes)),
-            false => self.with_branch(|branch| act(&mut branch.writes)),
-        }
-    }
-
-    /// The same, with the committed rows beneath them.
-    #[inline]
-    pub(crate) fn with_rows<T>(
-        &self,
-        act: impl FnOnce(&Writes, &Rows, &dyn Engine) -> T,
-    ) -> Result<T, Abort> {
-        self.note_observation();
-        match self.is_shadow() {
-            true => self.with_shadow(|it| act(&it.writes, &it.rows, &*self.shared.state().engine)),
-            false => self.with_engine(|primary, replication, engine| {
-                act(&primary.branches[&self.attempt].writes, primary.rows(replication), engine)
-            }),
         }
     }
 

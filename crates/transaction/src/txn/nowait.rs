@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use shardline_replication::{ClusterVersion, Replication};
 use shardline_store::Space;
 
+use super::source::RowSource;
 use crate::ids::{AttemptId, Key, Row};
 use crate::locks::{Grant, IfBlocked, Owner, Target};
 use crate::message::{Body, HotRows, ToPrimary};
@@ -75,10 +76,10 @@ impl Primary {
 impl Txn {
     /// Whether `get` would have to wait.
     pub fn is_locked(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
-        if self.is_shadow() {
-            return Err(Abort::Diverged);
-        } else if self.with_branch(|branch| branch.pin().is_some())? {
-            return Err(Abort::Mispredicted);
+        match self.source(mode)? {
+            RowSource::Primary => {}
+            RowSource::Snapshot(_) => return Err(Abort::Mispredicted),
+            RowSource::Copy => return Err(Abort::Diverged),
         }
         // A lock that it went without would have to be waited for at the commit.
         let is_speculative = self.with_branch(|branch| {

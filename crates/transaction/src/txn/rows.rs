@@ -5,26 +5,31 @@ use std::time::Duration;
 
 use shardline_store::{Space, Tree};
 
+use super::source::RowSource;
 use crate::ids::{Key, Row};
 use crate::locks::Target;
-
 use crate::participant::big_replies::part_bytes;
-
 use crate::snapshot::pin::SharedPin;
-use crate::{Abort, Claim, Mode, Txn};
+use crate::{Abort, Claim, Mode, RowCursor, Txn};
 
 /// A branch that has locked this many ranges locks whole spaces instead.
 const MANY_RANGES: usize = 64;
 
-impl Txn {
-    /// What to read instead, if the attempt has a snapshot. That cannot be written.
-    pub(super) fn pin(&self, mode: Mode) -> Result<Option<SharedPin>, Abort> {
-        match self.with_branch(|branch| branch.pin())? {
-            Some(_) if !mode.is_read() => Err(Abort::Mispredicted),
-            pin => Ok(pin),
-        }
+/// What can be told of a space's committed rows without a lock or a wait. It is only a hint.
+pub struct Glance(Tree);
+
+impl Glance {
+    pub fn row_count(&self) -> usize {
+        self.0.len()
     }
 
+    /// Some or all of the keys in a range.
+    pub fn keys(&self, from: &[u8], to: Option<&[u8]>) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.0.range(from, to).map(|(key, _)| key)
+    }
+}
+
+impl Txn {
     /// Locks a key, present or not, and reads it with this transaction's own writes.
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     /// Under `Exists` all its values may be.
@@ -36,22 +41,21 @@ impl Txn {
         self.read_row(&row, |row| row.map(Row::from_slice))
     }
 
-    /// Locks `from..to` and returns a pinned tree that is right within that range, own writes included.
+    /// Locks `from..to` and opens a cursor on it, own writes included.
     pub async fn scan(
         &self,
         space: Space,
         from: &[u8],
         to: Option<&[u8]>,
         mode: Mode,
-    ) -> Result<Tree, Abort> {
+    ) -> Result<RowCursor, Abort> {
         assert!(mode == Mode::Shared || mode.is_exclusive(), "claims are made on single keys");
         self.run_deferred_here().await?;
-        let (from, to) = (Key::new(space, from), Key::end(space, to));
-        if from >= to {
-            return Ok(Tree::default());
-        }
-        if let Some(pin) = self.pin(mode)? {
-            return Box::pin(self.read_pin(&pin, Target::range(from, to))).await;
+        let mut cursor = RowCursor::over(Tree::new(), space, from, to);
+        let Some((from, to)) = cursor.ends() else { return Ok(cursor) };
+        if let RowSource::Snapshot(pin) = self.source(mode)? {
+            Box::pin(self.open_on_pin(&mut cursor, &pin, Target::range(from, to))).await?;
+            return Ok(cursor);
         }
         let ranges = self.with_primary(|primary, _| primary.locks.range_count(self.attempt))?;
         // As in `request_lock`, the space with the engine's own rows is never locked whole.
@@ -61,20 +65,32 @@ impl Txn {
             false => Target::space(space),
         };
         self.protect(&target, mode).await?;
-        self.view(from, &to).await
+        self.open(&mut cursor, from, &to).await?;
+        Ok(cursor)
     }
 
-    /// A space's rows as this transaction sees them within a range.
-    async fn view(&self, mut from: Key, to: &Key) -> Result<Tree, Abort> {
+    /// Gives a cursor a space's rows, as this transaction sees them within a range.
+    async fn open(&self, cursor: &mut RowCursor, mut from: Key, to: &Key) -> Result<(), Abort> {
         let room = part_bytes(self.shared.state().replication.config());
-        let mut tree = self.with_rows(|_, rows, _| rows.tree(from.space()).clone())?;
+        cursor.tree = self.with_rows(|_, rows, _| rows.tree(from.space()).clone())?;
         while let Some(next) = self.with_rows(|writes, rows, engine| {
-            writes.overlay(&mut tree, rows, (&from, to), room, engine)
+            writes.overlay(&mut cursor.tree, rows, (&from, to), room, engine)
         })? {
             from = next;
             Box::pin(self.take_turn(Duration::ZERO)).await?;
         }
-        Ok(tree)
+        Ok(())
+    }
+
+    pub(super) async fn open_on_pin(
+        &self,
+        cursor: &mut RowCursor,
+        pin: &SharedPin,
+        target: Target,
+    ) -> Result<(), Abort> {
+        let space = target.start().space();
+        cursor.tree = self.read_pin(pin, target, |rows| rows.tree(space).clone()).await?;
+        Ok(())
     }
 
     /// Like `scan`, but without a lock, so that what it shows may change at any time. It is for
@@ -84,21 +100,24 @@ impl Txn {
         space: Space,
         from: &[u8],
         to: Option<&[u8]>,
-    ) -> Result<Tree, Abort> {
+    ) -> Result<RowCursor, Abort> {
         self.run_deferred_here().await?;
-        let (from, to) = (Key::new(space, from), Key::end(space, to));
-        if self.is_shadow() {
-            return Err(Abort::Diverged);
+        let mut cursor = RowCursor::over(Tree::new(), space, from, to);
+        match (self.source(Mode::Shared)?, cursor.ends()) {
+            (RowSource::Copy, _) => return Err(Abort::Diverged),
+            (RowSource::Snapshot(pin), Some((from, to))) => {
+                Box::pin(self.open_on_pin(&mut cursor, &pin, Target::range(from, to))).await?
+            }
+            (RowSource::Primary | RowSource::Snapshot(_), ends) => {
+                self.await_outcomes(space).await?;
+                let start = Key::new(space, from);
+                self.with_primary(|it, _| it.note_read(self.attempt, &start, true).map(drop))??;
+                if let Some((from, to)) = ends {
+                    self.open(&mut cursor, from, &to).await?;
+                }
+            }
         }
-        if let Some(pin) = self.pin(Mode::Shared)?.filter(|_| from < to) {
-            return Box::pin(self.read_pin(&pin, Target::range(from, to))).await;
-        }
-        self.await_outcomes(space).await?;
-        self.with_primary(|primary, _| primary.note_read(self.attempt, &from, true).map(drop))??;
-        match from < to {
-            true => self.view(from, &to).await,
-            false => Ok(Tree::default()),
-        }
+        Ok(cursor)
     }
 
     /// Like `scan`, for a reader that may miss what commits after this call. It waits for those that
@@ -108,8 +127,9 @@ impl Txn {
         space: Space,
         from: &[u8],
         to: &[u8],
-    ) -> Result<Tree, Abort> {
+    ) -> Result<RowCursor, Abort> {
         self.run_deferred_here().await?;
+        let mut cursor = RowCursor::over(Tree::new(), space, from, Some(to));
         let (from, to) = (Key::new(space, from), Key::new(space, to));
         let in_doubt = self.with_primary(|primary, _| {
             primary.note_read(self.attempt, &from, true)?;
@@ -120,22 +140,24 @@ impl Txn {
             let keys = locked.map(Target::start).filter(|key| (&from..&to).contains(key));
             Ok(BTreeSet::from_iter(keys.cloned()))
         })??;
-        let mut tree = self.view(from, &to).await?;
+        self.open(&mut cursor, from, &to).await?;
         for key in in_doubt {
             match self.get(space, key.bytes(), Mode::Shared).await? {
-                Some(row) => tree.put(key.bytes(), &row),
-                None => tree.remove(key.bytes()),
+                Some(row) => cursor.tree.put(key.bytes(), &row),
+                None => cursor.tree.remove(key.bytes()),
             }
         }
-        Ok(tree)
+        Ok(cursor)
     }
 
-    /// A space's committed rows, as a hint for choosing what to read. It neither locks nor waits.
-    pub fn glance_at(&self, space: Space) -> Result<Tree, Abort> {
-        match self.pin(Mode::Shared)? {
-            Some(pin) => Ok(pin.borrow().kept().tree(space).clone()),
-            None => self.with_rows(|_, rows, _| rows.tree(space).clone()),
-        }
+    /// For choosing what to read.
+    pub fn glance_at(&self, space: Space) -> Result<Glance, Abort> {
+        Ok(Glance(match self.source(Mode::Shared)? {
+            RowSource::Snapshot(pin) => pin.borrow().kept().tree(space).clone(),
+            RowSource::Primary | RowSource::Copy => {
+                self.with_rows(|_, rows, _| rows.tree(space).clone())?
+            }
+        }))
     }
 
     /// The key that lies `skipped` committed rows from one end of a range, for a scan that would
@@ -147,7 +169,7 @@ impl Txn {
         skipped: usize,
         is_backward: bool,
     ) -> Result<Option<Vec<u8>>, Abort> {
-        if self.pin(Mode::Shared)?.is_some() {
+        if let RowSource::Snapshot(_) = self.source(Mode::Shared)? {
             return Ok(None);
         }
         self.with_rows(|_, rows, _| {

@@ -172,17 +172,19 @@ impl Run {
             Some(last) => (from.to_vec(), after_key(last)),
             None => (from.to_vec(), to.to_vec()),
         };
-        let tree = match locks {
+        let cursor = match locks {
             true => self.lock_range(space, &from, &to, Mode::Shared).await?,
             false => self.peek_range(space, &from, &to).await?,
         };
-        let (mut range, mut entries) = (tree.range(&from, Some(&to)), Vec::new());
+        let (mut cursor, mut entries) = (cursor.backward_if(is_backward), Vec::new());
         while entries.len() < count
-            && let Some((entry, key)) = if is_backward { range.next_back() } else { range.next() }
+            && let Some(batch) = cursor.next_batch().await?
         {
-            shardline_fiber::step(entry.len() + key.len());
-            entries.push((ByteBuf::from(entry), ByteBuf::from(key)));
-            breathe!(self);
+            for (entry, key) in batch.rows().take(count - entries.len()) {
+                shardline_fiber::step(entry.len() + key.len());
+                entries.push((ByteBuf::from(entry), ByteBuf::from(key)));
+                breathe!(self);
+            }
         }
         let last =
             entries.get(count - 1).map(|(entry, _)| entry.clone()).or(guess.map(ByteBuf::from));

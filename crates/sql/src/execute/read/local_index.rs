@@ -66,7 +66,7 @@ impl Run {
         if required.len() > 1 {
             let entries = self.txn.glance_at(scan.space(table))?;
             required.sort_by_cached_key(|(term, range)| {
-                let found = entries.range(&range.from, range.to.as_deref()).take(MOST_COUNTED);
+                let found = entries.keys(&range.from, range.to.as_deref()).take(MOST_COUNTED);
                 (found.count(), self.engine.term_counts().count(*term))
             });
         }
@@ -86,11 +86,11 @@ impl Run {
         if !is_snapshot && !is_open {
             return Ok(false);
         }
-        let rows = self.txn.glance_at(table.space)?.len();
+        let rows = self.txn.glance_at(table.space)?.row_count();
         let mut left = if is_snapshot { rows / SCANNED_FOR_A_LOOKUP } else { rows };
         let entries = self.txn.glance_at(scan.space(table))?;
         for range in ranges.iter().filter(|it| it.to.is_some() && rows >= FEWEST_SCANNED) {
-            for _ in entries.range(&range.from, range.to.as_deref()) {
+            for _ in entries.keys(&range.from, range.to.as_deref()) {
                 left -= 1;
                 if left == 0 {
                     return Ok(true);

@@ -134,11 +134,15 @@ impl Run {
         wanted: &Reservation,
     ) -> Flow<Answer> {
         let tried = FxHashSet::from_iter(wanted.tried.iter().map(|it| &it[..]));
-        let tree = self.peek_range(space, from, &wanted.to).await?;
-        let mut entries = tree.range(from, Some(&wanted.to));
-        let next = || if wanted.is_backward { entries.next_back() } else { entries.next() };
-        let keys = std::iter::from_fn(next).map(|(_, key)| key).filter(|it| !tried.contains(it));
-        let reserved = self.txn.reserve_first(space, keys, wanted.count)?;
-        Ok(Answer::Rows(reserved.into_iter().map(ByteBuf::from).collect()))
+        let entries = self.peek_range(space, from, &wanted.to).await?;
+        let (mut entries, mut reserved) = (entries.backward_if(wanted.is_backward), Vec::new());
+        while reserved.len() < wanted.count
+            && let Some(batch) = entries.next_batch().await?
+        {
+            let keys = batch.rows().map(|(_, key)| key).filter(|it| !tried.contains(it));
+            let more = self.txn.reserve_first(space, keys, wanted.count - reserved.len())?;
+            reserved.extend(more.into_iter().map(ByteBuf::from));
+        }
+        Ok(Answer::Rows(reserved))
     }
 }

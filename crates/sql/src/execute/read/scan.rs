@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_store::{Space, Tree};
-use shardline_transaction::{Mode, PartitionId, Span, Stretch, Txn};
+use shardline_store::Space;
+use shardline_transaction::{Mode, PartitionId, RowCursor, Span, Stretch, Txn};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::index_merge::IndexMerge;
@@ -432,7 +432,9 @@ impl Run {
             for (from, to) in spans {
                 breathe!(self, 8);
                 let to = to.map_or_else(|| after_key(from), Vec::from);
-                if !self.read_tree(&mut reader, catalog.rows.tree(space), from, &to, sink).await? {
+                let rows =
+                    RowCursor::over(catalog.rows.tree(space).clone(), space, from, Some(&to));
+                if !self.read_cursor(&mut reader, rows, sink).await? {
                     return Ok(false);
                 }
             }
@@ -452,7 +454,9 @@ impl Run {
             let spans = &[(&from[..], Some(&to[..]))];
             self.share_references(table, scan, spans).await?;
             let (_, catalog) = self.lock_references(table.space, spans, scan.mode).await?;
-            return self.read_tree(reader, catalog.rows.tree(table.space), &from, &to, sink).await;
+            let tree = catalog.rows.tree(table.space).clone();
+            let rows = RowCursor::over(tree, table.space, &from, Some(&to));
+            return self.read_cursor(reader, rows, sink).await;
         }
         let mut rows = reader.limit()?;
         while (1..=MOST_ROWS_LOCKED_APART).contains(&rows)
@@ -463,40 +467,47 @@ impl Run {
                 true => (last.clone(), std::mem::replace(&mut to, last)),
                 false => (std::mem::replace(&mut from, after_key(&last)), after_key(&last)),
             };
-            let tree = self.lock_range(table.space, &start, &end, scan.mode).await?;
-            if !self.read_tree(reader, &tree, &start, &end, sink).await? {
+            let cursor = self.lock_range(table.space, &start, &end, scan.mode).await?;
+            if !self.read_cursor(reader, cursor, sink).await? {
                 return Ok(false);
             }
             rows *= 8;
         }
-        let tree = self.lock_range(table.space, &from, &to, scan.mode).await?;
-        self.read_tree(reader, &tree, &from, &to, sink).await
+        let cursor = self.lock_range(table.space, &from, &to, scan.mode).await?;
+        self.read_cursor(reader, cursor, sink).await
     }
 
-    async fn read_tree(
+    async fn read_cursor(
         &self,
         reader: &mut Reader<'_>,
-        tree: &Tree,
-        from: &[u8],
-        to: &[u8],
+        cursor: RowCursor,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (mut rows, is_backward) = (tree.range(from, Some(to)), reader.scan.is_backward);
-        while let Some((key, row)) = if is_backward { rows.next_back() } else { rows.next() } {
-            if !reader.read(key, row, sink)? {
-                return Ok(false);
+        let mut cursor = cursor.backward_if(reader.scan.is_backward);
+        while let Some(batch) = cursor.next_batch().await? {
+            for (key, row) in batch.rows() {
+                if !reader.read(key, row, sink)? {
+                    return Ok(false);
+                }
+                breathe!(self);
             }
-            breathe!(self);
         }
         Ok(true)
     }
 
-    pub async fn lock_range(&self, space: Space, from: &[u8], to: &[u8], mode: Mode) -> Flow<Tree> {
+    /// Locks a range, and opens a cursor on what the statement sees there.
+    pub async fn lock_range(
+        &self,
+        space: Space,
+        from: &[u8],
+        to: &[u8],
+        mode: Mode,
+    ) -> Flow<RowCursor> {
         let mode = self.lock_mode(space, from, Some(to), mode);
         let to = Some(to).filter(|to| *to != [AFTER_ALL]);
-        let mut tree = self.txn.scan(space, from, to, mode).await?;
-        self.txn.rewind(&mut tree, space, from, to);
-        Ok(tree)
+        let mut cursor = self.txn.scan(space, from, to, mode).await?;
+        self.txn.rewind(&mut cursor);
+        Ok(cursor)
     }
 
     /// This partition's share of the keys that a scan lists in full.
@@ -568,12 +579,15 @@ impl Run {
         let rows = self.lock_range(table.space, &[], &[AFTER_ALL], Mode::Shared).await?;
         for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
             let to = to.unwrap_or_else(|| after_key(&from));
-            let entries = self.lock_range(scan.space(table), &from, &to, Mode::Shared).await?;
-            for (_, key) in entries.range(&from, Some(&to)) {
-                if !rows.get(key).map_or(Ok(true), |row| reader.read(key, row, sink))? {
-                    return Ok(false);
+            let mut entries = self.lock_range(scan.space(table), &from, &to, Mode::Shared).await?;
+            while let Some(batch) = entries.next_batch().await? {
+                for (_, key) in batch.rows() {
+                    let row = rows.look_up(key).await?;
+                    if !row.map_or(Ok(true), |row| reader.read(key, &row, sink))? {
+                        return Ok(false);
+                    }
+                    breathe!(self, 4);
                 }
-                breathe!(self, 4);
             }
         }
         Ok(true)

@@ -10,8 +10,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_store::{Space, Tree};
-use shardline_transaction::{Mode, PartitionId};
+use shardline_store::Space;
+use shardline_transaction::{Mode, PartitionId, RowCursor};
 use shardline_value::{Result, Value};
 
 use super::scan::{KeyRange, after_key};
@@ -96,15 +96,15 @@ impl Run {
         }
         for KeyRange { from, to, .. } in ranges.into_iter().filter(|range| self.may_hold(range)) {
             let to = to.unwrap_or_else(|| after_key(&from));
-            let tree = self.peek_range(table.space, &from, &to).await?;
-            let mut rows = tree.range(&from, Some(&to));
-            while let Some((key, row)) =
-                if scan.is_backward { rows.next_back() } else { rows.next() }
-            {
-                if !offer(self.here.map(Place::Partition), key, row)? {
-                    return Ok(false);
+            let cursor = self.peek_range(table.space, &from, &to).await?;
+            let mut cursor = cursor.backward_if(scan.is_backward);
+            while let Some(batch) = cursor.next_batch().await? {
+                for (key, row) in batch.rows() {
+                    if !offer(self.here.map(Place::Partition), key, row)? {
+                        return Ok(false);
+                    }
+                    breathe!(self);
                 }
-                breathe!(self);
             }
         }
         Ok(true)
@@ -173,10 +173,10 @@ impl Run {
     }
 
     /// Reads a range without a lock, as the statement sees it.
-    pub(crate) async fn peek_range(&self, space: Space, from: &[u8], to: &[u8]) -> Flow<Tree> {
-        let mut tree = self.txn.scan_unlocked(space, from, Some(to)).await?;
-        self.txn.rewind(&mut tree, space, from, Some(to));
-        Ok(tree)
+    pub(crate) async fn peek_range(&self, space: Space, from: &[u8], to: &[u8]) -> Flow<RowCursor> {
+        let mut cursor = self.txn.scan_unlocked(space, from, Some(to)).await?;
+        self.txn.rewind(&mut cursor);
+        Ok(cursor)
     }
 
     /// Locks a row, unless somebody else has it or it is no longer the one with this digest.

@@ -1,9 +1,19 @@
-//! Claims that bound a sum of several counters of one row.
+//! Claims on the counters of a row, and how they bound a sum of several.
 //!
 //! The lock table bounds each counter by itself. So the room that a sum has is divided among its
 //! terms: wherever each ends up within its own part, the sum is within the whole.
 
-use crate::Claim;
+use serde::{Deserialize, Serialize};
+
+/// Asks to add `delta` to a counter, provided that the sum lies in `min..=max` in whichever order
+/// the row's pending claims commit or abort. With no delta and equal bounds, it pins a value.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
+pub struct Claim {
+    pub column: u16,
+    pub delta: i128,
+    pub min: i128,
+    pub max: i128,
+}
 
 /// One counter's part in a sum.
 #[derive(Clone, Copy, Debug)]

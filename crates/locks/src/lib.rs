@@ -10,14 +10,19 @@
 //! would stop all who could share that holder's lock. It can therefore *yield*: keep its place, and
 //! let others pass.
 //!
-//! Nothing here blocks or reads a clock. `participant::lock_wait` does the waiting.
+//! Nothing here blocks or reads a clock. The transaction crate's `participant::lock_wait` does the waiting.
 
+mod claims;
 mod escrow;
 mod holders;
+mod ids;
 mod keys;
+mod packed;
 mod ranges;
 mod release;
 mod runs;
+mod slab;
+pub mod table;
 #[cfg(test)]
 mod tests;
 
@@ -26,27 +31,26 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{EpochNumber, PartitionId};
-use shardline_store::Space;
+use shardline_store::{Mode, Space};
 use smallvec::SmallVec;
 
-use crate::ids::{Age, AttemptId, Key};
-use crate::{Claim, Mode};
-
-use crate::table::Table;
+pub use claims::{Claim, Slack, Term};
 use escrow::Envelope;
 use holders::Holders;
+pub use ids::{Age, AttemptId, CATALOG_NAME, Key, as_bytes};
 use keys::{Keys, Spot};
 use ranges::Ranges;
+use table::Table;
 
 /// Ordered as in a queue.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
-pub(crate) struct Owner {
+pub struct Owner {
     pub age: Age,
     pub attempt: AttemptId,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
-pub(crate) enum LockMode {
+pub enum LockMode {
     KeyShare,
     Shared,
     Escrow,
@@ -63,14 +67,14 @@ pub(crate) enum LockMode {
 
 /// A last agent, for as long as it remembers what it has written to the rows lent to it.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
-pub(crate) struct Borrower {
+pub struct Borrower {
     pub partition: PartitionId,
     pub term: EpochNumber,
     pub generation: u32,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
-pub(crate) enum Target {
+pub enum Target {
     Key(Key),
     /// From the first key up to, but without, the second.
     Range(Box<(Key, Key)>),
@@ -115,7 +119,7 @@ struct Holdings {
 }
 
 #[derive(Default)]
-pub(crate) struct LockTable {
+pub struct LockTable {
     /// Most transactions name their keys, so a request for a range just looks through them all,
     /// and every request through the ranges of its space.
     keys: Keys,
@@ -131,7 +135,7 @@ pub(crate) struct LockTable {
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Grant {
+pub enum Grant {
     Alone,
     /// Granted, but other owners hold the key too.
     Together,
@@ -144,7 +148,7 @@ pub(crate) enum Grant {
 
 /// What a request does if it cannot be granted at once.
 #[derive(Clone, Copy, Eq, PartialEq)]
-pub(crate) enum IfBlocked {
+pub enum IfBlocked {
     Queue,
     Refuse,
 }
@@ -163,12 +167,12 @@ impl From<Mode> for LockMode {
 }
 
 /// The weakest mode that is at least both.
-pub(crate) fn join(one: Mode, other: Mode) -> Mode {
+pub fn join(one: Mode, other: Mode) -> Mode {
     LockMode::from(one).join(other.into()).access()
 }
 
 /// The weakest mode that gives all that this one could with claims.
-pub(crate) fn without_claims(mode: Mode) -> Mode {
+pub fn without_claims(mode: Mode) -> Mode {
     if mode == Mode::Exists { mode } else { join(mode, Mode::Shared) }
 }
 

@@ -128,7 +128,6 @@ mod tests {
     use shardline_store::Space;
 
     use crate::ids::Key;
-    use crate::message::encode;
 
     #[test]
     fn keys_of_any_length_are_ordered_and_encoded_as_their_bytes() {
@@ -136,7 +135,7 @@ mod tests {
         assert!(zeroes.is_sorted_by(|one, next| one < next && one != next));
         for (length, key) in zeroes.iter().enumerate() {
             let encoded = [&[4 + length as u8, 0, 0, 0, 7], &vec![0; length][..]].concat();
-            assert_eq!(encode(key), encoded);
+            assert_eq!(postcard::to_stdvec(key).unwrap(), encoded);
             assert_eq!(postcard::from_bytes(&encoded).as_ref(), Ok(key));
         }
     }

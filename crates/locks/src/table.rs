@@ -16,7 +16,7 @@ use crate::slab::{NOWHERE, Place};
 
 const LEAST_CHAINS: usize = 16;
 
-pub(crate) struct Table<K, V> {
+pub struct Table<K, V> {
     entries: Vec<Entry<K, V>>,
     /// The first entry with each remainder of its hash. None, or a power of two that is no less than the entries.
     chains: Box<[Place]>,

@@ -195,7 +195,7 @@ mod tests {
 
     use super::*;
     use crate::Age;
-    use crate::locks::Owner;
+    use crate::Owner;
 
     #[test]
     fn those_that_stay_keep_their_order_and_those_that_go_leave_nothing() {

@@ -6,7 +6,7 @@
 //! Since cluster version 4, a log record or an image's first chunk is a clock and then a batch.
 
 use crate::varint::{self, split_field};
-use crate::{Slot, Space};
+use crate::{LayerChange, Slot, Space};
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -22,6 +22,8 @@ const COMMIT: u8 = 9;
 const DATED_FILL: u8 = 16;
 const DATED_REFILL: u8 = 17;
 const DELETE_BELOW: u8 = 24;
+/// Since cluster version 6.
+const LAYERS: u8 = 25;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Change<'a> {
@@ -32,8 +34,10 @@ pub enum Change<'a> {
     Swap(Space, Space),
     /// Since cluster version 4.
     Slot(Slot, SlotChange<'a>),
-    /// All the keys below this one. Since cluster version 4.
+    /// All the keys below this one, in a space that never has cold layers. Since cluster version 4.
     DeleteBelow(Space, &'a [u8]),
+    /// An encoded [`LayerChange`]. Since cluster version 6.
+    Layers(Space, &'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -92,6 +96,10 @@ impl Batch {
 
     pub fn clear_space(&mut self, space: Space) {
         self.push(CLEAR, space, []);
+    }
+
+    pub fn change_layers(&mut self, space: Space, change: &LayerChange) {
+        self.push(LAYERS, space, [&change.encode()]);
     }
 
     pub fn swap_spaces(&mut self, one: Space, other: Space) {
@@ -192,6 +200,11 @@ impl Batch {
         size_of_change(space, [key, value])
     }
 
+    /// The same for `change_layers`.
+    pub(crate) fn size_of_layer_change(space: Space, change: &LayerChange) -> usize {
+        size_of_change(space, [&change.encode()])
+    }
+
     fn push<const N: usize>(&mut self, tag: u8, space: Space, fields: [&[u8]; N]) {
         let heads = 1 + (1 + N) * varint::LONGEST;
         self.0.reserve(heads + fields.iter().map(|field| field.len()).sum::<usize>());
@@ -242,7 +255,10 @@ impl<'a> Iterator for Changes<'a> {
 /// Whether the bytes are whole changes and nothing else.
 pub fn is_valid(mut batch: &[u8]) -> bool {
     batch = without_clock(batch);
-    while let Some((_, rest)) = split_change(batch) {
+    while let Some((change, rest)) = split_change(batch) {
+        if matches!(change, Change::Layers(_, bytes) if LayerChange::decode(bytes).is_none()) {
+            return false;
+        }
         batch = rest;
     }
     batch.is_empty()
@@ -268,6 +284,7 @@ fn split_change(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
         DELETE_BELOW => {
             split_field(rest).map(|(key, rest)| (Change::DeleteBelow(space, key), rest))
         }
+        LAYERS => split_field(rest).map(|(bytes, rest)| (Change::Layers(space, bytes), rest)),
         CLEAR => Some((Change::Clear(space), rest)),
         SWAP => varint::decode(rest).map(|(other, rest)| (Change::Swap(space, Space(other)), rest)),
         _ if space.0 < Slot::END => {

@@ -2,21 +2,55 @@
 //!
 //! Rows come in order, so whoever applies them only ever appends, and ends up with full leaves.
 
-use crate::{Batch, Rows, SLOT_OVERHEAD, Slot, SlotSpace, Space, Tree, clock_header};
+use std::collections::VecDeque;
+
+use crate::{
+    Batch, JobId, LayerChange, Rows, Run, SLOT_OVERHEAD, Slot, SlotSpace, Space, Tree, View,
+    clock_header,
+};
 
 #[derive(Clone, Debug)]
 pub struct Image {
-    /// Each tree is let go once it has been given out, so that it pins no old leaves.
+    /// Each space is let go once it has been given out, so that it pins no old leaves.
     remaining: Rows,
-    /// Where to go on in the first remaining tree.
+    /// What is left of the first remaining space. It is empty until that has been started.
+    parts: VecDeque<Part>,
+    /// Where to go on in the first part.
     next_key: Vec<u8>,
     /// The same for the slots, which come last.
     next_slot: u32,
+    /// Whoever receives the image may yet have to fetch their files, so it keeps them from deletion.
+    _runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug)]
+enum Part {
+    Rows(Tree),
+    Tombstones(Tree),
+    Change(LayerChange<'static>),
+}
+
+/// What builds a space's layers again, oldest first.
+fn parts_of(view: &View) -> VecDeque<Part> {
+    let runs = view.runs().iter().cloned().map(LayerChange::AddRun);
+    let merges =
+        view.merges().iter().cloned().map(|(job, runs)| LayerChange::BeginMerge(job, runs));
+    let mut parts = VecDeque::from_iter(runs.chain(merges).map(Part::Change));
+    if let Some(frozen) = view.frozen() {
+        let job = frozen.job.unwrap_or(JobId { epoch: u64::MAX, number: u64::MAX });
+        parts
+            .extend([Part::Tombstones(frozen.tombstones.clone()), Part::Rows(frozen.rows.clone())]);
+        parts.push_back(Part::Change(LayerChange::BeginFlush(job)));
+        parts.extend(frozen.job.is_none().then_some(Part::Change(LayerChange::Cancel(job))));
+    }
+    parts.extend([Part::Tombstones(view.tombstones().clone()), Part::Rows(view.newest().clone())]);
+    parts
 }
 
 impl Image {
     pub fn new(rows: Rows) -> Image {
-        Image { remaining: rows, next_key: Vec::new(), next_slot: 0 }
+        let (_runs, parts) = (rows.runs().cloned().collect(), VecDeque::new());
+        Image { remaining: rows, parts, next_key: Vec::new(), next_slot: 0, _runs }
     }
 
     /// A batch that puts the next rows: as many as fit in `max_bytes`, but at least one while any
@@ -25,25 +59,43 @@ impl Image {
         let mut header = Vec::with_capacity(max_bytes.min(self.remaining.bytes()));
         header.extend(self.remaining.clock.take().into_iter().flat_map(clock_header));
         let (header_bytes, mut chunk) = (header.len(), Batch::from(header));
+        let has_room = |chunk: &Batch, size: usize| {
+            chunk.as_bytes().len() + size <= max_bytes || chunk.as_bytes().len() == header_bytes
+        };
         while let Some(space) = self.current_space() {
-            for (key, value) in self.remaining.tree(space).range(&self.next_key, None) {
-                let size = chunk.as_bytes().len() + Batch::size_of_put(space, key, value);
-                if size > max_bytes && chunk.as_bytes().len() > header_bytes {
+            if self.parts.is_empty() {
+                self.parts = parts_of(self.remaining.view(space));
+            }
+            while let Some(part) = self.parts.front() {
+                let mut add = |change: &LayerChange| {
+                    let fits = has_room(&chunk, Batch::size_of_layer_change(space, change));
+                    fits.then(|| chunk.change_layers(space, change))
+                };
+                let left_out = match part {
+                    Part::Rows(tree) => tree.range(&self.next_key, None).find(|(key, value)| {
+                        let fits = has_room(&chunk, Batch::size_of_put(space, key, value));
+                        fits.then(|| chunk.put(space, key, value)).is_none()
+                    }),
+                    Part::Tombstones(tree) => tree
+                        .range(&self.next_key, None)
+                        .find(|(key, _)| add(&LayerChange::AddTombstone(key)).is_none()),
+                    Part::Change(change) => add(change).is_none().then(Default::default),
+                };
+                if let Some((key, _)) = left_out {
                     self.next_key = key.to_vec();
                     return chunk.into_bytes();
                 }
-                chunk.put(space, key, value);
+                self.parts.pop_front();
+                self.next_key.clear();
             }
             self.remaining.set_tree(space, Tree::new());
-            self.next_key.clear();
         }
         for (space, slots) in (0..).map(SlotSpace).zip(&mut self.remaining.slots) {
             if slots.bytes() == 0 {
                 continue;
             }
             for (index, value) in slots.iter_from(self.next_slot) {
-                let used = chunk.as_bytes().len();
-                if used + SLOT_OVERHEAD + value.len() > max_bytes && used > header_bytes {
+                if !has_room(&chunk, SLOT_OVERHEAD + value.len()) {
                     self.next_slot = index;
                     return chunk.into_bytes();
                 }

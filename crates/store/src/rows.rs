@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::slots::{SLOT_SPACES, Slots};
 use crate::tree::{MOST_PREFETCHED, Prefetcher, Warmth};
-use crate::{Batch, Change, Slot, SlotChange, SlotSpace, Tree, changes, clock_of, split_staged};
+use crate::{
+    Batch, Change, JobId, LayerChange, Run, Slot, SlotChange, SlotSpace, Tree, View, changes,
+    clock_of, split_staged,
+};
 
 const FEW_SPACES: usize = 16;
 /// Room for the staged rows that some batches commit, whose slots are reused before they are applied.
@@ -38,15 +41,16 @@ impl PartialEq for Rows {
 
 /// In order of space. None is empty, so an idle partition holds no memory.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
-struct Trees(Vec<(Space, Tree)>);
+struct Trees(Vec<(Space, View)>);
 
 /// What takes some batches back. Each has a range of it.
 #[derive(Clone, Debug, Default)]
 pub struct Undo {
-    /// The opposite of each change, first change first. A `Clear` stands for one of `cleared`.
+    /// The opposite of each change, first change first. A `Clear` stands for one of `cleared`, and a
+    /// `Delete` leaves no tombstone.
     opposites: Batch,
     /// Each with where its `Clear` starts.
-    cleared: Vec<(usize, Tree)>,
+    cleared: Vec<(usize, View)>,
 }
 
 impl Undo {
@@ -67,14 +71,42 @@ impl Undo {
 }
 
 impl Rows {
+    /// Reads memory alone; see [`View::get`].
     #[inline]
     pub fn get(&self, space: Space, key: &[u8]) -> Option<&[u8]> {
-        self.tree(space).get(key)
+        self.view(space).get(key)
+    }
+
+    /// For a space that never has cold layers. It panics rather than leave out a row.
+    #[inline]
+    pub fn tree(&self, space: Space) -> &Tree {
+        let view = self.view(space);
+        assert!(!view.has_cold_layers(), "a space with cold layers is read through its view");
+        view.newest()
     }
 
     #[inline]
-    pub fn tree(&self, space: Space) -> &Tree {
+    pub fn view(&self, space: Space) -> &View {
         self.trees.get(space)
+    }
+
+    /// Those of the spaces that hold rows, in order.
+    pub fn views(&self) -> impl Iterator<Item = (Space, &View)> {
+        self.trees.0.iter().map(|(space, view)| (*space, view))
+    }
+
+    pub fn has_cold_layers(&self) -> bool {
+        self.views().any(|(_, view)| view.has_cold_layers())
+    }
+
+    /// Those of every space.
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.views().flat_map(|(_, view)| view.runs())
+    }
+
+    /// The open flushes and merges of every space.
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.views().flat_map(|(_, view)| view.jobs())
     }
 
     /// The spaces that hold rows, in order.
@@ -82,8 +114,9 @@ impl Rows {
         self.trees.0.iter().map(|(space, _)| *space)
     }
 
-    pub fn set_tree(&mut self, space: Space, tree: Tree) {
-        self.trees.edit(space, |old| *old = tree);
+    /// Replaces all its layers.
+    pub fn set_tree(&mut self, space: Space, tree: impl Into<View>) {
+        self.trees.edit(space, |old| *old = tree.into());
     }
 
     #[inline]
@@ -110,7 +143,7 @@ impl Rows {
 
     /// Roughly how much of the rows' is not shared with another view.
     pub fn bytes_apart_from(&self, other: &Rows) -> usize {
-        self.trees.0.iter().map(|(space, tree)| tree.bytes_apart_from(other.tree(*space))).sum()
+        self.trees.0.iter().map(|(space, tree)| tree.bytes_apart_from(other.view(*space))).sum()
     }
 
     /// The highest of all the records that have been applied, even if they were then taken back.
@@ -182,6 +215,7 @@ impl Rows {
                 Change::Clear(space) => {
                     self.set_tree(space, cleared.next().expect("a tree for each clear").clone());
                 }
+                Change::Delete(space, key) => self.trees.edit(space, |it| it.tree.remove(key)),
                 opposite => self.apply_change(opposite, 0),
             }
         }
@@ -219,8 +253,8 @@ type Held<'a> = ArrayVec<Change<'a>, MOST_PREFETCHED>;
 
 impl Trees {
     #[inline]
-    fn get(&self, space: Space) -> &Tree {
-        static EMPTY: Tree = Tree::new();
+    fn get(&self, space: Space) -> &View {
+        static EMPTY: View = View::new();
         self.find(space).map_or(&EMPTY, |index| &self.0[index].1)
     }
 
@@ -250,7 +284,7 @@ impl Trees {
         let mut rows = Prefetcher::default();
         for change in &*held {
             if let Change::Put(space, key, _) | Change::Delete(space, key) = *change {
-                rows.add(self.get(space), key);
+                rows.add(&self.get(space).tree, key);
             }
         }
         rows.descend();
@@ -265,11 +299,15 @@ impl Trees {
     fn apply(&mut self, change: Change, warmth: Warmth) {
         match change {
             Change::Put(space, key, value) => {
-                self.edit(space, |tree| tree.put_seeing(key, value, warmth, |_| ()))
+                self.edit(space, |it| it.tree.put_seeing(key, value, warmth, |_| ()))
             }
-            Change::Delete(space, key) => self.edit(space, |tree| tree.remove(key)),
-            Change::DeleteBelow(space, key) => self.edit(space, |tree| tree.remove_below(key)),
-            Change::Clear(space) => self.edit(space, |tree| *tree = Tree::new()),
+            Change::Delete(space, key) => self.edit(space, |it| {
+                it.tree.remove(key);
+                it.hide(key);
+            }),
+            Change::DeleteBelow(space, key) => self.edit(space, |it| it.tree.remove_below(key)),
+            Change::Clear(space) => self.edit(space, |it| *it = View::new()),
+            Change::Layers(space, bytes) => self.change_layers(space, bytes),
             Change::Swap(one, other) => {
                 let trees = [(one, self.get(other).clone()), (other, self.get(one).clone())];
                 trees.into_iter().for_each(|(space, tree)| self.edit(space, |old| *old = tree));
@@ -280,16 +318,19 @@ impl Trees {
 
     fn apply_with_undo(&mut self, change: Change, Undo { opposites, cleared }: &mut Undo) {
         match change {
-            Change::Put(space, key, value) => self.edit(space, |tree| {
-                tree.put_seeing(key, value, Warmth::Cold, |old| match old {
+            Change::Put(space, key, value) => self.edit(space, |it| {
+                it.tree.put_seeing(key, value, Warmth::Cold, |old| match old {
                     Some(old) => opposites.put(space, key, old),
                     None => opposites.delete(space, key),
                 });
             }),
-            Change::Delete(space, key) => self.edit(space, |tree| {
-                tree.remove_seeing(key, |old| opposites.put(space, key, old));
+            Change::Delete(space, key) => self.edit(space, |it| {
+                it.tree.remove_seeing(key, |old| opposites.put(space, key, old));
+                if it.hide(key) {
+                    opposites.change_layers(space, &LayerChange::RemoveTombstone(key));
+                }
             }),
-            Change::Clear(space) | Change::DeleteBelow(space, _) => {
+            Change::Clear(space) | Change::DeleteBelow(space, _) | Change::Layers(space, _) => {
                 cleared.push((opposites.as_bytes().len(), self.get(space).clone()));
                 opposites.clear_space(space);
                 self.apply(change, Warmth::Cold);
@@ -302,10 +343,16 @@ impl Trees {
         }
     }
 
+    #[cold]
+    fn change_layers(&mut self, space: Space, bytes: &[u8]) {
+        let change = LayerChange::decode(bytes).expect("a change of layers is as it was written");
+        self.edit(space, |it| it.change(change));
+    }
+
     #[inline]
-    fn edit(&mut self, space: Space, edit: impl FnOnce(&mut Tree)) {
+    fn edit(&mut self, space: Space, edit: impl FnOnce(&mut View)) {
         let index = self.find(space).unwrap_or_else(|index| {
-            self.0.insert(index, (space, Tree::new()));
+            self.0.insert(index, (space, View::new()));
             index
         });
         let tree = &mut self.0[index].1;

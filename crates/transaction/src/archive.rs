@@ -88,6 +88,7 @@ pub fn may_commit(record: &[u8]) -> bool {
             ![ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, REPLIES].contains(&space)
         }
         Change::Swap(..) => true,
+        Change::Layers(..) => false,
         Change::Slot(_, SlotChange::Write { kept: 0, rest: [] }) => false,
         Change::Slot(slot, _) => slot.is_in(PREPARED_SLOTS) || slot.is_in(DECISION_SLOTS),
     })

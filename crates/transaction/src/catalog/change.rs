@@ -115,7 +115,7 @@ impl Draft {
                 BatchChange::Clear(space)
                 | BatchChange::DeleteBelow(space, _)
                 | BatchChange::Swap(space, _) => spaces.push(space),
-                BatchChange::Slot(..) => {}
+                BatchChange::Slot(..) | BatchChange::Layers(..) => {}
             }
         }
         let keys = changed.iter().flat_map(|(&space, spans)| covering(space, spans));
@@ -391,7 +391,10 @@ fn store(writes: &mut Writes, rows: &Rows, batch: &[u8]) {
                 writes.set(stored(space, key), Change::Put(Row::from_slice(row)));
             }
             BatchChange::Delete(space, key) => writes.set(stored(space, key), Change::Delete),
-            BatchChange::Swap(..) | BatchChange::Slot(..) | BatchChange::DeleteBelow(..) => {}
+            BatchChange::Swap(..)
+            | BatchChange::Slot(..)
+            | BatchChange::DeleteBelow(..)
+            | BatchChange::Layers(..) => {}
             BatchChange::Clear(space) => {
                 let prefix = space.0.to_be_bytes();
                 let old = rows.tree(CATALOG).range(&prefix, None).map(|(key, _)| key);

@@ -243,7 +243,7 @@ impl Split {
                     kept.clear_space(shadow_of(space));
                     moved.clear_space(space);
                 }
-                Change::Clear(_) | Change::Swap(..) | Change::Slot(..) => {}
+                Change::Clear(_) | Change::Swap(..) | Change::Slot(..) | Change::Layers(..) => {}
                 // Only outboxes have these, and they stay where they are.
                 Change::DeleteBelow(..) => {}
             }

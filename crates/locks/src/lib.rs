@@ -388,25 +388,6 @@ impl LockTable {
         Grant::Queued
     }
 
-    /// What to request in place of `mode`, so that the lock which results is one that release 0.3 knows.
-    #[cold]
-    pub fn mode_for_release_0_3(
-        &self,
-        attempt: AttemptId,
-        target: &Target,
-        mode: LockMode,
-    ) -> LockMode {
-        let held = match target {
-            Target::Key(key) => self.mode_of(attempt, key),
-            Target::Range(_) => None,
-        };
-        match mode {
-            LockMode::Lent(borrower) | LockMode::LentToUpdate(borrower) => LockMode::Lent(borrower),
-            _ if held.is_some_and(|it| it.join(mode) == LockMode::Update) => LockMode::Exclusive,
-            _ => mode.access().for_release_0_3().into(),
-        }
-    }
-
     /// What `acquire` would do.
     pub fn would_queue(&self, owner: Owner, target: &Target, mode: LockMode) -> bool {
         let own = self.queues(target).next().filter(|_| matches!(target, Target::Key(_)));

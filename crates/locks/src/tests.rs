@@ -132,28 +132,6 @@ fn nobody_waits_behind_nobody() {
     }
 }
 
-/// They are logged, and sent to last agents.
-#[test]
-fn no_two_requests_for_release_0_3_add_up_to_a_mode_that_it_lacks() {
-    use LockMode::*;
-    let borrower = Borrower { partition: PartitionId(0), term: EpochNumber(1), generation: 0 };
-    let known = [KeyShare, Shared, Escrow, Lent(borrower), Exclusive];
-    let all = [&known[..], &[Exists, Update, LentToUpdate(borrower)]].concat();
-    for pair in all.iter().flat_map(|&first| all.iter().map(move |&second| [first, second])) {
-        let (mut table, who, target) = (LockTable::default(), owner("t1"), Target::Key(key("a")));
-        for wanted in pair {
-            table.acquire(
-                who,
-                target.clone(),
-                table.mode_for_release_0_3(who.attempt, &target, wanted),
-            );
-            let held = table.mode_of(who.attempt, &key("a")).unwrap();
-            assert!(known.contains(&held), "{pair:?}");
-            assert_eq!(join(held.access(), wanted.access()), held.access(), "{pair:?}");
-        }
-    }
-}
-
 fn clash(table: &LockTable, one: AttemptId, other: AttemptId) -> bool {
     table.held_by(one).any(|(mine, mode)| {
         table.held_by(other).any(|(theirs, its)| mine.overlaps(theirs) && mode.conflicts_with(its))

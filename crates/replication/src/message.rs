@@ -166,6 +166,7 @@ pub(crate) enum Topic<'a> {
         epoch: EpochNumber,
         shared: RecordId,
     },
+    /// No longer sent: `Run` replaced it at cluster version 4.
     Append {
         epoch: EpochNumber,
         #[serde(borrow)]
@@ -280,7 +281,6 @@ impl Topic<'_> {
         matches!(
             self,
             Topic::Run { .. }
-                | Topic::Append { .. }
                 | Topic::Synced { .. }
                 | Topic::ReadIndex { .. }
                 | Topic::ReadIndexAck { .. }

@@ -162,7 +162,7 @@ impl Replication {
                 self.control(|node| node.adopt_version(version));
             }
         }
-        if same_cluster && version >= ClusterVersion::RELEASE_0_4 {
+        if same_cluster {
             self.local.clock.on_packet(sent);
         }
         if self.awaits_raise() && from != self.local.me {
@@ -549,8 +549,8 @@ impl Replication {
     /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
     /// and so costs no fsync or packet of its own.
     pub fn append_lazily(&mut self, partition: PartitionId, batch: impl AsRef<[u8]>) -> Barrier {
-        let clock = (self.version() >= ClusterVersion::RELEASE_0_4).then(|| self.local.clock.get());
-        Barrier::for_write(self.led(partition).1.apply_pending(clock, batch.as_ref()))
+        let clock = self.local.clock.get();
+        Barrier::for_write(self.led(partition).1.apply_pending(Some(clock), batch.as_ref()))
     }
 
     pub fn clock(&self) -> &Clock {
@@ -669,7 +669,7 @@ impl Replication {
 
     /// Whether one of this shard's primaries has yet to go to another.
     pub fn has_surplus_primary(&self) -> bool {
-        self.local.usable_shards() > 1
+        self.shard_count() > 1
             && self.shared.dealer.better_shard(self.local.shard, Role::Primary).is_some()
     }
 

@@ -49,8 +49,8 @@ const STEP: Duration = Duration::from_millis(5);
 
 /// The program `sharded` runs these tests too.
 const IS_SHARDED: bool = matches!(env!("CARGO_CRATE_NAME").as_bytes(), b"sharded");
-/// For tests that are not about releases. Replicas are spread over shards only from version 4.
-const USUAL: u16 = if IS_SHARDED { 4 } else { 3 };
+/// For tests that are not about releases.
+const USUAL: u16 = 4;
 
 struct Process {
     node: Node,

@@ -4,7 +4,6 @@ use std::cell::Cell;
 
 use shardline_fiber::{Tally, memory_limit, shard_share};
 use shardline_transaction::Txn;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use crate::{backup_room, error};
@@ -75,7 +74,7 @@ pub(crate) async fn check(txn: &Txn) -> Result<()> {
         return Ok(());
     }
     let fits_here = bytes <= own();
-    let fits = match txn.cluster_version() >= ClusterVersion::RELEASE_0_5 && own() < usize::MAX {
+    let fits = match own() < usize::MAX {
         true => fits_here && backup_room::reserve(txn).await,
         false => bytes <= room,
     };

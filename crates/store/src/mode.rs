@@ -30,13 +30,4 @@ impl Mode {
     pub fn is_exclusive(self) -> bool {
         matches!(self, Mode::Update | Mode::Exclusive)
     }
-
-    /// The weakest mode that release 0.3 knows, and that is at least this one.
-    pub fn for_release_0_3(self) -> Mode {
-        match self {
-            Mode::Exists => Mode::KeyShare,
-            Mode::Update => Mode::Exclusive,
-            known => known,
-        }
-    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{ClusterVersion, Destination, NodeId, PartitionId, ShardId, Time};
+use shardline_replication::{Destination, NodeId, PartitionId, ShardId, Time};
 
 use crate::Txn;
 use crate::footprints::Footprints;
@@ -122,8 +122,7 @@ impl State {
             self.memory.growth_while_short = 0;
         }
         if shortage.is_some() && self.replication.shard() == ShardId::FIRST {
-            let is_of_disk = shortage == Some(Shortage::Disk)
-                && self.replication.version() >= ClusterVersion::RELEASE_0_4;
+            let is_of_disk = shortage == Some(Shortage::Disk);
             let notice = if is_of_disk { Message::DiskShort } else { Message::MemoryShort };
             let primaries = self.primaries_of_backups().into_iter();
             let driver = self.replication.route(PartitionId::SYSTEM).primary.node;

@@ -8,9 +8,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Address, ClusterVersion, Config, Dealer, Event, Hello, Incarnation,
-    LogQueue, LogWrite, Malformed, Marks, Member, MemberState, NodeId, Packet, PartitionId, Peer,
-    Placement, Profile, Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
+    self as replication, Address, Config, Dealer, Event, Hello, Incarnation, LogQueue, LogWrite,
+    Malformed, Marks, Member, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Profile,
+    Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 use shardline_store::prefetch;
 
@@ -82,12 +82,6 @@ impl Node {
 
     pub fn shard(&self) -> ShardId {
         self.shared.state().replication.shard()
-    }
-
-    /// Before cluster version 4, no answer can find a shard other than the first.
-    pub fn takes_clients(&self) -> bool {
-        self.shard() == ShardId::FIRST
-            || self.shared.state().replication.version() >= ClusterVersion::RELEASE_0_4
     }
 
     /// With several shards, each packet from another node must go through it.

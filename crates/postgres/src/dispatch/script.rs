@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Catalog, Failure};
 use shardline_value::{Result, SqlError, SqlState};
 
@@ -175,8 +174,7 @@ impl Dispatch<'_, '_> {
 
         if coordinator != Coordinator::Gateway {
             session.transaction.block = None;
-            let is_told = frontend.client.cluster_version() >= ClusterVersion::RELEASE_0_5;
-            backend.statement.set(is_told.then_some(0));
+            backend.statement.set(Some(0));
             let partition = coordinator.partition().unwrap_or_else(|| frontend.client.nearby());
             let result =
                 outcome_of(frontend.client.submit(partition, script.encode()), watch).await;

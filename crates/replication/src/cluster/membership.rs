@@ -21,8 +21,8 @@ use crate::old_disks::partings::Partings;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, ClusterVersion, EpochNumber, Hello, Member, MemberState, NodeId, Packet, Peer,
-    Profile, Refusal, Replication, Time, active_machines, roles_needed,
+    ClusterId, EpochNumber, Hello, Member, MemberState, NodeId, Packet, Peer, Profile, Refusal,
+    Replication, Time, active_machines, roles_needed,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -110,16 +110,8 @@ impl Replication {
 
 impl<L: LocalRef> Context<'_, L> {
     pub fn hello(&self) -> Hello {
-        let (profile, cluster) = (self.public_profile(), self.directory.cluster());
+        let (profile, cluster) = (self.config.profile.clone(), self.directory.cluster());
         Hello { profile, incarnation: self.me.incarnation, cluster, version: self.version() }
-    }
-
-    /// The previous release would take a zone for part of the machine's label.
-    fn public_profile(&self) -> Profile {
-        let mut profile = self.config.profile.clone();
-        let is_old = self.version() < ClusterVersion::RELEASE_0_4;
-        profile.zone.take_if(|_| is_old && self.directory.cluster().is_some());
-        profile
     }
 
     /// No entry up to this one has a claim to this node's name.
@@ -286,7 +278,7 @@ impl Control<'_> {
 
     /// Enters this incarnation in the directory, if it is not there.
     pub fn register(&mut self) {
-        let (me, profile) = (self.cx.me, self.cx.public_profile());
+        let (me, profile) = (self.cx.me, self.cx.config.profile.clone());
         let listed = self.cx.directory.members().get(&me.node);
         if self.cx.directory.cluster().is_some()
             && listed.is_none_or(|member| member.incarnation != me.incarnation)
@@ -296,17 +288,6 @@ impl Control<'_> {
             let version = listed.map_or(first, |member| member.version.saturating_add(1));
             let (state, incarnation) = (MemberState::Active, me.incarnation);
             self.publish(Member { version, state, incarnation, profile });
-        }
-    }
-
-    /// Publishes a zone that had to wait for the cluster to be finalized.
-    fn declare_zone(&mut self) {
-        let (me, profile) = (self.cx.me, self.cx.public_profile());
-        if let Some(listed) = self.cx.directory.members().get(&me.node)
-            && listed.incarnation == me.incarnation
-            && listed.profile.zone != profile.zone
-        {
-            self.publish(Member { version: listed.version.saturating_add(1), profile, ..*listed });
         }
     }
 
@@ -407,7 +388,7 @@ impl Control<'_> {
         self.push_deltas();
         if self.report_if_due() {
             self.ask_unlisted_peers();
-            self.declare_zone();
+
             self.adopt_orphans();
             self.expire_loss_orders();
             self.cx.membership.forks.is_vote_due = true;

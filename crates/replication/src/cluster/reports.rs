@@ -17,7 +17,7 @@ use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::{GRACE, REFRESH};
-use crate::{ClusterVersion, NodeId, PartitionId, Peer, Time};
+use crate::{NodeId, PartitionId, Peer, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
@@ -110,7 +110,7 @@ impl Control<'_> {
 
     /// A backup cannot refuse a commit, so its primaries must know how much it can take.
     fn tell_primaries_of_room(&mut self, parent: NodeId) {
-        if self.reports.capacity.is_none() || self.cx.version() < ClusterVersion::RELEASE_0_4 {
+        if self.reports.capacity.is_none() {
             return;
         }
         let (holdings, now, me) = (self.holdings(), self.cx.now, self.cx.me);
@@ -137,12 +137,11 @@ impl Control<'_> {
             passed_on: std::mem::take(&mut self.reports.to_pass_on),
         };
         // First, so that the driver moves nothing to a node before it knows what room that has.
-        if self.cx.version() >= ClusterVersion::RELEASE_0_4 {
-            let mut holdings = std::mem::take(&mut self.reports.holdings_to_pass_on);
-            holdings.retain(|node, _| report.passed_on.contains_key(node));
-            holdings.insert(self.cx.me.node, self.holdings());
-            self.cx.send(node, &Message::Holdings(holdings));
-        }
+
+        let mut holdings = std::mem::take(&mut self.reports.holdings_to_pass_on);
+        holdings.retain(|node, _| report.passed_on.contains_key(node));
+        holdings.insert(self.cx.me.node, self.holdings());
+        self.cx.send(node, &Message::Holdings(holdings));
         self.cx.send(node, &Message::Report(report));
     }
 

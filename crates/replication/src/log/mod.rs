@@ -169,9 +169,6 @@ impl Log {
 
     #[inline]
     pub fn append_run(&mut self, partition: PartitionId, run: RecordRun) {
-        if self.version < ClusterVersion::RELEASE_0_4 {
-            return self.append(&Entry::Records(partition, run.into()));
-        }
         self.begin_write();
         Entry::encode_run(partition, run, &mut self.buffer);
     }

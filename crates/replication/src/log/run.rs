@@ -96,13 +96,6 @@ impl std::fmt::Debug for RecordBatch<'_> {
     }
 }
 
-impl<'a> From<RecordRun<'a>> for RecordBatch<'a> {
-    fn from(run: RecordRun<'a>) -> RecordBatch<'a> {
-        let records = run.iter().map(|(epoch, batch)| (epoch, Bytes::new(batch))).collect();
-        RecordBatch { after: run.after, commit_point: run.commit_point(), records }
-    }
-}
-
 impl RecordBatch<'_> {
     /// Gives it out as one run for each epoch, or as an empty one, until `take` refuses.
     pub fn try_for_each_run(&self, mut take: impl FnMut(RecordRun) -> Option<()>) -> Option<()> {

@@ -258,8 +258,7 @@ impl Outbox {
         addressing: Addressing,
         write_body: impl FnOnce(&mut Vec<u8>),
     ) {
-        let is_addressed =
-            addressing != Addressing::default() && self.version >= ClusterVersion::RELEASE_0_4;
+        let is_addressed = addressing != Addressing::default();
         let bytes = self.packet_to(to);
         let start = bytes.len();
         if is_addressed {

@@ -74,8 +74,7 @@ impl Replication {
         node == self.local.me.node && self.shared.dealer.shard_for(recipient) == self.local.shard
     }
 
-    /// Sends a message of the layer above, at most once. Before cluster version 4 every message seems
-    /// to be from a first shard, and goes to one.
+    /// Sends a message of the layer above, at most once.
     pub fn send(&mut self, to: impl Into<Destination>, message: &impl Serialize) {
         let to = to.into();
         let is_aggregated = self.aggregation.has_path_to(to.node)

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Barrier;
-use crate::{ClusterVersion, EpochNumber, Lsn, NodeId, PartitionId, Replication};
+use crate::{EpochNumber, Lsn, NodeId, PartitionId, Replication};
 
 /// Since cluster version 4. Where a primary is in its log, as it answers.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -35,8 +35,7 @@ impl Replication {
     pub fn link_to_primary(&self, partition: PartitionId) -> Option<PrimaryLink> {
         let route = self.route(partition);
         let (primary, backup) = (route.primary.node, route.backup?.node);
-        let is_usable = self.version() >= ClusterVersion::RELEASE_0_4
-            && primary != self.me().node
+        let is_usable = primary != self.me().node
             && !self.local.relays.contains_key(&primary)
             && !self.is_suspect(backup);
         let connection = self.routing.connections.get(&primary).copied().unwrap_or(0);

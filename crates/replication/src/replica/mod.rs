@@ -38,8 +38,7 @@ use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{ABSENCE, FAILOVER, HEARTBEAT};
 use crate::{
-    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId,
-    ShardId, Time,
+    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
 };
 
 pub(crate) type Replicas = crate::ByPartition<Replica>;
@@ -108,9 +107,7 @@ impl Replica {
         let partition = self.partition;
         match topic {
             Topic::Run { epoch, shard, run } => _ = self.on_run(cx, (from, shard), epoch, run),
-            Topic::Append { epoch, run } => {
-                run.try_for_each_run(|run| self.on_run(cx, (from, ShardId::FIRST), epoch, run));
-            }
+
             Topic::Synced { epoch, record_id, complete } => {
                 self.on_synced(cx, from, Watermark { partition, epoch, record_id, complete });
             }
@@ -128,9 +125,9 @@ impl Replica {
             Topic::Follow { epoch, shared } => {
                 self.on_follow(&mut cx.outlet(), from, epoch, shared)
             }
+            Topic::Append { .. } => {}
             Topic::Gap { epoch } => self.on_gap(&mut cx.outlet(), from, epoch),
             Topic::Run { .. }
-            | Topic::Append { .. }
             | Topic::Synced { .. }
             | Topic::ReadIndex { .. }
             | Topic::ReadIndexAck { .. } => self.handle_shipping(&mut cx.outlet(), from, topic),

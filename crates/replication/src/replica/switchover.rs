@@ -9,7 +9,7 @@ use super::primary::{Follower, Leader};
 use crate::context::Context;
 use crate::message::Message;
 use crate::timeouts::{EXPIRY, FAILOVER, FAILURE, LATE, REFRESH};
-use crate::{ClusterVersion, Epoch, Event, NodeId, PartitionId, Peer, Placement, Time};
+use crate::{Epoch, Event, NodeId, PartitionId, Peer, Placement, Time};
 
 /// A primary's progress towards another placement.
 #[derive(Default)]
@@ -226,9 +226,7 @@ impl Replica {
         {
             cx.count("switchover_postponed_for_transaction");
             (switchover.step, switchover.backoff_until) = (None, cx.now + LATE);
-            if std::mem::take(&mut switchover.owes_answer)
-                && cx.version() >= ClusterVersion::RELEASE_0_5
-            {
+            if std::mem::take(&mut switchover.owes_answer) {
                 let driver = cx.route(PartitionId::SYSTEM).primary.node;
                 cx.send(driver, &Message::MoveWaits(self.partition, epoch.number));
             }

@@ -23,7 +23,7 @@ use crate::net::throttle::{Direction, TRICKLE};
 use crate::replica::{Replica, Replicas};
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{EXPIRY, FAILURE, HEARTBEAT, TICK};
-use crate::{ClusterVersion, NodeId, PartitionId, RecordId, Time};
+use crate::{NodeId, PartitionId, RecordId, Time};
 
 /// In place of a chunk's index: the receiver wants no more of the snapshot.
 pub(crate) const CANCEL: u64 = u64::MAX;
@@ -103,7 +103,7 @@ pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId
     let bytes_per_second = meter(cx, Direction::In, from, snapshot, bytes, is_urgent);
     if chunk.last {
         cx.monitor.throttle.on_end(snapshot);
-    } else if cx.version() >= ClusterVersion::RELEASE_0_4 {
+    } else {
         cx.tell(from, partition, Topic::Pace { snapshot, bytes_per_second });
     }
 }

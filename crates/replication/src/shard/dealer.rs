@@ -133,7 +133,7 @@ impl Dealer {
             return shard;
         }
         let role = Role::of(local, partition);
-        let shard = self.read().least_burdened(local.usable_shards(), role);
+        let shard = self.read().least_burdened(local.shard_count, role);
         self.reassign(partition, shard, role);
         shard
     }

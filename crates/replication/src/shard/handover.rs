@@ -16,7 +16,7 @@ use crate::{Event, PartitionId, Replication, ShardId};
 impl Control<'_> {
     /// At each tick. Returns whether a handover is under way.
     pub fn even_out(&mut self) -> bool {
-        if self.cx.usable_shards() == 1 {
+        if self.cx.shard_count == 1 {
             return false;
         }
         self.dealer.update_roles(&self.cx, self.replicas.keys().copied());
@@ -123,7 +123,7 @@ impl Replication {
     pub fn hand_over_backup(&mut self, partition: PartitionId, to: ShardId) -> bool {
         self.control(|node| {
             to != node.cx.shard
-                && to.0 < node.cx.usable_shards()
+                && to.0 < node.cx.shard_count
                 && node.replicas.get(&partition).is_some_and(|it| it.is_steady(&node.cx))
                 && Role::of(&node.cx, partition) == Role::Backup
                 && node.hand_over(partition, Role::Backup, to)

@@ -151,11 +151,6 @@ impl Local {
         self.outbox.version
     }
 
-    /// Before cluster version 4, the layer above cannot say which shard a frame is for.
-    pub fn usable_shards(&self) -> u16 {
-        if self.version() >= ClusterVersion::RELEASE_0_4 { self.shard_count } else { 1 }
-    }
-
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.routes.len() as u32).map(PartitionId)
     }
@@ -185,10 +180,7 @@ impl Local {
 
     /// For the header of a packet that leaves now.
     pub fn packet_time(&mut self) -> LogicalTime {
-        match self.version() >= ClusterVersion::RELEASE_0_4 {
-            true => self.clock.for_packet(),
-            false => self.next_logical_time(),
-        }
+        self.clock.for_packet()
     }
 
     /// Records a message for the layer above. Returns whether it is the first of its packet.

@@ -8,7 +8,7 @@ use crate::message::{Message, Topic};
 use crate::net::packet::{Kind, encode};
 use crate::old_disks::quarantine::Gate;
 use crate::shard::Local;
-use crate::{ClusterVersion, EpochNumber, NodeId, PartitionId};
+use crate::{EpochNumber, NodeId, PartitionId};
 
 /// More than Ethernet's usual MTU.
 const LARGE_PACKET_BYTES: usize = 1600;
@@ -54,9 +54,7 @@ impl<'a> Outlet<'a> {
         run: RecordRun,
     ) {
         let shard = self.shard;
-        if self.version() < ClusterVersion::RELEASE_0_4 {
-            self.tell(to, partition, Topic::Append { epoch, run: run.into() });
-        } else if self.gate.is_some() || !self.relays.is_empty() {
+        if self.gate.is_some() || !self.relays.is_empty() {
             self.tell(to, partition, Topic::Run { epoch, shard, run });
         } else {
             self.outbox.push(to, Kind::Replication, |packet| {
@@ -68,10 +66,9 @@ impl<'a> Outlet<'a> {
     /// Snapshots and a learner's backlog are not latency-critical, and would congest a relay's links too.
     fn is_urgent(&self, to: NodeId, message: &Message) -> bool {
         match message {
-            Message::About(
-                partition,
-                Topic::Lead { .. } | Topic::Append { .. } | Topic::Run { .. },
-            ) => self.route(*partition).has_copy_on(to),
+            Message::About(partition, Topic::Lead { .. } | Topic::Run { .. }) => {
+                self.route(*partition).has_copy_on(to)
+            }
             Message::About(_, topic) => !matches!(topic, Topic::Chunk(_)),
             Message::Watermarks(..) => true,
             _ => false,

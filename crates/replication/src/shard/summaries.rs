@@ -95,7 +95,7 @@ impl Control<'_> {
         self.summarize_loads();
         if self.cx.shard == ShardId::FIRST {
             let Summaries { loads, relief, .. } = &mut *self.summaries;
-            relief.review(&loads[..self.cx.usable_shards().into()], self.cx.now);
+            relief.review(&loads[..self.cx.shard_count.into()], self.cx.now);
         }
     }
 

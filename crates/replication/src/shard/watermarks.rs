@@ -13,9 +13,7 @@ use crate::message::{Message, Topic};
 
 use crate::replica::Replicas;
 use crate::shard::{Local, Outlet};
-use crate::{
-    ClusterVersion, EpochNumber, Lsn, NodeId, PartitionId, RecordId, ShardId, WriteNumber,
-};
+use crate::{EpochNumber, Lsn, NodeId, PartitionId, RecordId, ShardId, WriteNumber};
 
 /// Bounds the work for a mark, where an fsync covers thousands of partitions.
 const MOST_SEARCHED: usize = 32;
@@ -50,7 +48,7 @@ impl Watermark {
         Some(Watermark { partition, epoch, record_id, complete })
     }
 
-    /// On its own, as it is sent before cluster version 4, or passed on to another shard.
+    /// On its own, as it is passed on to another shard.
     pub fn alone(self) -> Message<'static> {
         let Watermark { partition, epoch, record_id, complete } = self;
         Message::About(partition, Topic::Synced { epoch, record_id, complete })
@@ -114,9 +112,6 @@ impl Outlet<'_> {
     }
 
     fn send_watermarks(&mut self, (node, shard): (NodeId, ShardId), marks: &[Watermark]) {
-        if self.version() < ClusterVersion::RELEASE_0_4 {
-            return marks.iter().for_each(|mark| self.send(node, &mark.alone()));
-        }
         let mut encoded = std::mem::take(&mut self.watermarks.encoded);
         marks.iter().for_each(|mark| mark.encode(&mut encoded));
         self.send(node, &Message::Watermarks(shard, Bytes::new(&encoded)));

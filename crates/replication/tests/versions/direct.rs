@@ -23,13 +23,11 @@ impl Cluster {
 }
 
 #[test]
-fn a_message_arrives_in_two_hops_but_only_once_the_cluster_is_finalized() {
-    for (release, count) in [(3, 0), (RELEASE, 1)] {
-        let (mut cluster, [primary, _, third]) = Cluster::with_roles(release);
-        cluster.append_for(primary, third);
-        (0..2).for_each(|_| cluster.step());
-        assert_eq!(cluster.processes[third].node.received.len(), count);
-    }
+fn a_message_arrives_in_two_hops() {
+    let (mut cluster, [primary, _, third]) = Cluster::with_roles(RELEASE);
+    cluster.append_for(primary, third);
+    (0..2).for_each(|_| cluster.step());
+    assert_eq!(cluster.processes[third].node.received.len(), 1);
 }
 
 #[test]

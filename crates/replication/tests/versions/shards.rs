@@ -123,19 +123,12 @@ fn a_shard_can_be_given_to_a_thread() {
 }
 
 #[test]
-fn primaries_are_dealt_evenly_but_only_once_the_cluster_is_finalized() {
+fn primaries_are_dealt_evenly() {
     let primaries = |cluster: &Cluster| {
         let led = |it: &Replication| partitions().filter(|&id| it.term(id).is_some()).count();
         Vec::from_iter(cluster.processes[0].node.shards.iter().map(|it| led(&it.replication)))
     };
     assert_eq!(primaries(&Cluster::sharded(4, 4)), [1, 1, 1, 1]);
-    let mut cluster = Cluster::sharded(4, 3);
-    (0..3).for_each(|rank| cluster.start(rank, 4).unwrap());
-    cluster.settle();
-    assert_eq!(primaries(&cluster), [4, 0, 0, 0]);
-    cluster.processes[0].node.finalize().unwrap();
-    cluster.settle();
-    assert_eq!(primaries(&cluster), [1, 1, 1, 1]);
 }
 
 #[test]
@@ -225,17 +218,6 @@ fn a_message_reaches_the_shard_that_it_is_for_and_names_the_one_that_sent_it() {
             assert_eq!(received, [(shard, Address { peer: from, shard: ShardId(2) }, vec![7])]);
         }
     }
-}
-
-#[test]
-fn a_frame_has_no_address_before_the_cluster_is_finalized() {
-    let mut cluster = Cluster::sharded(2, 3);
-    let [from, to] = [0, 1].map(|rank| cluster.processes[rank].node.me());
-    let sender = &mut cluster.processes[0].node.shards[1].replication;
-    sender.send(Destination::shard_of(to.node, ShardId(1)), &7u8);
-    cluster.step();
-    let first = Address { peer: from, shard: ShardId::FIRST };
-    assert_eq!(cluster.processes[1].node.received, [(ShardId::FIRST, first, vec![7])]);
 }
 
 #[test]

@@ -52,22 +52,6 @@ impl Cluster {
     }
 }
 
-#[test]
-fn zones_are_kept_from_the_previous_release_and_take_effect_once_finalized() {
-    let mut cluster = Cluster::of(&[3; 6]);
-    for rank in 0..6 {
-        cluster.start_in_zone(rank);
-        cluster.settle();
-        let node = &cluster.processes[rank].node;
-        let profiles = node.status().members.into_iter().map(|it| it.profile);
-        assert!(profiles.chain([node.hello().profile]).all(|it| it.zone.is_none()));
-    }
-    assert!(cluster.resilience().is_none());
-    cluster.finalize(0).unwrap();
-    cluster.settle();
-    assert_eq!(cluster.resilience().unwrap().zone.unwrap().exposed, 0);
-}
-
 /// A founder's hello has its zone, and the previous release may be the one that places the replicas.
 #[test]
 fn the_previous_release_reads_the_same_machine_with_or_without_a_zone() {

@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Archive, Setting, Source};
-use shardline_replication::{ClusterId, ClusterVersion, Hello};
+use shardline_replication::{ClusterId, Hello};
 use shardline_transaction::{Engine, FIRST_ENGINE_SPACE};
 use tokio::task::{spawn_blocking, spawn_local};
 use tracing::info;
@@ -60,15 +60,16 @@ pub fn answer<T>(outcome: Result<T>) -> Result<T, (StatusCode, String)> {
     outcome.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }
 
-async fn finalized_cluster(node: &Handle) -> Result<ClusterId> {
-    let Hello { cluster, version, .. } = node.ask(|server| server.shard.node().hello()).await;
+async fn running_cluster(node: &Handle) -> Result<ClusterId> {
+    let Hello { cluster, version, profile, .. } =
+        node.ask(|server| server.shard.node().hello()).await;
     let cluster = cluster.context("the node does not belong to a cluster yet")?;
-    ensure!(version >= ClusterVersion::RELEASE_0_4, "run `shardline cluster finalize` first");
+    ensure!(version >= profile.release.oldest, "the cluster waits for every node to be upgraded");
     Ok(cluster)
 }
 
 async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
-    let cluster = finalized_cluster(&node).await?;
+    let cluster = running_cluster(&node).await?;
     match order {
         ArchiveOrder::Prepare(source) => {
             let partitions = node.ask(|it| it.shard.node().client().founding_partitions()).await;
@@ -132,7 +133,7 @@ pub fn obey_restore(restorer: &Restorer, order: RestoreOrder) -> Result<()> {
 
 /// The command has looked more closely, but perhaps at another cluster than this address leads to.
 async fn check_replaceable(node: &Handle) -> Result<()> {
-    finalized_cluster(node).await?;
+    running_cluster(node).await?;
     let spaces =
         |Server { shard, .. }: &Server| shard.engine.spaces(&shard.node().client().catalog());
     let is_empty = node.ask(spaces).await.is_some_and(|it| it == [FIRST_ENGINE_SPACE]);

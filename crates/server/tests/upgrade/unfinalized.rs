@@ -117,29 +117,6 @@ fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
     waiters.into_iter().for_each(|it| drop(it.join().unwrap()));
 }
 
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn a_snapshot_is_refused_a_dropped_table_that_it_owned() {
-    let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);
-    cluster.run(&["stop"]);
-    cluster.run(&["start"]);
-    let [mut admin, mut clerk] = [(); 2].map(|()| cluster.connect(0));
-    let setup = "CREATE ROLE clerk; CREATE TABLE t AS SELECT 1; ALTER TABLE t OWNER TO clerk";
-    admin.batch_execute(setup).unwrap();
-    clerk.batch_execute("SET ROLE clerk").unwrap();
-    assert_eq!(ask(&mut clerk, "BEGIN READ ONLY; TABLE t"), "1");
-    admin.batch_execute("ALTER TABLE t OWNER TO shardline; DROP TABLE t").unwrap();
-    assert_eq!(ask(&mut clerk, "TABLE t"), "40001");
-
-    // Neither that drop nor the order of these keys is stored in a row that 0.4 could not read.
-    clerk.batch_execute("ROLLBACK; RESET ROLE; BEGIN; CREATE TABLE beside ()").unwrap();
-    admin.batch_execute("CREATE TABLE a (id int PRIMARY KEY REFERENCES a)").unwrap();
-    clerk.batch_execute("CREATE TABLE b (id int REFERENCES a); COMMIT").unwrap();
-    cluster.run(&["stop"]);
-    crate::harness::succeed(&mut cluster.command_by(&previous_release(), &["start"]));
-    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM b"), "0");
-}
-
 /// Its slot `s` is from when the publication of `t` was named `p`.
 fn renamed_by_previous_release() -> Cluster {
     let cluster = Cluster::start_by(&previous_release(), 1, &["--partitions", "2"]);

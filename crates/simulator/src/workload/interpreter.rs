@@ -7,7 +7,6 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{
     Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
     PartitionId, SchemaLocks, SchemaPriority, Shows, Slack, Task, Term, Txn,
@@ -525,7 +524,7 @@ impl Run {
         };
         let mut closed = None;
         // Big pages are read as slots read them, and the others without waiting.
-        if most_bytes > 1000 && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_4 {
+        if most_bytes > 1000 {
             self.txn.await_closing(&[(self.at, after)]).await?;
             closed = self.txn.closed_outbox(self.at, after);
         }

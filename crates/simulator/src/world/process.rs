@@ -199,7 +199,7 @@ impl World {
 
     /// Runs a client on a host, for as long as its process lives.
     pub fn spawn(&mut self, host: HostId, client: impl FnOnce(Session) -> Task<()>) {
-        let open = self.shards(host).take_while(|it| it.takes_clients()).count();
+        let open = self.shards(host).count();
         self.spawn_among(host, open, client);
     }
 

@@ -59,7 +59,7 @@ impl Shard {
     }
 
     fn run_clients(&mut self) {
-        while self.node.takes_clients() && self.clients_woken.take() {
+        while self.clients_woken.take() {
             let waker = Waker::from(self.clients_woken.clone());
             let mut context = Context::from_waker(&waker);
             while let Poll::Ready(Some(())) = self.clients.poll_next_unpin(&mut context) {}

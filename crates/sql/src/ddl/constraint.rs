@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use pg_raw_parse::nodes::Constraint;
 use pg_raw_parse::raw::ConstrType;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Cast, Coercion, Result, Type};
 
 use super::Editor;
@@ -416,9 +415,7 @@ impl Editor<'_> {
 
     pub(super) fn new_key_id(&mut self) -> Oid {
         let id = self.schema.new_oid();
-        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
-            self.schema.make_youngest(id);
-        }
+        self.schema.make_youngest(id);
         id
     }
 }

@@ -63,7 +63,6 @@ use pg_raw_parse::raw::{DiscardMode, ObjectType};
 pub use sequence::set_sequence;
 use shardline_store::Space;
 use shardline_transaction::SchemaPriority;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError, SqlState};
 pub use temporary::{before_commit, without_temporaries};
 pub use trigger::{restore_author, restore_key};
@@ -318,9 +317,7 @@ impl<'a> Editor<'a> {
         self.check_lifetimes()?;
         self.check_materialized()?;
         self.follow_row_types()?;
-        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
-            self.schema.note_last_rights(&self.run.database().schema);
-        }
+        self.schema.note_last_rights(&self.run.database().schema);
         let mut baseline = Baseline::take(self.run)?;
         self.note_departures(&mut baseline).await?;
 

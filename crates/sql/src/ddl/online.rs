@@ -17,7 +17,6 @@ use pg_raw_parse::nodes::AlterTableCmd;
 use pg_raw_parse::raw::{AlterTableType, ConstrType};
 use serde::{Deserialize, Serialize};
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Mode, SchemaPriority};
 use shardline_value::{Result, Value};
 
@@ -254,10 +253,7 @@ impl Editor<'_> {
         if !self.pending.keys().eq([&old.id]) || old.is_reference() || schema.is_temporary(old.id) {
             return Ok(());
         }
-        if kind == BackfillKind::NewForeignKey
-            && (old.partitioning.is_some()
-                || self.run.txn.cluster_version() < ClusterVersion::RELEASE_0_5)
-        {
+        if kind == BackfillKind::NewForeignKey && old.partitioning.is_some() {
             return Ok(());
         }
         if kind == BackfillKind::ConcurrentIndex && !is_alone {

@@ -78,7 +78,12 @@ fn wait_record(run: &Run, partition: PartitionId, wait: &LockWait) -> Record {
 }
 
 fn mode_name(mode: Mode) -> String {
-    format!("{:?}", mode.for_release_0_3()).to_lowercase()
+    let shown = match mode {
+        Mode::Exists => Mode::KeyShare,
+        Mode::Update => Mode::Exclusive,
+        other => other,
+    };
+    format!("{shown:?}").to_lowercase()
 }
 
 pub async fn lock_waits(run: &Run) -> Flow<Vec<Record>> {

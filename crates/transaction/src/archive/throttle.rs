@@ -7,9 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{
-    Address, ClusterVersion, Congestion, Destination, NodeId, PartitionId, ShardId, Time,
-};
+use shardline_replication::{Address, Congestion, Destination, NodeId, PartitionId, ShardId, Time};
 
 use crate::ids::AttemptId;
 use crate::message::Message;
@@ -122,10 +120,7 @@ impl State {
         let time = self.time_due(toll);
         match toll.coordinator {
             None => self.on_hold_answer(attempt, toll.partition, time),
-            Some(to) if self.replication.version() >= ClusterVersion::RELEASE_0_5 => {
-                self.send(to, &Message::HoldAnswer(attempt, toll.partition, time));
-            }
-            Some(_) => return,
+            Some(to) => self.send(to, &Message::HoldAnswer(attempt, toll.partition, time)),
         }
         if !time.is_zero() {
             self.throttle.tolls.insert(attempt, toll);
@@ -148,10 +143,7 @@ impl State {
             self.levy(attempt, toll);
         }
         self.throttle.holds.retain(|_, all| all.values().any(|&until| now < until));
-        if self.replication.are_backlogs_full()
-            && self.replication.shard() == ShardId::FIRST
-            && self.replication.version() >= ClusterVersion::RELEASE_0_5
-        {
+        if self.replication.are_backlogs_full() && self.replication.shard() == ShardId::FIRST {
             for node in self.primaries_of_backups() {
                 self.send(Destination::every_shard_of(node), &Message::BacklogsFull);
             }

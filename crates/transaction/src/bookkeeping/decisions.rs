@@ -3,13 +3,13 @@
 //! A decision overwrites one that is finished, if it can. That spares freeing the slot, and logging the
 //! attempt's incarnation again.
 
-use shardline_replication::{ClusterVersion, Incarnation, encode_into};
+use shardline_replication::{Incarnation, encode_into};
 use shardline_store::{Batch, Rows, Slot, varint};
 
 use super::{DECISION_SLOTS, Date, FreeSlots};
 use crate::coordinator::decision::Decision;
 use crate::ids::{AttemptId, DECISIONS};
-use crate::message::encode;
+
 use crate::snapshot::Stamp;
 
 const AS_WRITTEN: &str = "a decision is as it was written";
@@ -54,24 +54,21 @@ impl StoredDecisions {
     pub fn put(
         &mut self,
         batch: &mut Batch,
-        version: ClusterVersion,
+
         attempt: AttemptId,
         decision: &mut Decision,
         is_records: bool,
         finished: Option<Finished>,
     ) {
-        decision.slot = finished.and_then(|(_, slot)| slot);
         let is_alike = finished.is_some_and(|(old, slot)| {
             slot.is_some() && old.incarnation() == attempt.incarnation()
         });
         let kept = if is_alike { size_of::<Incarnation>() } else { 0 };
-        if decision.slot.is_none() {
+        let slot = finished.and_then(|(_, slot)| slot).unwrap_or_else(|| {
             finished.into_iter().for_each(|it| self.delete(batch, it));
-            decision.slot = self.free.are_allowed(version).then(|| self.free.take());
-        }
-        let Some(slot) = decision.slot else {
-            return batch.put(DECISIONS, &attempt.key(), &encode(decision));
-        };
+            self.free.take()
+        });
+        decision.slot = Some(slot);
         let Decision { awaited, stamp: Stamp { node, timestamp }, writes, .. } = decision;
         let node = (node.0 ^ attempt.incarnation().0).rotate_right(SHARD_SHIFT);
         let value = &mut self.buffer;
@@ -99,7 +96,7 @@ mod tests {
 
     use super::*;
     use crate::feed::Timestamp;
-    use crate::message::{Bytes, FinalWrites};
+    use crate::message::{Bytes, FinalWrites, encode};
 
     #[test]
     fn a_new_primary_finds_each_decision_as_it_was_made() {
@@ -123,14 +120,7 @@ mod tests {
                     true => Decision::replacing(vec![(PartitionId(300), last)], stamp),
                     false => Decision::new((0..dice.u32(1..200)).map(PartitionId).collect(), stamp),
                 };
-                stored.put(
-                    &mut batch,
-                    ClusterVersion::RELEASE_0_4,
-                    attempt,
-                    &mut decision,
-                    is_records,
-                    finished,
-                );
+                stored.put(&mut batch, attempt, &mut decision, is_records, finished);
                 open.push(((attempt, decision.slot), encode(&decision)));
             }
             rows.apply(&[&clock_header(clock), batch.as_bytes()].concat());

@@ -1,7 +1,7 @@
 //! Where a partition keeps its prepared branches, decisions and replies.
 //!
-//! From cluster version 4 each is in a numbered slot, with its key. Only the primary knows which slot
-//! has which key, and it finds that out when its term begins. Earlier versions kept them in trees, and
+//! Each is in a numbered slot, with its key. Only the primary knows which slot
+//! has which key, and it finds that out when its term begins. Versions before 4 kept them in trees, and
 //! what they have left there is read, and deleted when it is finished or written again.
 
 mod branch_slot;
@@ -12,7 +12,6 @@ pub(crate) mod replies;
 
 use std::hash::Hash;
 
-use shardline_replication::ClusterVersion;
 use shardline_store::{Batch, Rows, Slot, SlotSpace};
 
 use crate::feed::Timestamp;
@@ -44,13 +43,6 @@ impl FreeSlots {
             used[word] |= 1 << (slot.index() % u64::BITS);
         }
         FreeSlots { space, used, first_open: 0 }
-    }
-
-    /// Not while the cluster's version allows only the trees. A slot in use shows that it has risen,
-    /// even if this shard has yet to hear.
-    #[inline]
-    fn are_allowed(&self, version: ClusterVersion) -> bool {
-        version >= ClusterVersion::RELEASE_0_4 || !self.used.is_empty()
     }
 
     fn are_all_free(&self) -> bool {
@@ -98,12 +90,9 @@ impl<K: Copy + Eq + Hash> SlotIndex<K> {
         self.slots.get(key).copied()
     }
 
-    /// None while only the trees are allowed.
     #[inline]
-    fn assign(&mut self, key: K, version: ClusterVersion) -> Option<Slot> {
-        self.free
-            .are_allowed(version)
-            .then(|| *self.slots.get_or_insert_with(key, || self.free.take()))
+    fn assign(&mut self, key: K) -> Slot {
+        *self.slots.get_or_insert_with(key, || self.free.take())
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 //! Each branch remembers its own slot. One that has prepared and has none is in the tree.
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::{Batch, Rows, Slot, split_staged};
 
 use super::branch_slot::{self, Lock};
@@ -71,18 +71,13 @@ impl StoredBranches {
     pub fn put<'a>(
         &mut self,
         batch: &mut Batch,
-        (rows, version): (&Rows, ClusterVersion),
+        rows: &Rows,
         (attempt, slot): (AttemptId, &mut Option<Slot>),
-        (decider, age, floor): (PartitionId, Age, Date),
+        (decider, floor): (PartitionId, Date),
         writes: &Writes,
         locks: impl Iterator<Item = Lock<'a>>,
     ) {
-        *slot = slot.or_else(|| self.free.are_allowed(version).then(|| self.free.take()));
-        let Some(slot) = *slot else {
-            self.has_old = true;
-            let row = encode(&(decider, age, floor.timestamp, writes, Vec::from_iter(locks)));
-            return batch.put(PREPARED, &attempt.key(), &row);
-        };
+        let slot = *slot.get_or_insert_with(|| self.free.take());
         let name = self.names.number_of(attempt.incarnation(), batch);
         branch_slot::encode(
             (attempt, decider),
@@ -107,7 +102,7 @@ impl StoredBranches {
     pub fn amend(
         &mut self,
         batch: &mut Batch,
-        (rows, version): (&Rows, ClusterVersion),
+        rows: &Rows,
         (attempt, slot): (AttemptId, &mut Option<Slot>),
         change: impl FnOnce(&mut Prepared<Writes, Target>),
     ) {
@@ -118,16 +113,9 @@ impl StoredBranches {
             (None, None) => return,
         };
         change(&mut logged);
-        let Prepared { decider, age, floor, writes, locks } = logged;
+        let Prepared { decider, floor, writes, locks, .. } = logged;
         let locks = locks.iter().map(|(target, mode, claims)| (target, *mode, &claims[..]));
-        self.put(
-            batch,
-            (rows, version),
-            (attempt, slot),
-            (decider, age, floor.into()),
-            &writes,
-            locks,
-        );
+        self.put(batch, rows, (attempt, slot), (decider, floor.into()), &writes, locks);
     }
 
     /// Changes only the floor. Unlike `amend` it decodes no locks, of which a bulk load has many.
@@ -194,9 +182,6 @@ mod tests {
     use crate::locks::LockMode;
     use crate::participant::writes::Change;
 
-    const VERSIONS: [ClusterVersion; 2] =
-        [ClusterVersion::RELEASE_0_3, ClusterVersion::RELEASE_0_4];
-
     fn key(byte: u8) -> Key {
         Key::new(Space(20), &[byte])
     }
@@ -214,8 +199,7 @@ mod tests {
 
     #[test]
     fn attempts_keep_their_names_through_terms_however_many_nodes_there_are() {
-        let (mut rows, head) =
-            (Rows::default(), (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into()));
+        let (mut rows, head) = (Rows::default(), (PartitionId(3), Timestamp(6).into()));
         for first in [0, 50, 20] {
             let attempts =
                 Vec::from_iter((0..100).map(|it| AttemptId::new(Incarnation(first + it % 40), it)));
@@ -223,7 +207,7 @@ mod tests {
                 append(&mut rows, |it, batch, rows| {
                     it.put(
                         batch,
-                        (rows, ClusterVersion::RELEASE_0_4),
+                        rows,
                         (attempt, &mut None),
                         head,
                         &Writes::default(),
@@ -242,21 +226,14 @@ mod tests {
     #[test]
     fn each_implied_lock_comes_back_in_its_own_mode() {
         let (attempt, mut rows) = (AttemptId::new(Incarnation(1), 2), Rows::default());
-        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into());
+        let head = (PartitionId(3), Timestamp(6).into());
         let mut writes = Writes::default();
         (0..20).for_each(|it| writes.set(key(it), Change::Put(Row::from_slice(&[it]))));
         let mode = |it: u8| if it % 3 == 1 { LockMode::Update } else { LockMode::Exclusive };
         let held = Vec::from_iter((0..20).map(|it| (Target::Key(key(it)), mode(it), Vec::new())));
         let locks = held.iter().rev().map(|(target, mode, _)| (target, *mode, &[][..]));
         append(&mut rows, |it, batch, rows| {
-            it.put(
-                batch,
-                (rows, ClusterVersion::RELEASE_0_4),
-                (attempt, &mut None),
-                head,
-                &writes,
-                locks,
-            )
+            it.put(batch, rows, (attempt, &mut None), head, &writes, locks)
         });
         assert_eq!(StoredBranches::all(&rows).next().unwrap().1.locks, held);
     }
@@ -264,7 +241,7 @@ mod tests {
     #[test]
     fn a_branch_of_either_version_is_found_with_its_locks_and_commits() {
         let attempt = AttemptId::new(Incarnation(1), 2);
-        let head = (PartitionId(3), Age { micros: 4, tie: 5 }, Timestamp(6).into());
+        let head = (PartitionId(3), Timestamp(6).into());
         let mut writes = Writes::default();
         writes.set(key(1), Change::Put(Row::from_slice(&[7; 100])));
         writes.set(key(2), Change::Delete);
@@ -272,33 +249,43 @@ mod tests {
         let by_key = [Target::Key(key(1)), Target::Key(key(2))];
         let by_range = [Target::Key(key(1)), Target::range(key(2), key(3))];
         for targets in [by_key, by_range] {
-            for [first, second] in [[0, 0], [0, 1], [1, 1]].map(|it| it.map(|it| VERSIONS[it])) {
+            for (is_old, is_amended) in [(true, false), (true, true), (false, true)] {
                 let mut rows = Rows::default();
                 let locks = targets.iter().map(|it| (it, LockMode::Exclusive, &[][..]));
                 append(&mut rows, |it, batch, rows| {
-                    it.put(batch, (rows, first), (attempt, &mut None), head, &writes, locks)
+                    if is_old {
+                        let ((decider, Date { timestamp, .. }), age) =
+                            (head, Age { micros: 4, tie: 5 });
+                        let row =
+                            encode(&(decider, age, timestamp, &writes, Vec::from_iter(locks)));
+                        return batch.put(PREPARED, &attempt.key(), &row);
+                    }
+                    it.put(batch, rows, (attempt, &mut None), head, &writes, locks)
                 });
                 append(&mut rows, |_, batch, rows| {
                     StoredBranches::raise_floor(batch, rows, (attempt, slot_in(rows)), Timestamp(9))
                 });
-                append(&mut rows, |it, batch, rows| {
-                    it.amend(batch, (rows, second), (attempt, &mut slot_in(rows)), |it| {
-                        it.writes.dropped.push(Space(21))
-                    })
-                });
+                let dropped = Vec::from_iter(is_amended.then_some(Space(21)));
+                if is_amended {
+                    append(&mut rows, |it, batch, rows| {
+                        it.amend(batch, rows, (attempt, &mut slot_in(rows)), |it| {
+                            it.writes.dropped.extend(&dropped)
+                        })
+                    });
+                }
 
                 let [(id, found, slot)] = &Vec::from_iter(StoredBranches::all(&rows))[..] else {
                     panic!("it is logged once");
                 };
                 assert_eq!(
                     (*id, found.floor, &found.writes.dropped[..]),
-                    (attempt, Timestamp(9), &[Space(21)][..])
+                    (attempt, Timestamp(9), &dropped[..])
                 );
                 assert!(found.locks.iter().map(|it| &it.0).eq(&targets));
                 let size = append(&mut rows, |it, batch, rows| {
                     it.commit(batch, rows, (attempt, *slot), &found.writes)
                 });
-                assert_eq!(size == 2, second == ClusterVersion::RELEASE_0_4);
+                assert_eq!(size == 2, is_amended);
                 assert_eq!(rows.get(Space(20), &[1]), Some(&[7; 100][..]));
                 assert_eq!(StoredBranches::all(&rows).count(), 0);
             }

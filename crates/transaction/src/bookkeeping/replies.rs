@@ -1,6 +1,5 @@
 //! Saved replies. A slot holds the key and then the row, which is logged from the first byte that changes.
 
-use shardline_replication::ClusterVersion;
 use shardline_store::{Batch, ROW_OVERHEAD, Rows, SLOT_OVERHEAD, Slot};
 
 use super::{REPLY_SLOTS, SlotIndex};
@@ -41,30 +40,32 @@ impl StoredReplies {
     pub fn put(
         &mut self,
         batch: &mut Batch,
-        (rows, version): (&Rows, ClusterVersion),
+        rows: &Rows,
         (key, hint): (&ReplyKey, &mut Option<Slot>),
         head: [u8; 8],
         [a, b]: [&[u8]; 2],
     ) {
         let head_in = |slot| rows.slot(slot).map(split).filter(|old| old.0 == key)?.1.first_chunk();
-        let old = hint.and_then(head_in).or_else(|| {
-            *hint = self.0.assign(*key, version);
-            hint.and_then(head_in)
-        });
-        match (*hint, old) {
-            (Some(slot), Some(&old)) => {
+        let (slot, old) = match hint.and_then(|slot| Some((slot, head_in(slot)?))) {
+            Some((slot, old)) => (slot, Some(old)),
+            None => {
+                let slot = *hint.insert(self.0.assign(*key));
+                (slot, head_in(slot))
+            }
+        };
+        match old {
+            Some(&old) => {
                 let same = (u64::from_be_bytes(old) ^ u64::from_be_bytes(head)).leading_zeros()
                     as usize
                     / 8;
                 batch.write_slot(slot, key.len() + same, [&head[same..], a, b]);
             }
-            (Some(slot), None) => {
+            None => {
                 if rows.get(REPLIES, key).is_some() {
                     batch.delete(REPLIES, key);
                 }
                 batch.write_slot(slot, 0, [key, &head, a, b]);
             }
-            (None, _) => batch.put(REPLIES, key, &[&head, a, b].concat()),
         }
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 
 use super::cache::Catalogs;
@@ -275,11 +275,7 @@ impl Txn {
         let system = self.shared.state().replication.primary_of(PartitionId::SYSTEM);
         self.rebase(self.shared.catalog(version, Some(system)).await?)?;
         let draft = self.with_attempt(|it, _| it.catalog.clone())?;
-        if draft.deadline().is_some() && self.cluster_version() < ClusterVersion::RELEASE_0_4 {
-            // A block's coordinator cannot be told the deadline, so this is the last chance to check it.
-            draft.check_deadline(self.oracle_time().await?).map_err(|_| Abort::StaleCatalog)?;
-            self.with_attempt(|it, _| it.catalog.set_deadline(None))?;
-        }
+
         let schema_space = self.shared.state().engine.schema_space();
         let locked_in = draft.effects.as_ref().map_or(0, |it| it.locked_in);
         for split_off in (locked_in..self.partition_count()).map(PartitionId) {
@@ -328,8 +324,7 @@ impl Txn {
     ) -> Result<(), Abort> {
         self.with_attempt(|attempt, replication| {
             replication.count("catalog_published");
-            let is_wide = change.altered.len() > RANGES_A_TURN
-                && replication.version() >= ClusterVersion::RELEASE_0_5;
+            let is_wide = change.altered.len() > RANGES_A_TURN;
             let runs = is_wide.then(|| Box::new(SpaceRuns::take_from(&mut change)));
             for partition in PartitionMap::of(replication, change.version).partitions() {
                 let mut own = Box::new(change.clone());

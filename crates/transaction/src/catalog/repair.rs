@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, EpochNumber, PartitionId, Replication};
+use shardline_replication::{PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Space, Tree, changes};
 
 use super::CatalogVersion;
@@ -31,13 +31,12 @@ pub(crate) fn is_unrepaired(rows: &Rows) -> bool {
 }
 
 impl Primary {
-    /// As a term begins. While no row may record a loss, any that there has ever been counts.
+    /// As a term begins.
     pub fn judge_pointer(&mut self, node: &mut Replication) {
-        let (epoch, may_record) =
-            (node.route(self.partition), node.version() >= ClusterVersion::RELEASE_0_5);
-        let since = if may_record { epoch.inherits.epoch } else { EpochNumber(0) };
-        self.awaits_repair = epoch.follows_loss_since(since) || is_unrepaired(self.rows(node));
-        if self.awaits_repair && may_record {
+        let epoch = node.route(self.partition);
+        self.awaits_repair =
+            epoch.follows_loss_since(epoch.inherits.epoch) || is_unrepaired(self.rows(node));
+        if self.awaits_repair {
             let mut batch = Batch::new();
             batch.put(CATALOG_NAME, UNREPAIRED, &[]);
             self.append(node, batch, true);

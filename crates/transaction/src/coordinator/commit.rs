@@ -263,7 +263,7 @@ impl Txn {
             return self.release_coordinator();
         }
         let (here, state) = (self.partition(), &mut *self.shared.state());
-        let stamp = stamp.unwrap_or_else(|| state.stamp(here));
+        let stamp = stamp.unwrap_or_else(|| state.stamp());
         state.attempts[&self.attempt].catalog.check_deadline(stamp.timestamp)?;
         let attempt = state.attempts.remove(&self.attempt).expect("the attempt was just seen");
         attempt.release_readers(&mut state.replication);
@@ -284,15 +284,9 @@ impl Txn {
         if spans {
             // Filing events moves the clock on.
             let is_records = !primary.branch(self.attempt).publishes()
-                && primary.date_in_next_record(&state.replication, stamp.timestamp).is_records;
+                && primary.date_in_next_record(stamp.timestamp).is_records;
             let decision = Decision::new(prepared, stamp);
-            primary.decisions.record(
-                &state.replication,
-                &mut batch,
-                self.attempt,
-                decision,
-                is_records,
-            );
+            primary.decisions.record(&mut batch, self.attempt, decision, is_records);
         }
         let barrier = match prepares_too {
             true => {

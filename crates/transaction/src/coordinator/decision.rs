@@ -78,34 +78,20 @@ impl Decisions {
         }
     }
 
-    pub fn record_into(
-        &mut self,
-        replication: &Replication,
-        batch: &mut Batch,
-        attempt: AttemptId,
-        decision: Decision,
-    ) {
-        self.record(replication, batch, attempt, decision, false);
+    pub fn record_into(&mut self, batch: &mut Batch, attempt: AttemptId, decision: Decision) {
+        self.record(batch, attempt, decision, false);
     }
 
     /// See [`crate::bookkeeping::Date`] for `is_records`.
     #[inline]
     pub fn record(
         &mut self,
-        replication: &Replication,
         batch: &mut Batch,
         attempt: AttemptId,
         mut decision: Decision,
         is_records: bool,
     ) {
-        self.stored.put(
-            batch,
-            replication.version(),
-            attempt,
-            &mut decision,
-            is_records,
-            self.finished.pop(),
-        );
+        self.stored.put(batch, attempt, &mut decision, is_records, self.finished.pop());
         let count = self.open.len();
         self.open.insert(attempt, decision);
         assert!(self.open.len() > count, "an attempt is decided once");
@@ -256,7 +242,6 @@ impl State {
                 passes_on = !onward.is_empty();
                 if passes_on {
                     primary.decisions.record_into(
-                        replication,
                         &mut batch,
                         id,
                         Decision::replacing(onward, stamp),

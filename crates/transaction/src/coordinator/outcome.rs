@@ -11,7 +11,7 @@ use std::str::FromStr;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use shardline_replication::{ClusterVersion, EpochNumber, PartitionId};
+use shardline_replication::{EpochNumber, PartitionId};
 
 use super::replies::Slots;
 use crate::message::{Body, RequestId, encode};
@@ -78,8 +78,7 @@ impl Client {
     pub async fn final_outcome(&self, id: OutcomeId) -> Option<Result<FinalOutcome, Failure>> {
         let genuine =
             OutcomeId::signed(self.cluster_id(), id.coordinator, id.request, id.first_epoch);
-        let is_ours = id.signature == genuine.signature
-            && self.cluster_version() >= ClusterVersion::RELEASE_0_4;
+        let is_ours = id.signature == genuine.signature;
         let lost = Failure::Aborted(Abort::Lost(id.coordinator));
         if is_ours && id.coordinator.0 >= self.0.state().replication.partition_count() {
             return Some(Err(lost));

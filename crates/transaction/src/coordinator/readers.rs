@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Replication, Time};
+use shardline_replication::{Replication, Time};
 
 use super::attempt::Attempt;
 use crate::message::{Finish, ToPrimary};
@@ -49,7 +49,6 @@ impl CutWatch {
     /// Whether readers that only confirmed now would probably not have to log later.
     pub fn spares_readers(&self, replication: &Replication) -> bool {
         replication.now() >= self.cautious_until
-            && replication.version() >= ClusterVersion::RELEASE_0_4
     }
 }
 

@@ -14,9 +14,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{
-    ClusterVersion, EpochNumber, Incarnation, NodeId, Peer, Replication, Time,
-};
+use shardline_replication::{EpochNumber, Incarnation, NodeId, Peer, Replication, Time};
 use shardline_store::{Batch, Rows, Slot};
 
 use crate::FinalOutcome;
@@ -146,11 +144,9 @@ fn reply_in(row: &[u8]) -> Option<Vec<u8>> {
 
 /// In its parts.
 #[inline]
-fn row_of(number: u64, reply: &[u8], version: ClusterVersion) -> ([u8; 8], [&[u8]; 2]) {
+fn row_of(number: u64, reply: &[u8]) -> ([u8; 8], [&[u8]; 2]) {
     if reply.len() > LARGEST_SAVED {
         return (number.to_le_bytes(), [&[], &[]]);
-    } else if version < ClusterVersion::RELEASE_0_4 {
-        return (number.to_le_bytes(), [&[WITH_REPLY], reply]);
     }
     let zeros = reply
         .last_chunk::<MOST_ZEROS_CUT>()
@@ -240,8 +236,8 @@ impl Primary {
         request: RequestId,
         reply: &[u8],
     ) {
-        let (head, rest) = row_of(request.number, reply, replication.version());
-        let stored = (self.rows(replication), replication.version());
+        let (head, rest) = row_of(request.number, reply);
+        let stored = self.rows(replication);
         let hint = &mut self.slots.seen.get_or_default(request.slot()).reply_slot;
         self.slots.stored.put(batch, stored, (&request.key(), hint), head, rest);
     }
@@ -265,7 +261,7 @@ impl Primary {
             } else if !expired.contains(&(key, number)) {
                 self.slots.expiring.insert((key, number));
             } else if is_current {
-                let stored = (rows, replication.version());
+                let stored = rows;
                 self.slots.stored.put(
                     &mut batch,
                     stored,
@@ -326,10 +322,12 @@ mod tests {
         for _ in 0..5000 {
             let (number, mut batch) = (dice.u64(..) >> dice.u8(8..64), Batch::new());
             let reply = [vec![dice.u8(..3); dice.usize(..20)], vec![0; dice.usize(..20)]].concat();
-            let version =
-                dice.choice([ClusterVersion::RELEASE_0_3, ClusterVersion::RELEASE_0_4]).unwrap();
-            let (head, rest) = row_of(number, &reply, version);
-            stored.put(&mut batch, (&rows, version), (&key, &mut hint), head, rest);
+            // Before cluster version 4, a row had its number first and its reply whole.
+            let (head, rest) = match dice.bool() {
+                true => (number.to_le_bytes(), [&[WITH_REPLY][..], &reply]),
+                false => row_of(number, &reply),
+            };
+            stored.put(&mut batch, &rows, (&key, &mut hint), head, rest);
             rows.apply(batch.as_bytes());
             let row = stored.get(&rows, &key).unwrap();
             assert_eq!((number_in(row), reply_in(row)), (number, Some(reply)));

@@ -10,8 +10,6 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use shardline_replication::ClusterVersion;
-
 use super::adders::Exclusion;
 use super::trips::Taken;
 use crate::ids::AttemptId;
@@ -145,9 +143,7 @@ impl Txn {
     /// Gives up the spare numbers. They leave no gap, unless somebody has drawn since.
     pub async fn give_back(&self, counter: u64, drawer: &mut Drawer) {
         let Drawer { spare: unused, taker, .. } = std::mem::take(drawer);
-        if let Some(taker) = taker.filter(|_| !unused.is_empty())
-            && self.cluster_version() >= ClusterVersion::RELEASE_0_4
-        {
+        if let Some(taker) = taker.filter(|_| !unused.is_empty()) {
             let body = Body::GiveBack { counter, taker, unused };
             let request = self.shared.request(self.partition_of_counter(counter), body);
             _ = self.shared.timeout(FAILOVER, request).await;

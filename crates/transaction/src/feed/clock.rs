@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Clock as Readings, ClusterVersion, PartitionId, Replication};
+use shardline_replication::{Clock as Readings, PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
 use super::oracle::Generations;
@@ -140,16 +140,9 @@ impl State {
     }
 
     /// For a decision without events, which a partition logs now. An odd one could pass for ticketed.
-    pub fn next_timestamp(&self, decider: PartitionId) -> Timestamp {
+    pub fn next_timestamp(&self) -> Timestamp {
         self.advance_clock();
-        let now = self.clock.get();
-        match self.replication.version() >= ClusterVersion::RELEASE_0_4 {
-            true => Timestamp((now.0 | 1) + 1),
-            false => {
-                let next = Timestamp::from_micros(now.micros() + 1);
-                Timestamp(next.0 | (u64::from(decider.0 & !1) % (1 << LOGICAL_BITS)))
-            }
-        }
+        Timestamp((self.clock.get().0 | 1) + 1)
     }
 }
 
@@ -157,9 +150,9 @@ impl Primary {
     /// For every record; returns whether it has. Slack saves most of these writes, but makes the next
     /// primary's clock jump ahead of the others'. So there is none while anybody reads the feed, except
     /// at the oracle, where commits would wait for them.
-    pub fn raise_ceiling(&mut self, version: ClusterVersion, batch: &mut Batch) -> bool {
+    pub fn raise_ceiling(&mut self, batch: &mut Batch) -> bool {
         let is_due = self.clock.get() > self.ceiling;
-        if version >= ClusterVersion::RELEASE_0_4 && self.partition != PartitionId::SYSTEM {
+        if self.partition != PartitionId::SYSTEM {
             self.ceiling = self.clock.get();
         } else if is_due {
             self.store_ceiling(self.clock.get(), batch);

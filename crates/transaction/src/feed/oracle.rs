@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
-    Barrier, Clock as Readings, ClusterVersion, EpochNumber, Lsn, PartitionId, Replication, Time,
+    Barrier, Clock as Readings, EpochNumber, Lsn, PartitionId, Replication, Time,
 };
 use shardline_store::Batch;
 
@@ -163,18 +163,12 @@ impl State {
         was_open: Timestamp,
         widths: impl Iterator<Item = Width>,
     ) -> (Vec<Stamp>, Timestamp) {
-        let has_generations = self.replication.version() >= ClusterVersion::RELEASE_0_4;
         let (mut last, now) = (self.clock.get().max(self.physical_time()), self.now());
         let stamps = Vec::from_iter(widths.map(|width| {
-            last = match has_generations {
-                true => self.feed.oracle.stamp(last.max(was_open), width, now),
-                false => width.end_from(last.plus(MICROSECOND)),
-            };
+            last = self.feed.oracle.stamp(last.max(was_open), width, now);
             self.stamp_ahead(last)
         }));
-        if !has_generations {
-            self.clock.observe(last);
-        }
+
         (stamps, last.max(self.feed.oracle.opened))
     }
 

@@ -1,5 +1,5 @@
 //! Stamps that the oracle itself gives: to commits with many events, to changes of the catalog, to
-//! those that tickets have failed, and before cluster version 4 to all that publish.
+//! those that tickets have failed.
 //!
 //! Such a transaction asks for its stamp
 //! once it has all its locks, and frees none before the answer. Any instant at which a transaction has
@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 
 use super::oracle::Generations;
 use super::{Timestamp, Width};
@@ -63,8 +63,8 @@ impl Shared {
             };
             let widths = wishes.iter().map(|it| it.upgrade().map(|it| it.borrow().width));
             let widths = widths.map(Option::unwrap_or_default);
-            let has_generations = self.state().replication.version() >= ClusterVersion::RELEASE_0_4;
-            let body = match has_generations && widths.clone().any(|it| it != Width::default()) {
+
+            let body = match widths.clone().any(|it| it != Width::default()) {
                 true => Body::WideStamps { above, widths: widths.collect() },
                 false => Body::Stamps { above, count: wishes.len() as u32 },
             };
@@ -73,7 +73,7 @@ impl Shared {
                 self.sleep(TICK).await;
                 continue;
             };
-            if let Some(last) = stamps.last().filter(|_| has_generations) {
+            if let Some(last) = stamps.last() {
                 let opened = last.timestamp.next_generation();
                 self.state().clock.observe_opened(Generations(opened, opened));
             }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde_bytes::Bytes;
-use shardline_replication::{ClusterVersion, PartitionId, Replication, Time, encode_into};
+use shardline_replication::{PartitionId, Replication, Time, encode_into};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
@@ -321,7 +321,7 @@ impl Primary {
     fn sweep_outbox(&mut self, replication: &mut Replication) {
         let (rows, mut batch) = (self.rows(replication), Batch::new());
         let end = commit_key(trimmed_in(rows), u128::MAX);
-        let has_ranges = replication.version() >= ClusterVersion::RELEASE_0_4;
+
         let (has_slices, mut room, mut last) = (!rows.tree(EVENTS).is_empty(), SWEPT_AT_ONCE, None);
         for (key, _) in rows.tree(COMMITS).range(&[], Some(&end)) {
             if has_slices {
@@ -332,12 +332,10 @@ impl Primary {
             }
             if room == 0 {
                 break;
-            } else if !has_ranges {
-                batch.delete(COMMITS, key);
             }
             (room, last) = (room - 1, Some(key));
         }
-        if let Some(last) = last.filter(|_| has_ranges) {
+        if let Some(last) = last {
             batch.delete_below(COMMITS, &[last, &[0]].concat());
         }
         if !batch.is_empty() {

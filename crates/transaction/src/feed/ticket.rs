@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, PartitionId, Time};
+use shardline_replication::{PartitionId, Time};
 
 use super::oracle::Generations;
 use super::{Span, Timestamp};
@@ -183,10 +183,7 @@ impl Txn {
 
     /// For a job that is expected to end so. It then commits as soon as it has run, as if it did not publish.
     pub async fn await_ticket_before_locks(&self) -> Result<(), Abort> {
-        if self.rerun.is_none()
-            && self.cluster_version() >= ClusterVersion::RELEASE_0_4
-            && self.needs_tickets()
-        {
+        if self.rerun.is_none() && self.needs_tickets() {
             self.await_ticket(self.with_branch(|it| it.floor.ticket)?, FAILOVER).await?;
         }
         Ok(())
@@ -240,7 +237,7 @@ impl Txn {
         involved: impl Fn() -> Result<Vec<PartitionId>, Abort>,
         limit: Duration,
     ) -> Result<Stamp, Abort> {
-        if events > Span::MOST_EVENTS || self.cluster_version() < ClusterVersion::RELEASE_0_4 {
+        if events > Span::MOST_EVENTS {
             return Box::pin(self.stamp_from_oracle(events, limit)).await;
         };
         let (for_locks, version) =

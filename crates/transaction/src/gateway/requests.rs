@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{ClusterVersion, PartitionId, Peer, Replication, Time};
+use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use super::rpc::Rpcs;
 use super::sightings::Sightings;
@@ -328,9 +328,7 @@ impl State {
     fn keep_outcome(&mut self, pending: &Pending) -> Option<Box<OutcomeId>> {
         let Pending { coordinator, ref request, .. } = *pending;
         let message::Request { slot, number, first_epoch, .. } = *request;
-        if !matches!(request.body, Body::Run(_) | Body::Commit(_))
-            || self.replication.version() < ClusterVersion::RELEASE_0_4
-        {
+        if !matches!(request.body, Body::Run(_) | Body::Commit(_)) {
             pending.free_slot(&mut self.gateway.slots);
             return None;
         }

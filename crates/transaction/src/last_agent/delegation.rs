@@ -223,14 +223,13 @@ impl Txn {
     ) -> Result<Barrier, Abort> {
         let state = &mut *self.shared.state();
         let engine = state.engine.clone();
-        let stamp = stamp.unwrap_or_else(|| state.stamp(self.partition()));
+        let stamp = stamp.unwrap_or_else(|| state.stamp());
         self.in_state(state, |primary, replication| {
             replication.count("commit_by_last_agent");
             if writes.is_empty() {
                 return primary.commit(replication, &*engine, self.attempt, stamp, batch);
             }
             primary.decisions.record_into(
-                replication,
                 &mut batch,
                 self.attempt,
                 Decision::replacing(writes, stamp),

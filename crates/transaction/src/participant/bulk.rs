@@ -22,7 +22,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Barrier, ClusterVersion, Config, PartitionId, Replication};
+use shardline_replication::{Barrier, Config, PartitionId, Replication};
 use shardline_store::{Batch, Change, Space, changes};
 
 use crate::catalog::Pointer;
@@ -132,9 +132,9 @@ impl Txn {
         Ok(())
     }
 
-    /// Makes very many ranges fewer. Release 0.4 would take a run for its first space alone.
+    /// Makes very many ranges fewer.
     pub(crate) fn in_runs(&self, mut targets: Vec<Target>) -> Vec<Target> {
-        if targets.len() > RANGES_A_TURN && self.cluster_version() >= ClusterVersion::RELEASE_0_5 {
+        if targets.len() > RANGES_A_TURN {
             Target::join_runs(&mut targets);
         }
         targets

@@ -14,7 +14,7 @@ use std::rc::Weak;
 use std::task::Waker;
 
 use shardline_replication::{
-    Address, Barrier, ByPartition, ClusterVersion, EpochNumber, Lsn, PartitionId, Replication, Time,
+    Address, Barrier, ByPartition, EpochNumber, Lsn, PartitionId, Replication, Time,
 };
 use shardline_store::{Batch, Rows, Space};
 
@@ -280,9 +280,8 @@ impl Primary {
 
     /// For a slot in the record that is appended next.
     #[inline]
-    pub fn date_in_next_record(&mut self, node: &Replication, timestamp: Timestamp) -> Date {
-        let is_records =
-            timestamp == self.clock.get() && node.version() >= ClusterVersion::RELEASE_0_4;
+    pub fn date_in_next_record(&mut self, timestamp: Timestamp) -> Date {
+        let is_records = timestamp == self.clock.get();
         if is_records {
             self.record_clock = Some(timestamp);
         }
@@ -294,7 +293,7 @@ impl Primary {
             batch.redate(date.0);
         }
 
-        let has_ceiling = self.raise_ceiling(node.version(), &mut batch);
+        let has_ceiling = self.raise_ceiling(&mut batch);
         if let Some(tail) = self.tail.upgrade() {
             tail.borrow_mut().extend(batch.as_bytes());
         }
@@ -378,7 +377,7 @@ impl Primary {
         if is_alone {
             batch = self.new_record();
         }
-        let is_records = self.date_in_next_record(replication, floor).is_records;
+        let is_records = self.date_in_next_record(floor).is_records;
         self.record_prepared(replication, attempt, &mut batch, is_records);
         let barrier = self.append(replication, batch, true);
         if is_alone {
@@ -396,12 +395,11 @@ impl Primary {
         batch: &mut Batch,
         is_records: bool,
     ) {
-        let (stored, locks) =
-            ((self.rows(replication), replication.version()), self.locks.locks_of(attempt));
+        let (stored, locks) = (self.rows(replication), self.locks.locks_of(attempt));
         let branch = self.branches.get_mut(&attempt).expect("the branch was just seen");
         let (decider, floor) =
             branch.prepared_for().zip(branch.floor.get()).expect("it has prepared");
-        let head = (decider, branch.age, Date { timestamp: floor, is_records });
+        let head = (decider, Date { timestamp: floor, is_records });
         self.prepared.put(batch, stored, (attempt, &mut branch.slot), head, &branch.writes, locks);
     }
 
@@ -494,7 +492,7 @@ impl Primary {
             writers.extend(self.locks.writers_of(&Target::space(space)));
         }
         for writer in writers {
-            let stored = (self.rows(replication), replication.version());
+            let stored = self.rows(replication);
             let branch = self.branches.get_mut(&writer).expect("a lock's holder has a branch");
             branch.writes.dropped.extend(dropped);
             self.prepared.amend(batch, stored, (writer, &mut branch.slot), |logged| {

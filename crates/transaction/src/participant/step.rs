@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::{Address, Barrier, ClusterVersion, PartitionId, Time};
+use shardline_replication::{Address, Barrier, PartitionId, Time};
 use shardline_store::Batch;
 
 use super::big_replies::part_bytes;
@@ -283,10 +283,7 @@ impl State {
         sent_ahead: Option<u64>,
     ) -> Message<'static> {
         let answer = match (sent_ahead, events) {
-            (length, Some(events))
-                if events > FEW_EVENTS
-                    && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
-            {
+            (length, Some(events)) if events > FEW_EVENTS => {
                 ToCoordinator::PublishedMany { events, length, done: Box::new(done) }
             }
             (Some(length), _) => {
@@ -344,10 +341,7 @@ impl State {
                 {
                     Report::MetCut
                 }
-                (_, Finish::Confirm | Finish::Attest)
-                    if policy.hot_rows == HotRows::Lock
-                        && self.replication.version() >= ClusterVersion::RELEASE_0_4 =>
-                {
+                (_, Finish::Confirm | Finish::Attest) if policy.hot_rows == HotRows::Lock => {
                     let seen = primary.last_seen_by(branch);
                     if step.work.step == LONG_BLOCK_STEPS {
                         primary.key_times.refine();

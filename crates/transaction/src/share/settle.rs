@@ -25,7 +25,7 @@ impl State {
         for here in Vec::from_iter(
             self.primaries.values().filter(|it| has_shares(it)).map(|it| it.partition),
         ) {
-            let stamp = self.stamp(here);
+            let stamp = self.stamp();
             let primary = self.primaries.get_mut(&here).expect("it was just seen");
             primary.settle_shares(&mut self.replication, stamp);
         }
@@ -61,7 +61,6 @@ impl Primary {
                 (Bytes(encode(&Writes::default())), Some((counter.1, additions)));
             let last = FinalWrites { writes, shared, ..FinalWrites::default() };
             self.decisions.record_into(
-                replication,
                 &mut batch,
                 id,
                 Decision::replacing(vec![(counter.0, last)], stamp),

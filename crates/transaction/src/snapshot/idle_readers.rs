@@ -13,7 +13,7 @@ use std::mem::take;
 use std::task::Waker;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Replication, Time};
+use shardline_replication::{Replication, Time};
 
 use super::Scope;
 use crate::coordinator::attempt::{Attempt, Phase};
@@ -100,7 +100,7 @@ impl Primary {
         let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
             it.split.has_shadows || it.asking.is_for_catalog && target.is_whole_spaces()
         });
-        if mode.access().is_read() || just_waits || node.version() < ClusterVersion::RELEASE_0_4 {
+        if mode.access().is_read() || just_waits {
             return;
         }
         let now = node.now();
@@ -174,9 +174,7 @@ impl Txn {
     /// For a step that has done nothing yet, of a transaction that is unlikely to write: has it run
     /// again on a snapshot, unless the transaction needs its locks.
     pub fn prefer_snapshot(&self) -> Result<(), Abort> {
-        let is_possible = self.with_attempt(|attempt, node| {
-            attempt.may_give_way() && node.version() >= ClusterVersion::RELEASE_0_4
-        })?;
+        let is_possible = self.with_attempt(|attempt, _| attempt.may_give_way())?;
         if is_possible { Err(Abort::NeedsSnapshot) } else { Ok(()) }
     }
 

@@ -18,14 +18,11 @@ use crate::feed::Timestamp;
 /// A roster is replaced once more than one name in so many is wrong.
 const NAMES_PER_DIFFERENCE: usize = 8;
 
-pub(crate) enum Members {
-    /// Sorted. Before cluster version 4, when not all resume above the highest.
-    Each(Vec<Stamp>),
-    All {
-        through: Timestamp,
-        roster: Rc<Roster>,
-        differences: Vec<Incarnation>,
-    },
+/// The shards that paused for a cut. All resume above one timestamp.
+pub(crate) struct Members {
+    through: Timestamp,
+    pub roster: Rc<Roster>,
+    differences: Vec<Incarnation>,
 }
 
 pub(crate) struct Roster {
@@ -76,31 +73,30 @@ impl RollCall {
         let RollCall { roster: id, names, differences } = self;
         let sent = || Some(Rc::new(Roster { id, names: names? }));
         let roster = known.filter(|it| it.id == id).or_else(sent)?;
-        Some(Members::All { through, roster, differences })
+        Some(Members { through, roster, differences })
     }
 }
 
 impl Members {
     /// None if it is no member's.
     pub fn is_before_cut(&self, stamp: Stamp) -> Option<bool> {
-        let last = match self {
-            Members::Each(all) => {
-                all[all.binary_search_by_key(&stamp.node, |it| it.node).ok()?].timestamp
-            }
-            Members::All { through, roster, differences } => {
-                let is_in = |names: &[Incarnation]| names.binary_search(&stamp.node).is_ok();
-                (is_in(&roster.names) != is_in(differences)).then_some(*through)?
-            }
-        };
-        Some(stamp.timestamp <= last)
+        let is_in = |names: &[Incarnation]| names.binary_search(&stamp.node).is_ok();
+        (is_in(&self.roster.names) != is_in(&self.differences))
+            .then_some(stamp.timestamp <= self.through)
     }
 
     /// Every commit before the cut is at or below it.
     pub fn timestamp(&self) -> Timestamp {
-        match self {
-            Members::Each(all) => all.iter().map(|it| it.timestamp).max().unwrap_or_default(),
-            Members::All { through, .. } => *through,
-        }
+        self.through
+    }
+
+    #[cfg(test)]
+    pub fn of(stamps: Vec<Stamp>) -> Members {
+        let through = stamps.iter().map(|it| it.timestamp).max().unwrap_or_default();
+        let mut names = Vec::from_iter(stamps.iter().map(|it| it.node));
+        names.sort_unstable();
+        let (roster, differences) = Roster::for_cut(CutId(names[0], 0), names, None);
+        Members { through, roster, differences }
     }
 }
 

@@ -35,10 +35,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{
-    Address, Destination, EpochNumber, Incarnation, NodeId, PartitionId, Peer, ShardId,
+    Address, Destination, EpochNumber, Incarnation, NodeId, PartitionId, Peer,
 };
 
-use self::members::{Members, RollCall};
+use self::members::RollCall;
 use crate::coordinator::readers::CutWatch;
 use crate::feed::Timestamp;
 use crate::ids::AttemptId;
@@ -134,14 +134,14 @@ pub(crate) enum CutMessage {
         /// A partition of which the sender believes itself the primary.
         leads: (PartitionId, EpochNumber),
     },
-    /// With the last stamp that is before the cut, and the number of partitions that it leads.
+    /// No longer sent: `ShardPaused` replaced it at cluster version 4.
     Paused {
         cut: CutId,
         stamp: Stamp,
         leads: u32,
         has_pins: bool,
     },
-    /// A node that has pins gets every member's stamp, and any other only its own.
+    /// No longer sent: `ResumeAbove` replaced it at cluster version 4.
     Resume {
         cut: CutId,
         members: Vec<Stamp>,
@@ -217,22 +217,6 @@ pub(crate) struct Attendance {
 /// The partitions that each member has pinned. Since cluster version 4.
 pub(crate) type Pins = Vec<(Address, Vec<PartitionId>)>;
 
-impl CutMessage {
-    /// Only first shards take part before cluster version 4, so this is all that is sent until then.
-    fn in_oldest_form(self) -> CutMessage {
-        let is_first = |it: &Address| it.shard == ShardId::FIRST;
-        match self {
-            CutMessage::ReadyAt { cut, to, numbers, pins }
-                if pins.iter().all(|it| is_first(&it.0)) =>
-            {
-                let pins = pins.into_iter().map(|(at, pinned)| (at.peer, pinned)).collect();
-                CutMessage::Ready { cut, to, numbers, pins }
-            }
-            other => other,
-        }
-    }
-}
-
 /// Asks whether a prepared writer is still undecided. It is passed on towards whoever decides.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Question {
@@ -244,7 +228,7 @@ pub(crate) struct Question {
 
 impl State {
     fn send_cut(&mut self, to: impl Into<Destination>, message: CutMessage) {
-        self.send(to, &Message::Cut(message.in_oldest_form()));
+        self.send(to, &Message::Cut(message));
     }
 
     /// Returns whether a leader's task must be started.
@@ -266,21 +250,12 @@ impl State {
                 }
                 self.on_pause(from, cut, scope, limit);
             }
-            CutMessage::Paused { cut, stamp, leads, has_pins } => {
-                let pinned = (!has_pins).then(Vec::new);
-                let attendance = Attendance { stamp, leads, pinned, shards: 1, roster: None };
-                self.cuts.leader.on_paused(from, cut, attendance);
-            }
+
+            CutMessage::Paused { .. } | CutMessage::Resume { .. } => {}
             CutMessage::ShardPaused(cut, attendance) => {
                 self.cuts.leader.on_paused(from, cut, attendance);
             }
-            CutMessage::Resume { cut, members, readers } => {
-                if let Some(pause) = self.end_pause(from, cut, &members) {
-                    let readers = readers.into_iter().map(Address::first_shard_of).collect();
-                    let members = Rc::new(Members::Each(members));
-                    self.resume(from, pause, members.timestamp(), Some(members), readers);
-                }
-            }
+
             CutMessage::ResumeAbove { cut, timestamp, stamps, members, readers } => {
                 if let Some(mut pause) = self.end_pause(from, cut, &stamps) {
                     let members = members.and_then(|it| it.members(timestamp, pause.roster.take()));

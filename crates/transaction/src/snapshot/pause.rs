@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Address, ClusterVersion, Destination, PartitionId, Time};
+use shardline_replication::{Address, Destination, PartitionId, Time};
 
 use super::members::{Members, Roster};
 use super::pin::{Pin, SharedPin};
@@ -117,8 +117,8 @@ impl Member {
 
 impl State {
     /// For a decision that is logged now. [`Shared::until_resumed`] must have just returned.
-    pub fn stamp(&self, decider: PartitionId) -> Stamp {
-        self.stamp_at(self.next_timestamp(decider))
+    pub fn stamp(&self) -> Stamp {
+        self.stamp_at(self.next_timestamp())
     }
 
     /// The same, with a timestamp that is above the clock.
@@ -184,10 +184,7 @@ impl State {
 
     fn attend(&mut self, leader: Address, cut: CutId, stamp: Stamp, pinned: Vec<PartitionId>) {
         let leads = self.primaries.len() as u32;
-        if self.replication.version() < ClusterVersion::RELEASE_0_4 {
-            let has_pins = !pinned.is_empty();
-            return self.send_cut(leader, CutMessage::Paused { cut, stamp, leads, has_pins });
-        }
+
         let roster = self.cuts.member.roster.as_ref().map(|it| it.id);
         let (pinned, shards) = (Some(pinned), self.replication.shard_count());
         let attendance = Attendance { stamp, leads, pinned, shards, roster };
@@ -224,7 +221,7 @@ impl State {
     ) {
         self.clock.observe(above);
         self.feed.tickets.on_cut(&self.clock.tickets, &scope);
-        if let Some(Members::All { roster, .. }) = members.as_deref() {
+        if let Some(Members { roster, .. }) = members.as_deref() {
             self.cuts.member.roster = Some(roster.clone());
         }
         pins.retain(|partition, pin| {

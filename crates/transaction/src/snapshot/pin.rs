@@ -299,7 +299,7 @@ mod tests {
         pin.take_in(stamp(1, 1), effect(Change::Put(Row::from_slice(&[0]))));
         pin.take_in(stamp(2, 0), effect(Change::Add([(0, 1)].into())));
         pin.resume(
-            Members::Each(vec![stamp(1, 0), stamp(2, 0)]).into(),
+            Members::of(vec![stamp(1, 0), stamp(2, 0)]).into(),
             Vec::new(),
             FxHashSet::default(),
         );
@@ -314,7 +314,7 @@ mod tests {
             let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
             let pin = &mut *pin.borrow_mut();
             pin.resume(
-                Members::Each(vec![stamp(1, 9)]).into(),
+                Members::of(vec![stamp(1, 9)]).into(),
                 vec![stamp(2, 5)],
                 FxHashSet::default(),
             );
@@ -328,7 +328,7 @@ mod tests {
 mod shard_tests {
     use std::num::NonZero;
 
-    use shardline_replication::{Config, Incarnation, PartitionId, Profile, Replay};
+    use shardline_replication::{Config, Incarnation, Profile, Replay};
 
     use super::*;
     use crate::tests::cluster::Closures;
@@ -338,17 +338,12 @@ mod shard_tests {
     fn a_shard_that_missed_a_cut_is_not_judged_by_its_siblings_clock() {
         let config = Config::new(Profile::default(), Incarnation(1));
         let seeds = ShardSeed::all(config, Replay::default(), NonZero::new(2).unwrap(), Time(0));
-        let stamp = |seed| {
-            Node::from_seed(seed, Rc::new(Closures::default()))
-                .client()
-                .0
-                .state()
-                .stamp(PartitionId(0))
-        };
+        let stamp =
+            |seed| Node::from_seed(seed, Rc::new(Closures::default())).client().0.state().stamp();
         let stamps = Vec::from_iter(seeds.into_iter().map(stamp));
         let pin = Pin::of(CutId(Incarnation(1), 1), Rows::default());
         let pin = &mut *pin.borrow_mut();
-        pin.resume(Members::Each(vec![stamps[0]]).into(), Vec::new(), FxHashSet::default());
+        pin.resume(Members::of(vec![stamps[0]]).into(), Vec::new(), FxHashSet::default());
         for (stamp, is_broken) in stamps.into_iter().zip([false, true]) {
             pin.take_in(stamp, Rc::new(Effect::Batch(Vec::new())));
             assert_eq!(pin.is_broken(), is_broken);

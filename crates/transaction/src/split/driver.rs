@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId, Peer, Placement};
+use shardline_replication::{PartitionId, Peer, Placement};
 use shardline_store::{Batch, Rows};
 
 use super::copy::is_engines;
@@ -50,9 +50,7 @@ impl State {
             .primaries
             .values()
             .filter_map(|it| it.branches.get(&it.splitter()?)?.wait.as_ref());
-        if waits.any(|wait| now - wait.since > GIVE_UP)
-            && self.replication.version() >= ClusterVersion::RELEASE_0_5
-        {
+        if waits.any(|wait| now - wait.since > GIVE_UP) {
             tell(&mut self.replication, PartitionId::SYSTEM, ToPrimary::SplitWaits);
         }
     }
@@ -85,10 +83,7 @@ impl State {
     /// How many of the next splits can be made together. No node is to copy two at once.
     fn wave_size(&self, map: PartitionMap, most: u32) -> u32 {
         let replication = &self.replication;
-        let most = match replication.version() >= ClusterVersion::RELEASE_0_4 {
-            true => most.min((map.count() / PARTITIONS_PER_PARENT).max(2)),
-            false => 1,
-        };
+        let most = most.min((map.count() / PARTITIONS_PER_PARENT).max(2));
         let mut busy = FxHashSet::default();
         let ready = map.next_splits().take(most as usize).take_while(|&(parent, child)| {
             // Rows are best copied once, to where the child will stay.

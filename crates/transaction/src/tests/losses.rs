@@ -1,6 +1,6 @@
 //! A partition that has lost its rows does not pass its old catalog off as the current one.
 
-use shardline_replication::{ClusterVersion, MemberState, Release};
+use shardline_replication::{MemberState, Release};
 use shardline_store::Batch;
 
 use super::cluster::{Cluster, SPACE, millis};
@@ -9,8 +9,8 @@ use crate::{Abort, Mode, PartitionId};
 const NODES: usize = 6;
 const PARTITIONS: u32 = 12;
 
-fn lose_rows_while_no_repair_can_end(version: ClusterVersion, fails_over: bool) {
-    let releases = vec![Release::new("test", version); NODES];
+fn lose_rows_while_no_repair_can_end(fails_over: bool) {
+    let releases = vec![Release::default(); NODES];
     let cluster = &mut Cluster::of_releases(&releases, PARTITIONS);
     let define = cluster.job(async |txn| {
         txn.lock_reference_rows(SPACE, &[b"table"], Mode::Exclusive).await?;
@@ -67,18 +67,16 @@ fn lose_rows_while_no_repair_can_end(version: ClusterVersion, fails_over: bool) 
     assert_eq!(cluster.count("catalog_repaired"), 0);
     cluster.commit(holder).unwrap();
     for lookup in lookups {
-        assert_eq!(cluster.wait(millis(20_000), lookup).unwrap(), b"exists", "at {version}");
+        assert_eq!(cluster.wait(millis(20_000), lookup).unwrap(), b"exists");
     }
 }
 
 #[test]
 fn an_emptied_partition_waits_for_the_repair_of_its_catalog() {
-    lose_rows_while_no_repair_can_end(ClusterVersion::RELEASE_0_5, false);
+    lose_rows_while_no_repair_can_end(false);
 }
 
 #[test]
 fn so_does_the_next_primary_of_an_emptied_partition() {
-    for version in [ClusterVersion::RELEASE_0_5, ClusterVersion::RELEASE_0_4] {
-        lose_rows_while_no_repair_can_end(version, true);
-    }
+    lose_rows_while_no_repair_can_end(true);
 }

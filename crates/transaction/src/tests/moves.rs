@@ -1,6 +1,6 @@
 //! A planned move fails nobody's transaction.
 
-use shardline_replication::{ClusterVersion, CopyState, MemberState, Release};
+use shardline_replication::{CopyState, MemberState, Release};
 
 use super::cluster::{Cluster, NODES, PARTITIONS, millis, put};
 use crate::{Abort, Failure, Mode, PartitionId};
@@ -597,13 +597,9 @@ fn a_partition_opens_again_if_an_old_whole_transaction_comes_while_it_is_closed(
 #[test]
 fn moves_wait_together_for_blocks_that_use_every_partition() {
     // All of them take no longer than one may among such blocks.
-    drain_beside_wide_blocks(ClusterVersion::RELEASE_0_5, 4);
-    drain_beside_wide_blocks(ClusterVersion::RELEASE_0_4, 16);
-}
-
-fn drain_beside_wide_blocks(version: ClusterVersion, most_blocks: u32) {
+    let most_blocks = 4;
     let (count, length) = (64, millis(3000));
-    let cluster = &mut Cluster::of_releases(&vec![Release::new("test", version); NODES], count);
+    let cluster = &mut Cluster::of_releases(&vec![Release::default(); NODES], count);
     let (partitions, write) = (move || (0..count).map(PartitionId), cluster.putter(b"a", b""));
     let job = cluster.job(async move |txn| {
         let calls = Vec::from_iter(partitions().map(|it| txn.call(it, write.clone())));

@@ -120,7 +120,7 @@ fn a_pin_that_is_paused_through_a_split_has_the_rows_that_its_parent_keeps() {
         let state = client.0.state();
         state.stamp_at(state.clock.tick())
     };
-    let members = Members::Each((0..cluster.nodes.len()).map(stamp).collect());
+    let members = Members::of((0..cluster.nodes.len()).map(stamp).collect());
     let (state, pin) = (node.0.state(), &mut *pin.borrow_mut());
     pin.resume(members.into(), Vec::new(), Default::default());
     let kept = keys_in(state.replication.rows(parent).unwrap());

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId};
+use shardline_replication::PartitionId;
 use shardline_store::Space;
 
 use crate::Txn;
@@ -105,9 +105,7 @@ impl Txn {
 
     /// Says how far a whole transaction's job has got, which its sender is told if it cancels it.
     pub fn note_position(&self, position: u32) {
-        if self.cluster_version() >= shardline_replication::ClusterVersion::RELEASE_0_5 {
-            _ = self.with_attempt(|attempt, _| attempt.position = position);
-        }
+        _ = self.with_attempt(|attempt, _| attempt.position = position);
     }
 
     /// Charges that account for the partitions that it has come to use since.
@@ -129,9 +127,7 @@ impl State {
     pub fn tell_of_lock(&mut self, partition: PartitionId, id: AttemptId, news: LockNews) {
         if let Some(attempt) = self.attempts.get_mut(&id) {
             attempt.on_lock_news(news);
-        } else if let Some(sender) = self.branch(partition, id).and_then(|it| it.sender)
-            && self.replication.version() >= ClusterVersion::RELEASE_0_4
-        {
+        } else if let Some(sender) = self.branch(partition, id).and_then(|it| it.sender) {
             self.send(
                 sender,
                 &Message::About(id, partition, ToCoordinator::LockNews(Box::new(news))),

@@ -100,7 +100,7 @@ impl Txn {
         if !self.locks_for_itself() {
             return Ok(());
         }
-        let (mut shares, mode) = (BTreeMap::<_, Vec<_>>::new(), self.mode_to_send(mode));
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
         for (partition, key) in keys {
             shares.entry(partition).or_default().push(Target::Key(Key::new(space, key)));
         }
@@ -130,12 +130,8 @@ impl Txn {
         let targets = stretches.iter().map(|(space, from, to)| {
             Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
         });
-        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1).then(
-            || LockSet {
-                targets: self.in_runs(targets.collect()).into(),
-                mode: Some(self.mode_to_send(mode)),
-            },
-        )
+        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1)
+            .then(|| LockSet { targets: self.in_runs(targets.collect()).into(), mode: Some(mode) })
     }
 
     fn in_all_partitions(&self, set: LockSet) -> Vec<(PartitionId, LockSet)> {

@@ -29,7 +29,7 @@ use crate::participant::branch::Branch;
 use crate::participant::primary::{Primaries, Primary};
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
-use crate::{Abort, Activity, CommandId, Engine, Halt, Mode, PartitionMap, Task};
+use crate::{Abort, Activity, CommandId, Engine, Halt, PartitionMap, Task};
 
 const ANY_TASK: u64 = u64::MAX;
 
@@ -105,15 +105,6 @@ impl Txn {
     #[inline]
     pub fn cluster_version(&self) -> ClusterVersion {
         self.shared.state().replication.version()
-    }
-
-    /// The mode to name in a message, which a node of release 0.3 may get.
-    pub fn mode_to_send(&self, mode: Mode) -> Mode {
-        if self.cluster_version() < ClusterVersion::RELEASE_0_4 {
-            mode.for_release_0_3()
-        } else {
-            mode
-        }
     }
 
     pub fn partition_count(&self) -> u32 {

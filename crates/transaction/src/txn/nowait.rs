@@ -8,7 +8,6 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{ClusterVersion, Replication};
 use shardline_store::Space;
 
 use super::source::RowSource;
@@ -38,21 +37,16 @@ impl LockTimeout {
     }
 }
 
-/// The jobs of release 0.3 declare no row locks, so beside it every lock counts as one.
-fn knows_row_locks(replication: &Replication) -> bool {
-    replication.version() >= ClusterVersion::RELEASE_0_4
-}
-
 impl Primary {
     fn is_taken(
         &self,
         asker: AttemptId,
         target: &Target,
         mode: Mode,
-        knows_row_locks: bool,
+        awaits_readers: bool,
     ) -> bool {
         self.would_queue(asker, target, mode)
-            && (!knows_row_locks
+            && (!awaits_readers
                 || self.is_row_lock_held(asker, target, mode.into())
                 || self.is_row_lock_wanted(asker, target))
     }
@@ -98,9 +92,9 @@ impl Txn {
     /// Whether PostgreSQL too would have to wait, since another has a row lock.
     pub fn is_taken(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
         Ok(self.is_locked(space, key, mode)?
-            && self.with_primary(|primary, node| {
+            && self.with_primary(|primary, _| {
                 let target = Target::Key(Key::new(space, key));
-                primary.is_taken(self.attempt, &target, mode, knows_row_locks(node))
+                primary.is_taken(self.attempt, &target, mode, true)
             })?)
     }
 
@@ -253,8 +247,7 @@ impl Txn {
 
     /// Comes before a lock is requested under `NOWAIT`, or with a lock timeout of zero.
     pub(crate) async fn require_free(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
-        let awaits_readers = self.lock_timeout.is_nowait.get()
-            && self.with_primary(|_, node| knows_row_locks(node))?;
+        let awaits_readers = self.lock_timeout.is_nowait.get();
         let is_free = |it: &Primary| {
             !it.is_taken(self.attempt, target, mode, awaits_readers)
                 && !it.may_hide_row_lock(self.attempt, target, mode.into())

@@ -10,9 +10,7 @@ mod tests;
 mod whole;
 
 use serde::Serialize;
-use shardline_replication::{
-    ClusterVersion, Destination, EpochNumber, Incarnation, PartitionId, Replication,
-};
+use shardline_replication::{Destination, EpochNumber, Incarnation, PartitionId, Replication};
 use shardline_store::varint::append;
 
 use crate::ids::AttemptId;
@@ -68,8 +66,7 @@ pub(crate) fn send_by(
 
 #[inline(always)]
 fn may_be_compact(path: Path, replication: &Replication, to: Destination) -> bool {
-    replication.version() >= ClusterVersion::RELEASE_0_4
-        && replication.is_direct(to.node, path == Path::Any)
+    replication.is_direct(to.node, path == Path::Any)
 }
 
 // The next three take a message in its parts, and put it together only if it has no compact form.

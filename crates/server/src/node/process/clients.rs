@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shardline_postgres::CLIENT_HANDSHAKES;
-use shardline_replication::ClusterVersion;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -69,9 +68,7 @@ pub async fn accept(listener: TcpListener, server: Rc<Server>, shards: Vec<Remot
     let counts = Vec::from_iter(shards.iter().map(|_| Arc::new(())));
     let (mut pace, has_tls) = (Pace(Instant::now()), first.frontend.options.tls.is_some());
     loop {
-        // Until then, an answer from another node can find only the first shard.
-        let uses_all = first.node().client().cluster_version() >= ClusterVersion::RELEASE_0_4;
-        let serving = if uses_all { shards.len() as u32 } else { 1 };
+        let serving = shards.len() as u32;
         let mut gap = if has_tls { TLS_LOGIN_GAP / serving.min(2) } else { LOGIN_GAP / serving };
         let (waiting, syncs) = (lobby.waiting(), server.common.disk.progress().syncs.load(Relaxed));
         if storm.gives_way(Instant::now(), waiting, syncs) {
@@ -87,10 +84,9 @@ pub async fn accept(listener: TcpListener, server: Rc<Server>, shards: Vec<Remot
         let (stream, from) = lobby.next(&listener, &mut strangers, turn).await;
         let closed = strangers.admit(from).await;
         let Ok(stream) = stream.into_std() else { continue };
-        if uses_all {
-            let in_turn = (1..=shards.len()).map(|step| (last + step) % shards.len());
-            last = in_turn.min_by_key(|&it| Arc::strong_count(&counts[it])).unwrap_or(0);
-        }
+
+        let in_turn = (1..=shards.len()).map(|step| (last + step) % shards.len());
+        last = in_turn.min_by_key(|&it| Arc::strong_count(&counts[it])).unwrap_or(0);
         let count = counts[last].clone();
         shards[last].tell(move |shard| shard.serve_client(stream, closed, count));
     }

@@ -22,7 +22,6 @@ use std::thread;
 use anyhow::{Context, Error, Result};
 use shardline_postgres::{Frontend, Options};
 use shardline_replication::ShardId;
-use shardline_replication::timeouts::TICK;
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Client, Node, ShardSeed};
 use tokio::net::TcpStream;
@@ -104,13 +103,10 @@ impl Shard {
         closed: impl Future<Output = ()> + 'static,
         held: impl Sized + 'static,
     ) {
-        let (driver, frontend) = (self.driver.clone(), self.frontend.clone());
+        let frontend = self.frontend.clone();
         spawn_local(async move {
             let _held = held;
-            // The first shard may have heard of the version an instant before this one.
-            while !driver.node.takes_clients() {
-                tokio::time::sleep(TICK).await;
-            }
+
             if let Ok(stream) = TcpStream::from_std(stream) {
                 shardline_postgres::serve(stream, frontend, closed).await;
             }

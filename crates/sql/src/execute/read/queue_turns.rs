@@ -7,7 +7,6 @@
 
 use rustc_hash::FxHashSet;
 use shardline_transaction::Mode;
-use shardline_transaction::replication::ClusterVersion;
 
 use super::index_merge::IndexMerge;
 use super::scan::AFTER_ALL;
@@ -69,7 +68,7 @@ impl Run {
         {
             return Ok(());
         }
-        let can_merge = self.txn.cluster_version() >= ClusterVersion::RELEASE_0_5;
+
         for (scan, is_sent) in scans {
             let relation = self.relation(frame, scan.table)?;
             let (table, space) = (&relation.table, scan.space(&relation.table));
@@ -92,7 +91,7 @@ impl Run {
                 turns_left -= 1;
                 if scan.limit.is_none() {
                     continue;
-                } else if !is_sent && (places.len() == 1 || can_merge) && count <= MOST_AWAITED {
+                } else if !is_sent && count <= MOST_AWAITED {
                     let range = (&range.from[..], &to[..]);
                     if self.lock_before_entries((&relation, scan), &places, range, count).await?
                         < count

@@ -64,7 +64,7 @@ impl Run {
         let relation = self.relation(frame, scan.table)?;
         let table = &relation.table;
         let is_key_enough = scan.index.is_none() && scan.needs_only_key(&relation);
-        let mode = if is_key_enough { self.txn.mode_to_send(Mode::Exists) } else { scan.mode };
+        let mode = if is_key_enough { Mode::Exists } else { scan.mode };
         // Its passes tell the end of the entries by their number, so no row may have several.
         let ranges = self.ranges_to_read(frame, scan, table).await?;
         let Some(ranges) = ranges.filter(|it| it.len() <= 1 || !scan.is_inverted(table)) else {

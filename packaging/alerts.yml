@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "A slot's consumer is {{ $value | humanizeDuration }} behind."
           description: "`pg_replication_slots` shows which. Its changes take memory until it reads them."
+      - alert: ShardlineExpiryPaused
+        expr: max without (instance) (shardline_expiry_paused_tables) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Expiry is paused for {{ $value }} tables, so they grow."
+          description: "`shardline_expiry` says which, and why. Once their consumers have every row, call `shardline_resume_expiry`."
       - alert: ShardlineExpiryBehind
         expr: shardline_expiry_lag_seconds > 3600
         labels: {severity: ticket}

@@ -29,4 +29,4 @@ That rename cannot be worked out afterwards. The tables that left the old name w
 Say that 0.4 renames the slot's publication and another, drops one of them, and the slot passes all that. What is stored is the same whichever was dropped, but the rows must wait in only one case.
 The owner's resume cannot settle it, since every such table needs one after the upgrade. While the slot has not passed the rename, the feed's history could.
 That was not built: each sweep would read that history, to end a wait that loses nothing and that names its slot.
-The case is `tests/known-issues/cases/upgrade/an-old-rename-holds-up-expiry.py`.
+It is the manual's rule for a slot that names a renamed publication, and `a_slot_whose_publication_an_old_release_renamed_counts_for_every_table` tests it.

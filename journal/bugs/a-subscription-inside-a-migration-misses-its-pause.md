@@ -18,6 +18,4 @@ The transaction remembers which publications it has changed, and the slots that 
 That error, and a read of the slots at such a commit. A new slot that has not been read counts for every publication.
 
 ## What is left
-The check comes before the commit waits for the table's other users, so it misses a consumer that is made and copies within that wait.
-A second check after the wait was written, but left out untested, since it adds a step to the commit of changes of schema.
-The case is `tests/known-issues/cases/expiry/a-waiting-commit-misses-a-subscription.py`.
+Nothing. Since 0.6 the new slot and the migration each end [the owner's permission](../expiry-permission.md), and no commit is refused. The test is `a_subscription_that_is_made_while_a_migrations_commit_waits_finds_the_table_paused`.

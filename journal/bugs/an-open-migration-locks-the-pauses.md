@@ -18,5 +18,4 @@ An edit with no tables is left out.
 None.
 
 ## What is left
-A second migration that pauses a table for the same slot waits for the first, past its `lock_timeout`. No fix has been tried.
-The case is `tests/known-issues/cases/expiry/an-open-migration-locks-the-pauses.py`.
+Since 0.6 a migration locks no pause: it raises its own table's version, which ends [the owner's permission](../expiry-permission.md). The wait remains only before `cluster finalize`. The test is `migrations_and_slots_do_not_wait_for_each_other_to_end_a_permission`.

@@ -36,4 +36,4 @@ A skip to the very end of a commit cannot be seen. Take two subscribers that are
 The other has failed on it, and its origin is advanced. Both then start from that commit's end, and send the same bytes. `ALTER SUBSCRIPTION … SKIP` simply acknowledges it.
 To store how far each stream has got would not help, since both were sent it. To pause at every start beyond the slot would stop expiry after each failover under load, and still miss `SKIP`.
 Other consumers may resume from any keepalive's position, so where they start is taken as their acknowledgment.
-The case is `tests/known-issues/cases/expiry/an-advanced-origin-loses-rows.py`.
+So since 0.6 an acknowledgment counts only with [the owner's permission](../expiry-permission.md). The tests are `an_acknowledgment_alone_lets_no_row_expire` and `no_row_is_ever_in_neither_database`.

@@ -38,4 +38,4 @@ A resume from before finalizing holds only until then, since a node of 0.4 may r
 It costs a resume of each such table, and a row of the catalog for each later one. The test is `a_table_that_was_published_before_finalizing_waits_for_a_resume`.
 
 ## What is left
-Nodes of 0.4 sweep by their own rules while they run.
+Nothing. No node of 0.4 runs beside 0.6, which replaces this rule by [the owner's permission](../expiry-permission.md).

@@ -28,5 +28,4 @@ To pause as a name is given up would do so at every `DROP COLUMN`. So the names 
 A resume after a column's name is reused, or one is added with a default such as `now()`. A small row for each name that a published table gives up, until the table is dropped.
 
 ## What is left
-A name that a column gave up under 0.4 was not recorded, and counts as new (`tests/known-issues/cases/upgrade/an-old-columns-name-counts-as-new.py`).
-To take every name for such a one would pause each later migration of a table that has ever lost a column. A publication's name that was misspelt under 0.4 still passes for a rename, once.
+Since 0.6 any change of a published table's columns ends [the owner's permission](../expiry-permission.md), so it no longer matters what 0.4 recorded of their names. A publication's name that was misspelt under 0.4 still passes for a rename, once.

@@ -27,5 +27,4 @@ To move the slot itself would be simpler, but a consumer may refuse a slot that 
 A small write every 2 s for each such slot. It needs cluster version 5.
 
 ## What is left
-Rows wait for the next write if the consumer has switched publications since its last change (fifth-5), because the note says nothing of the earlier ones.
-The case is `tests/known-issues/cases/expiry/a-quiet-consumer-that-switched-holds-rows.py`.
+Nothing. Since 0.6 a switch of publications ends [the owner's permission](../expiry-permission.md), so the note counts after one too. The test now begins with a switch.

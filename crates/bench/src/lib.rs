@@ -168,7 +168,9 @@ async fn run_whole(args: Args) -> Result<ExitCode> {
     }
     let part = args.part.unwrap_or(Part::WHOLE);
     let follower = match workload.publication.as_ref().filter(|_| part.index == 0) {
-        Some(publication) => Some(slot::Follower::start(&cluster, publication).await),
+        Some(publication) => {
+            Some(slot::Follower::start(&cluster, publication, &workload.followed).await)
+        }
         None => None,
     };
     let mut record = drive::drive(&cluster, &workload, &args.load, part).await?;

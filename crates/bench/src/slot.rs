@@ -23,11 +23,14 @@ async fn connect(cluster: &Cluster) -> Result<Consumer> {
 }
 
 impl Follower {
-    pub async fn start(cluster: &Cluster, publication: &str) -> Result<Follower> {
+    pub async fn start(cluster: &Cluster, publication: &str, then: &[String]) -> Result<Follower> {
         let (mut consumer, slot) =
             (connect(cluster).await?, format!("bench_{}", std::process::id()));
         let create = "TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT";
         consumer.query(&format!("CREATE_REPLICATION_SLOT {slot} {create}")).await?;
+        for statement in then {
+            consumer.query(statement).await?;
+        }
         consumer.start(&slot, &publication.replace('\'', "''"), 0).await?;
         let (reached, position) = watch::channel(0);
         let task = tokio::spawn(async move {

@@ -21,6 +21,8 @@ pub struct Variant {
     pub beside: Option<(Traits, String)>,
     /// The publication that a slot is to follow.
     pub publication: Option<String>,
+    /// Run once that slot has been made.
+    pub followed: Vec<String>,
 }
 
 impl Variant {
@@ -45,6 +47,7 @@ impl Variant {
             setup: statements("setup.sql")?,
             checks: statements("check.sql")?,
             publication: files.read("publication").ok().map(|name| name.trim().into()),
+            followed: statements("followed.sql")?,
             beside: beside.transpose().context("in the header of beside.sql")?,
         })
     }

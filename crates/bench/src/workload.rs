@@ -103,6 +103,8 @@ pub struct Workload {
     pub setup: Vec<String>,
     /// The variant's publication, if a slot is to follow it.
     pub publication: Option<String>,
+    /// Run once that slot has been made.
+    pub followed: Vec<String>,
     pub scripts: Vec<Script>,
     /// Sets of scripts whose latencies are reported together. The first is `ALL`.
     pub groups: Vec<String>,
@@ -166,6 +168,7 @@ impl Workload {
             tables: tables.collect::<Result<_>>()?,
             setup: [statements("seed.sql").unwrap_or_default(), variant.setup].concat(),
             publication: variant.publication,
+            followed: variant.followed,
             distribute,
             scripts,
             groups,

@@ -25,7 +25,7 @@ pub use name::{PG_TEMP, QualifiedName, names_in};
 pub use outline::Outline;
 use pg_raw_parse::Node;
 pub use redact::{Bookmark, redacted, redacted_within};
-pub use replication::{ReplicationCommand, SlotSnapshot, copied_table, strings_in};
+pub use replication::{ReplicationCommand, SlotSnapshot};
 use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
 use tree::Tree;
 pub use tree::boolean;

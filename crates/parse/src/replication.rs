@@ -58,23 +58,6 @@ impl ReplicationCommand {
     }
 }
 
-/// The schema and table in a subscriber's `COPY s.t …` or `COPY (SELECT … FROM ONLY s.t …) …`.
-pub fn copied_table(text: &str) -> Option<[String; 2]> {
-    let mut parser = Parser(Lexer::new(text).peekable());
-    if !parser.take("copy") {
-        return None;
-    } else if parser.take("(") {
-        parser.0.find(|token| token.is("from"))?;
-        parser.take("only");
-    }
-    let namespace = parser.name().ok().filter(|_| parser.take("."))?;
-    Some([namespace, parser.name().ok()?])
-}
-
-pub fn strings_in(text: &str) -> Vec<String> {
-    Lexer::new(text).filter_map(|token| token.plain_string()).collect()
-}
-
 fn physical() -> SqlError {
     SqlError::unsupported("physical replication")
 }

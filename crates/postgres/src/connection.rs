@@ -51,7 +51,7 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         link: &'a mut Link,
         alarm: &'a Alarm,
-        Login { seat, settings, subscriber }: Login,
+        Login { seat, settings, is_replication }: Login,
         addresses: [SocketAddr; 2],
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
@@ -61,7 +61,7 @@ impl<'a> Connection<'a> {
         Connection {
             pipeline: Pipeline { session, link, batch: Batch::default() },
             reported_settings: settings,
-            replication: subscriber.map(Replication::new),
+            replication: is_replication.then(Replication::default),
             skipping: false,
             is_in_doubt: false,
         }

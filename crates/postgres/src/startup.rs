@@ -11,7 +11,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::hmac;
 use shardline_sql::{
     Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, SUPERUSER, Scopes, Seat,
-    Settings, Subscriber, Verifier, audit, boolean,
+    Settings, Verifier, audit, boolean,
 };
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, Value, utf8};
@@ -39,8 +39,7 @@ pub struct Login {
     pub seat: Seat,
     pub settings: Rc<Settings>,
     /// With `replication=database`.
-    /// Only a replication connection has one.
-    pub subscriber: Option<Box<Subscriber>>,
+    pub is_replication: bool,
 }
 
 pub async fn log_in(
@@ -158,8 +157,7 @@ impl Startup<'_> {
         ])?;
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
-        let subscriber = is_replication.then(|| Box::new(Subscriber::new(&parameters)));
-        Ok(Login { seat, settings: scopes.current, subscriber })
+        Ok(Login { seat, settings: scopes.current, is_replication })
     }
 
     /// Answers special requests until the startup message comes.

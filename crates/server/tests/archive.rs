@@ -97,6 +97,28 @@ const CARDS: &str = "
 const COUNT: &str = "SELECT count(*) FROM cards";
 
 #[test]
+fn a_restore_does_not_expire_the_rows_that_it_was_made_for() {
+    const SWEEP: &str = "ALTER TABLE fares SET (ttl_expiration_expression = 'at')";
+    let (source, target) = (start(1), start(2));
+    succeed(&mut archive(&source));
+    run(&source, "CREATE TABLE fares AS SELECT now() + '3 s' AS at FROM generate_series(1, 100)");
+    run(&source, SWEEP);
+    let (before, count) = (lull(), "SELECT count(*) FROM fares");
+    let have_expired = |cluster: &Cluster| {
+        run(cluster, &format!("{SWEEP}; COMMIT; SELECT pg_sleep(1)"));
+        ask(&mut cluster.connect(0), count) == "0"
+    };
+    eventually("the rows have expired", || have_expired(&source));
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, before));
+    let paused = "SELECT bool_and(error LIKE '%restored%') FROM shardline_expiry";
+    eventually("it is paused", || ask(&mut target.connect(0), paused) == "t");
+    assert_eq!(ask(&mut target.connect(0), count), "100");
+    run(&target, "SELECT shardline_resume_expiry('fares')");
+    eventually("they expire once resumed", || have_expired(&target));
+}
+
+#[test]
 fn a_wrong_delete_is_undone_with_the_schema_roles_and_sequences() {
     let (source, target) = (start(3), Cluster::start_with(2, &["--partitions", "5"]));
     run(&source, CARDS);

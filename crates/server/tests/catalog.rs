@@ -345,7 +345,8 @@ fn a_dump_starts_no_expiry() {
         count("shardline_expiry WHERE error LIKE '%parent%restore%'") != "0"
     });
     assert_eq!(count("child"), "1");
-    target.ask("SELECT shardline_resume_expiry('parent'); ALTER TABLE plain RESET (ttl)");
+    target.ask("SELECT shardline_resume_expiry('parent'), shardline_resume_expiry('child')");
+    target.ask("ALTER TABLE plain RESET (ttl)");
     eventually("expiry goes on", || count("child") == "0");
 }
 

@@ -1,5 +1,7 @@
 //! The change feed has every committed change once, in a serial order, whatever fails meanwhile.
 
+mod permission;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use rustix::process::Signal;
 use shardline_client::feed::{Change, Consumer, Event, ServerError, Transaction, Tuple};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::harness::{Clock, Cluster, Payments, ask, eventually, shardline, succeed};
+use crate::harness::{Clock, Cluster, Payments, ask, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -20,11 +22,15 @@ fn code(error: anyhow::Error) -> String {
 
 impl Reader {
     fn connect(cluster: &Cluster, node: u16) -> Reader {
+        Reader::connect_to(cluster, node, "shardline")
+    }
+
+    fn connect_to(cluster: &Cluster, node: u16, database: &str) -> Reader {
         let (runtime, address) = (
             Builder::new_current_thread().enable_all().build().unwrap(),
             cluster.sql_address(node),
         );
-        let consumer = runtime.block_on(Consumer::connect(&address, "shardline", "shardline"));
+        let consumer = runtime.block_on(Consumer::connect(&address, "shardline", database));
         Reader(runtime, consumer.unwrap())
     }
 
@@ -452,6 +458,7 @@ fn rows_expire_only_once_they_are_delivered() {
         CREATE PUBLICATION mirror FOR TABLE t";
     client.batch_execute(schema).unwrap();
     ["archive", "mirror"].into_iter().for_each(|name| create_slot(client, name));
+    resume(client, "t");
     client.batch_execute("INSERT INTO t VALUES (1, '2020-01-01'), (2, NULL)").unwrap();
     // Setting the expression starts a sweep at once, and an unpublished row shows that it has run.
     let sweep = |client: &mut postgres::Client| {
@@ -527,6 +534,7 @@ fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
         if started.is_ok() {
             client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
         }
+        resume(client, "t");
         client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
         await_sweeps(client);
         assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{slot}");
@@ -680,6 +688,7 @@ fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
     client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
     let mut reader = Reader::connect(&cluster, 0);
     eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "q", 0)).is_ok());
+    resume(client, "t");
     await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
     let now = ask(client, "SELECT pg_current_wal_lsn()");
@@ -710,6 +719,7 @@ fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
     drop(Reader::of(&cluster, 0, "p", 0));
     client.batch_execute("INSERT INTO t VALUES (now()); INSERT INTO u TABLE t").unwrap();
     client.batch_execute("DROP PUBLICATION p; SELECT shardline_resume_expiry('t')").unwrap();
+    resume(client, "u");
     client.batch_execute("INSERT INTO u VALUES (now())").unwrap();
     await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM u"), "0");
@@ -972,6 +982,7 @@ fn expire_by_trigger_after(reader_node: u16, move_rows: impl FnOnce(&Cluster)) {
         INSERT INTO owners SELECT generate_series(1, 20), now()";
     client.batch_execute(rows).unwrap();
     move_rows(&cluster);
+    resume(client, "t");
     client.batch_execute("ALTER TABLE owners SET (ttl_expiration_expression = 'at')").unwrap();
     let comes_to = |client: &mut postgres::Client, owners: u32| {
         eventually("rows have expired", || {
@@ -1005,6 +1016,7 @@ fn expiry_spares_an_undelivered_row_that_a_rewrite_has_given_a_found_rows_key() 
         INSERT INTO t VALUES (1, '2000-01-01'); CREATE PUBLICATION p FOR TABLE t";
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
+    resume(client, "t");
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     await_sweeps(client);
     client.batch_execute("INSERT INTO t VALUES (10, 'infinity')").unwrap();
@@ -1036,6 +1048,7 @@ fn expiry_spares_a_found_row_that_has_been_changed_back() {
         INSERT INTO t SELECT generate_series(1, 1000), '2000-01-01', 0; CREATE PUBLICATION p FOR TABLE t";
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
+    resume(client, "t");
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     await_sweeps(client);
     // Of each kind, one is in the first batch and one in a later.
@@ -1074,6 +1087,7 @@ fn a_row_that_expiry_moves_to_another_partition_leaves_the_old_one() {
         INSERT INTO t VALUES (7, 1); CREATE PUBLICATION p FOR TABLE t WITH (publish_expiry = off)";
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
+    resume(client, "t");
     client.batch_execute("ALTER TABLE cards SET (ttl_expiration_expression = 'at')").unwrap();
     let mut reader = Reader::of(&cluster, 0, "p", 0);
     assert_eq!(reader.next().unwrap().changes.len(), 2);
@@ -1101,6 +1115,7 @@ fn a_cascade_of_expiry_spares_a_row_that_has_changed_since_its_parent_was_found(
         CREATE PUBLICATION p FOR TABLE child";
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
+    resume(client, "child");
     client.batch_execute("ALTER TABLE parent SET (ttl_expiration_expression = 'at')").unwrap();
     // Only three rounds are sure to hold one whole sweep that began after the call.
     let sweep = |client: &mut postgres::Client| {
@@ -1176,6 +1191,8 @@ fn what_a_lost_slot_has_missed_does_not_expire_until_expiry_is_resumed() {
         ALTER TABLE t REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR TABLE t, child";
     client.batch_execute(schema).unwrap();
     create_slot(client, "p");
+    resume(client, "child");
+    resume(client, "t");
     eventually("the slot is lost", || {
         client.batch_execute("INSERT INTO t VALUES (NULL, repeat('x', 10000))").unwrap();
         ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
@@ -1194,23 +1211,27 @@ fn what_a_lost_slot_has_missed_does_not_expire_until_expiry_is_resumed() {
     }
     assert_eq!(ask(client, left), "2");
     assert!(why_paused(client, "t").contains("slot \"p\" was lost"));
-    client.batch_execute("SELECT pg_drop_replication_slot('p'); DROP PUBLICATION p").unwrap();
+    client.batch_execute("SELECT pg_drop_replication_slot('p')").unwrap();
     await_sweeps(client);
     assert_eq!(ask(client, left), "2");
     assert!(
         why_paused(client, "parent")
-            .contains("\"child\" is paused: replication slot \"p\" was lost")
+            .contains("\"child\" is paused: the table, its publications or")
     );
-    let resume = "SELECT shardline_resume_expiry('t'), shardline_resume_expiry('child')";
-    client.batch_execute(&format!("{resume}; {restart}")).unwrap();
+    ["t", "child"].into_iter().for_each(|table| resume(client, table));
+    client.batch_execute(restart).unwrap();
     eventually("the rows have expired", || ask(client, left) == "0");
+}
+
+fn resume(client: &mut postgres::Client, table: &str) {
+    client.batch_execute(&format!("SELECT shardline_resume_expiry('{table}')")).unwrap();
 }
 
 fn why_paused(client: &mut postgres::Client, table: &str) -> String {
     ask(client, &format!("SELECT max(error) FROM shardline_expiry WHERE table_name = '{table}'"))
 }
 
-/// Its table `t` is in the publication `p`, and its rows expire at once.
+/// Its table `t` is in the publication `p`, and its rows are due at once.
 fn expiring_cluster(nodes: u16) -> (Cluster, postgres::Client) {
     let cluster = Cluster::start_with(nodes, &["--partitions", "3"]);
     let mut client = cluster.connect(nodes - 1);
@@ -1221,513 +1242,10 @@ fn expiring_cluster(nodes: u16) -> (Cluster, postgres::Client) {
     (cluster, client)
 }
 
-/// The one row of `t` stays, for the given reason, until expiry is resumed.
-fn assert_paused(client: &mut postgres::Client, why: &str) {
-    await_sweeps(client);
-    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
-    eventually("the view says why", || why_paused(client, "t").contains(why));
-    client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
-    await_expiry(client);
-}
-
-/// The rows of `t` go, with no pause but the one that its slots' advance leaves.
-fn await_expiry(client: &mut postgres::Client) {
-    let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn())
-        FROM pg_replication_slots";
-    eventually("the row has expired", || {
-        await_sweeps(client);
-        let slots = client.query("SELECT slot_name::text FROM pg_replication_slots", &[]).unwrap();
-        let is_of_advance = |why: &str| {
-            why.contains("advanced past")
-                && slots
-                    .iter()
-                    .any(|it| why.contains(&format!("slot \"{}\"", it.get::<_, &str>(0))))
-        };
-        if why_paused(client, "t").split("Also").all(is_of_advance) {
-            client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
-        }
-        client.batch_execute(advance).is_ok() && ask(client, "SELECT count(*) FROM t") == "0"
-    });
-}
-
-#[test]
-fn rows_that_a_slot_is_advanced_past_do_not_expire() {
-    let (cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    create_slot(client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    insert_and_acknowledge(client);
-    assert_paused(client, "advanced past");
-    // One that stops short of a row leaves it to the stream.
-    let before = ask(client, "SELECT pg_current_wal_lsn()");
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    client.batch_execute(&format!("SELECT pg_replication_slot_advance('p', '{before}')")).unwrap();
-    await_expiry_by_stream(&cluster, client);
-}
-
-/// The rows of `t` go with no resume, once a stream of the slot `p` has acknowledged them.
-fn await_expiry_by_stream(cluster: &Cluster, client: &mut postgres::Client) {
-    let mut reader = Reader::of(cluster, 0, "p", 0);
-    eventually("the rows have expired", || {
-        reader.acknowledge(u64::MAX);
-        await_sweeps(client);
-        ask(client, "SELECT count(*) FROM t") == "0"
-    });
-}
-
-#[test]
-fn rows_that_a_change_of_schema_gives_new_values_do_not_expire() {
-    let (cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    client
-        .batch_execute(
-            "ALTER TABLE t ADD n int DEFAULT 1, ADD g int GENERATED ALWAYS AS (7) STORED",
-        )
-        .unwrap();
-    create_slot(client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    for change in [
-        "ALTER TABLE t ALTER n TYPE bigint USING n * 100",
-        "ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()",
-        "ALTER TABLE t ALTER g DROP EXPRESSION",
-        "ALTER TABLE t ALTER n TYPE int USING -n; ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
-    ] {
-        client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-        client.batch_execute(change).unwrap();
-        let mut reader = Reader::of(&cluster, 0, "p", 0);
-        await_sweeps(client);
-        reader.acknowledge(u64::MAX);
-        await_sweeps(client);
-        drop(reader);
-        assert_paused(client, "values from ALTER TABLE");
-    }
-    for step in [
-        "ALTER TABLE t ALTER n TYPE int USING n + 1",
-        "INSERT INTO t VALUES (now())",
-        "ALTER TABLE t ALTER n TYPE text USING n::text, ADD same int DEFAULT 5",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry_by_stream(&cluster, client);
-}
-
-#[test]
-fn a_name_that_comes_to_stand_for_unsent_values_pauses_expiry() {
-    const OUT: &str = "ALTER PUBLICATION p DROP TABLE t";
-    const BACK: &str = "ALTER PUBLICATION p SET TABLE t";
-    const PLAIN: &str = "ALTER TABLE t ALTER g DROP EXPRESSION";
-    const DROP: &str = "ALTER TABLE t DROP a";
-    const ADD: &str = "ALTER TABLE t ADD a int DEFAULT 5";
-    let [a_to_c, b_to_a, c_to_b, c_to_a] =
-        &["a TO c", "b TO a", "c TO b", "c TO a"].map(|it| format!("ALTER TABLE t RENAME {it}"));
-    let (cluster, mut client) = expiring_cluster(2);
-    let client = &mut client;
-    create_slot(client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    let anew = "DROP TABLE t; CREATE TABLE t (at timestamptz PRIMARY KEY, a int, b int,
-        g int GENERATED ALWAYS AS (7) STORED) WITH (ttl_expiration_expression = 'at')";
-    let cases = [
-        (true, &["BEGIN", OUT, PLAIN, BACK, "COMMIT"][..]),
-        (true, &["BEGIN", "ALTER PUBLICATION p SET TABLE t (at)", PLAIN, BACK, "COMMIT"]),
-        (true, &["BEGIN", OUT, "ALTER TABLE t ALTER a TYPE int USING -a", BACK, "COMMIT"]),
-        (true, &[DROP, ADD]),
-        (true, &["ALTER TABLE t DROP a, ADD a int DEFAULT 5"]),
-        (true, &["BEGIN", OUT, DROP, ADD, BACK, "COMMIT"]),
-        (true, &["BEGIN", DROP, ADD, OUT, BACK, "COMMIT"]),
-        (true, &["ALTER TABLE t ADD c int DEFAULT 5", DROP, c_to_a]),
-        (true, &[a_to_c, b_to_a, c_to_b]),
-        (true, &[&format!("{a_to_c}; {b_to_a}; {c_to_b}")]),
-        (true, &["ALTER TABLE t ADD c timestamptz DEFAULT now()"]),
-        (true, &["ALTER TABLE t ADD c timestamptz DEFAULT now(), ALTER c SET DEFAULT NULL"]),
-        (true, &["ALTER TABLE t ADD c text DEFAULT current_user, ALTER c SET DEFAULT 'x'"]),
-        (true, &["ALTER TABLE t ADD c date DEFAULT now(), ALTER a TYPE bigint"]),
-        (false, &["ALTER TABLE t ADD c date DEFAULT '2020-01-01', ALTER c SET DEFAULT now()"]),
-        (false, &[a_to_c, c_to_a, DROP, "ALTER TABLE t ADD d date, ALTER d SET DEFAULT now()"]),
-        (false, &["ALTER TABLE t ADD c int DEFAULT 5, ADD d timestamptz DEFAULT '2020-01-01'"]),
-        (false, &["BEGIN", OUT, a_to_c, BACK, "COMMIT"]),
-    ];
-    let wrong = cases.iter().filter(|&&(pauses, steps)| {
-        let setup = [anew, BACK, "INSERT INTO t VALUES ('infinity', 1, 2)"];
-        setup.iter().chain(steps).for_each(|step| client.batch_execute(step).unwrap());
-        is_paused(client) != pauses
-    });
-    let wrong = Vec::from_iter(wrong);
-    assert!(wrong.is_empty(), "{wrong:#?}");
-}
-
-fn is_paused(client: &mut postgres::Client) -> bool {
-    await_sweeps(client);
-    why_paused(client, "t").contains("is paused")
-}
-
-#[test]
-fn rows_that_a_subscriber_starts_beyond_do_not_expire_unless_it_names_a_commit() {
-    let (cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    let start = |position| {
-        let mut worker = Reader::connect(&cluster, 0);
-        eventually("the slot is free", || {
-            worker.0.block_on(worker.1.start("p", "\"p\"", position)).is_ok()
-        });
-        worker
-    };
-    create_slot(client, "p");
-    let mut worker = start(0);
-    for step in ["SELECT shardline_resume_expiry('t')", "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    // Its acknowledgment is lost.
-    let applied = worker.next().unwrap().end;
-    drop(worker);
-    drop(start(applied));
-    assert!(!is_paused(client));
-    client.batch_execute("DELETE FROM t; INSERT INTO t VALUES (now())").unwrap();
-    drop(start(ask(client, "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap()));
-    assert!(is_paused(client));
-    assert_paused(client, "advanced past");
-}
-
-#[test]
-fn a_subscriptions_misspelt_publication_pauses_no_other_table() {
-    for names in [&["q", "q,typo", "q"][..], &["typo", "q"]] {
-        let (cluster, mut client) = expiring_cluster(1);
-        client.batch_execute("CREATE PUBLICATION q").unwrap();
-        create_slot(&mut client, "q");
-        for names in names {
-            let (listed, quoted) = (names.replace(',', "','"), names.replace(',', "\",\""));
-            let list = "SELECT FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN";
-            let mut worker = Reader::connect(&cluster, 0);
-            worker.query(&format!("{list} ('{listed}')")).unwrap();
-            let outcome = if names.contains("typo") { Err("42704".into()) } else { Ok(()) };
-            eventually("the slot is free", || {
-                let started = worker.0.block_on(worker.1.start("q", &format!("\"{quoted}\""), 0));
-                started.map_err(code) == outcome
-            });
-        }
-        assert!(!is_paused(&mut client), "{names:?}");
-    }
-}
-
-#[test]
-fn a_slot_that_is_dropped_with_undelivered_changes_pauses_expiry_through_a_failover() {
-    let (cluster, mut client) = expiring_cluster(3);
-    let client = &mut client;
-    create_slot(client, "p");
-    client.batch_execute("INSERT INTO t VALUES (now()); CREATE ROLE stranger").unwrap();
-    Reader::connect(&cluster, 1).query("DROP_REPLICATION_SLOT p").unwrap();
-    client.batch_execute("BEGIN; SELECT shardline_resume_expiry('t'); ROLLBACK").unwrap();
-    for function in ["shardline_pause_expiry", "shardline_resume_expiry"] {
-        assert_eq!(ask(client, &format!("SET ROLE stranger; SELECT {function}('t')")), "42501");
-    }
-    for node in 0..3 {
-        cluster.kill(node);
-        cluster.restart(node);
-        cluster.wait();
-    }
-    assert_paused(&mut cluster.connect(0), "slot \"p\" was dropped with undelivered changes");
-}
-
-#[test]
-fn a_slot_that_is_temporary_or_has_caught_up_leaves_no_pause() {
-    let (_cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    for step in [
-        "SELECT pg_create_logical_replication_slot('brief', 'pgoutput', true)",
-        "INSERT INTO t VALUES (now())",
-        "BEGIN; SELECT pg_drop_replication_slot('p'); ROLLBACK",
-        "DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    await_sweeps(&mut client);
-    assert!(!why_paused(&mut client, "t").contains("paused"));
-    for step in [
-        "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('t')",
-        "SELECT pg_drop_replication_slot('p'), pg_drop_replication_slot('brief')",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    eventually("the row has expired", || {
-        await_sweeps(&mut client);
-        ask(&mut client, "SELECT count(*) FROM t") == "0"
-    });
-}
-
-#[test]
-fn expiry_is_paused_between_the_tries_of_a_first_copy() {
-    const SLOT: &str = "pg_16400_sync_16384_7000000000000000000";
-    let (cluster, mut client) = expiring_cluster(1);
-    let mut worker = Reader::connect(&cluster, 0);
-    let create = format!("CREATE_REPLICATION_SLOT {SLOT} LOGICAL pgoutput EXPORT_SNAPSHOT");
-    worker.query(&create).unwrap();
-    worker.query(&format!("DROP_REPLICATION_SLOT {SLOT}")).unwrap();
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    await_sweeps(&mut client);
-    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "1");
-    assert!(why_paused(&mut client, "t").contains("the first copy"));
-
-    worker.query(&create).unwrap();
-    worker.0.block_on(worker.1.start(SLOT, "p", 0)).unwrap();
-    drop(worker);
-    let drop = format!("SELECT pg_drop_replication_slot('{SLOT}')");
-    eventually("the slot is free", || client.batch_execute(&drop).is_ok());
-    await_expiry(&mut client);
-}
-
-#[test]
-fn a_publication_that_is_made_again_pauses_the_expiry_of_what_it_missed() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    for step in [
-        "ALTER TABLE t RESET (ttl_expiration_expression); DROP PUBLICATION p",
-        "INSERT INTO t VALUES (now())",
-        "CREATE PUBLICATION p FOR TABLE t; ALTER TABLE t SET (ttl_expiration_expression = 'at')",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    await_sweeps(&mut client);
-    let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
-    eventually("the slot is free", || client.batch_execute(advance).is_ok());
-    assert_paused(&mut client, "out of publication \"p\"");
-}
-
-#[test]
-fn dropping_an_archives_publication_before_its_slot_pauses_expiry() {
-    const CREATE: &str = "CREATE PUBLICATION p FOR TABLE t WITH (publish_expiry = false)";
-    let (_cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    let replace = format!("DROP PUBLICATION p; {CREATE}");
-    for step in [&replace, &replace, "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry(&mut client);
-    for step in [
-        "DROP PUBLICATION p",
-        "INSERT INTO t VALUES (now())",
-        "SELECT pg_drop_replication_slot('p')",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    assert_paused(&mut client, "publication \"p\" was dropped");
-    for step in [CREATE, "DROP PUBLICATION p", "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry(&mut client);
-}
-
-#[test]
-fn dropping_a_slot_that_has_been_read_pauses_expiry() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    Reader::connect(&cluster, 0).query("DROP_REPLICATION_SLOT p WAIT").unwrap();
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    assert_paused(&mut client, "slot \"p\" was dropped;");
-}
-
-/// Adds a row to `t`, and has the slot `p` acknowledge it after a sweep has found it.
-fn insert_and_acknowledge(client: &mut postgres::Client) {
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    acknowledge_after_a_sweep(client);
-}
-
 fn acknowledge_after_a_sweep(client: &mut postgres::Client) {
     await_sweeps(client);
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
-}
-
-#[test]
-fn a_table_is_paused_while_it_is_out_of_its_publication() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    client.batch_execute("ALTER PUBLICATION p DROP TABLE t").unwrap();
-    insert_and_acknowledge(&mut client);
-    assert_paused(&mut client, "or lost it");
-}
-
-#[test]
-fn an_archives_table_is_paused_until_it_has_a_slot() {
-    let (_cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    client.batch_execute("ALTER PUBLICATION p SET (publish_expiry = false)").unwrap();
-    await_sweeps(client);
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    await_sweeps(client);
-    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
-    create_slot(client, "p");
-    await_expiry(client);
-    for step in ["SELECT pg_drop_replication_slot('p')", "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    assert_paused(client, "has no slot");
-}
-
-/// Does what a subscription's worker of PostgreSQL 14 does, which shows nothing at its login.
-fn start_as_worker(cluster: &Cluster) {
-    follow_as_worker(cluster, "p");
-}
-
-fn follow_as_worker(cluster: &Cluster, publication: &str) {
-    let (mut worker, quoted) = (Reader::connect(cluster, 0), format!("\"{publication}\""));
-    eventually("the slot is free", || worker.0.block_on(worker.1.start("p", &quoted, 0)).is_ok());
-}
-
-#[test]
-fn a_table_that_a_subscription_gives_up_and_takes_again_waits_for_its_copy() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    start_as_worker(&cluster);
-    client.batch_execute("CREATE PUBLICATION other; SELECT shardline_resume_expiry('t')").unwrap();
-    follow_as_worker(&cluster, "other");
-    start_as_worker(&cluster);
-    insert_and_acknowledge(&mut client);
-    assert_paused(&mut client, "has not copied it");
-}
-
-#[test]
-fn a_table_that_is_sent_under_another_name_waits_for_its_copy() {
-    const ATTACH: &str = "ALTER TABLE whole ATTACH PARTITION t DEFAULT";
-    let (cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
-        DROP PUBLICATION p; CREATE PUBLICATION q FOR TABLE whole WITH (publish_via_partition_root)";
-    client.batch_execute(schema).unwrap();
-    create_slot(client, "p");
-    follow_as_worker(&cluster, "q");
-    client.batch_execute("SELECT shardline_resume_expiry('whole')").unwrap();
-    client.batch_execute(&format!("INSERT INTO t VALUES (now()); {ATTACH}")).unwrap();
-    assert_paused(client, "out of publication");
-    for change in [
-        "ALTER TABLE whole RENAME TO entire",
-        "ALTER PUBLICATION q SET (publish_via_partition_root = false)",
-        "ALTER PUBLICATION q SET (publish_via_partition_root); ALTER TABLE entire RENAME TO whole",
-    ] {
-        client.batch_execute(change).unwrap();
-        insert_and_acknowledge(client);
-        assert_paused(client, "has not copied it");
-    }
-    // An empty one has nothing to copy.
-    client.batch_execute("SELECT shardline_resume_expiry('whole')").unwrap();
-    let replace =
-        "DROP TABLE t; CREATE TABLE t (LIKE whole) WITH (ttl_expiration_expression = 'at')";
-    for step in [replace, ATTACH, "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry(client);
-}
-
-#[test]
-fn a_copy_holds_only_while_the_same_rows_are_sent_in_the_same_way() {
-    let (cluster, mut client) = expiring_cluster(1);
-    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
-        ALTER TABLE whole ATTACH PARTITION t DEFAULT;
-        CREATE PUBLICATION q WITH (publish_via_partition_root);
-        CREATE PUBLICATION share FOR TABLE t WHERE (at IS NULL)";
-    client.batch_execute(schema).unwrap();
-    create_slot(&mut client, "p");
-    follow_as_worker(&cluster, r#"p","q"#);
-    let resume = "SELECT shardline_resume_expiry('whole')";
-    for change in [
-        "ALTER PUBLICATION q ADD TABLE whole",
-        "DROP PUBLICATION p, q; CREATE PUBLICATION q; CREATE PUBLICATION p FOR TABLE whole",
-        "ALTER PUBLICATION p SET (publish = 'delete')",
-        "ALTER PUBLICATION p SET TABLE t WHERE (at IS NOT NULL)",
-    ] {
-        [resume, change].into_iter().for_each(|step| client.batch_execute(step).unwrap());
-        insert_and_acknowledge(&mut client);
-        assert_paused(&mut client, "has not copied it");
-    }
-    follow_as_worker(&cluster, r#"p","share"#);
-    insert_and_acknowledge(&mut client);
-    assert_paused(&mut client, "has not copied it");
-}
-
-#[test]
-fn rows_that_a_transaction_writes_while_their_table_is_unpublished_do_not_expire() {
-    const OUT: &str = "ALTER PUBLICATION p DROP TABLE t";
-    const BACK: &str = "ALTER PUBLICATION p ADD TABLE t";
-    const WRITE: &str = "INSERT INTO t VALUES (now())";
-    let (cluster, mut client) = expiring_cluster(2);
-    let client = &mut client;
-    let function =
-        "CREATE FUNCTION f(timestamptz) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES ($1)'";
-    client.batch_execute(function).unwrap();
-    create_slot(client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    for steps in [
-        &["BEGIN", OUT, WRITE, BACK, "COMMIT"][..],
-        &["BEGIN", OUT, "SELECT f('2020-01-01')", BACK, OUT, BACK, "COMMIT"],
-        &["BEGIN", OUT, WRITE, "SAVEPOINT a", BACK, "ROLLBACK TO a", BACK, "COMMIT"],
-        &[&format!("DROP PUBLICATION p; {WRITE}; CREATE PUBLICATION p FOR TABLE t")],
-        &[&format!("DO 'BEGIN {OUT}; {WRITE}; {BACK}; END'")],
-    ] {
-        steps.iter().for_each(|step| client.batch_execute(step).unwrap());
-        acknowledge_after_a_sweep(client);
-        assert_paused(client, "out of publication \"p\"");
-    }
-    for step in ["BEGIN", WRITE, OUT, "ALTER TABLE t ADD n int", BACK, "COMMIT"] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry(client);
-}
-
-#[test]
-fn any_consumers_table_is_paused_when_it_is_sent_in_another_way() {
-    let (cluster, mut client) = expiring_cluster(1);
-    let client = &mut client;
-    let schema = "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY RANGE (at);
-        ALTER PUBLICATION p SET (publish_via_partition_root)";
-    client.batch_execute(schema).unwrap();
-    create_slot(client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    let anew = "DROP TABLE t; CREATE TABLE t (LIKE whole INCLUDING ALL)
-        WITH (ttl_expiration_expression = 'at')";
-    for [before, after] in [
-        ["ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "ALTER PUBLICATION p SET TABLE t"],
-        ["ALTER PUBLICATION p SET TABLE t (at)", "ALTER PUBLICATION p SET TABLE t"],
-        [
-            "ALTER TABLE t ADD a int, ADD b int; ALTER PUBLICATION p SET TABLE t (at, a);
-            SELECT shardline_resume_expiry('t')",
-            "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER PUBLICATION p SET TABLE t (at, a)",
-        ],
-        ["ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"],
-        [anew, "ALTER PUBLICATION p ADD TABLE t, whole"],
-        [anew, "ALTER TABLE whole ATTACH PARTITION t DEFAULT"],
-    ] {
-        let name = if before.contains("RENAME") { "u" } else { "t" };
-        client.batch_execute(before).unwrap();
-        client.batch_execute(&format!("INSERT INTO {name} VALUES (now()); {after}")).unwrap();
-        acknowledge_after_a_sweep(client);
-        assert_paused(client, "sent in another way");
-    }
-    // An empty table has nothing that a consumer could lack.
-    for step in [anew, "ALTER PUBLICATION p ADD TABLE t", "INSERT INTO t VALUES (now())"] {
-        client.batch_execute(step).unwrap();
-    }
-    await_expiry(client);
-}
-
-#[test]
-fn a_subscription_that_lists_other_publications_has_forgotten_its_tables() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    start_as_worker(&cluster);
-    client.batch_execute("CREATE PUBLICATION other; SELECT shardline_resume_expiry('t')").unwrap();
-    let refresh = |client: &mut postgres::Client, name| {
-        let list = "SELECT t.tablename FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN";
-        Reader::connect(&cluster, 0).query(&format!("{list} ('{name}')")).unwrap();
-        insert_and_acknowledge(client);
-    };
-    refresh(&mut client, "p");
-    await_expiry(&mut client);
-    refresh(&mut client, "other");
-    assert_paused(&mut client, "has not copied it");
-    client.batch_execute("ALTER PUBLICATION p RENAME TO old").unwrap();
-    refresh(&mut client, "p");
-    assert_paused(&mut client, "has not copied it");
 }
 
 #[test]
@@ -1848,52 +1366,6 @@ fn a_roots_publication_hides_no_operation_that_a_partitions_has() {
     eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "p,root", 0)).is_ok());
     assert_eq!(reader.next_text(), "whole(at=infinity,n=0) -whole(at=infinity)");
     assert_eq!(reader.next_text(), "whole(at=infinity,n=2) whole(at=infinity,n=3)");
-
-    // Only the root's filter counts, so to move one there is to send other rows.
-    for step in [
-        "ALTER PUBLICATION root SET (publish = 'insert, update'); ALTER PUBLICATION root SET TABLE whole",
-        "ALTER PUBLICATION p SET TABLE t WHERE (false)",
-        "SELECT shardline_resume_expiry('whole')",
-        "ALTER PUBLICATION p SET TABLE t; ALTER PUBLICATION root SET TABLE whole WHERE (false)",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    assert!(is_paused(client));
-}
-
-#[test]
-fn a_migration_does_not_commit_past_a_consumer_that_it_has_not_seen() {
-    let (cluster, mut client) = expiring_cluster(2);
-    let (client, migration) = (&mut client, &mut cluster.connect(0));
-    let setup =
-        "ALTER TABLE t ADD n int; INSERT INTO t VALUES ('infinity', 1); CREATE PUBLICATION q";
-    client.batch_execute(setup).unwrap();
-    for (change, slot, outcome) in [
-        ("ALTER PUBLICATION p SET TABLE t WHERE (n > 0)", "p", "40001"),
-        ("ALTER TABLE t ALTER n TYPE int USING -n", "p", "40001"),
-        ("ALTER TABLE t RENAME TO u", "p", "40001"),
-        ("ALTER PUBLICATION q ADD TABLE t", "q", "40001"),
-        ("ALTER PUBLICATION p SET TABLE t WHERE (n > 0)", "q", ""),
-        ("ALTER TABLE private RENAME TO own; CREATE PUBLICATION r FOR TABLE t", "p", ""),
-    ] {
-        migration.batch_execute(&format!("BEGIN; {change}")).unwrap();
-        create_slot(client, slot);
-        drop(Reader::of(&cluster, 0, slot, 0));
-        assert_eq!(ask(migration, "COMMIT"), outcome, "{change}");
-        let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
-        eventually("the slot is free", || client.batch_execute(&drop).is_ok());
-    }
-}
-
-#[test]
-fn a_copy_whose_slot_is_gone_pauses_expiry() {
-    let (cluster, mut client) = expiring_cluster(1);
-    for (slot, pauses) in [("missing", false), ("pg_16400_sync_16384_7000000000000000000", true)] {
-        let mut worker = Reader::connect(&cluster, 0);
-        let started = worker.0.block_on(worker.1.start(slot, "\"p\"", 0));
-        assert_eq!(started.map_err(code), Err("42704".into()));
-        assert_eq!(is_paused(&mut client), pauses);
-    }
 }
 
 #[test]
@@ -1914,100 +1386,20 @@ fn a_slot_that_has_missed_rows_of_a_renamed_publication_is_lost() {
 }
 
 #[test]
-fn a_resume_does_not_hold_for_a_later_archive() {
-    let (_cluster, mut client) = expiring_cluster(1);
-    for (step, pauses) in [
-        (
-            "ALTER PUBLICATION p SET (publish_expiry = false); SELECT shardline_resume_expiry('t')",
-            false,
-        ),
-        ("DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t WITH (publish = 'insert')", false),
-        ("CREATE PUBLICATION q FOR TABLE t WITH (publish_expiry = false)", true),
-    ] {
-        client.batch_execute(step).unwrap();
-        assert_eq!(is_paused(&mut client), pauses, "{step}");
-    }
-}
-
-#[test]
-fn a_subscription_resumes_beside_an_open_migration() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    start_as_worker(&cluster);
-    client.batch_execute("BEGIN; ALTER TABLE t RENAME TO u").unwrap();
-    start_as_worker(&cluster);
-    assert_eq!(ask(&mut client, "TABLE u"), "", "it has waited for the migration's end");
-}
-
-#[test]
-fn a_misspelt_start_does_not_hide_a_switch() {
-    let (cluster, mut client) = expiring_cluster(1);
-    client.batch_execute("CREATE PUBLICATION few FOR TABLE t WHERE (at IS NULL)").unwrap();
-    create_slot(&mut client, "p");
-    for (name, outcome) in [("few", Ok(())), ("misspelt", Err("42704".into())), ("p", Ok(()))] {
-        let mut reader = Reader::connect(&cluster, 0);
-        eventually("the slot is free", || {
-            reader.0.block_on(reader.1.start("p", name, 0)).map_err(code) == outcome
-        });
-    }
-    insert_and_acknowledge(&mut client);
-    assert_paused(&mut client, "has not copied it");
-}
-
-#[test]
-fn the_end_of_a_copy_lifts_no_pause_from_after_its_snapshot() {
-    const SLOT: &str = "pg_16400_sync_16384_7000000000000000000";
-    for (change, why) in [
-        ("ALTER PUBLICATION p SET TABLE t WHERE (at IS NULL)", "sent in another way"),
-        (
-            "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)
-            WITH (ttl_expiration_expression = 'at'); ALTER PUBLICATION p ADD TABLE t",
-            "has not copied it",
-        ),
-    ] {
-        let (cluster, mut client) = expiring_cluster(1);
-        create_slot(&mut client, "p");
-        start_as_worker(&cluster);
-        let mut copier = Reader::connect(&cluster, 0);
-        copier.query(&format!("CREATE_REPLICATION_SLOT {SLOT} LOGICAL pgoutput")).unwrap();
-        _ = copier.query("COPY public.t (no_such_column) TO STDOUT");
-        client.batch_execute(change).unwrap();
-        copier.0.block_on(copier.1.start(SLOT, "\"p\"", 0)).unwrap();
-        drop(copier);
-        let drop = format!("SELECT pg_drop_replication_slot('{SLOT}')");
-        eventually("the slot is free", || client.batch_execute(&drop).is_ok());
-        insert_and_acknowledge(&mut client);
-        assert_paused(&mut client, why);
-    }
-}
-
-#[test]
-fn a_change_that_sends_the_same_rows_leaves_no_pause() {
-    let (cluster, mut client) = expiring_cluster(1);
-    client.batch_execute("ALTER PUBLICATION p SET TABLE t WHERE (at IS NOT NULL)").unwrap();
-    create_slot(&mut client, "p");
-    start_as_worker(&cluster);
-    for step in [
-        "SELECT shardline_resume_expiry('t')",
-        "ALTER PUBLICATION p SET TABLE t WHERE (AT  is not null)",
-        "ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t",
-        "ALTER PUBLICATION p RENAME TO q",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    follow_as_worker(&cluster, "q");
-    insert_and_acknowledge(&mut client);
-    await_expiry(&mut client);
-}
-
-#[test]
 fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;
-    client.batch_execute("ALTER PUBLICATION p SET (publish = 'insert')").unwrap();
+    client
+        .batch_execute("ALTER PUBLICATION p SET (publish = 'insert'); CREATE PUBLICATION q")
+        .unwrap();
     create_slot(client, "p");
-    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    // It has switched publications since its last change.
+    let mut earlier = Reader::connect(&cluster, 0);
+    earlier.0.block_on(earlier.1.start("p", "q", 0)).unwrap();
+    drop(earlier);
     client.batch_execute("INSERT INTO t VALUES ('2020-01-01')").unwrap();
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    resume(client, "t");
     let end = reader.next().unwrap().end;
     eventually("the first has expired", || {
         reader.acknowledge(end);
@@ -2031,46 +1423,13 @@ fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
 }
 
 #[test]
-fn a_renamed_publication_that_is_made_again_pauses_its_tables() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    client.batch_execute("ALTER PUBLICATION p RENAME TO q").unwrap();
-    client.batch_execute("DROP PUBLICATION q; CREATE PUBLICATION q FOR TABLE t").unwrap();
-    await_sweeps(&mut client);
-    eventually("it is paused", || why_paused(&mut client, "t").contains("publication \"q\""));
-}
-
-#[test]
-fn a_new_partition_waits_if_its_root_has_not_been_copied() {
-    const ADD: &str = "DROP TABLE t;
-        CREATE TABLE t PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at')";
-    for (was_via_root, resumed) in [(true, "first"), (false, "whole")] {
-        let (cluster, mut client) = expiring_cluster(1);
-        let schema = format!(
-            "CREATE TABLE whole (at timestamptz PRIMARY KEY) PARTITION BY LIST (at);
-            CREATE TABLE first PARTITION OF whole FOR VALUES IN ('2020-01-01'); DROP PUBLICATION p;
-            CREATE PUBLICATION q FOR TABLE whole WITH (publish_via_partition_root = {was_via_root})"
-        );
-        client.batch_execute(&schema).unwrap();
-        create_slot(&mut client, "p");
-        follow_as_worker(&cluster, "q");
-        let resume = format!("SELECT shardline_resume_expiry('{resumed}')");
-        for step in [&resume, "ALTER PUBLICATION q SET (publish_via_partition_root)", ADD] {
-            client.batch_execute(step).unwrap();
-        }
-        insert_and_acknowledge(&mut client);
-        assert_paused(&mut client, "has not copied it");
-    }
-}
-
-#[test]
 fn a_slot_whose_publication_was_renamed_holds_up_other_tables_only_until_that_is_dropped() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;
     client.batch_execute("CREATE PUBLICATION q").unwrap();
     create_slot(client, "q");
     drop(Reader::of(&cluster, 0, "q", 0));
+    resume(client, "t");
     for step in [
         "ALTER PUBLICATION q RENAME TO old",
         "ALTER PUBLICATION old RENAME TO older",
@@ -2091,33 +1450,6 @@ fn a_slot_whose_publication_was_renamed_holds_up_other_tables_only_until_that_is
 }
 
 #[test]
-fn a_renamed_publications_table_is_paused_when_another_takes_the_name() {
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    drop(Reader::of(&cluster, 0, "p", 0));
-    for step in ["ALTER PUBLICATION p RENAME TO old", "CREATE PUBLICATION p"] {
-        client.batch_execute(step).unwrap();
-    }
-    insert_and_acknowledge(&mut client);
-    await_sweeps(&mut client);
-    eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
-}
-
-#[test]
-fn a_renamed_publication_is_not_followed_again_once_another_has_had_its_name() {
-    for end in ["DROP PUBLICATION p", "ALTER PUBLICATION p RENAME TO twin; DROP PUBLICATION twin"] {
-        let (cluster, mut client) = expiring_cluster(1);
-        create_slot(&mut client, "p");
-        drop(Reader::of(&cluster, 0, "p", 0));
-        for step in ["ALTER PUBLICATION p RENAME TO old", "CREATE PUBLICATION p FOR TABLE t", end] {
-            client.batch_execute(step).unwrap();
-        }
-        await_sweeps(&mut client);
-        eventually("it is paused", || why_paused(&mut client, "t").contains("or lost it"));
-    }
-}
-
-#[test]
 fn a_renamed_publications_backlog_is_sent_after_another_has_taken_its_name() {
     let (cluster, mut client) = expiring_cluster(1);
     create_slot(&mut client, "p");
@@ -2132,68 +1464,6 @@ fn a_renamed_publications_backlog_is_sent_after_another_has_taken_its_name() {
         client.batch_execute(step).unwrap();
     }
     assert_eq!(Reader::of(&cluster, 0, "p", 0).next_text(), "t(at=-infinity)");
-}
-
-#[test]
-fn an_old_subscriber_pauses_expiry_even_with_a_slot_that_another_has_read() {
-    const LIST: &str = "SELECT DISTINCT t.schemaname, t.tablename
-        FROM pg_catalog.pg_publication_tables t WHERE t.pubname IN ('p')";
-    let (cluster, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    for _subscription in 0..2 {
-        Reader::connect(&cluster, 0).query(LIST).unwrap();
-        start_as_worker(&cluster);
-        insert_and_acknowledge(&mut client);
-        assert_paused(&mut client, "has not copied it");
-    }
-    // One that only connects again pauses nothing.
-    start_as_worker(&cluster);
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    await_expiry(&mut client);
-}
-
-fn restored(source: &Cluster) -> Cluster {
-    let (target, dir) =
-        (Cluster::start_with(1, &["--partitions", "2"]), source.dir().join("saved"));
-    succeed(shardline().args(["backup", &source.sql_address(0), "--to"]).arg(&dir));
-    succeed(shardline().args(["restore", &target.sql_address(0), "--from"]).arg(&dir));
-    target
-}
-
-#[test]
-fn a_restore_pauses_the_expiry_of_tables_that_had_a_slot() {
-    let (source, mut client) = expiring_cluster(1);
-    create_slot(&mut client, "p");
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    assert_paused(&mut restored(&source).connect(0), "a restore");
-}
-
-/// Like any backup from 0.3, this one names no pause.
-#[test]
-fn a_restore_pauses_the_expiry_of_published_tables() {
-    let target = restored(&expiring_cluster(1).0);
-    let client = &mut target.connect(0);
-    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
-    assert_paused(client, "a restore");
-}
-
-#[test]
-fn a_pause_covers_later_partitions_and_each_is_resumed_by_itself() {
-    let (_cluster, mut client) = expiring_cluster(1);
-    for step in [
-        "CREATE TABLE whole (n int, at date) PARTITION BY LIST (n)",
-        "SELECT shardline_pause_expiry('whole')",
-        "CREATE TABLE one PARTITION OF whole FOR VALUES IN (1) WITH (ttl_expiration_expression = 'at');
-        CREATE TABLE two PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at');
-        INSERT INTO whole VALUES (1, '2020-01-01'), (2, '2020-01-01')",
-    ] {
-        client.batch_execute(step).unwrap();
-    }
-    for (table, left) in [("t", "3"), ("one", "2"), ("whole", "")] {
-        client.batch_execute(&format!("SELECT shardline_resume_expiry('{table}')")).unwrap();
-        await_sweeps(&mut client);
-        assert_eq!(ask(&mut client, "SELECT sum(n) FROM whole"), left, "{table}");
-    }
 }
 
 #[test]

@@ -146,6 +146,7 @@ fn a_full_node_does_whatever_frees_memory() {
         "DELETE FROM a WHERE id > 50",
         "UPDATE a SET at = now() - id * interval '1 day'",
         "CREATE TRIGGER tally AFTER DELETE ON a FOR EACH ROW EXECUTE FUNCTION tally()",
+        "SELECT shardline_resume_expiry('a'), shardline_resume_expiry('b')",
         "ALTER TABLE a SET (ttl_expiration_expression = 'at')",
     ] {
         client.batch_execute(step).expect(step);

@@ -39,7 +39,7 @@ pub use ddl::{
 };
 pub use engine::{Coordinator, SqlEngine};
 pub use execute::{Suspended, Unfetched, boxed};
-pub use expiry::{ExpiryMetrics, Sweeps, compare_clocks_for_ever, sweep_for_ever};
+pub use expiry::{ExpiryMetrics, Sweeps, check_as_expiry, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedPages, FeedRelation, FeedRound, FeedStart,
     FeedStream, feed_clock, retain_for_ever, snapshot_job, snapshot_position, time_of, trim_feed,
@@ -58,7 +58,7 @@ pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest,
     MOST_SESSIONS, Notification, Registration, Roster, Seat, Sequences, Session, Sessions, State,
-    Subscriber, first_change_after_restore,
+    first_change_after_restore, pause_expiry_after_restore,
 };
 pub use settings::{
     Assigned, Assignment, Identity, RESTORING, RESTRICTED, Scopes, Settings, TransactionModes,

@@ -23,6 +23,7 @@ mod publication;
 mod routine;
 mod rows;
 mod scope;
+mod sending;
 mod sequence;
 mod table;
 mod tables;

@@ -23,9 +23,8 @@ pub struct Feed {
     /// Each table that has left a publication, with that one's name and a position after its last
     /// change there. A publication that has been dropped is also listed with its database.
     pub departures: BTreeMap<(Oid, String), Lsn>,
-    /// The tables that were first published at cluster version 5 or later. All that has left a consumer
-    /// without their rows has left a pause of expiry too.
-    pub tracked: BTreeSet<Oid>,
+    /// How often the way in which each published table is sent has changed. Since cluster version 6.
+    pub versions: BTreeMap<Oid, u64>,
     /// Has one entry once the cluster has had a publication. From then on changes of the schema are
     /// captured too, without a gap, so that a slot can go back to the schema at its position.
     pub history: BTreeSet<()>,
@@ -70,13 +69,6 @@ pub struct Published<'a> {
     pub shown_as: &'a Table,
     /// The entry for that table, with its column list and its row filter.
     pub member: Option<&'a Member>,
-}
-
-impl Publication {
-    /// Whether its consumers keep the rows that expire here.
-    pub fn is_archive(&self) -> bool {
-        !self.has_expiry || !self.operations.contains(&Operation::Delete)
-    }
 }
 
 impl Table {
@@ -198,24 +190,6 @@ impl Schema {
             true => publications.values().all(|it| it.name != *name),
             false => self.tables.contains_key(id),
         });
-    }
-
-    /// Brings [`Feed::tracked`] up to date with the changes since `old`.
-    pub fn note_first_published(&mut self, old: &Schema) {
-        self.feed.tracked.retain(|id| self.tables.contains_key(id));
-        if self.feed.publications.is_empty() {
-            return;
-        }
-        let is_same_feed = self.feed.is_same_as(&old.feed);
-        let changed = self.tables.unshared_with(&old.tables);
-        let first = self.tables.values().filter(|table| {
-            !self.feed.tracked.contains(&table.id)
-                && (!is_same_feed || self.ancestry(table).any(|it| changed.contains(&it.id)))
-                && self.is_published(table)
-                && !old.tables.get(&table.id).is_some_and(|it| old.has_been_published(it))
-        });
-        let first = Vec::from_iter(first.map(|it| it.id));
-        self.feed.tracked.extend(first);
     }
 
     /// The writes to a table that are captured. The rows that a rewrite copies are no changes.

@@ -67,8 +67,10 @@ pub(super) enum Part {
     LastRights,
     /// Since cluster version 5.
     KeyGeneration,
-    /// Since cluster version 5.
+    /// Only 0.5 uses it. Since cluster version 5.
     Tracked,
+    /// Since cluster version 6.
+    SendingVersion,
 }
 
 /// A row that differs between two schemas.
@@ -96,6 +98,7 @@ impl RowChange {
             | Part::Author
             | Part::LastRights
             | Part::Tracked
+            | Part::SendingVersion
             | Part::KeyGeneration => return false,
             // Those of the database itself are its publications' former names.
             Part::Departure => return key.starts_with(&codec::encode(&database)),
@@ -141,7 +144,7 @@ macro_rules! parts {
             last_rights, key_generations, access, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
-        let Feed { publications, members, identities, departures, tracked, history, without_tickets } = feed;
+        let Feed { publications, members, identities, departures, versions, history, without_tickets } = feed;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -166,7 +169,7 @@ macro_rules! parts {
             (own, Part::PublicationMember, members),
             (own, Part::ReplicaIdentity, identities),
             (own, Part::Departure, departures),
-            (own, Part::Tracked, tracked),
+            (own, Part::SendingVersion, versions),
             (own, Part::WithoutTickets, without_tickets),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),
@@ -369,9 +372,23 @@ impl Schema {
 
     /// Those of every database.
     pub fn all_tables(catalog: &shardline_store::Rows) -> impl Iterator<Item = Table> {
-        let rows = Schema::stored_in(catalog).range(&[], None);
-        rows.filter(|(key, _)| matches!(split_key(key), Ok(((_, Part::Table), _))))
-            .map(|(_, row)| postcard::from_bytes(row).expect("a table is as it was written"))
+        Schema::stored_tables(catalog).map(|(_, table)| table)
+    }
+
+    /// By database, those that have an expiry.
+    pub fn expiring_tables(catalog: &shardline_store::Rows) -> BTreeMap<Oid, BTreeSet<Oid>> {
+        let mut all = BTreeMap::<Oid, BTreeSet<Oid>>::new();
+        for (database, table) in Schema::stored_tables(catalog).filter(|it| it.1.expiry.is_some()) {
+            all.entry(database).or_default().insert(table.id);
+        }
+        all
+    }
+
+    fn stored_tables(catalog: &shardline_store::Rows) -> impl Iterator<Item = (Oid, Table)> {
+        Schema::stored_in(catalog).range(&[], None).filter_map(|(key, row)| {
+            let Ok(((database, Part::Table), _)) = split_key(key) else { return None };
+            Some((database, postcard::from_bytes(row).expect("a table is as it was written")))
+        })
     }
 
     pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {

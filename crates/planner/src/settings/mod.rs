@@ -39,6 +39,8 @@ pub const RESTRICTED: [&str; 3] =
     [REPLICATION_ROLE, "log_lock_waits", "log_min_duration_statement"];
 /// `shardline restore` turns it on.
 pub const RESTORING: &str = "shardline.restoring";
+/// While it is on, deletes are published as those of row expiry are.
+pub const AS_EXPIRY: &str = "shardline.as_expiry";
 /// No parameter has this name, so no client can set it.
 const SWEEP: &str = "is_sweep";
 
@@ -77,6 +79,8 @@ pub struct Parsed {
     pub is_restoring: bool,
     /// Whether it is expiry's session.
     pub is_sweep: bool,
+    /// Whether [`AS_EXPIRY`] is on.
+    pub deletes_as_expiry: bool,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
@@ -445,6 +449,8 @@ impl Settings {
             is_restoring: (self.values.get(RESTORING).or(self.at_login.get(RESTORING)))
                 .is_some_and(|it| it == "on"),
             is_sweep: self.at_login.contains_key(SWEEP),
+            deletes_as_expiry: (self.values.get(AS_EXPIRY).or(self.at_login.get(AS_EXPIRY)))
+                .is_some_and(|it| it == "on"),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             date_order: if self.get("datestyle") == "ISO, DMY" {
                 DateOrder::Dmy

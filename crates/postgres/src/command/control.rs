@@ -205,7 +205,10 @@ async fn set(
                 value,
             )?
         }
-        _ => Assignment::new(name, value)?,
+        _ => {
+            shardline_sql::check_as_expiry(&pipeline.session.frontend.client, name)?;
+            Assignment::new(name, value)?
+        }
     };
     pipeline.session.change_settings().assign(&assignment, local)
 }

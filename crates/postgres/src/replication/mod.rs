@@ -5,9 +5,9 @@ mod pgoutput;
 mod sender;
 pub mod snapshot;
 
-use shardline_sql::{Column, ReplicationCommand, SlotSnapshot, Subscriber};
+use shardline_sql::{Column, ReplicationCommand, SlotSnapshot};
 use shardline_transaction::Interactive;
-use shardline_value::{Encoding, Lsn, Result, SqlError, SqlState, Type, Value};
+use shardline_value::{Encoding, Result, SqlError, SqlState, Type, Value};
 
 use self::sender::stream_changes;
 use self::snapshot::{take_snapshot, wait, watch};
@@ -15,30 +15,19 @@ use crate::pipeline::Pipeline;
 use crate::stop::Handled;
 use crate::wire::{Formats, Status};
 
+#[derive(Default)]
 pub struct Replication {
-    subscriber: Box<Subscriber>,
     /// The transaction that keeps the snapshot of its new slot.
     exported: Option<Box<Interactive>>,
 }
 
 impl Replication {
-    pub fn new(subscriber: Box<Subscriber>) -> Replication {
-        Replication { subscriber, exported: None }
-    }
-
     /// Returns whether the text was such a command.
     pub async fn command(&mut self, pipeline: &mut Pipeline<'_>, text: &str) -> Handled<bool> {
         self.unexport_snapshot(pipeline);
-        self.subscriber.note_query(text);
-        if let Some(publications) = Subscriber::lists_tables(text) {
-            let (backend, settings) =
-                (&pipeline.session.backend, &pipeline.session.settings.current);
-            wait(
-                &mut watch(pipeline.link, backend, settings),
-                backend.offer_slots(&self.subscriber, &publications),
-            )
+        let (backend, settings) = (&pipeline.session.backend, &pipeline.session.settings.current);
+        wait(&mut watch(pipeline.link, backend, settings), backend.note_replication_query(text))
             .await?;
-        }
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
         let (client, engine) =
             (&pipeline.session.frontend.client, &pipeline.session.frontend.engine);
@@ -112,17 +101,8 @@ impl Replication {
                 );
             }
             ReplicationCommand::Start { slot, position, publications, is_binary, has_messages } => {
-                self.subscriber.is_resuming = position != Lsn::default();
-                stream_changes(
-                    pipeline,
-                    &self.subscriber,
-                    &slot,
-                    position,
-                    publications,
-                    is_binary,
-                    has_messages,
-                )
-                .await?;
+                stream_changes(pipeline, &slot, position, publications, is_binary, has_messages)
+                    .await?;
                 pipeline.link.output.complete("COPY 0");
                 "START_REPLICATION"
             }
@@ -148,10 +128,7 @@ impl Replication {
         wait(&mut watch, async { Ok(slot.create(&plugin, is_temporary, settings).await?) }).await?;
         let position = wait(&mut watch, take_snapshot(&mut block)).await;
         let position = position.inspect_err(|_| slot.abandon(is_temporary))?;
-        match snapshot {
-            SlotSnapshot::Nothing => slot.advance(position).await?,
-            SlotSnapshot::Export | SlotSnapshot::Use => slot.begin_copy(position).await?,
-        }
+        slot.advance(position).await?;
         drop(slot);
         let mut exported = None;
         match snapshot {

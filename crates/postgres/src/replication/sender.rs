@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt};
-use shardline_sql::{FeedStart, HeldSlot, Subscriber};
+use shardline_sql::{FeedStart, HeldSlot};
 use shardline_value::{Lsn, Result, SqlError, SqlState, Value};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -46,7 +46,6 @@ struct Sender<'a> {
 
 pub async fn stream_changes(
     pipeline: &mut Pipeline<'_>,
-    subscriber: &Subscriber,
     slot: &str,
     wanted: Lsn,
     publications: Vec<String>,
@@ -68,7 +67,7 @@ pub async fn stream_changes(
         Box::pin(slot.check_start(wanted, Some(&publications), settings))
             .await
             .map_err(SqlError::from)?;
-        let claimed = slot.claim(Some(&publications), Some(subscriber)).await;
+        let claimed = slot.claim(Some(&publications)).await;
         let claimed = claimed.map_err(SqlError::from)?;
         let position = claimed.position.unwrap_or_default().max(wanted);
         let now = take_snapshot(&mut client.begin(None)).await?;
@@ -77,11 +76,6 @@ pub async fn stream_changes(
         if wanted > now {
             let message = format!("requested starting point {wanted} is ahead of this cluster");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
-        }
-        if subscriber.is_worker {
-            let noted =
-                Box::pin(slot.note_start(&claimed, (&publications, wanted), settings)).await;
-            noted.map_err(SqlError::from)?;
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
         let switch = claimed.switch_to(&publications, now);

@@ -100,6 +100,7 @@ impl Shards {
                 deleted: self.expiry.deleted + other.expiry.deleted,
                 failed: self.expiry.failed + other.expiry.failed,
                 lag: self.expiry.lag.max(other.expiry.lag),
+                paused_tables: self.expiry.paused_tables.max(other.expiry.paused_tables),
             },
             // Only one shard in the cluster counts the slots.
             feed: if other.feed.slots > self.feed.slots { other.feed } else { self.feed },
@@ -146,6 +147,7 @@ impl Snapshot {
             (Counter, "expiry_rows_deleted_total", "Rows deleted because they had expired", expiry.deleted),
             (Counter, "expiry_rows_failed_total", "Failures to test or delete a row", expiry.failed),
             (Gauge, "expiry_lag_seconds", "Since the start of the last sweep that ended", expiry.lag.as_secs()),
+            (Gauge, "expiry_paused_tables", "Tables that expire no rows until they are resumed", expiry.paused_tables as u64),
             (Gauge, "feed_slots", "Replication slots, as counted by one node for the cluster", feed.slots as u64),
             (Gauge, "feed_slots_lost", "Those of them that have been invalidated", feed.lost_slots as u64),
             (Gauge, "feed_lag_seconds", "Age of the oldest position that a valid slot has acknowledged", feed.lag.as_secs()),

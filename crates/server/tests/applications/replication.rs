@@ -164,6 +164,7 @@ fn the_documented_recipe_catches_up_an_archive_whose_slot_was_lost() {
         eventually("the table is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
     };
     catch_up(theirs);
+    ours.batch_execute(recipe_step(6)).unwrap();
     let count = "SELECT count(*)::text FROM fare_ledger";
     let first = "INSERT INTO fare_ledger VALUES (1, 'expired', '2020-01-01'), (2, 'old', NULL)";
     ours.batch_execute(first).unwrap();
@@ -195,18 +196,7 @@ fn the_documented_recipe_catches_up_an_archive_whose_slot_was_lost() {
 
 #[test]
 #[ignore = "run by make test-applications"]
-fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_with() {
-    let old = r#"INSERT INTO whole VALUES (2, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
-    subscribe_without_workers(old, "4");
-}
-
-#[test]
-#[ignore = "run by make test-applications"]
-fn expiry_waits_for_a_subscription_that_has_no_worker_to_copy_empty_tables_with() {
-    subscribe_without_workers("", "2");
-}
-
-fn subscribe_without_workers(earlier_writes: &str, rows: &str) {
+fn a_new_subscription_ends_the_permission_though_it_has_no_worker_to_copy_with() {
     const TABLES: &str = r#"CREATE SCHEMA "a.b";
         CREATE TABLE "a.b"."Odd" (id int PRIMARY KEY, "from" date);
         CREATE TABLE whole (id int PRIMARY KEY, at date) PARTITION BY RANGE (id);
@@ -218,7 +208,10 @@ fn subscribe_without_workers(earlier_writes: &str, rows: &str) {
         WITH (publish_expiry = false); ALTER USER reader SUPERUSER"#;
     ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
     let subscribe = recipe_step(3).replace('…', &publisher(&cluster, &[0]));
-    ours.batch_execute(earlier_writes).unwrap();
+    let old = r#"INSERT INTO whole VALUES (2, '2020-01-01'); INSERT INTO "a.b"."Odd" TABLE whole"#;
+    for step in [old, recipe_step(6)] {
+        ours.batch_execute(step).unwrap();
+    }
     let no_workers = "ALTER SYSTEM SET max_sync_workers_per_subscription = 0";
     for step in [TABLES, no_workers, "SELECT pg_reload_conf()", &subscribe] {
         theirs.batch_execute(step).unwrap();
@@ -233,135 +226,15 @@ fn subscribe_without_workers(earlier_writes: &str, rows: &str) {
         await_acknowledgement(ours);
     }
     let count = r#"SELECT count(*)::text FROM (TABLE whole UNION ALL TABLE "a.b"."Odd") rows"#;
-    assert_eq!([ask(ours, count), ask(theirs, count)], [rows, "0"]);
+    assert_eq!([ask(ours, count), ask(theirs, count)], ["4", "0"]);
     for step in ["ALTER SYSTEM RESET max_sync_workers_per_subscription", "SELECT pg_reload_conf()"]
     {
         theirs.batch_execute(step).unwrap();
     }
-    eventually("expiry goes on by itself", || ask(ours, count) == "0");
-    assert_eq!(ask(theirs, count), rows);
-}
-
-#[test]
-#[ignore = "run by make test-applications"]
-fn a_table_waits_for_a_resume_unless_its_own_subscription_is_seen_to_copy_it() {
-    const TABLES: &str = r#"CREATE TABLE "New" (at date PRIMARY KEY);
-        CREATE TABLE used (at date PRIMARY KEY); CREATE TABLE later (at date PRIMARY KEY)"#;
-    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
-    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
-    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
-    let publish =
-        r#"CREATE PUBLICATION archive FOR TABLE "New", used WITH (publish_expiry = false)"#;
-    ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
-    ours.batch_execute("INSERT INTO used VALUES ('2020-01-01')").unwrap();
-    let subscribe = format!(
-        "CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION archive
-        WITH (copy_data = false, enabled = false)",
-        publisher(&cluster, &[0])
-    );
-    theirs.batch_execute(TABLES).unwrap();
-    theirs.batch_execute(&subscribe).unwrap();
-    ours.batch_execute(r#"INSERT INTO "New" TABLE used"#).unwrap();
-    theirs.batch_execute("ALTER SUBSCRIPTION s ENABLE").unwrap();
-    let after_sweep = |ours: &mut postgres::Client, query| {
-        let sweep = r#"ALTER TABLE "New" SET (ttl_expiration_expression = 'at');
-            ALTER TABLE used SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)"#;
-        ours.batch_execute(sweep).unwrap();
-        ask(ours, query)
-    };
-    let count = r#"SELECT count(*)::text FROM "New""#;
-    await_acknowledgement(ours);
-    let paused = "SELECT count(DISTINCT table_name)::text FROM shardline_expiry
-        WHERE error LIKE '%slot \"s\" has not copied it%'";
-    eventually("both are paused", || after_sweep(ours, paused) == "2");
-    ours.batch_execute(r#"SELECT shardline_resume_expiry('"New"')"#).unwrap();
-    eventually("the new row expires", || after_sweep(ours, count) == "0");
-    assert_eq!(ask(theirs, count), "1");
-    assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
-
-    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
-    theirs.batch_execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION").unwrap();
-    eventually("that is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
-    eventually("the other is still paused", || after_sweep(ours, paused) == "1");
-
-    let second = Reference::start().unwrap().unwrap();
-    let mirror = &mut second.connect().unwrap();
-    ours.batch_execute("CREATE PUBLICATION nothing").unwrap();
-    for step in [
-        TABLES,
-        &recipe_step(3).replace('…', &publisher(&cluster, &[0])),
-        "ALTER SUBSCRIPTION archive SET PUBLICATION nothing",
-        "TRUNCATE used",
-        "ALTER SUBSCRIPTION archive SET PUBLICATION archive",
-    ] {
-        mirror.batch_execute(step).unwrap();
-        eventually("all is copied", || mirror.query(recipe_step(4), &[]).unwrap().is_empty());
-    }
-    for _ in 0..3 {
-        assert_eq!(after_sweep(ours, "SELECT count(*)::text FROM used"), "1");
-        await_acknowledgement(ours);
-    }
-}
-
-#[test]
-#[ignore = "run by make test-applications"]
-fn a_table_that_joins_a_publication_is_paused_until_the_subscriber_has_copied_it() {
-    const TABLE: &str = "CREATE TABLE later (at date PRIMARY KEY)";
-    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
-    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
-    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
-    let publish = "CREATE PUBLICATION archive WITH (publish_expiry = false)";
-    ours.batch_execute(&format!("{TABLE}; {ROLE}; {publish}")).unwrap();
-    theirs.batch_execute(TABLE).unwrap();
-    theirs.batch_execute(&recipe_step(3).replace('…', &publisher(&cluster, &[0]))).unwrap();
-    await_acknowledgement(ours);
-    ours.batch_execute("ALTER PUBLICATION archive ADD TABLE later").unwrap();
-    ours.batch_execute("INSERT INTO later VALUES ('2020-01-01')").unwrap();
-    let sweep =
-        "ALTER TABLE later SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)";
-    for _ in 0..3 {
-        ours.batch_execute(sweep).unwrap();
-        await_acknowledgement(ours);
-    }
-    let count = "SELECT count(*)::text FROM later";
-    assert_eq!([ask(ours, count), ask(theirs, count)], ["1", "0"]);
-    theirs.batch_execute("ALTER SUBSCRIPTION archive REFRESH PUBLICATION").unwrap();
-    eventually("expiry goes on by itself", || {
-        ours.batch_execute(sweep).unwrap();
-        ask(ours, count) == "0"
-    });
-    assert_eq!(ask(theirs, count), "1");
-}
-
-#[test]
-#[ignore = "run by make test-applications"]
-fn partitions_expire_once_a_subscription_that_had_their_root_has_copied_them() {
-    const TABLES: &str = "CREATE TABLE whole (at date) PARTITION BY RANGE (at);
-        CREATE TABLE part PARTITION OF whole DEFAULT";
-    let postgres = Reference::start().unwrap().expect("PostgreSQL is not installed");
-    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
-    let (ours, theirs) = (&mut cluster.connect(0), &mut postgres.connect().unwrap());
-    let publish = "CREATE PUBLICATION archive FOR TABLE whole WITH (publish_via_partition_root);
-        CREATE PUBLICATION leaves FOR TABLE whole WITH (publish_expiry = false);
-        ALTER TABLE part REPLICA IDENTITY FULL";
-    ours.batch_execute(&format!("{TABLES}; {ROLE}; {publish}")).unwrap();
-    for step in [
-        TABLES,
-        &recipe_step(3).replace('…', &publisher(&cluster, &[0])),
-        "ALTER SUBSCRIPTION archive SET PUBLICATION leaves",
-    ] {
-        theirs.batch_execute(step).unwrap();
-        eventually("all is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
-    }
-    ours.batch_execute("INSERT INTO whole VALUES ('2020-01-01')").unwrap();
-    let count = "SELECT count(*)::text FROM whole";
-    eventually("expiry goes on by itself", || {
-        let sweep =
-            "ALTER TABLE part SET (ttl_expiration_expression = 'at'); COMMIT; SELECT pg_sleep(2)";
-        ours.batch_execute(sweep).unwrap();
-        ask(ours, count) == "0"
-    });
-    assert_eq!(ask(theirs, count), "1");
+    eventually("all is copied", || theirs.query(recipe_step(4), &[]).unwrap().is_empty());
+    ours.batch_execute(recipe_step(6)).unwrap();
+    eventually("expiry goes on", || ask(ours, count) == "0");
+    assert_eq!(ask(theirs, count), "4");
 }
 
 #[test]

@@ -31,6 +31,7 @@ fn rows_that_wait_for_a_slot_take_no_node_past_its_limit() {
     for step in [
         "CREATE PUBLICATION p FOR TABLE t",
         "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+        "SELECT shardline_resume_expiry('t')",
         "ALTER TABLE t SET (ttl_expiration_expression = 'at')",
     ] {
         client.batch_execute(step).unwrap();

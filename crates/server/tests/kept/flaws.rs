@@ -387,8 +387,12 @@ fn sweeps_fire_a_trigger_of_unknown_origin_only_once_it_is_vouched_for() {
     // Only the copy is finalized.
     let clusters = [&source, &copy_of(&source)];
     for cluster in clusters {
-        let inserts = (0..4).map(|n| format!("INSERT INTO t{n} VALUES ('2000-01-01');"));
-        assert_eq!(answer(cluster, &String::from_iter(inserts)), "");
+        let inserts = (0..4).map(|n| {
+            format!(
+                "INSERT INTO t{n} VALUES ('2000-01-01'); SELECT shardline_resume_expiry('t{n}');"
+            )
+        });
+        assert_eq!(answer(cluster, &String::from_iter(inserts)).trim(), "");
     }
     for cluster in clusters {
         let tried = "SELECT count(*) FROM shardline_expiry WHERE deleted + failed > 0";

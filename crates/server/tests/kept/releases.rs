@@ -21,6 +21,7 @@ struct Kept {
     version: u16,
     /// The requests that have been acknowledged, by that release or this one.
     paid: BTreeSet<i32>,
+    is_restored: bool,
 }
 
 fn numbers(text: &str) -> BTreeSet<i32> {
@@ -31,7 +32,7 @@ impl Kept {
     fn new(cluster: Cluster, version: u16, kind: &str, record: &str) -> Kept {
         let paid = succeed(tar(&format!("{kind}-{version}")).args(["--to-stdout", record]));
         assert!(!paid.is_empty());
-        Kept { cluster, version, paid: numbers(&paid) }
+        Kept { cluster, version, paid: numbers(&paid), is_restored: false }
     }
 
     fn open(version: u16) -> Kept {
@@ -46,7 +47,7 @@ impl Kept {
         let backup = cluster.dir().join("backup");
         unpack(&format!("version-{version}"), "backup", &backup);
         restore(&cluster, &backup);
-        Kept::new(cluster, version, "version", "backup.paid")
+        Kept { is_restored: true, ..Kept::new(cluster, version, "version", "backup.paid") }
     }
 
     fn restore_archive(version: u16) -> Kept {
@@ -56,7 +57,7 @@ impl Kept {
         let mut restore = shardline();
         restore.args(["restore", &cluster.sql_address(0), "--from"]).arg(files.join("archive"));
         succeed(restore.arg("--key-file").arg(files.join("key")));
-        Kept::new(cluster, version, "continuous", "paid")
+        Kept { is_restored: true, ..Kept::new(cluster, version, "continuous", "paid") }
     }
 
     fn promote(version: u16) -> Kept {
@@ -148,6 +149,13 @@ impl Kept {
         self.pay();
         self.check();
         if self.version >= 1 {
+            if self.is_restored {
+                let why = "SELECT max(error) FROM shardline_expiry WHERE table_name = 'tickets'";
+                eventually("it is paused", || answer(&self.cluster, why).contains("restored"));
+                let resume = "SELECT shardline_resume_expiry('tickets');
+                    ALTER TABLE tickets SET (ttl_expiration_expression = 'until')";
+                assert_eq!(answer(&self.cluster, resume), "");
+            }
             assert_eq!(answer(&self.cluster, "INSERT INTO tickets VALUES (2, '2000-01-01')"), "");
             eventually("the row expires", || answer(&self.cluster, "TABLE expired") == "2");
             assert_eq!(answer(&self.cluster, "TABLE tickets"), "1");

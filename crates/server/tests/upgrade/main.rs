@@ -2,6 +2,7 @@
 //! finalizes it. `make test-upgrade` builds that release and runs this.
 
 mod archives;
+mod expiry;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod subscribing;

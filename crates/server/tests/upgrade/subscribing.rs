@@ -1,18 +1,20 @@
-//! An operator subscribes, refreshes, drops, dumps and upgrades in a random order, while rows are
-//! written that are due at once. Each must stay here until a real PostgreSQL has it.
+//! An operator subscribes, refreshes, skips, looks at slots, restores, dumps and upgrades in a random
+//! order, while rows are written that are due at once. Each must stay here until a real PostgreSQL has it.
 //!
 //! `SEEDS=10..20` tries others.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use postgres::{Client, NoTls};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use shardline_client::feed::{Consumer, Event};
 use shardline_oracle::Reference;
 
-use crate::harness::{Cluster, ask, eventually, succeed};
+use crate::harness::{Cluster, ask, eventually, shardline, succeed};
 use crate::{older_release, previous_release};
 
 const STEPS: usize = 24;
@@ -29,6 +31,10 @@ struct History {
     theirs: Client,
     partitions: usize,
     written: i32,
+    /// The ids that the subscriber had at its last backup.
+    saved: BTreeSet<i32>,
+    /// Whether the owner has said that acknowledgments count, and has not taken that back.
+    is_vouched: bool,
     steps: Vec<String>,
 }
 
@@ -56,7 +62,17 @@ impl History {
             theirs.batch_execute(&sql).unwrap();
         }
         let (database, steps) = ("shardline".into(), Vec::new());
-        History { cluster, database, ours, theirs, partitions: 1, written: 0, steps }
+        History {
+            cluster,
+            database,
+            ours,
+            theirs,
+            partitions: 1,
+            written: 0,
+            saved: BTreeSet::new(),
+            is_vouched: false,
+            steps,
+        }
     }
 
     fn address(&self) -> String {
@@ -105,7 +121,7 @@ impl History {
     fn act(&mut self, dice: &mut StdRng) {
         let (is_on, number) = (dice.random::<bool>(), self.partitions);
         let either = |on, off| if is_on { on } else { off };
-        match dice.random_range(0..15) {
+        match dice.random_range(0..19) {
             0 => self.finalize(),
             1 => self.try_there("DROP SUBSCRIPTION s"),
             2 | 3 => {
@@ -129,6 +145,9 @@ impl History {
                 "ALTER PUBLICATION archive SET (publish_via_partition_root = {is_on})"
             )),
             11 => self.move_by_dump(),
+            12 => self.move_by_backup(),
+            13 => self.pass_over_rows(is_on),
+            14 => self.restore_subscriber(),
             _ => {
                 let made = format!("{} WITH {EXPIRY}", create_partition(number));
                 let attached = format!(
@@ -151,7 +170,7 @@ impl History {
         const RENAME_BACK: &str = "ALTER TABLE fees RENAME TO fares";
         let [fare, fee] = ["fares", "fees"]
             .map(|it| format!("INSERT INTO {it} VALUES ({}, 0)", self.written + 1));
-        let steps = match dice.random_range(0..6) {
+        let steps = match dice.random_range(0..9) {
             0 => vec![OUT, &fare, BACK],
             1 => vec![
                 "ALTER PUBLICATION archive SET TABLE fares WHERE (id < 0), ledger",
@@ -167,13 +186,94 @@ impl History {
                 "ALTER PUBLICATION other ADD TABLE fares",
                 "ALTER PUBLICATION other RENAME TO archive",
             ],
-            _ => return self.switch_unseen(),
+            5 => return self.switch_unseen(),
+            6 => return self.advance_slot(),
+            7 => return self.subscribe_without_copy(),
+            _ => return self.move_by_backup(),
         };
         match dice.random_bool(0.7) {
             true => self.try_here(&steps.join("; ")),
             false => steps.iter().for_each(|sql| self.try_here(sql)),
         }
         self.written += 1;
+    }
+
+    fn stop_subscriber(&mut self) {
+        self.try_there("ALTER SUBSCRIPTION s DISABLE");
+        let busy = "SELECT count(*) FROM pg_replication_slots WHERE active AND slot_name = 's'";
+        eventually("the slot is free", || ask(&mut self.ours, busy) == "0");
+    }
+
+    fn advance_slot(&mut self) {
+        self.stop_subscriber();
+        self.write();
+        self.try_here("SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())");
+        self.try_there("ALTER SUBSCRIPTION s ENABLE");
+    }
+
+    fn subscribe_without_copy(&mut self) {
+        self.unsubscribe();
+        self.write();
+        self.subscribe("copy_data = false");
+    }
+
+    /// No publisher can see what follows. So an owner who has allowed expiry must first take that back.
+    fn withdraw(&mut self) {
+        if std::mem::take(&mut self.is_vouched) {
+            self.try_here(
+                "SELECT shardline_pause_expiry('fares'), shardline_pause_expiry('ledger')",
+            );
+        }
+    }
+
+    /// A second reader of the slot is sent new rows. It acknowledges them, or the subscriber skips them.
+    fn pass_over_rows(&mut self, is_skip: bool) {
+        self.withdraw();
+        self.stop_subscriber();
+        self.write();
+        let (address, mut end) = (self.cluster.sql_address(0), 0);
+        let look = async {
+            let mut reader = Consumer::connect(&address, "shardline", &self.database).await?;
+            reader.start("s", "archive", 0).await?;
+            loop {
+                if let Event::Transaction(transaction) = reader.next().await? {
+                    end = transaction.end;
+                    reader.acknowledge(if is_skip { 0 } else { end }).await?;
+                }
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let looked: Result<anyhow::Result<()>, _> =
+            runtime.block_on(async { tokio::time::timeout(Duration::from_secs(1), look).await });
+        self.steps.push(format!("another reader came to {end}: {looked:?}"));
+        if is_skip && end > 0 {
+            let end = format!("{:X}/{:X}", end >> 32, end as u32);
+            self.try_there(&format!(
+                "SELECT pg_replication_origin_advance('pg_' || oid, '{end}') FROM pg_subscription"
+            ));
+        }
+        self.try_there("ALTER SUBSCRIPTION s ENABLE");
+    }
+
+    /// It loses the rows that it has got since its backup, as far as they are still here.
+    fn restore_subscriber(&mut self) {
+        self.withdraw();
+        let lost = Vec::from_iter(&ids(&mut self.ours) - &self.saved);
+        for table in ["fares", "fees", "ledger"] {
+            self.try_there(&format!("DELETE FROM {table} WHERE id = ANY (ARRAY{lost:?}::int[])"));
+        }
+    }
+
+    /// Goes on in a new cluster.
+    fn move_by_backup(&mut self) {
+        self.unsubscribe();
+        let (next, files) =
+            (Cluster::start_with(1, &["--partitions", "2"]), self.cluster.dir().join("backup"));
+        succeed(shardline().args(["backup", &self.cluster.sql_address(0), "--to"]).arg(&files));
+        succeed(shardline().args(["restore", &next.sql_address(0), "--from"]).arg(&files));
+        self.cluster = next;
+        self.ours = Client::connect(&self.address(), NoTls).unwrap();
+        self.try_here("SELECT shardline_resume_expiry('canary')");
     }
 
     /// With no worker to be had, the publisher never sees the other publication read.
@@ -247,6 +347,7 @@ impl History {
         let copying = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel";
         eventually("all is copied", || ask(&mut self.theirs, copying) == "t");
         self.try_here("SELECT shardline_resume_expiry('fares'), shardline_resume_expiry('ledger')");
+        (self.saved, self.is_vouched) = (ids(&mut self.theirs), true);
         self.await_expiry();
     }
 

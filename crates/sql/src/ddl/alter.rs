@@ -210,7 +210,6 @@ impl Editor<'_> {
         let (run, database) = (self.run, Database::draft(&self.schema));
         let column = &mut self.table(id).columns[position];
         let default = Binder::new(&database, Vec::new()).default_of(column)?;
-        let is_fixed = default.is_immutable();
         // A domain may refuse the default, which is an error only if there are rows.
         if default.is_movable() && !matches!(default, Expr::Apply(Op::Constrain(_), _)) {
             // Every row gets the same value, so none needs to be touched.
@@ -226,12 +225,6 @@ impl Editor<'_> {
             self.require(id, consequence);
         }
         self.hand_down_column(id, position)?;
-        if !is_fixed {
-            for member in self.schema.family(id) {
-                let column = self.schema.tables[&member].column_named(name)?;
-                self.filled_columns.push((member, column));
-            }
-        }
         Ok(())
     }
 }

@@ -262,6 +262,10 @@ impl Editor<'_> {
                 .filter_map(|id| schema.tables.get(id))
                 .any(|it| schema.is_published(it))
             {
+                if run.settings().deletes_as_expiry {
+                    // Its user expects an archive to keep the rows, and this would empty it.
+                    refuse!("TRUNCATE of a published table under {}", crate::settings::AS_EXPIRY);
+                }
                 let (tables, restarts_sequences) = (tables.clone(), statement.restart_seqs);
                 let cascades = statement.behavior == DropBehavior::DROP_CASCADE;
                 let event = match cascades {

@@ -72,7 +72,6 @@ use crate::bind::{Binder, Environment, Typed};
 use crate::cache::Database;
 use crate::catalog::{Definition, Locks, Oid, Returns, Schema, Table};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
-use crate::expiry::Baseline;
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, bail, error, refuse};
 
@@ -278,8 +277,6 @@ struct Editor<'a> {
     row_locks: Cell<Option<rewrite::RowLocks>>,
     /// Each table and foreign key that has had the type of a column changed.
     retyped_keys: Vec<(Oid, Oid)>,
-    /// Each table and new column whose rows got their value from a default that is not immutable.
-    filled_columns: Vec<(Oid, usize)>,
 }
 
 impl<'a> Editor<'a> {
@@ -297,7 +294,6 @@ impl<'a> Editor<'a> {
             pending,
             row_locks: Cell::default(),
             retyped_keys,
-            filled_columns: Vec::new(),
         }
     }
 
@@ -318,12 +314,11 @@ impl<'a> Editor<'a> {
         self.check_materialized()?;
         self.follow_row_types()?;
         self.schema.note_last_rights(&self.run.database().schema);
-        let mut baseline = Baseline::take(self.run)?;
-        self.note_departures(&mut baseline).await?;
+        self.note_departures().await?;
+        Box::pin(crate::expiry::end_permits(self.run, &mut self.schema)).await?;
 
         let dropped = std::mem::take(&mut self.dropped);
-        self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await?;
-        baseline.keep(self.run)
+        self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await
     }
 
     fn priority(&self) -> SchemaPriority {

@@ -5,7 +5,7 @@
 use pg_raw_parse::nodes::ReindexStmt;
 use shardline_fiber::guard;
 use shardline_transaction::{Catalog, Client, Failure};
-use shardline_value::{Result, quote_identifier};
+use shardline_value::{Result, SqlError, quote_identifier};
 
 use super::constraint::Consequence;
 use super::inherit::missing_keys;
@@ -14,7 +14,6 @@ use crate::access::DATABASE_ID;
 use crate::cache::Database;
 use crate::catalog::{ForeignKey, Index, Oid, Schema, Table};
 use crate::execute::Flow;
-use crate::expiry::{RESUME, upgrade};
 use crate::parse::tree;
 use crate::plan::Expr;
 use crate::session::Slots;
@@ -96,16 +95,14 @@ pub async fn rebuild_outdated_tables(engine: SqlEngine, client: Client) -> Vec<S
 
 /// Names what earlier releases let be made, and no statement of ours can mend. Run it on a fiber.
 pub async fn review_old_tables(engine: &SqlEngine, client: &Client) -> Vec<String> {
-    let pauses = match engine.sessions() {
+    let permissions = match engine.sessions() {
         // Without them, it also names the tables that have been resumed.
-        Some(sessions) => Slots::new(&sessions, None).pauses().await.unwrap_or_default(),
-        None => Vec::new(),
+        Some(sessions) => Slots::new(&sessions, None).permissions().await.unwrap_or_default(),
+        None => Default::default(),
     };
-    let is_paused = |schema: &Schema, table: &Table| {
-        upgrade::awaits_resume(schema, table, &pauses, client.cluster_version())
-    };
+    let why_paused = |schema: &Schema, table: &Table| permissions.why_paused(client, schema, table);
     let review = |database: &Database, table: &Table, _: &str| {
-        Ok(Some(concerns(database, table, is_paused)))
+        Ok(Some(concerns(database, table, why_paused)))
     };
     match examine_tables(engine, client, &review).await {
         Ok(found) => Vec::from_iter(found.iter().flat_map(|(_, subject, concerns)| {
@@ -121,7 +118,7 @@ type Remedy<'a, T = String> = &'a dyn Fn(&Database, &Table, &str) -> Result<Opti
 fn concerns(
     database: &Database,
     table: &Table,
-    is_paused: impl Fn(&Schema, &Table) -> bool,
+    why_paused: impl Fn(&Schema, &Table) -> Option<SqlError>,
 ) -> Vec<String> {
     let (schema, mut concerns) = (&database.schema, Vec::new());
     if schema.is_routed_by_oids(table) {
@@ -140,10 +137,8 @@ fn concerns(
                 provenance::remedy(schema, trigger)
             ));
         }
-        for reached in schema.cascades_from(table).iter().filter(|it| is_paused(schema, it)) {
-            let name = schema.qualify(reached.namespace, &reached.name);
-            concerns.push(format!("expiry of {name} is paused: {}; {RESUME}", upgrade::REASON));
-        }
+        let reached = schema.cascades_from(table).into_iter();
+        concerns.extend(reached.filter_map(|it| Some(why_paused(schema, it)?.message.clone())));
     }
     concerns
 }

@@ -11,7 +11,6 @@ use pg_raw_parse::nodes::{
     ReplicaIdentityStmt,
 };
 use pg_raw_parse::raw::{AlterPublicationAction as Action, PublicationObjSpecType as Spec};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result};
 
 use super::Editor;
@@ -21,7 +20,6 @@ use crate::catalog::{
     Member, Object, Oid, Operation, Publication, ReplicaIdentity, Table, names_in,
 };
 use crate::execute::Flow;
-use crate::expiry::{Baseline, pause_changed, pause_redefined, pause_restored};
 use crate::feed::position_after;
 use crate::parse::lexer::Lexer;
 use crate::parse::tree;
@@ -83,7 +81,7 @@ impl Editor<'_> {
 
     /// Others go on publishing a table until this transaction commits. So the position that is
     /// recorded for its departure must be after that commit.
-    pub(super) async fn note_departures(&mut self, baseline: &mut Baseline) -> Flow<()> {
+    pub(super) async fn note_departures(&mut self) -> Flow<()> {
         let mut left = self.schema.departures_since(&self.run.database().schema);
         left.extend(self.schema.note_former_names(&self.run.database().schema));
         let end = match left.is_empty() {
@@ -91,12 +89,7 @@ impl Editor<'_> {
             false => position_after(Box::pin(self.run.txn.commit_within(TIME_TO_COMMIT)).await?),
         };
         self.schema.note_departures(left.into_iter().map(|it| (it, end)));
-        if self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_5 {
-            self.schema.note_first_published(&self.run.database().schema);
-        }
-        Box::pin(pause_redefined(self.run, baseline, &self.schema, &self.filled_columns)).await?;
-        Box::pin(pause_changed(self.run, baseline, &self.schema)).await?;
-        Box::pin(pause_restored(self.run, &self.schema)).await
+        Ok(())
     }
 
     /// Takes the note off a comment, and does what it says.

@@ -11,8 +11,7 @@ use super::constraint::Consequence;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Check, Distribution, IndexKind, Oid, Presence, Table};
 use crate::execute::{Buffer, Change, Flow, Stop, breathe};
-use crate::expiry::pause_rewritten;
-use crate::plan::{Credit, Expr, Gather, Op, Route, Scan};
+use crate::plan::{Credit, Expr, Gather, Route, Scan};
 use crate::refuse;
 
 /// Rows are collected up to about this size before their parents are looked up. Each lookup may call
@@ -52,20 +51,6 @@ impl Pending {
         };
         let has_passed = self.old.checks.iter().any(|old| old.id == check.id && old.is_valid);
         check.is_valid && (!has_passed || check.columns.iter().any(is_changed))
-    }
-
-    /// The columns that get other values than their own old ones, or than one for all rows.
-    fn columns_with_new_values(&self) -> Vec<usize> {
-        let is_new = |&(&column, mut value): &(&usize, &Expr)| {
-            while let Expr::Apply(Op::Cast(_) | Op::Constrain(_) | Op::Read(_), inner) = value {
-                value = &inner[0];
-            }
-            match column < self.old.columns.len() {
-                true => *value != Expr::Column(column),
-                false => !value.is_movable(),
-            }
-        };
-        self.computed.iter().filter(is_new).map(|it| *it.0).collect()
     }
 }
 
@@ -331,10 +316,8 @@ impl Editor<'_> {
         let columns = relation.table.columns.iter().zip(&old.columns).enumerate();
         let retyped = columns.filter(|(_, (new, old))| new.is_generated() && new.ty != old.ty);
         let retyped = Vec::from_iter(retyped.map(|(position, _)| position));
-        let mut has_rows = false;
         for share in self.run.shares(&old) {
             let mut rows = self.read_share(&old, &share).await?;
-            has_rows |= !rows.rows.is_empty();
             for row in &mut rows.rows {
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
                 let converted = Vec::from_iter(retyped.iter().map(|&column| row[column].clone()));
@@ -364,11 +347,7 @@ impl Editor<'_> {
         table.foreign_keys = foreign_keys;
         let has_failed = |id| failed.iter().any(|it| it.id == id);
         table.indexes.extend(table.unused_indexes.extract_if(.., |it| has_failed(it.id)));
-        self.install().await?;
-        if has_rows {
-            Box::pin(pause_rewritten(run, id, &work.columns_with_new_values())).await?;
-        }
-        Ok(())
+        self.install().await
     }
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {

@@ -189,6 +189,7 @@ impl Run {
                 format!("cannot set parameter \"{name}\" within security-definer function");
             bail!(INSUFFICIENT_PRIVILEGE, "{message}");
         }
+        crate::check_as_expiry(&self.txn.client(), name)?;
         let assignment = self.settings().assignment(&self.database().schema.access, name, value)?;
         self.assign_setting(assignment, is_local)
     }

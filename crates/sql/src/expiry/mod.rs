@@ -8,26 +8,23 @@
 //! If slots read a table, its expired rows are held from one sweep to a later one. They are deleted
 //! once those slots have passed the time at which they were found, unless they have changed since.
 //! The rows that cascades and triggers delete are looked up in the outboxes (`execute::delivery`).
-//! Where a consumer may lack rows that no slot will deliver, expiry stops altogether (`pause`).
+//! A published table expires nothing without its owner's permission (`permission`), and a restored
+//! one nothing until it is resumed (`pause`).
 
-mod audience;
 mod clock;
-mod columns;
 mod pace;
 mod pause;
-mod sending;
+mod permission;
 mod sweeper;
-pub(crate) mod upgrade;
 
 use std::cell::RefCell;
 
-pub(crate) use audience::Audience;
 pub use clock::compare_clocks_for_ever;
-pub(crate) use columns::pause_redefined;
-pub(crate) use pause::{
-    Pause, PauseCause, PauseEdit, RESUME, held_tables, pause_restored, set_paused, why_paused,
+pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};
+pub use permission::check_as_expiry;
+pub(crate) use permission::{
+    Permissions, Permit, SlotChange, has_permits, held_tables, set_paused, tidy_permissions,
 };
-pub(crate) use sending::{Baseline, filter_of, pause_changed, pause_rewritten, pause_switched};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardline_transaction::Mode;

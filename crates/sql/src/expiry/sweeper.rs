@@ -19,7 +19,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, PERIOD, Pace};
 use super::{
-    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, PauseCause, Work, why_paused,
+    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, Pause, PauseEdit, Work, has_permits,
 };
 use crate::access::{DATABASE_ID, Role};
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
@@ -52,6 +52,8 @@ pub struct ExpiryMetrics {
     pub failed: u64,
     /// Since the start of the last sweep that has ended. Zero if no table has an expiry.
     pub lag: Duration,
+    /// How many tables with an expiry the last sweep has found paused.
+    pub paused_tables: usize,
 }
 
 #[derive(Default)]
@@ -61,8 +63,6 @@ pub struct Sweeps {
     held: RefCell<BTreeMap<(Oid, PartitionId), Held>>,
     totals: Cell<ExpiryMetrics>,
     caught_up_at: Cell<Option<Instant>>,
-    /// Whether the last sweep has found a table paused.
-    pub(crate) is_any_paused: Cell<bool>,
     pub(super) time: ClusterTime,
 }
 
@@ -151,8 +151,9 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         if find_delivered(&engine, client, &mut tables).await.is_err() {
             continue;
         }
-        let is_paused = tables.iter().any(|it| it.pause.is_some());
-        if !sweeps.is_any_paused.replace(is_paused) && partitions.contains(&PartitionId::SYSTEM) {
+        let paused_tables = tables.iter().filter(|it| it.pause.is_some()).count();
+        let earlier = sweeps.totals.replace(ExpiryMetrics { paused_tables, ..sweeps.totals.get() });
+        if paused_tables > earlier.paused_tables && partitions.contains(&PartitionId::SYSTEM) {
             let pause = tables.iter().find_map(|it| it.pause.as_ref());
             pause.inspect(|it| tracing::warn!(why = it.message, "expiry is paused"));
         }
@@ -181,7 +182,7 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         });
         join_all(lanes).await;
         expected = pace.found();
-        if !is_paused && !sweeps.held.borrow().values().any(|it| it.is_late) {
+        if paused_tables == 0 && !sweeps.held.borrow().values().any(|it| it.is_late) {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
     }
@@ -218,18 +219,19 @@ async fn find_delivered(
 ) -> Result<()> {
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
-    let (slots, pauses) = Slots::new(&sessions, None).deliveries_with_pauses().await?;
+    let permissions = Slots::new(&sessions, None).permissions().await?;
+    let mut unpaused = BTreeMap::new();
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
+        if !has_permits(client) {
+            let pause = || PauseEdit::Add(Pause::of_published(schema, &permissions.pauses));
+            unpaused.entry(schema.database).or_insert_with(pause);
+        }
         let reached = schema.cascades_from(table);
-        expiring.pause = reached.iter().find_map(|table| {
-            let lost = slots.iter().find(|slot| slot.is_lost && slot.may_deliver(schema, table));
-            let lost = lost.map(|it| PauseCause::Lost(it.name.clone()).explain(table));
-            lost.or_else(|| why_paused(schema, table, &slots, &pauses, client.cluster_version()))
-        });
-        let readers =
-            slots.iter().filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
+        expiring.pause = reached.iter().find_map(|it| permissions.why_paused(client, schema, it));
+        let readers = permissions.slots.iter();
+        let readers = readers.filter(|slot| reached.iter().any(|it| slot.may_deliver(schema, it)));
         if let Some(slot) = readers.min_by_key(|it| it.position) {
             expiring.delivered = Some(slot.position.unwrap_or_default());
             expiring.slowest = slot.name.clone();
@@ -241,6 +243,9 @@ async fn find_delivered(
             Rc::make_mut(&mut expiring.settings).mark_as_sweep(Some(table.id));
         }
     }
+    // Nodes of 0.5 may have made or resumed these. An open transaction may have locked their pause.
+    let pausing = Slots::new(&sessions, None).edit_pauses(unpaused.into_values().collect());
+    select(pin!(pausing), pin!(client.rest(IDLE_POLL))).await;
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Whether a slot that is being dropped, advanced or read from a later position, leaves rows undelivered.
+//! Whether a slot that is being advanced, or read from a later position, leaves rows undelivered.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -23,22 +23,19 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const COMMIT_BYTES: u64 = 26;
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Whether no row of these tables has been written between a position and `end`, or else now.
+/// Whether no row of these tables has been written between a position and `end`.
 /// In doubt it says no.
 pub async fn is_caught_up(
     client: &Client,
     position: Lsn,
-    end: Option<Lsn>,
+    end: Lsn,
     tables: &BTreeSet<Oid>,
 ) -> bool {
     let selection = &Selection(tables.iter().map(|&table| (table, None)).collect());
     let search = async {
-        let last = end.map(timestamp_before);
-        let is_missed = |it: &Entry| it.writes_row() && last.is_none_or(|last| it.key.0 <= last);
-        let end = Position::after(match last {
-            Some(last) => last,
-            None => Operation::now(client).await.ok()?,
-        });
+        let last = timestamp_before(end);
+        let is_missed = |it: &Entry| it.writes_row() && it.key.0 <= last;
+        let end = Position::after(last);
         let has_none = async |partition| {
             let mut after = Position::after(timestamp_before(position));
             while after < end {
@@ -93,21 +90,6 @@ pub async fn sends_before(
         }
         if batch.position >= end {
             return Ok(has_sent);
-        }
-        await_more(client, &mut stream, batch.is_last).await?;
-    }
-}
-
-/// Whether a stream would send any transaction before `end`, which must have come, and none that ends there.
-pub async fn skips_before(client: &Client, start: FeedStart, end: Lsn) -> Result<bool> {
-    let (mut stream, mut last) = (FeedStream::new(start)?, None);
-    stream.takes_messages = true;
-    loop {
-        let batch = stream.next_batch()?;
-        let mut commits = batch.messages.iter().filter(|it| matches!(it.1, FeedMessage::Commit(_)));
-        last = commits.rfind(|it| it.0 <= end).map(|it| it.0).or(last);
-        if batch.position >= end {
-            return Ok(last.is_some_and(|it| it != end));
         }
         await_more(client, &mut stream, batch.is_last).await?;
     }

@@ -20,7 +20,7 @@ mod retention;
 mod stream;
 mod switch;
 
-pub(crate) use backlog::{is_caught_up, sends_before, skips_before};
+pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
 pub(crate) use history::History;

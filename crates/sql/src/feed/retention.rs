@@ -19,7 +19,7 @@ use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Published, Schema};
-use crate::expiry::PauseEdit;
+use crate::expiry::tidy_permissions;
 use crate::session::{Slot, Slots};
 use crate::{Sessions, SqlEngine, error};
 
@@ -47,7 +47,9 @@ pub async fn retain_for_ever(engine: SqlEngine, client: Client) {
             // What fails is tried again in the next round.
             Some(sessions) => {
                 _ = retain(&engine, &client, &sessions).await;
-                _ = end_pauses(&engine, &client, &sessions).await;
+                // An open transaction may have locked one, and trimming must not wait for that.
+                let tidying = tidy_permissions(&engine, &client, &sessions);
+                select(pin!(tidying), pin!(client.rest(PERIOD))).await;
             }
             None => engine.feed_metrics().set(FeedMetrics::default()),
         }
@@ -96,28 +98,6 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
             tracing::warn!(slot = slot.name, "a replication slot has been invalidated");
         }
     }
-    Ok(())
-}
-
-/// Removes the pauses of tables that are gone.
-async fn end_pauses(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) -> Result<()> {
-    let (slots, mut edits) = (Slots::new(sessions, None), Vec::new());
-    let (pauses, catalog) = (slots.pauses().await?, client.catalog());
-    let first = guard(|| engine.database(&catalog, DATABASE_ID))??;
-    for mut pause in pauses {
-        pause.tables.retain(|&id| !first.schema.is_newer(id));
-        if first.schema.is_newer(pause.database) {
-            continue;
-        } else if first.schema.access.databases.values().any(|&it| it == pause.database) {
-            let database = guard(|| engine.database(&catalog, pause.database))??;
-            pause
-                .tables
-                .retain(|id| *id != pause.database && !database.schema.tables.contains_key(id));
-        }
-        edits.extend((!pause.tables.is_empty()).then_some(PauseEdit::Remove(pause)));
-    }
-    // An open transaction may have locked one, and trimming must not wait for that.
-    select(pin!(slots.edit_pauses(edits)), pin!(client.rest(PERIOD))).await;
     Ok(())
 }
 

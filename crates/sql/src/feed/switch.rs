@@ -10,7 +10,8 @@ use super::decode::filter_over;
 use crate::bind;
 use crate::cache::Database;
 use crate::catalog::{Member, Publication, Published, Table};
-use crate::expiry::filter_of;
+use crate::job;
+use crate::parse::lexer::Lexer;
 use crate::plan::Expr;
 
 #[derive(Default)]
@@ -33,6 +34,14 @@ pub(super) struct StandIn {
     pub member: Member,
     /// Over the stored row, which must pass them all.
     pub filters: Vec<Expr>,
+}
+
+/// A row filter, in a form that does not depend on spaces, comments or the case of names.
+fn filter_of(member: Option<&Member>) -> Vec<u8> {
+    let Some(filter) = member.and_then(|it| it.filter.as_ref()) else { return Vec::new() };
+    let words = Lexer::new(&filter.source).map(|it| it.name().ok_or(it.text));
+    let bindings = Vec::from_iter(filter.bindings.values());
+    job::encode(&(Vec::from_iter(words), bindings, &filter.dependencies, &filter.inlined))
 }
 
 impl Successors {

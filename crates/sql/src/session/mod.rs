@@ -32,9 +32,10 @@ pub(crate) use registry::Request;
 pub use registry::{Registration, Sessions};
 pub use roster::{MOST_SESSIONS, Roster, Seat};
 pub(crate) use rows::Operation;
+pub use rows::pause_expiry_after_restore;
 use serde::{Deserialize, Serialize};
 use shardline_value::{Context, Result, SqlError};
-pub use slots::{HeldSlot, Subscriber, first_change_after_restore};
+pub use slots::{HeldSlot, first_change_after_restore};
 pub(crate) use slots::{PLUGIN, Slot, Slots};
 pub use waits::Waits;
 

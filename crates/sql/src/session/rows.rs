@@ -1,4 +1,4 @@
-//! The rows behind advisory locks, notifications, slots and pauses of expiry, and the jobs that read
+//! The rows behind advisory locks, notifications, slots and expiry's pauses and permits, and the jobs that read
 //! and write them.
 //!
 //! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
@@ -10,10 +10,10 @@ use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardline_store::Space;
+use shardline_store::{Batch, Space};
 use shardline_transaction::replication::{ClusterVersion, NodeId};
 use shardline_transaction::{
-    Abort, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
+    Abort, Catalog, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
 };
 use shardline_value::key::distribution_hash;
 use shardline_value::{Lsn, Result};
@@ -22,8 +22,9 @@ use super::lease::Lease;
 use super::notify::Notification;
 use super::queue::{self, Entry, KeyKind, LockKey};
 use super::{Sessions, Slot};
+use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
-use crate::expiry::{Pause, PauseEdit};
+use crate::expiry::{Pause, PauseCause, PauseEdit, Permissions, Permit, SlotChange};
 use crate::job::{self, Job};
 use crate::{Reply, bail, error};
 
@@ -53,6 +54,10 @@ enum Key<'a> {
     Quiet,
     /// Followed by the name of a slot, which may be gone. Since cluster version 5.
     Starts,
+    /// Followed by a table. Since cluster version 6.
+    Permits,
+    /// Followed by a [`SlotChange`]. Since cluster version 6.
+    SlotChanges,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -103,6 +108,17 @@ pub enum Operation {
     PeekDelivered,
     /// The names and first positions of the slots that were made beside an inherited one. Since cluster version 5.
     PeekStarts,
+    /// Answered by [`Permissions`], without waiting or locking. Since cluster version 6.
+    PeekPermissions,
+    /// Also removes what is kept for the tables and databases that are gone. Since cluster version 6.
+    EditPermits {
+        given: Vec<Permit>,
+        gone: Vec<Oid>,
+    },
+    /// Records a [`SlotChange`] of a database. Since cluster version 6.
+    EndPermits(Oid),
+    /// As `SwapSlot`, and then `EndPermits` if that succeeds. Since cluster version 6.
+    SwapSlotAndEndPermits(String, Box<[Option<Slot>; 2]>, Oid),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -127,6 +143,24 @@ pub(super) fn slots_in(rows: &shardline_store::Rows) -> impl Iterator<Item = (Ve
     let all = rows.tree(SPACE).range(&start, Some(&end));
     Vec::from_iter(all.filter_map(|(key, row)| Some((key.to_vec(), job::decode(row).ok()?))))
         .into_iter()
+}
+
+/// What a restore applies to a partition's rows, so that no table expires a row until it is resumed.
+/// Only the system partition has a catalog, and so gets any change.
+pub fn pause_expiry_after_restore(rows: &shardline_store::Rows) -> Batch {
+    let mut batch = Batch::new();
+    for (database, mut tables) in Schema::expiring_tables(&Catalog::stored_in(rows).rows) {
+        let cause = PauseCause::Requested;
+        let key = pause_key(database, &cause);
+        let stored = rows.tree(SPACE).get(&key).and_then(|it| job::decode::<Pause>(it).ok());
+        tables.extend(stored.into_iter().flat_map(|it| it.tables));
+        batch.put(SPACE, &key, &job::encode(&Pause { database, cause, tables }));
+    }
+    batch
+}
+
+fn pause_key(database: Oid, cause: &PauseCause) -> Vec<u8> {
+    job::encode(&(Key::Pauses, database, cause))
 }
 
 impl Operation {
@@ -184,13 +218,26 @@ impl Operation {
                 Vec::new()
             }
             Operation::PeekStarts => job::encode(&rows.peek::<(String, Lsn)>(Key::Starts).await?),
-            Operation::PeekDelivered => {
-                // In this order, a note is never older than its slot's reader.
-                let mut slots = rows.peek::<Slot>(Key::Slots).await?;
-                for (name, end) in rows.peek::<(String, Lsn)>(Key::Quiet).await? {
-                    slots.iter_mut().filter(|it| it.name == name).for_each(|it| it.pass_quiet(end));
+            Operation::PeekDelivered => job::encode(&rows.peek_delivered().await?),
+            // In this order, a slot that is dropped meanwhile is seen either as itself or as its change.
+            Operation::PeekPermissions => job::encode(&Permissions {
+                slots: rows.peek_delivered().await?,
+                pauses: rows.peek(Key::Pauses).await?,
+                permits: rows.peek(Key::Permits).await?,
+                slot_changes: rows.peek(Key::SlotChanges).await?,
+            }),
+            Operation::EditPermits { given, gone } => {
+                Box::pin(rows.edit_permits(given, gone)).await.map(|()| Vec::new())?
+            }
+            Operation::EndPermits(database) => {
+                Box::pin(rows.end_permits(database)).await.map(|()| Vec::new())?
+            }
+            Operation::SwapSlotAndEndPermits(name, versions, database) => {
+                let is_swapped = rows.swap_slot(&name, *versions, Vec::new()).await?;
+                if is_swapped {
+                    Box::pin(rows.end_permits(database)).await?;
                 }
-                job::encode(&slots)
+                job::encode(&is_swapped)
             }
             Operation::EditPauses(edits) => rows.edit_pauses(edits).await.map(|()| Vec::new())?,
             Operation::SwapSlot(name, versions) => {
@@ -226,8 +273,12 @@ impl Sessions {
         operation: Operation,
     ) -> Result<T> {
         let partition = operation.partition(self.client.partition_map());
-        let changes_slot =
-            matches!(operation, Operation::SwapSlot(..) | Operation::SwapSlotAndPauses(..));
+        let changes_slot = matches!(
+            operation,
+            Operation::SwapSlot(..)
+                | Operation::SwapSlotAndPauses(..)
+                | Operation::SwapSlotAndEndPermits(..)
+        );
         match self.client.submit(partition, operation.into_job()).await {
             Ok(reply) => job::decode(&reply),
             Err(Failure::Error(reply)) if let Some(error) = Reply::decode(&reply).error => {
@@ -311,6 +362,15 @@ impl Rows<'_> {
         Ok(rows.iter().map(|(_, row)| job::decode(row)).collect::<Result<_>>()?)
     }
 
+    async fn peek_delivered(&self) -> Flow<Vec<Slot>> {
+        // In this order, a note is never older than its slot's reader.
+        let mut slots = self.peek::<Slot>(Key::Slots).await?;
+        for (name, end) in self.peek::<(String, Lsn)>(Key::Quiet).await? {
+            slots.iter_mut().filter(|it| it.name == name).for_each(|it| it.pass_quiet(end));
+        }
+        Ok(slots)
+    }
+
     async fn swap_slot(
         &self,
         name: &str,
@@ -356,11 +416,39 @@ impl Rows<'_> {
         for edit in edits {
             let adds = matches!(edit, PauseEdit::Add(_));
             let (PauseEdit::Add(mut pause) | PauseEdit::Remove(mut pause)) = edit;
-            let key = job::encode(&(Key::Pauses, pause.database, &pause.cause));
+            let key = pause_key(pause.database, &pause.cause);
             let old = self.get::<Pause>(&key, Mode::Exclusive).await?;
             let old = old.map(|it| it.tables).unwrap_or_default();
             pause.tables = if adds { &old | &pause.tables } else { &old - &pause.tables };
             self.set(&key, Some(&pause).filter(|it| !it.tables.is_empty())).await?;
+        }
+        Ok(())
+    }
+
+    async fn edit_permits(&self, given: Vec<Permit>, gone: Vec<Oid>) -> Flow<()> {
+        for permit in given {
+            self.set(&job::encode(&(Key::Permits, permit.table)), Some(&permit)).await?;
+        }
+        for id in gone {
+            self.delete(&job::encode(&(Key::Permits, id))).await?;
+            self.forget_slot_changes(id).await?;
+        }
+        Ok(())
+    }
+
+    async fn end_permits(&self, database: Oid) -> Flow<()> {
+        self.forget_slot_changes(database).await?;
+        let change = SlotChange { database, time: self.0.tick().0 };
+        self.set(&job::encode(&(Key::SlotChanges, &change)), Some(&change)).await
+    }
+
+    /// Leaves those that an open transaction is removing already.
+    async fn forget_slot_changes(&self, database: Oid) -> Flow<()> {
+        for change in self.peek::<SlotChange>(Key::SlotChanges).await? {
+            let key = job::encode(&(Key::SlotChanges, &change));
+            if change.database == database && !self.0.is_locked(SPACE, &key, Mode::Exclusive)? {
+                self.delete(&key).await?;
+            }
         }
         Ok(())
     }

@@ -51,7 +51,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             if !is_own {
                 Box::pin(slot.check_start(wanted, None, &settings)).await?;
             }
-            let saved = slot.claim(None, None).await?.position.unwrap_or_default();
+            let saved = slot.claim(None).await?.position.unwrap_or_default();
             if is_own {
                 slot.note_use().await?;
             }

@@ -128,7 +128,7 @@ impl Catalog {
     }
 
     /// Reads the catalog out of the system partition's rows.
-    pub(crate) fn stored_in(system: &Rows) -> Catalog {
+    pub fn stored_in(system: &Rows) -> Catalog {
         let mut rows = Rows::default();
         system.tree(CATALOG).range(&[], None).for_each(|(key, row)| unpack(key, row, &mut rows));
         Catalog::new(Pointer::stored_in(system).version, rows, None)

@@ -31,8 +31,6 @@ pub(crate) struct Participants {
     pub(super) unanswered: usize,
     pub(super) answered_at: Time,
     pub(super) have_published: bool,
-    /// The length of the jobs that they have been called with.
-    pub called_bytes: usize,
     pub need: Need,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,

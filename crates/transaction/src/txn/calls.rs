@@ -92,9 +92,6 @@ impl Txn {
 
     pub(crate) fn send_op(&self, partition: PartitionId, op: Op, finish: Option<Finish>) -> Call {
         let step = self.with_attempt(|attempt, replication| {
-            if let Op::Job(job) = &op {
-                attempt.participants.called_bytes += job.0.len();
-            }
             attempt.queue(partition, op);
             let count = attempt.participants.len();
             let confirms = attempt.coordinator.is_none()

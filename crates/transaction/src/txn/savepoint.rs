@@ -24,25 +24,7 @@ impl Savepoint {
     }
 }
 
-/// Two are equal only if no write that still stands was made between them.
-#[derive(Clone, Copy, PartialEq)]
-pub struct WorkMark {
-    writes_here: usize,
-    called_bytes: usize,
-    deferred: usize,
-}
-
 impl Txn {
-    /// For the job that leads. Any job that it has sent on may have written.
-    pub fn work_mark(&self) -> Result<WorkMark, Abort> {
-        let writes_here = self.here().map_or(Ok(0), |_| self.with_writes(|it| it.mark()))?;
-        self.with_attempt(|it, _| WorkMark {
-            writes_here,
-            called_bytes: it.participants.called_bytes,
-            deferred: it.deferred.count(),
-        })
-    }
-
     /// All calls must have been awaited. In a job that was sent on, it covers that partition.
     pub fn savepoint(&self) -> Savepoint {
         let mut savepoint = Savepoint::default();

@@ -3,3 +3,4 @@
 \ir ../../../kestrel/variants/indexed/setup.sql
 \ir ../../../kestrel/variants/published/setup.sql
 ALTER PUBLICATION archive SET (publish_expiry = false);
+SELECT shardline_resume_expiry('wallet_entries'), shardline_resume_expiry('fare_ledger');

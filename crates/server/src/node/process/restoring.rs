@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD};
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
-use shardline_sql::first_change_after_restore;
+use shardline_sql::{first_change_after_restore, pause_expiry_after_restore};
 use shardline_store::{Rows, clock_header};
 use shardline_wal::{Log, Route};
 
@@ -198,7 +198,9 @@ impl Site {
         let write = |partition, mut rows: Rows| {
             if plan.purpose == Purpose::Restore {
                 let change = first_change_after_restore(&rows, plan.point.clock);
-                rows.apply(&[&clock_header(plan.point.clock_by_now()), change.as_bytes()].concat());
+                let (clock, pauses) =
+                    (clock_header(plan.point.clock_by_now()), pause_expiry_after_restore(&rows));
+                rows.apply(&[&clock, change.as_bytes(), pauses.as_bytes()].concat());
             }
             let mut writes = Genesis::replica(partition, rows, version).peekable();
             while writes.peek().is_some() {

@@ -12,7 +12,6 @@ use crate::bail;
 use crate::catalog::{Deferral, Oid, Schema, Table};
 use crate::execute::validate::uses::Uses;
 use crate::execute::{Flow, Run, breathe};
-use crate::expiry::{Audience, Baseline};
 use crate::{ddl, job};
 
 /// Cheap to copy, since each savepoint and each step of an interactive transaction keeps a copy.
@@ -29,13 +28,6 @@ pub(crate) struct Deferred {
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,
     pub uses: Option<Uses>,
-    pub baseline: Option<Baseline>,
-}
-
-impl Deferred {
-    fn audience(&self) -> Option<&Audience> {
-        self.baseline.as_ref().map(|it| &it.audience).filter(|it| !it.is_empty())
-    }
 }
 
 #[derive(Clone, Default)]
@@ -204,21 +196,11 @@ impl Run {
             self.handle_log(true).await?;
             breathe!(self, 8);
         }
-        self.check_audience().await?;
         if !self.has_commit_actions() {
             return Ok(());
         }
         self.events.is_finishing.set(true);
         ddl::before_commit(self).await
-    }
-
-    /// Fails if the transaction has changed what a consumer is sent that it has not seen.
-    pub(crate) async fn check_audience(&self) -> Flow<()> {
-        let deferred = self.events.deferred();
-        match deferred.as_deref().and_then(Deferred::audience) {
-            Some(audience) => Box::pin(audience.check(self)).await,
-            None => Ok(()),
-        }
     }
 
     /// Whether a temporary table has an `ON COMMIT` clause.
@@ -245,7 +227,7 @@ impl Run {
         self.txn.set_engine_reads(
             Rc::make_mut(&mut deferred).uses.take().map(|uses| Rc::new(uses) as _),
         );
-        let has_events = deferred.log.count > 0 || deferred.audience().is_some();
+        let has_events = deferred.log.count > 0;
         self.txn.set_engine_state(deferred);
         has_events || must_validate
     }

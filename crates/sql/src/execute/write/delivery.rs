@@ -1,4 +1,5 @@
-//! Keeps expiry from deleting a row whose last change a slot has yet to acknowledge.
+//! Keeps expiry from deleting a published row without its owner's permission, or before every slot
+//! has acknowledged the row's last change.
 //!
 //! Which rows its cascades and triggers delete is known only as they run. Those are locked by then,
 //! so every change of them is in an outbox, or has been trimmed from it.
@@ -9,14 +10,39 @@ use serde_bytes::ByteBuf;
 use shardline_transaction::PartitionId;
 
 use crate::cache::Relation;
-use crate::error;
 use crate::execute::remote::access::{Place, Spot};
 use crate::execute::{Change, Flow, Run};
-use crate::expiry::why_paused;
+use crate::expiry::check_as_expiry;
 use crate::feed::{self, Delivery, Operation};
 use crate::session::Slots;
+use crate::settings::AS_EXPIRY;
+use crate::{bail, error};
 
 impl Run {
+    /// Whether a client's deletes among these changes are to be published as expiry's. An archive is
+    /// not told of those, so only the table's owner may ask for it.
+    pub(super) fn deletes_as_expiry(
+        &self,
+        relation: &Relation,
+        changes: &[Change<'_>],
+    ) -> Flow<bool> {
+        if !self.session.assigned().current.deletes_as_expiry
+            || changes.iter().all(|it| it.new.is_some())
+        {
+            return Ok(false);
+        }
+        check_as_expiry(&self.txn.client(), AS_EXPIRY)?;
+        let (schema, table) = (&self.database().schema, &relation.table);
+        if !schema.access.has_rights_of(self.session_role(), schema.owner_of(table.id)) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be owner of table {} to delete under {AS_EXPIRY}",
+                table.name
+            );
+        }
+        Ok(true)
+    }
+
     /// For changes that a sweep has made.
     pub(super) async fn check_delivered(
         &self,
@@ -32,19 +58,24 @@ impl Run {
                 deleted.entry(partition).or_default().insert(key.clone().into());
             }
         }
-        let is_needed = !deleted.is_empty() && !self.settings().is_verified_by_sweep(table.id);
-        let Some(sessions) = self.engine.sessions().filter(|_| is_needed) else { return Ok(()) };
-        let (mut slots, pauses) = Slots::new(&sessions, None).deliveries_with_pauses().await?;
-        let version = self.txn.cluster_version();
-        if let Some(error) = why_paused(&self.database().schema, table, &slots, &pauses, version) {
+        let Some(sessions) = self.engine.sessions().filter(|_| !deleted.is_empty()) else {
+            return Ok(());
+        };
+        let permissions = Slots::new(&sessions, None).permissions().await?;
+        if let Some(error) =
+            permissions.why_paused(&self.txn.client(), &self.database().schema, table)
+        {
             return Err(error.into());
+        } else if self.settings().is_verified_by_sweep(table.id) {
+            return Ok(());
         }
+        let mut slots = permissions.slots;
         slots.retain(|slot| slot.may_deliver(&self.database().schema, table));
         let Some(position) = slots.iter().map(|it| it.position.unwrap_or_default()).min() else {
             return Ok(());
         };
         let through = feed::timestamp_before(position);
-        let mut is_delivered = slots.iter().all(|slot| !slot.is_lost);
+        let mut is_delivered = true;
         // That is where a rewrite of the table would show.
         deleted.entry(PartitionId::SYSTEM).or_default();
         for (partition, keys) in deleted {

@@ -319,7 +319,9 @@ impl Run {
         let is_expiry = !are_moving && self.session.assigned().current.is_sweep;
         if !relation.published.is_empty() {
             // These cannot fail, so they need no purposes.
-            edits.accesses.extend(Box::pin(self.events_for(relation, changes, is_expiry)).await?);
+            let as_expiry =
+                is_expiry || !are_moving && self.deletes_as_expiry(relation, changes)?;
+            edits.accesses.extend(Box::pin(self.events_for(relation, changes, as_expiry)).await?);
         }
         self.carry_out(relation, edits, credit).await?;
         if is_expiry && self.database().schema.has_been_published(&relation.table) {

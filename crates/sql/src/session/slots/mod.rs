@@ -6,7 +6,6 @@
 
 mod inherited;
 mod pauses;
-mod subscriber;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -15,9 +14,7 @@ pub use inherited::first_change_after_restore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Txn;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError};
-pub use subscriber::Subscriber;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::queue::Entry;
@@ -25,7 +22,6 @@ use super::rows::Operation;
 use super::{Backend, KeyKind, Lock, LockKey, Sessions};
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Stop};
-use crate::expiry::{Pause, PauseEdit};
 use crate::settings::Settings;
 use crate::system::LockMode;
 use crate::{bail, error, feed, job};
@@ -72,11 +68,9 @@ impl Slot {
         self.holder == other.holder && self.publications == other.publications
     }
 
-    /// Its stream has had nothing to send up to `end`. That says nothing of earlier publications.
+    /// Its stream has had nothing to send up to `end`.
     pub(super) fn pass_quiet(&mut self, end: Lsn) {
-        if self.last_read() == self.publications.as_deref() {
-            self.position = self.position.map(|it| it.max(end));
-        }
+        self.position = self.position.map(|it| it.max(end));
     }
 
     /// Those that it was last read with. `None` if it has never been read.
@@ -164,54 +158,6 @@ impl<'a> Slots<'a> {
         self.run(Operation::ListSlots).await
     }
 
-    /// Returns whether the slot was as expected, and so has been replaced.
-    pub(crate) async fn swap(
-        self,
-        name: &str,
-        old: Option<&Slot>,
-        new: Option<Slot>,
-    ) -> Flow<bool> {
-        self.swap_with(name, [old.cloned(), new], Vec::new()).await
-    }
-
-    async fn swap_with(
-        self,
-        name: &str,
-        versions: [Option<Slot>; 2],
-        mut edits: Vec<PauseEdit>,
-    ) -> Flow<bool> {
-        edits.retain(PauseEdit::has_tables);
-        let (name, versions) = (name.into(), Box::new(versions));
-        match edits.is_empty() {
-            true => self.run(Operation::SwapSlot(name, versions)).await,
-            false => self.run(Operation::SwapSlotAndPauses(name, versions, edits)).await,
-        }
-    }
-
-    pub(crate) async fn pauses(self) -> Flow<Vec<Pause>> {
-        self.run(Operation::PeekPauses).await
-    }
-
-    /// In this order, a slot that is dropped meanwhile is seen either as itself or as its pause.
-    pub(crate) async fn list_with_pauses(self) -> Flow<(Vec<Slot>, Vec<Pause>)> {
-        Ok((self.list().await?, self.pauses().await?))
-    }
-
-    /// The same for expiry: each slot's position is as far as its consumer is known to lack nothing.
-    pub(crate) async fn deliveries_with_pauses(self) -> Flow<(Vec<Slot>, Vec<Pause>)> {
-        let peek = if self.notes_quiet() { Operation::PeekDelivered } else { Operation::PeekSlots };
-        Ok((self.run(peek).await?, self.pauses().await?))
-    }
-
-    fn notes_quiet(self) -> bool {
-        self.sessions.client.cluster_version() >= ClusterVersion::RELEASE_0_5
-    }
-
-    pub(crate) async fn edit_pauses(self, mut edits: Vec<PauseEdit>) -> Flow<()> {
-        edits.retain(PauseEdit::has_tables);
-        if edits.is_empty() { Ok(()) } else { self.run(Operation::EditPauses(edits)).await }
-    }
-
     pub(crate) async fn is_abandoned(self, slot: &Slot) -> Result<bool> {
         Ok(slot.is_transient() && self.sessions.probe(slot.holder).await?.is_none())
     }
@@ -274,16 +220,6 @@ impl Backend {
         })
     }
 
-    /// A new subscription does not name its slot until it reads it, and may be given any.
-    pub async fn offer_slots(
-        &self,
-        subscriber: &Subscriber,
-        publications: &[String],
-    ) -> Result<()> {
-        let slots = Slots::new(&self.sessions, None);
-        Ok(pauses::on_listing(slots, self.database, subscriber, publications).await?)
-    }
-
     pub async fn hold_slot(
         &self,
         name: &str,
@@ -340,22 +276,14 @@ impl HeldSlot<'_> {
     }
 
     pub async fn remove(&self) -> Flow<()> {
-        if self
-            .edit_with(|_| Ok(None), async |slot| pauses::on_drop(self.slots, slot).await)
-            .await?
-            .is_temporary
-        {
+        if self.edit(|_| Ok(None)).await?.is_temporary {
             self.backend.unlock(self.holder.lock);
         }
         Ok(())
     }
 
     /// Takes it over for reading. Returns it as it was.
-    pub async fn claim(
-        &self,
-        publications: Option<&[String]>,
-        subscriber: Option<&Subscriber>,
-    ) -> Flow<Slot> {
+    pub async fn claim(&self, publications: Option<&[String]>) -> Flow<Slot> {
         let claim = |slot: &Slot| {
             if slot.database != self.backend.database {
                 bail!(
@@ -370,20 +298,11 @@ impl HeldSlot<'_> {
                 publications.map(|it| slot.read_with(it)).or(slot.publications.clone());
             Ok(Some(Slot { holder, publications, ..usable(slot)? }))
         };
-        let names = publications.unwrap_or_default();
-        Box::pin(pauses::on_request(self.slots, self.backend.database, &self.name, names)).await?;
-        let pauses = async |slot: &Slot| pauses::on_read(self.slots, slot, names, subscriber).await;
-        self.edit_with(claim, pauses).await
-    }
-
-    /// Before a subscription starts from a position that has come. Takes what [`HeldSlot::claim`] returned.
-    pub async fn note_start(
-        &self,
-        claimed: &Slot,
-        start: (&[String], Lsn),
-        settings: &Settings,
-    ) -> Flow<()> {
-        self.slots.edit_pauses(pauses::on_start(self.slots, claimed, start, settings).await?).await
+        let slot = self.find().await?;
+        claim(&slot)?;
+        Box::pin(pauses::check_names(self.slots, &slot, publications.unwrap_or_default())).await?;
+        Box::pin(self.slots.before_read(slot.database)).await?;
+        self.edit(claim).await
     }
 
     /// For one that it has made or claimed. A position never goes back.
@@ -391,24 +310,15 @@ impl HeldSlot<'_> {
         self.edit(|slot| self.advanced(slot, position)).await.map(drop)
     }
 
-    /// The same, for a new one whose consumer is given a snapshot to copy the tables from.
-    pub async fn begin_copy(&self, position: Lsn) -> Flow<()> {
-        let pause = async |slot: &Slot| pauses::on_copy(self.slots, slot).await;
-        self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
-    }
-
     /// The same, for a position that no stream has acknowledged.
     pub async fn skip_to(&self, position: Lsn) -> Flow<()> {
-        let pause = async |slot: &Slot| pauses::on_skip(self.slots, slot, position).await;
-        self.edit_with(|slot| self.advanced(slot, position), pause).await.map(drop)
+        Box::pin(pauses::before_skip(self.slots, &self.find().await?, position)).await?;
+        self.advance(position).await
     }
 
     /// Its consumer has acknowledged all that it was sent before `end`. The slot's own position stays,
     /// since a consumer may refuse a slot that is ahead of it.
     pub async fn note_quiet(&self, end: Lsn) -> Flow<()> {
-        if !self.slots.notes_quiet() {
-            return Ok(());
-        }
         self.slots.run(Operation::NoteQuiet(self.name.clone(), self.claimant(), end)).await
     }
 
@@ -433,24 +343,18 @@ impl HeldSlot<'_> {
 
     /// Returns the slot as it was.
     async fn edit(&self, change: impl Fn(&Slot) -> Result<Option<Slot>>) -> Flow<Slot> {
-        self.edit_with(change, async |_| Ok(Vec::new())).await
-    }
-
-    async fn edit_with(
-        &self,
-        change: impl Fn(&Slot) -> Result<Option<Slot>>,
-        pauses: impl AsyncFn(&Slot) -> Flow<Vec<PauseEdit>>,
-    ) -> Flow<Slot> {
         loop {
-            let Some(old) = self.slots.find(&self.name).await?.filter(|it| self.is_there(it))
-            else {
-                bail!(UNDEFINED_OBJECT, "replication slot \"{}\" does not exist", self.name)
-            };
-            let versions = [Some(old.clone()), change(&old)?];
-            let edits = Box::pin(pauses(&old)).await?;
-            if self.slots.swap_with(&self.name, versions, edits).await? {
+            let old = self.find().await?;
+            if self.slots.swap(&self.name, Some(&old), change(&old)?).await? {
                 return Ok(old);
             }
+        }
+    }
+
+    async fn find(&self) -> Flow<Slot> {
+        match self.slots.find(&self.name).await?.filter(|it| self.is_there(it)) {
+            Some(slot) => Ok(slot),
+            None => bail!(UNDEFINED_OBJECT, "replication slot \"{}\" does not exist", self.name),
         }
     }
 }

@@ -1,0 +1,57 @@
+# Only the owner lets published rows expire
+
+## The problem
+Releases 0.3 to 0.5 tried to work out when a consumer might lack a table's rows, and paused the table then. By 0.5 that took twelve causes,
+the recognition of PostgreSQL's workers by their login parameters, and a check at the commit of each migration. Rows were still lost in five ways:
+
+- a subscriber skipped a commit;
+- `pg_recvlogical` looked at a subscription's slot, and acknowledged its rows;
+- the subscriber was restored from a backup of its own;
+- a subscription was made while a migration's commit waited;
+- a restore brought rows back, and the first sweep deleted them again.
+
+In the first three the publisher gets the same bytes as from a healthy subscriber. So no list of causes can end.
+
+## The rule
+A table that is or was published expires rows only while its owner's permission stands, and only rows that every slot has acknowledged. A restore pauses every table that expires.
+
+A permit is a digest of three things, and each deleting transaction compares it with the present one.
+
+| Part | Why it cannot return to an old value |
+|---|---|
+| The cluster's id | A restore or a promotion draws a new one |
+| The table's names, columns, key space, identity and publications, and a count of their changes | Each save of the schema raises the count of a table for which the rest differs |
+| The database's latest changes of slots | Each is named by the system partition's logical clock |
+
+Nothing revokes a permit. A route that forgets to raise the count still changes the digest, unless it also undoes itself.
+
+## Options
+| Option | Why not |
+|---|---|
+| More causes | The first three losses leave no trace |
+| The permission alone, with no wait for the slots | Rows could expire while a slot is behind, and be gone for good when it is lost |
+| A time up to which the owner has compared both databases | A row that is written late with an old date is lost |
+| A digest with no count | A table that leaves its publication, is written and comes back has its old digest |
+| Each change deletes the permits | It misses a resume that has yet to commit, unless the two lock one row. That lock is how an open migration [held up others](bugs/an-open-migration-locks-the-pauses.md) |
+| One counter of slot changes for each database | A slot can be made in an open transaction, which would then hold up every other slot. Each change now writes a row of its own, and deletes the earlier ones that are not locked |
+| Ending only the permits of the tables that a slot reads | A new slot has not said which those are |
+
+Three things leave a permit standing, since they change nothing that is sent: a slot's first read, an advance that passes no published write, and the removal of a temporary slot.
+The last happens up to seconds after its session has ended, and would otherwise end a permit that was given since.
+
+One trace of the old analysis stays. A subscription that is refreshed can forget a table while its slot looks the same, so the query by which it lists tables ends the permits.
+
+## Beside 0.5
+A node of 0.5 raises no count, so no permit can be given before `cluster finalize`. It also relies on notes that this release no longer writes.
+So until then every change through a new node, and every sweep of one, stores `PauseCause::Requested` for the published tables, which 0.5 obeys.
+
+0.5 allowed a resume before finalizing. To keep that would have meant keeping its analysis for one more release. The price is that published tables grow until the upgrade is finalized.
+
+## Cost
+- A resume after each migration of a published table, each new partition of one, and each new slot or subscription. A temporary slot counts too, so `shardline bench` resumes after making its own.
+- One more call to the system partition for each transaction of up to 256 expired rows of a published table. Its effect on throughput was not measured.
+- The source is about 800 lines shorter.
+
+## Tests
+`feed::permission` has 47 changes in one table of cases, each in its own database. `upgrade::expiry` covers mixed clusters and going back.
+`no_row_is_ever_in_neither_database` runs random histories against PostgreSQL, now with skips, second readers and restores.

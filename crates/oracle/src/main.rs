@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use postgres::{Client, NoTls};
-use shardline_oracle::{Generator, Reference, compare, logic_test, routes};
+use shardline_oracle::{Generator, Reference, compare, logic_test, records, routes};
 
 #[derive(Parser)]
 enum Command {
@@ -24,6 +24,9 @@ enum Command {
         /// Compare random functions, each called in several ways, and not single statements
         #[arg(long)]
         programs: bool,
+        /// Compare random functions over records whose columns vary, and not single statements
+        #[arg(long = "records", conflicts_with = "programs")]
+        has_records: bool,
         /// Print each statement
         #[arg(long)]
         verbose: bool,
@@ -36,12 +39,16 @@ fn main() -> Result<ExitCode> {
     let command = Command::parse();
     let reference = Reference::start()?.context("PostgreSQL 15 is needed")?;
     match command {
-        Command::Compare { addresses, seed, scenarios, programs, verbose } => {
+        Command::Compare { addresses, seed, scenarios, programs, has_records, verbose } => {
             let connect = |address| {
                 Client::connect(&format!("postgresql://shardline@{address}/shardline"), NoTls)
             };
             let mut nodes = addresses.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
-            let scenario = if programs { routes } else { Generator::scenario };
+            let scenario = match (programs, has_records) {
+                (true, _) => routes,
+                (_, true) => records,
+                _ => Generator::scenario,
+            };
             let report =
                 compare(&mut nodes, &reference, scenario, seed..seed + scenarios, |statement| {
                     if verbose {

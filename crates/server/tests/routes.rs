@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shardline_oracle::{Reference, compare, routes};
+use shardline_oracle::{Reference, compare, records, routes};
 
 use crate::harness::{Cluster, succeed};
 
@@ -24,6 +24,18 @@ fn with_all_rows_in_one_partition() {
 #[test]
 fn with_rows_on_other_nodes() {
     assert_same_as_postgres(&Cluster::start_with(3, &["--partitions", "7"]), 3);
+}
+
+#[test]
+fn with_records_whose_columns_vary() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start_with(1, &["--partitions", "3"]);
+    let log = |sql: &str| eprintln!("{sql}");
+    let report = compare(&mut [cluster.connect(0)], &postgres, records, 0..4, log).unwrap();
+    assert!(report.differences.is_empty(), "{report}");
+    let is_expected = |refusal: &String| refusal.contains("depend on the path");
+    assert!(report.unsupported.keys().all(is_expected), "{report}");
+    assert!(report.with_rows > report.statements / 4, "too little was compared: {report}");
 }
 
 #[test]

@@ -8,8 +8,10 @@
 mod dependents;
 mod effects;
 mod expression;
+mod grammar;
 mod meanings;
 mod query;
+mod records;
 mod roles;
 mod routes;
 mod schema;
@@ -20,6 +22,7 @@ use std::fmt;
 
 use fastrand::Rng;
 
+pub use self::records::records;
 pub use self::roles::SECRET;
 pub use self::routes::routes;
 use self::schema::Table;

@@ -6,9 +6,10 @@
 use fastrand::Rng;
 
 use super::Statement;
+use super::grammar::derive;
 
 const PROGRAMS: usize = 12;
-const DEPTH: usize = 6;
+const GRAMMAR: &str = include_str!("routes.txt");
 
 const SCHEMA: &str = "CREATE TYPE price AS (amount bigint, fee int);
     CREATE TABLE wallets (id int PRIMARY KEY, balance bigint, last price);
@@ -49,13 +50,13 @@ pub fn routes(seed: u64) -> Vec<Statement> {
     let mut all = vec![write(SCHEMA.into()), write(ROWS.into())];
     for _ in 0..PROGRAMS {
         for rule in ["join", "join", "join", "write"] {
-            let sql = derive(rule, DEPTH, true, rng).replace(" INTO m", "");
+            let sql = derive(GRAMMAR, rule, rng, constant).replace(" INTO m", "");
             all.push(write(sql.replace("PERFORM", "SELECT").replace("(a)", "('{4, 9, 12}')")));
         }
         let mut variables = Vec::from_iter(VARIABLES.split_inclusive(';'));
         rng.shuffle(&mut variables);
         let variables = variables.concat();
-        let steps = (0..rng.usize(1..5)).map(|_| derive("statement", DEPTH, false, rng));
+        let steps = (0..rng.usize(1..5)).map(|_| derive(GRAMMAR, "statement", rng, |_, _| None));
         let steps =
             steps.map(|it| format!("\n    {it}; n := (n * 31 + coalesce(m, 1)) % 1000003;"));
         let body = format!("{OPENING}{}\n", String::from_iter(steps));
@@ -94,22 +95,11 @@ pub fn routes(seed: u64) -> Vec<Statement> {
     all
 }
 
-fn derive(rule: &str, depth: usize, is_constant: bool, rng: &mut Rng) -> String {
+/// What takes the place of variables in a statement outside a function.
+fn constant(rule: &str, rng: &mut Rng) -> Option<String> {
     match rule {
-        "key" | "int" | "field" if is_constant => return rng.u32(1..=20).to_string(),
-        "price" if is_constant => return format!("ROW({}, 20)::price", rng.u32(..900)),
-        _ => {}
+        "key" | "int" | "field" => Some(rng.u32(1..=20).to_string()),
+        "price" => Some(format!("ROW({}, 20)::price", rng.u32(..900))),
+        _ => None,
     }
-    let lines = include_str!("routes.txt").lines();
-    let own = lines.skip_while(|line| line.strip_suffix(':') != Some(rule)).skip(1);
-    let choices = Vec::from_iter(own.map_while(|line| line.strip_prefix("    ")));
-    let mut rest = choices[if depth == 0 { 0 } else { rng.usize(..choices.len()) }];
-    let mut text = String::new();
-    while let Some((before, after)) = rest.split_once('<') {
-        let (inner, after) = after.split_once('>').expect("a rule's name is closed");
-        text += before;
-        text += &derive(inner, depth.saturating_sub(1), is_constant, rng);
-        rest = after;
-    }
-    text + rest
 }

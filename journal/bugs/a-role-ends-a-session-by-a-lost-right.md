@@ -25,6 +25,12 @@ A read-only transaction's `DROP DATABASE … WITH (FORCE)` also ended the sessio
 A round trip for each signal or reset, so these fail where no partition answers. At first that held for the built-in superuser's signals too, which a test of commits in an outage caught. That role cannot lose its right, and is now exempt.
 There is also one for a block's statement that draws from a sequence beside a change of schema, just after a pause, or on a shard that leads no partition.
 
-## What is left
-By reading, a whole transaction whose coordinator has been deposed can still skip numbers for a role that has lost the right, though it shows none. So can a block on a node that was cut off, or paused for under 0.35 s.
-`confirm_rights` would send the first to its session's node, where a payment is no longer one request that survives a failover.
+## Draws, from cluster version 6
+A whole transaction whose coordinator had been deposed could still skip numbers for a role that had lost the right, though it showed none. So could a block on a node that was cut off, or paused for under 0.35 s.
+`confirm_rights` would have sent the first to its session's node, where a payment is no longer one request that survives a failover.
+
+A draw now names the latest catalog that its node knows, by which it has checked its rights (`Body::DrawUnder`). The counter refuses it if that may be behind its own. The job then fetches the current catalog, checks again and draws with no condition.
+To name the transaction's own catalog, and run it again, would have let any change of schema restart a long insert.
+
+That costs nothing but a few bytes, unless a change of schema is in doubt or has just committed: then two more round trips. Numbers that a node has already cached under `CACHE` can still be used up.
+The test is `a_whole_transaction_draws_no_number_by_a_right_that_was_revoked_meanwhile`.

@@ -13,7 +13,8 @@ Calls that shared the escrow lock took the job, and were aborted only as they en
 An attempt upgrades its escrow locks, or aborts, before `SKIP LOCKED` takes a row (`Txn::lock_before_skipping`).
 
 ## Cost
-A round trip for each such scan after an addition. Each goes over all the transaction's locks, so only its first 100 do it, and later ones are checked at its end, as before.
+A round trip for each such scan after an addition. At first each went over all the transaction's locks, so only its first 100 did it, and a later one could miss a job.
+Now a branch with over 32 locks lists those that it has taken since its last upgrade, and the next looks only at them. To go by position in the list of held locks would miss a shared lock that became an escrow lock.
 
 ## Test
-`a_worker_that_shares_an_addition_takes_no_job`, in `sql/tests/engine/queues.rs`.
+`a_worker_that_shares_an_addition_takes_no_job` and `a_worker_that_shares_its_hundredth_addition_takes_no_job`, in `sql/tests/engine/queues.rs`.

@@ -12,4 +12,8 @@
 
 **Cost.** A new kind of answer. Before `cluster finalize`, several statements that time out together all count as calls, and none as an error.
 
-**What is left.** A write that was deferred is waited for later, so its timeout counts for the last statement that had begun (a tester of the core's fixes, clocks-8). No fix has been tried. `remainders/a-timeout-counts-for-a-later-statement.py` shows it.
+**Deferred writes.** One is waited for later, so its timeout counted for the last statement that had begun. Now each queued op keeps its statement's number, and a cancel names the earliest whose work is unanswered (`Attempt::unfinished_position`).
+Several statements' ops can share one message. So from cluster version 6 a participant's answer to the poll for overdue work says which it is running (`WorkingOn`). To send each statement's ops apart would have cost every such transaction messages.
+The test is `a_deferred_writes_timeout_counts_for_its_own_statement`.
+
+Within the first 40 ms of a wait, or at a last agent, the coordinator knows only the partition, and names the first statement that it sent there.

@@ -296,3 +296,28 @@ fn a_timeout_counts_for_the_statement_that_was_running() {
         "SELECT count(*) FROM pg_stat_statements WHERE query LIKE 'INSERT%' AND calls > 1";
     assert_eq!(ask(&mut holder, unreached), "0");
 }
+
+#[test]
+fn a_deferred_writes_timeout_counts_for_its_own_statement() {
+    let cluster = Cluster::start_with(2, &["--partitions", "2"]);
+    let (mut holder, mut client) = (cluster.connect(0), cluster.connect(1));
+    ask(
+        &mut holder,
+        "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(0, 9), 0",
+    );
+    ask(&mut holder, "BEGIN; UPDATE t SET v = 0 WHERE id = 0 RETURNING id");
+    ask(&mut client, "SET statement_timeout = 100");
+    // The held row is at the coordinator or not, and shares its partition with each of the others or not.
+    for id in 1..=8 {
+        let four = format!(
+            "UPDATE t SET v = 1 WHERE id = {id}; UPDATE t SET v = 2 WHERE id = {};
+             DELETE FROM t WHERE id = 0; INSERT INTO t VALUES (1{id}, 0)",
+            id + 1
+        );
+        assert_eq!(ask(&mut client, &four), "57014");
+    }
+    ask(&mut holder, "ROLLBACK");
+    let failed =
+        "SELECT string_agg(left(query, 6) || errors, ' ') FROM pg_stat_statements WHERE errors > 0";
+    assert_eq!(ask(&mut holder, failed), "DELETE8");
+}

@@ -209,6 +209,8 @@ pub(crate) enum ToCoordinator {
     HoldsUpWriter,
     /// Since cluster version 4.
     LockNews(Box<crate::txn::account::LockNews>),
+    /// As `Working`, with the number of the branch's op that is running. Since cluster version 6.
+    WorkingOn(u32),
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.
@@ -445,6 +447,15 @@ pub(crate) enum Body {
     /// As `Reserve`, but the primary need not confirm the `attested` epoch, about which the sender asks
     /// the backup itself; see `counter::attest`. Since cluster version 4.
     Draw {
+        counter: u64,
+        count: u64,
+        taker: AttemptId,
+        attested: Option<EpochNumber>,
+    },
+    /// As `Draw`, but refused if the partition's schema may be later than `catalog`, by which the sender
+    /// has checked its right. Since cluster version 6.
+    DrawUnder {
+        catalog: CatalogVersion,
         counter: u64,
         count: u64,
         taker: AttemptId,

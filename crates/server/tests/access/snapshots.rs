@@ -152,6 +152,8 @@ fn a_snapshot_goes_by_the_rights_that_a_table_had_as_it_was_dropped() {
     admin.batch_execute(&setup).unwrap();
     let mut guest = log_in(&cluster, "guest", PASSWORD).unwrap();
     let more = "CREATE TABLE owned AS TABLE cards;  ALTER TABLE owned OWNER TO guest;
+        CREATE MATERIALIZED VIEW copied AS TABLE cards;  ALTER MATERIALIZED VIEW copied OWNER TO guest;
+        CREATE VIEW shows AS TABLE owned;  ALTER VIEW shows OWNER TO guest;
         CREATE SEQUENCE numbers START 4111;  GRANT SELECT ON numbers TO public;
         CREATE TABLE shared AS TABLE cards;  GRANT SELECT ON shared TO staff;  GRANT staff TO guest";
     let cases = [
@@ -162,12 +164,30 @@ fn a_snapshot_goes_by_the_rights_that_a_table_had_as_it_was_dropped() {
             "TABLE s.granted",
             "40001",
         ),
-        ("DROP TABLE owned;  REASSIGN OWNED BY guest TO shardline", "TABLE s.owned", "40001"),
+        (
+            "DROP TABLE owned CASCADE;  REASSIGN OWNED BY guest TO shardline",
+            "TABLE s.owned",
+            "40001",
+        ),
         ("DROP SEQUENCE numbers", "TABLE s.numbers", "4111"),
         ("DROP SCHEMA s CASCADE", "TABLE s.granted", "4111"),
         ("DROP SCHEMA s CASCADE", "TABLE s.cards", "40001"),
         ("REVOKE ALL ON SCHEMA s FROM guest;  DROP SCHEMA s CASCADE", "TABLE s.granted", "42501"),
-        ("ALTER TABLE owned OWNER TO shardline;  DROP TABLE owned", "TABLE s.owned", "40001"),
+        (
+            "ALTER TABLE owned OWNER TO shardline;  DROP TABLE owned CASCADE",
+            "TABLE s.owned",
+            "40001",
+        ),
+        (
+            "ALTER TABLE owned OWNER TO shardline;  DROP TABLE owned CASCADE",
+            "TABLE s.shows",
+            "40001",
+        ),
+        (
+            "ALTER MATERIALIZED VIEW copied OWNER TO shardline;  DROP MATERIALIZED VIEW copied",
+            "TABLE s.copied",
+            "40001",
+        ),
         (
             "ALTER TABLE granted ENABLE ROW LEVEL SECURITY;  DROP TABLE granted",
             "TABLE s.granted",

@@ -164,6 +164,57 @@ fn a_block_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
 }
 
 #[test]
+fn a_whole_transaction_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute(&format!("CREATE USER clerk SUPERUSER PASSWORD '{PASSWORD}'")).unwrap();
+    // Their counters are on different nodes.
+    for at in 0..12 {
+        admin.batch_execute(&format!("CREATE SEQUENCE s{at} CACHE {}", 1 + at % 2)).unwrap();
+    }
+    let mut clerks = [(); 12].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    change_behind_its_back(&cluster, &mut admin, "ALTER ROLE clerk NOSUPERUSER");
+    scope(|scope| {
+        for (at, clerk) in clerks.iter_mut().enumerate() {
+            scope.spawn(move || {
+                assert_eq!(ask(clerk, &format!("SELECT nextval('s{at}')")), "42501")
+            });
+        }
+        sleep(Duration::from_millis(100));
+        cluster.signal(1, Signal::CONT);
+    });
+    cluster.wait();
+    assert_eq!(ask(&mut admin, "SELECT count(last_value) FROM pg_sequences"), "0");
+}
+
+#[test]
+fn a_statement_that_is_run_again_tells_of_the_sessions_that_it_has_ended() {
+    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+    let mut admin = cluster.connect(0);
+    let setup = format!(
+        "CREATE USER clerk PASSWORD '{PASSWORD}';  CREATE USER other;  GRANT other TO clerk"
+    );
+    admin.batch_execute(&setup).unwrap();
+    let [mut first, mut second, mut named, mut found] =
+        [(); 4].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    found.batch_execute("SET application_name = doomed").unwrap();
+    let by_pid = format!(
+        "SELECT pg_terminate_backend({}, 5000)",
+        ask(&mut named, "SELECT pg_backend_pid()")
+    );
+    let by_name = "SELECT bool_and(pg_terminate_backend(pid, 5000)) FROM pg_stat_activity
+        WHERE application_name = 'doomed'";
+    change_behind_its_back(&cluster, &mut admin, "REVOKE other FROM clerk");
+    scope(|scope| {
+        scope.spawn(|| assert_eq!(ask(&mut first, &by_pid), "t"));
+        scope.spawn(|| assert_eq!(ask(&mut second, by_name), "t"));
+        sleep(Duration::from_millis(100));
+        cluster.signal(1, Signal::CONT);
+    });
+    assert!(named.batch_execute("").is_err() && found.batch_execute("").is_err());
+}
+
+#[test]
 fn a_role_ends_its_own_session_in_an_outage() {
     let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
     cluster.connect(0).batch_execute(&format!("CREATE USER clerk PASSWORD '{PASSWORD}'")).unwrap();

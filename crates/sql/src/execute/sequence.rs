@@ -13,11 +13,12 @@ use std::mem;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use shardline_transaction::Drawer;
+use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::{Abort, CatalogVersion, Drawer, Source};
 use shardline_value::Result;
 
 use super::{Flow, Run};
-use crate::access::Privilege;
+use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bail;
 use crate::catalog::{Definer, Oid, Sequence};
 use crate::plan::{Expr, Op, Operator, Plan};
@@ -81,6 +82,8 @@ struct Draw {
     left: Range<u64>,
     /// Without `CACHE`.
     ordered: Drawer,
+    /// The latest catalog under which the job has confirmed its rights.
+    confirmed_under: Option<CatalogVersion>,
 }
 
 impl Draws {
@@ -253,7 +256,10 @@ impl Run {
             self.remember(sequence, number);
             return Ok(number);
         }
-        if self.is_schema_in_doubt() && self.draws.with(sequence, |own| own.last.is_none()) {
+        if self.txn.cluster_version() < ClusterVersion::RELEASE_0_6
+            && self.is_schema_in_doubt()
+            && self.draws.with(sequence, |own| own.last.is_none())
+        {
             Box::pin(self.confirm_rights(|_| ())).await?;
         }
         self.pay_owed(|it| it.counter == sequence.counter).await?;
@@ -269,12 +275,40 @@ impl Run {
         Ok(number)
     }
 
+    /// Takes numbers from a sequence's counter, unless the job has lost its right to them. Its node may
+    /// have missed a `REVOKE`, but the counter has not, and refuses a job that may be behind it.
+    async fn take_by_right(
+        &self,
+        sequence: &Sequence,
+        mut take: impl AsyncFnMut(Source) -> Result<u64, Abort>,
+    ) -> Flow<u64> {
+        let counter = sequence.counter;
+        if self.session_role() != SUPERUSER_ID
+            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_6
+            && let Some(sessions) = self.engine.sessions()
+        {
+            let known = self.txn.latest_catalog();
+            let confirmed =
+                self.draws.with(sequence, |own| own.confirmed_under.replace(known.version));
+            if confirmed != Some(known.version) {
+                self.confirm_rights_under(&known, |_| ())?;
+            }
+            match take(Source { counter, checked_under: Some(known.version) }).await {
+                Err(Abort::StaleCatalog) => {}
+                taken => return Ok(taken?),
+            }
+            self.confirm_rights_under(&Box::pin(sessions.current_catalog()).await?, |_| ())?;
+        }
+        Ok(take(counter.into()).await?)
+    }
+
     /// Takes the next position in the sequence.
     async fn draw_in_order(&self, sequence: &Sequence) -> Flow<u64> {
         let mut drawer = self.draws.with(sequence, |own| mem::take(&mut own.ordered));
         let rows_left = self.draws.rows_left.get() as u64;
         drawer.set_certain(self.draws.is_certain.get());
-        let count = self.txn.draw(sequence.counter, &mut drawer, rows_left).await?;
+        let draw = async |source| self.txn.draw(source, &mut drawer, rows_left).await;
+        let count = self.take_by_right(sequence, draw).await?;
         self.draws.with(sequence, |own| (own.ordered, own.end) = (drawer, count.saturating_add(1)));
         Ok(count)
     }
@@ -308,7 +342,8 @@ impl Run {
             (None, Some(count)) => (count, count + 1),
             (None, None) => {
                 let size = size.max(own_size.min(LARGEST_BLOCK));
-                let first = self.txn.reserve(sequence.counter, size).await?;
+                let reserve = async |source| self.txn.reserve(source, size).await;
+                let first = self.take_by_right(sequence, reserve).await?;
                 let left = first.saturating_add(1)..first.saturating_add(size);
                 match own_size > 1 {
                     true => self.draws.with(sequence, |own| own.left = left.clone()),

@@ -50,7 +50,7 @@ impl SessionState {
 
     /// Unlike [`Run::backend`], this never moves the script to the session's node.
     #[inline]
-    pub(super) fn backend(&self) -> Option<&Rc<Backend>> {
+    pub(crate) fn backend(&self) -> Option<&Rc<Backend>> {
         self.backend.as_ref()
     }
 

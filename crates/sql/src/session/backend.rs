@@ -76,6 +76,8 @@ pub(super) struct Transaction {
     pub notified_bytes: usize,
     /// How many of its effects are `Listen`.
     pub listened: usize,
+    /// Those of the current step, in all its runs.
+    pub signals: Vec<super::signals::Signal>,
 }
 
 impl Transaction {
@@ -403,6 +405,7 @@ impl Backend {
     pub(crate) fn restart_step(&self) -> bool {
         let before_step = self.transaction.borrow().before_step;
         self.undo_effects(before_step);
+        self.transaction.borrow_mut().signals.iter_mut().for_each(|it| it.is_ahead = true);
         self.claims.borrow_mut().restore()
     }
 
@@ -410,7 +413,10 @@ impl Backend {
     #[inline]
     pub fn end_step(&self) {
         let savepoint = self.savepoint();
-        self.transaction.borrow_mut().before_step = savepoint;
+        let mut transaction = self.transaction.borrow_mut();
+        transaction.before_step = savepoint;
+        transaction.signals.clear();
+        drop(transaction);
         if self.claims.borrow().has_changes() {
             self.claims.borrow_mut().keep();
             self.release_unused();

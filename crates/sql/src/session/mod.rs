@@ -14,6 +14,7 @@ mod queue;
 mod registry;
 mod roster;
 mod rows;
+mod signals;
 mod slots;
 mod wait_log;
 mod waits;

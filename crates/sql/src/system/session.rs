@@ -114,12 +114,31 @@ fn warn(run: &Run, message: String) -> Result<()> {
 
 /// With a timeout in milliseconds, it waits for the session to end.
 async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<bool> {
-    // Away from its session's node a job may be run twice.
-    run.backend()?;
+    // Only its session's node can tell a later run of the job that the signal has gone.
+    let backend = run.backend()?;
     let Ok(timeout) = u64::try_from(timeout).map(Duration::from_millis) else {
         bail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"timeout\" must not be negative")
     };
     let (sessions, start) = (run.sessions()?, Instant::now());
+    if !backend.reach_signal(pid as u32, terminates) && !send_signal(run, pid, terminates).await? {
+        return Ok(false);
+    }
+    while !timeout.is_zero()
+        && !matches!(sessions.list(Some(pid as u32)).await, (all, 0) if all.is_empty())
+    {
+        if start.elapsed() >= timeout {
+            let millis = timeout.as_millis();
+            let message =
+                format!("backend with PID {pid} did not terminate within {millis} milliseconds");
+            return Ok(warn(run, message).map(|()| false)?);
+        }
+        run.sleep(Duration::from_millis(10)).await?;
+    }
+    Ok(true)
+}
+
+async fn send_signal(run: &Run, pid: i64, terminates: bool) -> Flow<bool> {
+    let sessions = run.sessions()?;
     let refused = |message| Ok(warn(run, message).map(|()| false)?);
     let (found, silent) = sessions.list(Some(pid as u32)).await;
     let (node, target) = match &found[..] {
@@ -154,17 +173,7 @@ async fn signal(run: &Run, pid: i64, terminates: bool, timeout: i64) -> Flow<boo
     if !sessions.signal(*node, target.pid, terminates).await {
         return refused(format!("the node of PID {pid} did not answer"));
     }
-    while !timeout.is_zero()
-        && !matches!(sessions.list(Some(target.pid)).await, (all, 0) if all.is_empty())
-    {
-        if start.elapsed() >= timeout {
-            let millis = timeout.as_millis();
-            return refused(format!(
-                "backend with PID {pid} did not terminate within {millis} milliseconds"
-            ));
-        }
-        run.sleep(Duration::from_millis(10)).await?;
-    }
+    run.backend()?.note_signal(*node, target.clone(), terminates);
     Ok(true)
 }
 
@@ -200,7 +209,8 @@ pub async fn all_index_progress(run: &Run) -> Flow<Vec<Record>> {
 }
 
 async fn list(run: &Run) -> Flow<Vec<Activity>> {
-    let (all, silent) = run.sessions()?.list(None).await;
+    let (mut all, silent) = run.sessions()?.list(None).await;
+    run.session.backend().inspect(|it| it.hide_signals_ahead(&mut all));
     warn_of_silence(run, "sessions", silent)?;
     run.follow_rights().await.map(|()| all.into_iter().map(|(_, activity)| activity).collect())
 }

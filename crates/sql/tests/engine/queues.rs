@@ -561,3 +561,26 @@ fn a_worker_that_shares_an_addition_takes_no_job() {
     node.wait(holder.commit()).unwrap();
     assert_eq!(reply(node.wait(worker)).error, None);
 }
+
+#[test]
+fn a_worker_that_shares_its_hundredth_addition_takes_no_job() {
+    let node = jobs(
+        "CREATE TABLE tolls (id int PRIMARY KEY, taken int);
+         INSERT INTO tolls SELECT generate_series(0, 400), 0;
+         CREATE FUNCTION take() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             FOR toll IN REVERSE 400..0 LOOP
+                 EXECUTE 'UPDATE tolls SET taken = taken + 1 WHERE id = $1' USING toll;
+                 PERFORM FROM jobs WHERE id = CASE toll WHEN 0 THEN 50 ELSE 1 END FOR UPDATE SKIP LOCKED;
+             END LOOP;
+             PERFORM FROM queues WHERE id = 1 FOR UPDATE;
+         END $$",
+    );
+    let mut holder = open(&node, "UPDATE tolls SET taken = taken + 1 WHERE id = 0", "UPDATE 1");
+    ask(&node, &mut holder, "SELECT id FROM queues WHERE id = 1 FOR UPDATE");
+    let mut worker = node.submit(&node.script("SELECT take()").unwrap());
+    assert!(node.wait_at_most(10 * A_WHILE, &mut worker).is_none());
+    let taken = render(&node.run("SELECT id FROM jobs WHERE id = 50 FOR UPDATE SKIP LOCKED"));
+    assert_eq!(taken.trim(), "50");
+    node.wait(holder.commit()).unwrap();
+    assert_eq!(reply(node.wait(worker)).error, None);
+}

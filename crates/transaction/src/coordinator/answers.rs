@@ -122,6 +122,10 @@ impl State {
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
             (ToCoordinator::IsRunning | ToCoordinator::HoldsUpWriter, _) | (_, None) => {}
+            (ToCoordinator::WorkingOn(op), Some(participant)) => {
+                participant.running_op = participant.running_op.max(op);
+                self.on_coordinator_message(from, id, partition, ToCoordinator::Working);
+            }
             // Only an interactive transaction waits out a move, with its other locks held.
             (ToCoordinator::Working, Some(it))
                 if it.bounced.is_some() && attempt.tries.is_some() => {}

@@ -152,6 +152,9 @@ impl State {
     /// Ends an attempt's branches everywhere, if that is still this node's to decide.
     pub fn abort(&mut self, id: AttemptId, why: Abort) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        if why == Abort::Canceled && attempt.position > 0 && attempt.check_alive().is_ok() {
+            attempt.position = attempt.unfinished_position();
+        }
         match attempt.phase {
             Phase::Aborted(_) => {}
             Phase::Delegated(agent) => tell(&mut self.replication, agent, ToPrimary::Abandon(id)),

@@ -160,6 +160,8 @@ pub(crate) struct Participant {
     /// How many ops it has been given, those that are still `unsent` included.
     pub ops: u32,
     pub unsent: Ops,
+    /// While it is awaited: the number of the op that it is running, as far as that is known.
+    pub running_op: u32,
     /// The hash that all of them were deferred by, if there is one.
     pub only_hash: Option<u64>,
     pub wrote: bool,
@@ -265,9 +267,12 @@ impl Attempt {
     /// Gives a partition an op, to be sent with its next work.
     pub fn queue(&mut self, partition: PartitionId, op: Op) {
         if Some(partition) == self.coordinator {
-            return self.deferred.push_here(op);
+            return self.deferred.push_here(op, self.position);
         }
         let participant = self.participants.enlist(partition);
+        if self.position > 0 {
+            self.deferred.note_origin(partition, participant.ops, self.position);
+        }
         participant.ops += 1;
         (participant.is_ready, participant.only_hash) = (false, None);
         participant.unsent.push(op);
@@ -291,6 +296,9 @@ impl Attempt {
         let (step, ops) = (participant.steps, std::mem::take(&mut participant.unsent));
         participant.snapshot_at = self.snapshot.cut().and_then(|cut| cut.holder_of(partition));
         *unanswered += 1;
+        if !participant.is_awaited() {
+            participant.running_op = participant.ops.saturating_sub(ops.len() as u32);
+        }
         participant.poller = Poller::default();
         participant.steps = step.saturating_add(1);
         participant.is_ready = matches!(finish, Finish::Prepare { early: true, .. });

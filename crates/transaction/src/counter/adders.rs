@@ -26,6 +26,9 @@ use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
 
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 1024;
+/// An upgrade goes over all of a branch's locks until it has more than this. From then on the branch
+/// lists its new ones, or a loop that upgrades in each round would take quadratic time.
+const FEW_LOCKS: usize = 32;
 
 /// A partition's rows whose escrow locks have lately been upgraded, and when each was last needed so.
 #[derive(Default)]
@@ -219,18 +222,28 @@ impl Txn {
     ) -> Result<(), Abort> {
         let schema = self.shared.state().engine.schema_space();
         let keys = self.with_primary(|primary, replication| {
-            let mut keys = Vec::new();
-            for (target, mode) in primary.locks.held_by(self.attempt) {
-                if let Target::Key(key) = target
-                    && (mode == LockMode::Escrow || mode.is_exclusive())
+            let (locks, mut keys) = (&primary.locks, Vec::new());
+            let mut look_at = |key: &Key, mode: LockMode| {
+                if (mode == LockMode::Escrow || mode.is_exclusive())
                     && key.space() >= FIRST_ENGINE_SPACE
                     && Some(key.space()) != schema
                 {
                     let is_due =
-                        mode == LockMode::Escrow || primary.locks.has_overlapped(self.attempt, key);
+                        mode == LockMode::Escrow || locks.has_overlapped(self.attempt, key);
                     primary.counters.upgraded.note(key, is_due, replication.now());
                     keys.extend(is_due.then(|| key.clone()));
                 }
+            };
+            let rare = primary.branches[&self.attempt].rare();
+            match rare.and_then(|it| it.locked_since_upgrade.as_ref()) {
+                Some(new) => (new.iter())
+                    .filter_map(|key| Some((key, locks.mode_of(self.attempt, key)?)))
+                    .for_each(|(key, mode)| look_at(key, mode)),
+                None => locks.held_by(self.attempt).for_each(|(target, mode)| {
+                    if let Target::Key(key) = target {
+                        look_at(key, mode);
+                    }
+                }),
             }
             keys
         })?;
@@ -246,6 +259,12 @@ impl Txn {
             require_alone(key)?;
             self.with_primary(|primary, _| primary.locks.forget_overlap(self.attempt, key))?;
         }
-        Ok(())
+        self.with_primary(|primary, _| {
+            let has_many = primary.locks.targets_of(self.attempt).len() > FEW_LOCKS;
+            let branch = primary.branch(self.attempt);
+            if has_many || branch.rare().is_some() {
+                branch.make_rare().locked_since_upgrade = has_many.then(Vec::new);
+            }
+        })
     }
 }

@@ -10,13 +10,14 @@ use shardline_replication::{
     Address, Barrier, Destination, EpochNumber, PartitionId, PrimaryLink, Replication,
 };
 
-use crate::Abort;
+use super::Source;
 use crate::gateway::rpc::Rpc;
 use crate::ids::AttemptId;
 use crate::message::{Body, Bytes, Message};
 use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
 use crate::timeouts::backup_lag;
+use crate::{Abort, CatalogVersion, Failure};
 
 /// The reply to `Body::Draw`. Since cluster version 4.
 #[derive(Deserialize, Serialize)]
@@ -27,6 +28,11 @@ pub(crate) struct Drawn {
 }
 
 impl Primary {
+    /// A change of the schema that is in doubt here may have been acknowledged.
+    pub fn may_be_ahead_of(&self, catalog: CatalogVersion) -> bool {
+        self.catalog.version > catalog || self.locks.schema_changer().is_some()
+    }
+
     /// Returns the reply, and what it must wait for.
     pub fn draw(
         &mut self,
@@ -52,19 +58,15 @@ impl Shared {
     pub(super) async fn ask_replicas(
         &self,
         partition: PartitionId,
-        counter: u64,
+        source: Source,
         count: u64,
         taker: AttemptId,
     ) -> Result<u64, Abort> {
         let link_now = || self.state().replication.link_to_primary(partition);
         let Some(link) = link_now() else {
-            return self.ask_counter(partition, counter, count, taker).await;
+            return self.ask_counter(partition, source, count, taker).await;
         };
-        let ask = async |count, attested| {
-            let body = Body::Draw { counter, count, taker, attested };
-            let reply = self.request_numbers(partition, body).await?;
-            postcard::from_bytes::<Drawn>(&reply).map_err(|_| Abort::Lost(partition))
-        };
+        let ask = |count, attested| self.ask_primary(partition, source, count, taker, attested);
         let sightings = self.state().gateway.sightings.clone();
         if sightings.borrow().is_proven(partition, link) {
             let question = self.ask_backup(partition, link);
@@ -88,6 +90,38 @@ impl Shared {
         let first = ask(count, None).await?.first;
         sightings.borrow_mut().prove(partition, Some(link));
         Ok(first)
+    }
+
+    /// Returns the first of `count` numbers. Fails with `LockTimeout` if any but `taker` is closing the
+    /// counter.
+    pub(super) async fn ask_counter(
+        &self,
+        partition: PartitionId,
+        source: Source,
+        count: u64,
+        taker: AttemptId,
+    ) -> Result<u64, Abort> {
+        Ok(self.ask_primary(partition, source, count, taker, None).await?.first)
+    }
+
+    async fn ask_primary(
+        &self,
+        partition: PartitionId,
+        Source { counter, checked_under }: Source,
+        count: u64,
+        taker: AttemptId,
+        attested: Option<EpochNumber>,
+    ) -> Result<Drawn, Abort> {
+        let body = match checked_under.filter(|_| count > 0) {
+            Some(catalog) => Body::DrawUnder { catalog, counter, count, taker, attested },
+            None => Body::Draw { counter, count, taker, attested },
+        };
+        self.state().replication.count("counter_asked");
+        match self.request(partition, body).await {
+            Ok(reply) => postcard::from_bytes(&reply).map_err(|_| Abort::Lost(partition)),
+            Err(Failure::Aborted(why @ (Abort::StaleCatalog | Abort::LockTimeout))) => Err(why),
+            Err(_) => Err(Abort::Lost(partition)),
+        }
     }
 
     fn ask_backup(&self, partition: PartitionId, link: PrimaryLink) -> Rpc {

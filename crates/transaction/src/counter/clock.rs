@@ -12,9 +12,6 @@ use shardline_store::ClockOrder;
 use crate::message::HotRows;
 use crate::{Abort, Txn};
 
-/// Each goes over all of the attempt's locks, so a long loop would take quadratic time.
-const MOST_EARLY_UPGRADES: u8 = 100;
-
 /// An attempt's part.
 #[derive(Default)]
 pub(super) struct Readings {
@@ -23,7 +20,6 @@ pub(super) struct Readings {
     /// How many of its deferred jobs have been waited for.
     awaited: Cell<usize>,
     is_in_escrow: Cell<bool>,
-    early_upgrades: Cell<u8>,
 }
 
 impl Txn {
@@ -60,9 +56,7 @@ impl Txn {
     /// Before `SKIP LOCKED` takes a row. An attempt that has shared an escrow lock must abort first:
     /// its locks go one partition at a time, so that lock's next holder could still find the row taken.
     pub async fn lock_before_skipping(&self) -> Result<(), Abort> {
-        let Readings { is_in_escrow, early_upgrades, .. } = self.readings();
-        if self.leads && is_in_escrow.get() && early_upgrades.get() < MOST_EARLY_UPGRADES {
-            early_upgrades.update(|count| count + 1);
+        if self.leads && self.has_read_clock_in_escrow() {
             Box::pin(self.require_sole_adder()).await?;
         }
         Ok(())
@@ -84,7 +78,7 @@ impl Txn {
 
     #[cold]
     fn prepare_for_readings(&self, earlier: ClockOrder, planned: &ClockOrder) -> Result<(), Abort> {
-        let Readings { order, awaited, is_in_escrow, .. } = self.readings();
+        let Readings { order, awaited, is_in_escrow } = self.readings();
         let adds_alone = order.get().must_add_alone();
         if let Some(rerun) = &self.rerun {
             rerun.adds_alone.set(adds_alone);

@@ -10,6 +10,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use super::Source;
 use super::adders::Exclusion;
 use super::trips::Taken;
 use crate::ids::AttemptId;
@@ -78,10 +79,11 @@ impl Txn {
     /// yet to work through, this one included.
     pub async fn draw(
         &self,
-        counter: u64,
+        source: impl Into<Source>,
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
+        let source @ Source { counter, .. } = source.into();
         let (Progress { observations, pauses, .. }, is_certain) =
             (&*self.progress, drawer.is_certain);
         if observations.get() != drawer.observations || pauses.get() > drawer.pauses + MOST_PAUSES {
@@ -90,7 +92,7 @@ impl Txn {
         }
         let number = match drawer.spare.next() {
             Some(number) => number,
-            None => Box::pin(self.refill(counter, drawer, rows_left)).await?,
+            None => Box::pin(self.refill(source, drawer, rows_left)).await?,
         };
         drawer.in_a_row += 1;
         (drawer.pauses, drawer.rows_left) = (pauses.get(), rows_left);
@@ -100,7 +102,7 @@ impl Txn {
     /// Returns the first of the new numbers.
     async fn refill(
         &self,
-        counter: u64,
+        source: Source,
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
@@ -115,11 +117,11 @@ impl Txn {
         // A new batch has begun, and may be the last.
         let limit = if rows_left > drawer.rows_left { rows_left } else { MOST_AT_ONCE };
         let count = count.min(limit).clamp(1, MOST_AT_ONCE);
-        let partition = self.partition_of_counter(counter);
-        let (first, taker) = match self.shared.take_by_next_trip(partition, counter, count).await {
+        let partition = self.partition_of_counter(source.counter);
+        let (first, taker) = match self.shared.take_by_next_trip(partition, source, count).await {
             Ok(Taken { first, taker }) => (first, Some(taker)),
             // It is being closed, perhaps by this very transaction.
-            Err(Abort::LockTimeout) => (self.reserve(counter, count).await?, None),
+            Err(Abort::LockTimeout) => (self.reserve(source, count).await?, None),
             Err(abort) => return Err(abort),
         };
         (drawer.spare, drawer.taker) =

@@ -14,34 +14,24 @@ pub mod trips;
 use owner::Stored;
 use shardline_replication::PartitionId;
 
-use crate::ids::AttemptId;
 use crate::locks::Target;
-use crate::message::{Body, Op};
+use crate::message::Op;
 use crate::participant::writes::Change;
-use crate::state::Shared;
-use crate::{Abort, Failure, Halt, Mode, Txn};
+use crate::{Abort, CatalogVersion, Halt, Mode, Txn};
 
-impl Shared {
-    /// Fails with `LockTimeout` if any but `attempt` is closing the counter.
-    async fn ask_counter(
-        &self,
-        partition: PartitionId,
-        counter: u64,
-        count: u64,
-        attempt: AttemptId,
-    ) -> Result<u64, Abort> {
-        let reply =
-            self.request_numbers(partition, Body::Reserve { counter, count, attempt }).await?;
-        reply.try_into().map(u64::from_le_bytes).map_err(|_| Abort::Lost(partition))
-    }
+/// The counter that numbers are asked of.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub struct Source {
+    pub counter: u64,
+    /// The catalog by which the job has a right to them, if that can be revoked. No rollback returns a
+    /// number, so the counter refuses with [`Abort::StaleCatalog`] if it may know a later one. That does
+    /// not end the attempt. It must be None before cluster version 6.
+    pub checked_under: Option<CatalogVersion>,
+}
 
-    async fn request_numbers(&self, partition: PartitionId, body: Body) -> Result<Vec<u8>, Abort> {
-        self.state().replication.count("counter_asked");
-        match self.request(partition, body).await {
-            Ok(reply) => Ok(reply),
-            Err(Failure::Aborted(why @ (Abort::StaleCatalog | Abort::LockTimeout))) => Err(why),
-            Err(_) => Err(Abort::Lost(partition)),
-        }
+impl From<u64> for Source {
+    fn from(counter: u64) -> Source {
+        Source { counter, checked_under: None }
     }
 }
 
@@ -52,9 +42,10 @@ impl Txn {
 
     /// Takes a block of `count` numbers from a counter that starts at 0, and returns the first.
     /// For numbers that must follow the order of the transactions' locks, see [`Txn::draw`].
-    pub async fn reserve(&self, counter: u64, count: u64) -> Result<u64, Abort> {
+    pub async fn reserve(&self, source: impl Into<Source>, count: u64) -> Result<u64, Abort> {
+        let source @ Source { counter, .. } = source.into();
         let partition = self.partition_of_counter(counter);
-        let ask = || self.shared.ask_counter(partition, counter, count, self.attempt);
+        let ask = || self.shared.ask_counter(partition, source, count, self.attempt);
         let result = ask().await;
         if result != Err(Abort::LockTimeout) {
             return result;

@@ -9,13 +9,14 @@ use std::task::Waker;
 use rustc_hash::FxHashMap;
 use shardline_replication::PartitionId;
 
+use super::Source;
 use crate::Abort;
 use crate::ids::AttemptId;
 use crate::state::{Shared, State};
 
-/// For each counter that has a task sending its trips, the trip that is yet to leave.
+/// For each source that has a task sending its trips, the trip that is yet to leave.
 #[derive(Default)]
-pub(crate) struct Trips(FxHashMap<u64, Rc<RefCell<Trip>>>);
+pub(crate) struct Trips(FxHashMap<Source, Rc<RefCell<Trip>>>);
 
 #[derive(Default)]
 struct Trip {
@@ -35,13 +36,13 @@ impl Shared {
     pub(crate) async fn take_by_next_trip(
         &self,
         partition: PartitionId,
-        counter: u64,
+        source: Source,
         count: u64,
     ) -> Result<Taken, Abort> {
         let trip = {
             let State { gateway, scheduler, .. } = &mut *self.state();
-            let next = gateway.trips.0.entry(counter).or_insert_with(|| {
-                scheduler.spawn(Box::pin(self.clone().send_trips(partition, counter)));
+            let next = gateway.trips.0.entry(source).or_insert_with(|| {
+                scheduler.spawn(Box::pin(self.clone().send_trips(partition, source)));
                 Rc::default()
             });
             next.clone()
@@ -59,16 +60,16 @@ impl Shared {
     }
 
     /// A task, which ends when nobody is waiting.
-    async fn send_trips(self, partition: PartitionId, counter: u64) {
+    async fn send_trips(self, partition: PartitionId, source: Source) {
         loop {
-            let trip = std::mem::take(self.state().gateway.trips.0.entry(counter).or_default());
+            let trip = std::mem::take(self.state().gateway.trips.0.entry(source).or_default());
             let count = trip.borrow().count;
             if count == 0 {
-                self.state().gateway.trips.0.remove(&counter);
+                self.state().gateway.trips.0.remove(&source);
                 return;
             }
             let taker = self.state().new_attempt_id();
-            let first = self.ask_replicas(partition, counter, count, taker).await;
+            let first = self.ask_replicas(partition, source, count, taker).await;
             let trip = &mut *trip.borrow_mut();
             trip.result = Some(first.map(|first| Taken { first, taker }));
             trip.wakers.drain(..).for_each(Waker::wake);

@@ -77,6 +77,9 @@ pub(crate) struct Rare {
     pub tentative: TentativeLocks,
     pub long_run: LongRunReport,
     pub asking: Asking,
+    /// The keys that it has locked since its escrow locks were last upgraded, if it lists them; see
+    /// `counter::adders`.
+    pub locked_since_upgrade: Option<Vec<crate::ids::Key>>,
 }
 
 impl Branch {

@@ -166,6 +166,15 @@ impl State {
         {
             // Confirmed, so that a partition which can commit nothing does not keep anyone hoping.
             branch.watch.ask_at(now + TIDY);
+            let working = match self.replication.version()
+                >= shardline_replication::ClusterVersion::RELEASE_0_6
+            {
+                true => {
+                    let op = branch.inbox.marks.len().saturating_sub(1) as u32;
+                    Message::About(id, partition, ToCoordinator::WorkingOn(op))
+                }
+                false => working,
+            };
             let barrier = self.replication.read_index(partition, Lsn::default());
             primary.after(barrier, Then::Send(from, Box::new(working)));
         } else if let Some(branch) =

@@ -114,8 +114,9 @@ fn bystander(cluster: &Cluster, partition: PartitionId) -> usize {
 /// One trip, with no transaction around it.
 fn trip(cluster: &mut Cluster, rank: usize, from: (u64, PartitionId), count: u64) -> Pending<u64> {
     let shared = cluster.client(rank).0;
-    cluster
-        .spawn(async move { shared.take_by_next_trip(from.1, from.0, count).await.unwrap().first })
+    cluster.spawn(async move {
+        shared.take_by_next_trip(from.1, from.0.into(), count).await.unwrap().first
+    })
 }
 
 /// Proves the link, and gets the ceiling ahead. The next number is 101.
@@ -201,7 +202,7 @@ fn a_deposed_primary_does_not_draw_from_a_counter_whose_closing_was_forgotten() 
     assert_eq!(cluster.wait(millis(100), closing).unwrap(), 101u64.to_be_bytes());
     let shared = cluster.client(asker).0;
     let drawing = cluster.spawn(async move {
-        shared.take_by_next_trip(counter.1, counter.0, 1).await.map(|it| it.first)
+        shared.take_by_next_trip(counter.1, counter.0.into(), 1).await.map(|it| it.first)
     });
     cluster.run(millis(4));
 

@@ -46,7 +46,7 @@ async fn lead(txn: &Txn, job: &[u8]) -> Result<(), Halt> {
                 txn.lock_schema(SchemaLocks { parts, ..SchemaLocks::default() }).await?;
                 txn.change_schema(changes, &[])?;
             }
-            4..7 => _ = txn.reserve(key.into(), 1).await?,
+            4..7 => _ = txn.reserve(u64::from(key), 1).await?,
             7..10 => txn.roll_back(&Default::default()),
             10..30 if txn.may_defer() => txn.defer(partition, piece),
             _ => _ = txn.call(partition, piece).await?,

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use shardline_transaction::Abort;
+use shardline_transaction::{Abort, Catalog};
 use shardline_value::Result;
 
 use crate::access::{Access, Need, Privilege, SUPERUSER_ID};
@@ -173,10 +173,19 @@ impl Run {
             return self.follow_rights().await;
         }
         let latest = Box::pin(self.sessions()?.current_catalog()).await?;
+        self.confirm_rights_under(&latest, grounds)
+    }
+
+    /// The same, for a catalog that is at hand.
+    pub(crate) fn confirm_rights_under<T: PartialEq>(
+        &self,
+        latest: &Rc<Catalog>,
+        grounds: impl Fn(&Access) -> T,
+    ) -> Flow<()> {
         let (own, database) = (self.txn.committed_catalog(), self.settings().database);
         if latest.version > own.version {
             let own = &self.engine.database(&own, database)?.schema;
-            let latest = &self.engine.database(&latest, database)?.schema;
+            let latest = &self.engine.database(latest, database)?.schema;
             let is_used = |it| it != Definer::Anything.number() && self.view.relies_on(it);
             if grounds(&own.access) != grounds(&latest.access)
                 || own.redefined_by(latest).into_iter().any(is_used)
@@ -187,7 +196,8 @@ impl Run {
         Ok(())
     }
 
-    /// Whether a step may go by a right that is gone, as far as its node can tell by itself.
+    /// Whether a step may go by a right that is gone, as far as its node can tell by itself. Only draws
+    /// before cluster version 6 ask, since their counters cannot tell.
     #[inline]
     pub(crate) fn is_schema_in_doubt(&self) -> bool {
         self.here.is_none()

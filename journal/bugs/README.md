@@ -766,3 +766,9 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [The checker kills whoever has a dead node's process id](the-checker-kills-by-a-stale-id.md)
 - [The checker's PostgreSQL can lose its port](the-checkers-postgresql-loses-its-port.md)
 - [Open: two seeds wait for an operator whom their themes do not expect](two-seeds-wait-for-an-operator.md)
+
+## Found in release 0.5
+
+- [A record with other columns read as NULL, and an assignment changed two fields](a-record-of-another-shape-reads-as-null.md)
+- [A woken node ended a session, and answered that there was none](a-woken-node-denies-a-termination.md)
+- [Locking cursors, loops' time zones and arrays of domains still gave other answers](remainders-that-gave-other-answers.md)

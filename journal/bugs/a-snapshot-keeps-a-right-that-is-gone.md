@@ -14,5 +14,5 @@
 
 **Cost.** A report by a role that is neither a superuser nor the owner fails if it goes on to use such an object, even where no right was revoked.
 
-**What is left.** A role that owned an object as its snapshot began can still read it there, if it has been given away and then dropped.
+**Later.** A role that owned a table as its snapshot began could still read it there, once it was given away and dropped. That [is refused](a-dropped-table-loses-its-last-rights.md) now.
 A replaced mask (guards-8) was at first found by the names in a text, and is [now found as it is used](a-definer-lends-a-replaced-view.md).

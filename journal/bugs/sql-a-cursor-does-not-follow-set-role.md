@@ -36,5 +36,5 @@ That refused [too much](sql-a-functions-cursor-is-needlessly-refused.md) at firs
 ## Still open
 
 - A loop's conditions keep the settings of its opening. PostgreSQL's do too if its plan sorts, so a refusal would fail loops that work there.
-  Its values keep the zone if its query sorts, locks or calls functions.
+  A loop that would get more rows in another time zone is [refused](remainders-that-gave-other-answers.md#time-zones-in-loops) since 0.6, unless its query sorts.
 - A cursor that locks or draws numbers cannot be run twice, so its conditions keep the zone of a function that has its own. Since 0.4 a fetch in another zone is [refused](sql-two-cursors-that-are-refused.md).

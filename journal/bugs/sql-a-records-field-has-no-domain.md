@@ -29,7 +29,7 @@ A recursive query still takes `ARRAY[code]` as its first term, and holds the lat
 
 ## Still open
 
-Since 0.4, a new table's column and the assignments below are [refused](sql-a-domains-array-escapes-its-domain.md).
+Since 0.4, a new table's column and the assignments below are [refused](sql-a-domains-array-escapes-its-domain.md). Since 0.6, literals and polymorphic functions [are held to the domain](remainders-that-gave-other-answers.md#arrays-of-a-domains-values).
 
 An array has the type beneath if its elements' domain has a length or a precision, or forbids NULL. Its values are checked as they go into a column of the domain.
 

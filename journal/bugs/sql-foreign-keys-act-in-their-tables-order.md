@@ -22,10 +22,10 @@ A short list for each write of a referenced table. Not measured. As with `pg_dum
 
 ## What is left
 
-PostgreSQL makes a key's triggers anew when one of its columns changes type, and for a table that is attached to the referenced one. The key
+PostgreSQL makes a key's triggers anew for a table that is attached to the referenced one. The key
 then acts last there, but keeps its place here. Following that needs an age for each key and partition, which the catalog lacks.
 
 And if a statement removes several rows of a table without `AFTER` triggers, each key acts for all of them before the next key does. PostgreSQL
 goes row by row. That was not copied: its rows come in another order than ours, so a delete that works there and here could begin to fail.
 
-`tests/known-issues/cases/order-of-key-actions.sql` shows all three.
+A change of type [is followed](remainders-that-gave-other-answers.md#the-order-of-foreign-keys) since 0.6.

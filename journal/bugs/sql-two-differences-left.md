@@ -33,7 +33,6 @@ Most such queries [leave out a row that has changed](sql-a-locking-cursor-return
   the values can be compared there, and a row whose values are the same is returned. Recording an empty addition would change what is prepared and replicated.
 - If the clause is under grouping, `DISTINCT`, a set operation other than `UNION ALL` or a window in `WITH`, or in a subquery within an expression, no result carries the locked rows.
   Most of these take all their rows at the first fetch in PostgreSQL, and [a write before that is refused](sql-a-cursor-misses-changes-to-its-tables.md), unless the query has another clause whose rows are checked.
-  A later write is missed. Refusing every fetch after one would refuse loops that update only their current row.
-- A subquery that itself repeats a locked row, and is sorted or joined in turn, gives it again after its update.
+  A later write was missed. Since 0.6 each fetch that PostgreSQL would lock a row for [is refused](remainders-that-gave-other-answers.md#locking-cursors) after one.
 
 [The other](sql-more-locking-cursors-return-changed-rows.md) [forms](sql-locking-cursors-under-unions-and-windows.md) are skipped or refused.

@@ -1001,6 +1001,100 @@ fn cursors_whose_rows_postgresql_would_work_out_otherwise_are_refused() {
     );
 }
 
+/// PostgreSQL would leave out the rows that have changed, and no result tells which those are.
+#[test]
+fn a_fetch_is_refused_after_a_write_to_rows_that_it_would_still_lock() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 12); INSERT INTO u TABLE t";
+    let at_each_fetch = [
+        "SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE t.id = u.id FOR UPDATE)",
+        "SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE t.id = u.id AND t.id BETWEEN 1 AND 12 FOR UPDATE)",
+        "SELECT id FROM u WHERE id = (SELECT id FROM t WHERE t.id = u.id FOR UPDATE) FOR UPDATE",
+        "SELECT n FROM u, LATERAL (SELECT count(*) n FROM (SELECT FROM t WHERE id = u.id FOR UPDATE) l) c",
+        "SELECT generate_series(1, 1) FROM (TABLE t FOR UPDATE) l",
+        "WITH l AS (TABLE t FOR UPDATE) SELECT generate_series(1, 1) FROM l",
+    ];
+    let at_first_fetch = [
+        "SELECT id FROM u WHERE id IN (TABLE t FOR UPDATE) FOR UPDATE",
+        "SELECT id FROM u WHERE (id, id) IN (SELECT id, id FROM t FOR UPDATE)",
+        "WITH l AS (TABLE t FOR UPDATE) SELECT id FROM u WHERE id IN (TABLE l)",
+        "SELECT id FROM u JOIN (SELECT id FROM (TABLE t FOR UPDATE) l GROUP BY 1) g USING (id) FOR UPDATE OF u",
+        "SELECT id FROM u WHERE EXISTS (SELECT FROM t WHERE t.id = u.id FOR UPDATE) ORDER BY -id",
+    ];
+    let fetched = |query, first, table| {
+        format!("DECLARE c CURSOR FOR {query}; {first}; DELETE FROM {table}; FETCH c")
+    };
+    let looped = |query, then| {
+        format!("DO 'DECLARE r record; BEGIN FOR r IN {query} LOOP {then}; END LOOP; END'")
+    };
+    let each = at_each_fetch.iter().flat_map(|it| {
+        [
+            (fetched(it, "FETCH c", "t"), fetched(it, "FETCH c", "u")),
+            (looped(it, "DELETE FROM t"), looped(it, "DELETE FROM t; EXIT")),
+        ]
+    });
+    let first = at_first_fetch.iter().map(|it| (fetched(it, "", "t"), fetched(it, "FETCH c", "t")));
+    let pairs = Vec::from_iter(each.chain(first));
+    assert_refused_but_not(setup, &Vec::from_iter(pairs.iter().map(|(a, b)| (&**a, &**b))));
+}
+
+#[test]
+fn a_loop_is_refused_more_rows_that_were_made_in_another_time_zone() {
+    let setup = "SET TimeZone = 'UTC'; CREATE SEQUENCE s;
+        CREATE TABLE t AS SELECT id, timestamptz '2030-01-01 20:00Z' AS at FROM generate_series(1, 12) id";
+    let looped = |query: &str, zone| {
+        format!(
+            "DO $$ DECLARE r record; BEGIN FOR r IN {query} LOOP
+             PERFORM set_config('TimeZone', '{zone}', true); END LOOP; END $$"
+        )
+    };
+    let moved = |query: &str| looped(query, "Asia/Tokyo");
+    let (filtered, shown) =
+        ("SELECT id FROM t WHERE at::date = '2030-01-01'", "SELECT at::date FROM t");
+    assert_refused_but_not(
+        setup,
+        &[
+            (&moved(filtered), &looped(filtered, "UTC")),
+            (&moved(&format!("{filtered} LIMIT 11")), &moved(&format!("{filtered} LIMIT 9"))),
+            (
+                &moved(&format!("{filtered} FOR UPDATE")),
+                &moved(&format!("{filtered} ORDER BY -id")),
+            ),
+            (&moved(&format!("{shown} FOR UPDATE")), &moved(shown)),
+            (
+                &moved("SELECT nextval('s') FROM t WHERE extract(hour FROM at) = 20"),
+                &moved("SELECT id FROM t WHERE at > current_date - 100000 FOR UPDATE"),
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_record_is_refused_where_it_has_other_columns_than_were_planned_for() {
+    let run = |first, then| {
+        format!(
+            "DO $$ DECLARE r record; q record; n int := {first}; BEGIN
+             IF n = 1 THEN SELECT 1.5 AS a INTO r; ELSE SELECT 1 AS a, 2 AS b, 3 AS c INTO r; END IF;
+             {then}; END $$"
+        )
+    };
+    let uses = [
+        "PERFORM to_jsonb(r)",
+        "ASSERT r IS NOT NULL",
+        "q := r",
+        "RAISE NOTICE '%', r",
+        "PERFORM pg_typeof(r.a)",
+        "PERFORM coalesce(7, r.a) / 2",
+        "CREATE TABLE kept AS SELECT to_jsonb(r)",
+    ];
+    let mut pairs = Vec::from(uses.map(|it| (run(1, it), run(2, it))));
+    pairs.push((
+        run(1, "r.a := 2"),
+        run(1, "CREATE TABLE other (r int); INSERT INTO other (r) VALUES (n)"),
+    ));
+    assert_refused_but_not("", &Vec::from_iter(pairs.iter().map(|(a, b)| (&**a, &**b))));
+}
+
 #[test]
 fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
     let setup = "CREATE DOMAIN fare AS int CHECK (VALUE > 0); CREATE DOMAIN known AS int NOT NULL;
@@ -1009,7 +1103,10 @@ fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
         CREATE FUNCTION head(a anyarray) RETURNS text LANGUAGE plpgsql
         AS 'DECLARE b text; BEGIN b := a[1]; RETURN b; END';
         CREATE FUNCTION negate(a anyarray) RETURNS text LANGUAGE plpgsql
-        AS 'DECLARE b a%TYPE; BEGIN b[1] := -1; RETURN b; END'";
+        AS 'DECLARE b a%TYPE; BEGIN b[1] := -1; RETURN b; END';
+        CREATE FUNCTION thirds(a anyarray) RETURNS SETOF anyelement LANGUAGE sql AS 'SELECT a[1] / 3';
+        CREATE FUNCTION third(a anyarray, b anyelement) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN b := a[1] / 3; RETURN b; END'";
     let filled = |array, then| {
         format!("DO $$ DECLARE r record; BEGIN SELECT {array} AS a INTO r FROM t; {then}; END $$")
     };
@@ -1034,6 +1131,8 @@ fn an_array_of_a_domains_values_is_refused_where_it_could_escape_the_domain() {
             (&filled("(ARRAY(SELECT k) || k)[1:1]", assign), &filled("array_agg(n)", assign)),
             ("SELECT negate(ARRAY[f]) FROM t", "SELECT negate(ARRAY[f]::int[]) FROM t"),
             ("SELECT negate(array_agg(k)) FROM t", "SELECT head(array_agg(k)) FROM t"),
+            ("SELECT thirds(ARRAY[m]) FROM t", "SELECT thirds(ARRAY[k]) FROM t"),
+            ("SELECT third(ARRAY[m], m) FROM t", "SELECT third(ARRAY[k], k) FROM t"),
             (&recursion("ms, ns || 0.333"), &recursion("ms || 0.333::amount, ns || 0.33")),
         ],
     );

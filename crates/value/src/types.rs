@@ -288,6 +288,8 @@ impl Type {
 
     /// Set in the OID of a user's type, it gives that of its array.
     pub const USER_ARRAY: u32 = 1 << 30;
+    /// Set beside that in an array's domain, it says that the elements do not keep the domain.
+    const LOST_DOMAIN: u32 = 1 << 31;
 
     pub fn enumeration(oid: u32) -> Self {
         Self { modifier: oid as i32, ..Self::ENUM }
@@ -329,13 +331,21 @@ impl Type {
         self.domain.is_some() && self.domain().is_none()
     }
 
-    /// The type of such an array if its elements do not keep their domain.
-    pub fn array_with_lost_domain(self) -> Self {
-        self.array().in_domain(Self::USER_ARRAY)
+    /// The type of such an array if its elements do not keep their domain, which is that of `like`: an
+    /// element, or another such array.
+    pub fn array_with_lost_domain(self, like: Type) -> Self {
+        let domain = like.domain.map_or(0, NonZeroU32::get);
+        self.array().in_domain(domain | Self::USER_ARRAY | Self::LOST_DOMAIN)
     }
 
     pub fn has_lost_domain(self) -> bool {
-        self.is_array && self.domain == NonZeroU32::new(Self::USER_ARRAY)
+        self.is_domain_array() && self.domain.is_some_and(|it| it.get() & Self::LOST_DOMAIN != 0)
+    }
+
+    /// The domain whose values such an array was built from, whether or not its elements keep it.
+    pub fn domain_of_elements(self) -> Option<u32> {
+        let domain = self.domain.filter(|_| self.is_domain_array())?;
+        Some(domain.get() & !(Self::USER_ARRAY | Self::LOST_DOMAIN))
     }
 
     /// The type of a relation's column that is made from such a value.

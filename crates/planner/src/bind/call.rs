@@ -433,7 +433,10 @@ impl Binder<'_> {
             // `name(row)` is `row.name`, and never a cast.
             (Err(error), _) if matches!(types[..], [ty] if ty.is_row()) => {
                 let field = self.field_of(values.remove(0), name);
-                field.map_err(|own| if super::field_probe::is_blank(name) { own } else { error })
+                field.map_err(|own| {
+                    let is_ambiguous = own.code == shardline_value::SqlState::AMBIGUOUS_COLUMN;
+                    if is_ambiguous || super::field_probe::is_blank(name) { own } else { error }
+                })
             }
             (_, Ok(ty)) if values.len() == 1 => {
                 Ok(Typed::new(self.cast(values.remove(0), ty, Coercion::Explicit)?, ty))

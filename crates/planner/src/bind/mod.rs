@@ -7,6 +7,7 @@ mod aggregate;
 mod call;
 mod conflict;
 mod definition;
+mod domain_array;
 mod expiry;
 mod expression;
 mod factor;
@@ -54,6 +55,7 @@ pub use partition::{
 };
 use pg_raw_parse::Node;
 pub use publication::{ROW_FILTER, as_row_filter, row_filter};
+pub use recheck::streams_window;
 pub use row::record;
 use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest, without_domains};
@@ -119,6 +121,8 @@ pub struct Binder<'a> {
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
     pub needs: Vec<Need>,
+    /// The record variables that have been named, even where the plan does not read them.
+    pub named_records: std::cell::RefCell<std::collections::BTreeSet<Slot>>,
     /// Those of `security_invoker` views, which are the caller's even within another view.
     invoker_needs: Vec<Need>,
     lockables: Vec<locking::Lockable>,
@@ -162,6 +166,8 @@ pub struct Typed {
     location: Option<i32>,
     /// The same for its fields, if it is a row that is written out.
     field_locations: Vec<FieldLocation>,
+    /// It is the whole row of an item of `FROM`, so a name that two of its fields share is ambiguous.
+    is_row_of_item: bool,
 }
 
 /// Where a field was written, where its own fields were, and its type with its domain.
@@ -183,6 +189,7 @@ impl Typed {
             declared: ty,
             location: None,
             field_locations: Vec::new(),
+            is_row_of_item: false,
         }
     }
 
@@ -235,6 +242,7 @@ impl<'a> Binder<'a> {
             times: Vec::new(),
             reads: Vec::new(),
             needs: Vec::new(),
+            named_records: Default::default(),
             lockables: Vec::new(),
             invoker_needs: Vec::new(),
             locking: Vec::new(),
@@ -475,9 +483,17 @@ impl<'a> Binder<'a> {
             && known.all(|it| it == array)
         {
             let array =
-                if array.has_lost_domain() { common.array_with_lost_domain() } else { array };
-            let types = types.iter().map(|&it| if it == Type::UNKNOWN { array } else { common });
-            return Ok((self.cast_all(values, &Vec::from_iter(types))?, array));
+                if array.has_lost_domain() { common.array_with_lost_domain(array) } else { array };
+            let cast = |value: Typed| {
+                let is_literal = value.ty == Type::UNKNOWN;
+                let to = if is_literal { array } else { common };
+                let cast = self.cast(value, to, Coercion::Implicit)?;
+                match is_literal && array.has_lost_domain() {
+                    true => self.held_to_elements_of(Typed::new(cast, common), array),
+                    false => Ok(cast),
+                }
+            };
+            return Ok((values.into_iter().map(cast).collect::<Result<_>>()?, array));
         }
         let shared = values.first().map(Typed::declared).filter(|&first| {
             first.without_domain() == common && values.iter().all(|it| it.declared() == first)

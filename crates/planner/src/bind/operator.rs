@@ -211,7 +211,14 @@ impl Binder<'_> {
         if symbol == "||" && binary.result.is_string() {
             sides = sides.into_iter().map(|it| self.with_moments_marked(it)).collect();
         }
-        let sides = self.cast_all(sides, &[binary.left, binary.right])?;
+        let mut sides = self.cast_all(sides, &[binary.left, binary.right])?;
+        // A literal that is compared with an array of a domain's values is read as such an array.
+        for (at, ty) in [binary.left, binary.right].into_iter().enumerate() {
+            if given[at] == Type::UNKNOWN && given[1 - at].is_domain_array() && symbol != "||" {
+                let literal = Typed::new(sides[at].clone(), ty);
+                sides[at] = self.held_to_elements_of(literal, given[1 - at])?;
+            }
+        }
         let result = Typed::new(Expr::apply(binary.op, sides), binary.result);
         if symbol == "||" { self.combined(result, &given) } else { Ok(result) }
     }

@@ -48,7 +48,7 @@ pub(super) fn mark_of(schema: &Schema, plan: &Plan, queries: &[Slot]) -> Option<
 }
 
 /// Whether it is a window that PostgreSQL works out without taking all its input first.
-pub(super) fn streams_window(operator: &Operator) -> bool {
+pub fn streams_window(operator: &Operator) -> bool {
     matches!(operator, Operator::Window(it) if it.partition.is_empty() && it.order.is_empty() && !is_whole(it))
 }
 

@@ -248,7 +248,20 @@ impl<'a> Binder<'a> {
         self.shared_domain(result, &given.polymorphic_types(routine, positions))
     }
 
-    /// Such a function's own arrays are not held to the domain, so it may only read them.
+    /// If such a function is called for a domain's values, the type of an array of those.
+    fn domain_array_for(
+        &self,
+        instance: &Routine,
+        positions: &[usize],
+        given: &Arguments,
+    ) -> Option<Type> {
+        let element = instance.element.filter(|it| it.domain().is_none())?;
+        let routine = self.database.schema.routines.get(&instance.id)?;
+        self.shared_domain(element.array(), &given.polymorphic_types(routine, positions))
+    }
+
+    /// Such a function's own variables are not held to the domain. So it may assign to no polymorphic
+    /// array, nor to any polymorphic variable if the domain would round the value.
     fn refuse_unchecked_arrays(
         &self,
         instance: &Routine,
@@ -256,16 +269,19 @@ impl<'a> Binder<'a> {
         given: &Arguments,
     ) -> Result<()> {
         let schema = &self.database.schema;
-        let Some(element) = instance.element.filter(|it| it.domain().is_none()) else {
+        let (Some(array), Some(element), Some(routine)) = (
+            self.domain_array_for(instance, positions, given),
+            instance.element,
+            schema.routines.get(&instance.id),
+        ) else {
             return Ok(());
         };
-        let Some(routine) = schema.routines.get(&instance.id) else { return Ok(()) };
-        let array =
-            self.shared_domain(element.array(), &given.polymorphic_types(routine, positions));
-        if array.is_some()
-            && !schema.is_restoring
-            && crate::plpgsql::assigns_polymorphic_array(routine, element)
-        {
+        // A stored call that has always worked is left to the check of its result.
+        let rounds = !self.is_replaying()
+            && (self.domain_of_elements(array))
+                .is_some_and(|it| it.without_domain() != it.base() && !it.is_string());
+        let counts = |ty: Type| rounds || ty.element().or(element.element()).is_some();
+        if !schema.is_restoring && crate::plpgsql::assigns_polymorphic(routine, counts) {
             return Err(super::unchecked_domain_array("a polymorphic function that assigns to"));
         }
         Ok(())
@@ -293,6 +309,8 @@ impl<'a> Binder<'a> {
             checked => checked.err(),
         };
         let (values, mut arguments) = (&given.values, Vec::new());
+        let domain_array = self.domain_array_for(routine, positions, given);
+        let generic = self.database.schema.routines.get(&routine.id);
         for (position, parameter) in routine.arguments().enumerate() {
             let value = match positions.iter().position(|&given| given == position) {
                 Some(first) if given.are_elements_of(parameter) => {
@@ -306,11 +324,18 @@ impl<'a> Binder<'a> {
                     None => Typed::new(Expr::NULL, Type::UNKNOWN),
                 },
             };
+            let is_polymorphic = || Some(generic?.arguments().nth(position)?.ty.is_polymorphic());
+            let meets = domain_array
+                .filter(|_| value.ty == Type::UNKNOWN && is_polymorphic() == Some(true));
             // The argument for a procedure's `OUT` parameter is checked, but not evaluated.
             let value = match parameter.ty.domain().is_some() && value.declared() == parameter.ty {
                 // Nor is a domain checked again, which an outer join's NULL might fail.
                 true => value.expr,
                 false => self.cast(value, parameter.ty, Coercion::Assignment)?,
+            };
+            let value = match meets {
+                Some(array) => self.held_to_elements_of(Typed::new(value, parameter.ty), array)?,
+                None => value,
             };
             arguments.push(if parameter.is_input { value } else { Expr::NULL });
         }
@@ -322,8 +347,22 @@ impl<'a> Binder<'a> {
             let never = Box::new(DomainConstraint { condition: Expr::constant(false), violation });
             *first = Expr::Apply(Op::Constrain(never), vec![first.clone()]);
         }
-        let body = self.with_lazy_arguments(routine, &arguments);
-        let call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
+        let mut body = self.with_lazy_arguments(routine, &arguments);
+        let mut call = Expr::Apply(Op::Routine(routine.function_id()), arguments);
+        if let (Some(array), Some(generic)) = (domain_array, generic)
+            && !routine.is_procedure
+            && routine.aggregate.is_none()
+        {
+            match (&generic.returns, &routine.returns) {
+                (Returns::Scalar(declared), &Returns::Scalar(ty)) if !routine.returns_set => {
+                    if declared.is_polymorphic() && array.has_lost_domain() {
+                        let result = body.unwrap_or_else(|| Typed::new(call.clone(), ty));
+                        body = Some(Typed::new(self.held_to_elements_of(result, array)?, ty));
+                    }
+                }
+                _ => call = self.with_columns_checked(call, routine, array)?,
+            }
+        }
         if let Some(ty) = self.domain_of_result(routine, positions, given) {
             let mut columns = routine.columns();
             let result = body.unwrap_or_else(|| Typed::new(call, columns[0].ty));

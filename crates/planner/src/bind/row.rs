@@ -123,13 +123,24 @@ impl Binder<'_> {
 
     /// `(row).name`.
     pub(super) fn field_of(&mut self, row: Typed, name: &str) -> Result<Typed> {
+        let (mut fields, position) = self.find_field(row, name)?;
+        Ok(fields.swap_remove(position).1)
+    }
+
+    /// A row's fields, and the position of the one that a name means.
+    fn find_field(&mut self, row: Typed, name: &str) -> Result<(Targets, usize)> {
         let (schema, ty) = (&self.database.schema, row.ty.base());
-        let field = self.fields_of(row)?.into_iter().find(|(field, _)| field == name);
-        let Some((_, value)) = field else {
+        // A definition that an earlier release accepted must still open.
+        let must_be_unique = row.is_row_of_item && !self.is_replaying() && !schema.is_restoring;
+        let fields = self.fields_of(row)?;
+        let Some(position) = fields.iter().position(|(field, _)| field == name) else {
             self.refuse_call_as_field(name)?;
             return Err(super::field_probe::missing_field(schema, name, ty));
         };
-        Ok(value)
+        if must_be_unique && fields[position + 1..].iter().any(|(field, _)| field == name) {
+            bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous");
+        }
+        Ok((fields, position))
     }
 
     /// To PostgreSQL, `row.name` is `name(row)` if there is no such field but such a function.
@@ -150,15 +161,12 @@ impl Binder<'_> {
         name: &str,
         change: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
     ) -> Result<Typed> {
-        let (ty, old) = (row.ty, self.field_of(row.clone(), name)?);
-        let mut new = change(self, old)?;
-        for field in self.row_type(ty.base())?.iter().flat_map(|fields| fields.iter()) {
-            if field.name == name {
-                new.expr = self.constrain(new.expr, field.ty)?;
-            }
+        let (ty, (mut fields, position)) = (row.ty, self.find_field(row, name)?);
+        let mut new = change(self, fields[position].1.clone())?;
+        if let Some(declared) = self.row_type(ty.base())? {
+            new.expr = self.constrain(new.expr, declared[position].ty)?;
         }
-        let mut fields = self.fields_of(row)?;
-        fields.iter_mut().filter(|(own, _)| own == name).for_each(|field| field.1 = new.clone());
+        fields[position].1 = new;
         Ok(Typed::new(record(fields).expr, ty))
     }
 

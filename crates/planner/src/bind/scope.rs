@@ -203,16 +203,20 @@ impl Variable {
         Ok(fields.collect())
     }
 
-    pub fn field(&self, name: &str) -> Result<Typed> {
-        let field = self.fields()?.into_iter().find(|(field, _)| field == name);
+    /// A query's columns may share a name. As in PostgreSQL, it then means the first of them.
+    pub fn position_of(&self, name: &str) -> Result<usize> {
         let missing =
             || error!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", self.name);
-        Ok(field.ok_or_else(missing)?.1)
+        self.fields()?.iter().position(|(field, _)| field == name).ok_or_else(missing)
+    }
+
+    pub fn field(&self, name: &str) -> Result<Typed> {
+        Ok(self.fields()?.swap_remove(self.position_of(name)?).1)
     }
 
     pub(super) fn value(&self) -> Result<Typed> {
         let held = Expr::Variable(self.slot);
-        let fields = match &self.shape {
+        let columns = match &self.shape {
             Shape::Scalar(ty) if self.is_unchecked => {
                 return Ok(Typed::new(held, ty.without_domain()));
             }
@@ -223,11 +227,12 @@ impl Variable {
                 let row = super::row::packed(unknown, Vec::new());
                 return Ok(Typed::new(super::row::unless_null(held, row.expr), row.ty));
             }
-            Shape::Record(_) | Shape::Table(_) => self.fields()?,
+            Shape::Record(Some(columns)) | Shape::Table(columns) => columns,
         };
-        // The digest comes before the fields, and `true` after them once the record is set.
-        let is_set = Expr::Apply(Op::Element, vec![held, Expr::constant(fields.len() as i64 + 2)]);
-        let row = super::row::record(fields);
+        // A last field is NULL until the record is set. Reading it checks the digest, as for any other.
+        let mark = Op::Field { shape: shape_digest(columns), index: columns.len() };
+        let is_set = super::row::unless_null(held.clone(), Expr::Apply(mark, vec![held]));
+        let row = super::row::record(self.fields()?);
         Ok(Typed::new(super::row::unless_null(is_set, row.expr), self.row_type.unwrap_or(row.ty)))
     }
 
@@ -357,7 +362,7 @@ impl Binder<'_> {
             let marker = self.taken_from(depth, Typed::boolean(marker));
             row.expr = super::row::unless_null(marker.expr, row.expr);
         }
-        Ok(row)
+        Ok(Typed { is_row_of_item: true, ..row })
     }
 
     /// The variable of a composite type whose field is named by `parts`, if they name one.
@@ -462,7 +467,12 @@ impl Binder<'_> {
     pub(super) fn find_variable(&self, label: Option<&str>, name: &str) -> Option<&Variable> {
         let mut innermost_first =
             self.variables.iter().rev().filter(|it| !matches!(it.shape, Shape::Table(_)));
-        innermost_first.find(|v| v.name == name && (label.is_none() || v.label.as_deref() == label))
+        let found = innermost_first
+            .find(|v| v.name == name && (label.is_none() || v.label.as_deref() == label))?;
+        if found.is_record() {
+            self.named_records.borrow_mut().insert(found.slot);
+        }
+        Some(found)
     }
 
     fn variable(&self, parts: &[&str]) -> Option<Result<Typed>> {

@@ -41,7 +41,7 @@ impl Binder<'_> {
         self.domain_items.extend(item.domain().map(|_| item.without_domain()));
         match item.element() {
             None if self.as_element(item) != item => {
-                Ok(Typed::new(items, item.array_with_lost_domain()))
+                Ok(Typed::new(items, item.array_with_lost_domain(item)))
             }
             None => Ok(Typed::new(items, item.array_with_domain())),
             Some(_) => Ok(Typed::new(

@@ -29,7 +29,7 @@ fn passing(value: Expr, condition: Expr) -> Expr {
 }
 
 /// An array, once each element has been `checked`. That finds it in its second column.
-fn passing_each(array: Expr, checked: Expr) -> Expr {
+pub(super) fn passing_each(array: Expr, checked: Expr) -> Expr {
     if checked == Expr::Column(1) {
         return array;
     }
@@ -195,7 +195,7 @@ impl Binder<'_> {
         let is_lost =
             given.has_lost_domain() || element != declared && declared.element().is_none();
         if is_lost && result.base() == declared.base().array() {
-            return result.array_with_lost_domain();
+            return result.array_with_lost_domain(declared);
         }
         match element.domain().filter(|_| element.element().is_none()) {
             Some(_) if result.base() == element.base() => element,
@@ -226,6 +226,9 @@ impl Binder<'_> {
         match self.shared_domain(array.ty, given).filter(|it| it.is_domain_array()) {
             Some(ty) if given.contains(&Type::UNKNOWN) && !ty.has_lost_domain() => {
                 self.result_in_domain(array, ty)
+            }
+            Some(ty) if given.contains(&Type::UNKNOWN) => {
+                Ok(Typed::new(self.held_to_elements_of(array, ty)?, ty))
             }
             Some(ty) => Ok(Typed::new(array.expr, ty)),
             None => Ok(array),

@@ -11,7 +11,7 @@ impl Schema {
         (self.key_generations.get(&key).copied().unwrap_or_default(), key)
     }
 
-    /// Puts a key that is about to be added after all the others.
+    /// Puts a key after all the others.
     pub fn make_youngest(&mut self, key: Oid) {
         let keys = self.tables.values().flat_map(|it| &it.foreign_keys);
         let (generation, youngest) = keys.map(|it| self.key_age(it.id)).max().unwrap_or_default();

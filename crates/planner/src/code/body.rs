@@ -162,7 +162,8 @@ impl<'a> Body<'a> {
             return self.fail(SqlError::internal("a statement without a plan was asked for rows"));
         };
         self.out.begin_statement(&unit.needs);
-        let needs = self.number(unit);
+        let needs =
+            if self.function.assumes_shapes(id) { Settled::NEVER } else { self.number(unit) };
         emit(self, Query { fragment, unit, plan });
         let work = (ROWS_A_STATEMENT + (self.out.position() - start) / INSTRUCTIONS_A_ROW) as u32;
         let is_tallied = unit.needs.iter().any(|need| need.1.is_for_rows());

@@ -109,8 +109,12 @@ impl Pusher<'_> {
         let should_swap = !join.keys.is_empty()
             && may_be_replanned(&left)
             && self.cost(&right) < self.cost(&left);
+        // A cursor must be able to tell that PostgreSQL would lock those rows one by one.
+        let locks = |it: &Plan| matches!(&it.operator, Operator::Scan(it) if it.clause.is_some());
         let plan = match join.kind {
-            JoinKind::Semi if should_swap && join.conditions.is_empty() => {
+            JoinKind::Semi
+                if should_swap && join.conditions.is_empty() && !right.contains(&locks) =>
+            {
                 self.driven_by_matches(join, left, right)
             }
             _ => self.narrowed(join, left, right),

@@ -51,7 +51,7 @@ pub struct Function {
     pub declared_by: Vec<Oid>,
     /// One for each of the program's fragments.
     pub units: Vec<Result<Unit>>,
-    /// For each fragment that could not be planned, the shapes that it took its records to have.
+    /// The shapes that fragments took records to have, where a run may bring others.
     assumed_shapes: BTreeMap<usize, Vec<(Slot, Option<i64>)>>,
     pub opening_reads: Vec<FragmentId>,
     pub received: Received,
@@ -220,6 +220,8 @@ impl Function {
             is_fixed,
             first_fills: BTreeMap::new(),
             mixed: BTreeMap::new(),
+            named_records: BTreeSet::new(),
+            is_under_way: earlier.is_some(),
         };
         let Planning { mut units, assumed_shapes, earlier_stores, .. } =
             compiler.plan_all(&received);
@@ -281,7 +283,13 @@ impl Function {
         self.routine.language == Language::Sql && self.plans().last().is_some_and(writes)
     }
 
-    /// Whether a fragment failed to be planned for other fields than its records now have.
+    /// Whether each run of a fragment must first ask [`Function::has_mistaken`].
+    pub fn assumes_shapes(&self, fragment: FragmentId) -> bool {
+        self.assumed_shapes.contains_key(&fragment.0)
+    }
+
+    /// Whether a fragment was planned for other fields than its records now have. Neither its plan nor
+    /// its error then holds: even a field that is never read can decide the type of an expression.
     pub fn has_mistaken(&self, fragment: FragmentId, frame: &Evaluator) -> bool {
         let mut shapes = self.assumed_shapes.get(&fragment.0).into_iter().flatten();
         shapes.any(|&(slot, assumed)| match frame.get(slot).as_array() {
@@ -318,7 +326,8 @@ fn known_slots(
 
 fn initial_value(variable: &Variable) -> Value {
     let Shape::Record(Some(fields)) = &variable.shape else { return Value::Null };
-    let nulls = fields.iter().map(|_| Value::Null);
+    // The last is the mark that says whether it is set.
+    let nulls = std::iter::repeat_n(Value::Null, fields.len() + 1);
     Value::Array([Value::Int(shape_digest(fields))].into_iter().chain(nulls).collect())
 }
 
@@ -401,7 +410,11 @@ struct Compiler<'a> {
     first_fills: BTreeMap<(Slot, i64), Vec<Column>>,
     /// The fields that are filled both with a domain and without it. Nothing tells which they hold.
     /// Each says whether that domain is its own, and not its elements', so that it cannot be assigned.
-    mixed: BTreeMap<(Slot, i64, String), bool>,
+    mixed: BTreeMap<(Slot, i64, usize), bool>,
+    /// Those of the fragment that was planned last.
+    named_records: BTreeSet<Slot>,
+    /// Whether records may hold what an earlier version of the function has put into them.
+    is_under_way: bool,
 }
 
 /// What one pass over the fragments gives.
@@ -459,7 +472,7 @@ impl<'a> Compiler<'a> {
                 }
                 _ => None,
             });
-            let shapes = Vec::from_iter(shapes);
+            let mut shapes = Vec::from_iter(shapes);
             planning.used_early.extend(shapes.iter().filter(|it| it.1.is_none()).map(|it| it.0));
             let unit = match &fragment.purpose {
                 Purpose::Receive(targets) => self.receiver(fragment, targets, received.get(&at)),
@@ -476,12 +489,22 @@ impl<'a> Compiler<'a> {
                     planning.first_shapes.entry(*slot).or_insert_with(|| shape.clone());
                 }
             }
-            if unit.is_err() {
-                planning.assumed_shapes.insert(at, shapes);
-            }
+            let named = std::mem::take(&mut self.named_records);
+            shapes.retain(|(slot, _)| unit.is_err() || named.contains(slot));
+            planning.assumed_shapes.insert(at, shapes);
             planning.units.push(unit);
         }
+        planning.assumed_shapes.retain(|&at, shapes| {
+            shapes.retain(|&(slot, _)| planning.units[at].is_err() || self.may_vary(slot));
+            !shapes.is_empty()
+        });
         planning
+    }
+
+    /// Whether a record's fields may depend on the path that a call takes.
+    fn may_vary(&self, record: Slot) -> bool {
+        self.is_under_way
+            || self.first_fills.range((record, i64::MIN)..=(record, i64::MAX)).nth(1).is_some()
     }
 
     fn binder(&self, fragment: &Fragment) -> Binder<'a> {
@@ -654,6 +677,7 @@ impl<'a> Compiler<'a> {
         // A function keeps a plan for each expression, and most lists in one have room for four
         // items and hold one. A copy has no spare room.
         stores.shrink_to_fit();
+        self.named_records.extend(binder.named_records.take());
         Ok(Unit {
             plan: Some(binder.optimize(rows.plan)?.clone()),
             free_slot: binder.free_slot(),
@@ -785,11 +809,13 @@ impl<'a> Compiler<'a> {
             }
         }
         for Target { slot, field } in targets {
-            if let (Shape::Record(Some(fields)), Some(name)) =
-                (&self.variables[slot.0].shape, field)
-                && self.mixed.get(&(*slot, shape_digest(fields), name.clone())) == Some(&true)
-            {
-                refuse!("assigning to a record's field that is filled with several domains");
+            let variable = &self.variables[slot.0];
+            if let (Shape::Record(Some(fields)), Some(name)) = (&variable.shape, field) {
+                self.named_records.insert(*slot);
+                let place = (*slot, shape_digest(fields), variable.position_of(name)?);
+                if self.mixed.get(&place) == Some(&true) {
+                    refuse!("assigning to a record's field that is filled with several domains");
+                }
             }
         }
         if targets.iter().any(|it| self.type_of(it).is_some_and(Type::has_lost_domain)) {
@@ -802,8 +828,8 @@ impl<'a> Compiler<'a> {
     fn filled(&mut self, slot: Slot, columns: &[Column]) -> Shape {
         let (mut fields, digest) = (columns.to_vec(), shape_digest(columns));
         let first = self.first_fills.entry((slot, digest)).or_insert_with(|| fields.clone());
-        for (field, first) in fields.iter_mut().zip(first) {
-            let place = (slot, digest, field.name.clone());
+        for (position, (field, first)) in fields.iter_mut().zip(first).enumerate() {
+            let place = (slot, digest, position);
             if field.ty != first.ty || self.mixed.contains_key(&place) {
                 *self.mixed.entry(place).or_default() |= field.ty.as_stored()
                     != first.ty.as_stored()
@@ -1043,17 +1069,16 @@ pub fn stores(
                 variable_of(fields, values.collect::<Result<_>>()?)
             }
             (Shape::Record(Some(fields)), Some(name)) => {
-                let old = variable.field(name)?.expr;
-                if let ([only], None) = (&fields[..], variable.row_type) {
-                    // Reading a field checks the record's shape, and there is no other to read.
-                    let both = Expr::Apply(Op::Array, vec![old, column(position, only.ty)?]);
-                    let new = Expr::Apply(Op::Element, vec![both, Expr::constant(2)]);
-                    return Ok((*slot, variable_of(fields, vec![new])));
+                let at = variable.position_of(name)?;
+                let mut values = Vec::from_iter(variable.fields()?.into_iter().map(|it| it.1.expr));
+                let mut new = column(position, fields[at].ty)?;
+                if let ([old], None) = (&values[..], variable.row_type) {
+                    // Reading a field checks that the record is assigned, and there is no other to read.
+                    let both = Expr::Apply(Op::Array, vec![old.clone(), new]);
+                    new = Expr::Apply(Op::Element, vec![both, Expr::constant(2)]);
                 }
-                let values = fields.iter().zip(variable.fields()?).map(|(own, (_, value))| {
-                    if own.name == *name { column(position, own.ty) } else { Ok(value.expr) }
-                });
-                variable_of(fields, values.collect::<Result<_>>()?)
+                values[at] = new;
+                variable_of(fields, values)
             }
             (Shape::Record(None), Some(name)) => variable.field(name)?.expr,
             (Shape::Record(_) | Shape::Table(_), _) => {

@@ -29,14 +29,14 @@ pub fn check_syntax(routine: &Routine) -> shardline_value::Result<()> {
     parser::parse(routine).map(drop)
 }
 
-/// Whether a polymorphic routine assigns to a variable that is an array, if `anyelement` is this type.
-pub(crate) fn assigns_polymorphic_array(routine: &Routine, element: Type) -> bool {
+/// Whether a routine assigns to a variable of a polymorphic type that `counts`.
+pub(crate) fn assigns_polymorphic(routine: &Routine, counts: impl Fn(Type) -> bool) -> bool {
     let Ok(program) = parser::parse(routine) else { return false };
-    let mut is_array = Vec::new();
+    let mut is_counted = Vec::new();
     for declaration in &program.declarations {
-        let like = |slot: &Slot| is_array.get(slot.0) == Some(&true);
-        is_array.push(match &declaration.ty {
-            Declared::As(ty) => ty.is_polymorphic() && ty.element().or(element.element()).is_some(),
+        let like = |slot: &Slot| is_counted.get(slot.0) == Some(&true);
+        is_counted.push(match &declaration.ty {
+            Declared::As(ty) => ty.is_polymorphic() && counts(*ty),
             Declared::Written(_, named) => named.iter().any(like),
             Declared::Alias(original) => like(original),
             Declared::Inferred => false,
@@ -44,7 +44,7 @@ pub(crate) fn assigns_polymorphic_array(routine: &Routine, element: Type) -> boo
     }
     program.fragments.iter().any(|fragment| match &fragment.purpose {
         Purpose::Store(targets) | Purpose::Receive(targets) => {
-            targets.iter().any(|Target { slot, .. }| is_array[slot.0])
+            targets.iter().any(|Target { slot, .. }| is_counted[slot.0])
         }
         _ => false,
     })

@@ -72,7 +72,10 @@ impl Editor<'_> {
         let own = own.filter(|key| key.columns.contains(&column)).map(|key| (id, key.id));
         let others = self.schema.references_to(id);
         let others = others.filter(|(_, key)| key.parent_columns.contains(&column));
-        let keys: Vec<_> = own.chain(others.map(|(child, key)| (child.id, key.id))).collect();
+        let mut keys: Vec<_> = own.chain(others.map(|(child, key)| (child.id, key.id))).collect();
+        // PostgreSQL makes these keys anew, so from now on they act after the others.
+        keys.sort_by_key(|&(_, key)| self.schema.key_age(key));
+        keys.iter().for_each(|&(_, key)| self.schema.make_youngest(key));
         let ends = keys.iter().flat_map(|&(_, key)| [KeyEnd::Child(key), KeyEnd::Parent(key)]);
         self.renew_key_ends(ends.collect());
         for (child, key) in keys {

@@ -5,11 +5,13 @@ pub(super) mod open_cursors;
 pub(super) mod presumed;
 pub(super) mod recheck;
 pub(super) mod suspend;
+mod unchecked;
 
 use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
+use self::open_cursors::CursorTables;
 use self::presumed::Opening;
 use self::recheck::Recheck;
 #[cfg(doc)]
@@ -25,6 +27,8 @@ pub struct CursorState(OnceCell<Box<State>>);
 struct State {
     /// Those that its functions have opened.
     open: RefCell<Cursors>,
+    /// See [`Run::watch_loop`].
+    loops: RefCell<Vec<Weak<RefCell<CursorTables>>>>,
     /// Whether it is working out rows that nobody has asked for yet. See [`Run::draw_ahead`].
     is_ahead: Cell<bool>,
     /// What volatile functions have read meanwhile.

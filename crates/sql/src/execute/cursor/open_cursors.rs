@@ -1,21 +1,23 @@
 //! What a session's open cursors forbid, or must learn of, while other statements run.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use shardline_value::Result;
 
+use super::unchecked::{UncheckedLocks, is_within};
 use crate::bail;
 use crate::cache::Database;
 use crate::catalog::Oid;
 use crate::execute::{Run, Unfetched};
-use crate::plan::{Action, Clause, Expr, Op, Operator, Plan, tables_changed};
+use crate::plan::{Action, Expr, Op, Operator, Plan, tables_changed};
 
 /// The tables under a cursor.
 #[derive(Debug, Default)]
 pub struct CursorTables {
     /// Those that its own query reads. Not partitions, since a plan has those that PostgreSQL prunes.
     scanned: Vec<Oid>,
-    /// Until its first fetch, those in which it has locked rows that no recheck can answer for.
-    /// PostgreSQL locks them no earlier than that, and leaves out those that have changed.
-    unchecked: Vec<Oid>,
+    unchecked: UncheckedLocks,
     is_outdated: bool,
 }
 
@@ -52,17 +54,11 @@ impl CursorTables {
         if plan.writes_anywhere() {
             return tables;
         }
-        let rechecks = plan.rechecks();
-        let sorts = plan.contains(&|it| matches!(it.operator, Operator::Order(_)));
+        tables.unchecked = UncheckedLocks::of(&database.schema, plan);
         plan.visit_plans(&mut |part| {
             let Operator::Scan(scan) = &part.operator else { return };
             let table = &database.schema.tables[&scan.table];
             tables.scanned.extend(table.partition_of.is_none().then_some(scan.table));
-            // A reference table does not tell whether a change came before the first fetch.
-            let is_undated = sorts && scan.clause == Some(Clause::Subquery) && table.is_reference();
-            if scan.clause.is_some() && !rechecks || is_undated {
-                tables.unchecked.push(scan.table);
-            }
         });
         tables
     }
@@ -70,11 +66,9 @@ impl CursorTables {
     /// Comes before each fetch.
     pub(crate) fn start(&mut self) -> Result<()> {
         if self.is_outdated {
-            crate::refuse!(
-                "a first fetch after a write to a table in which the cursor's subquery locks rows"
-            );
+            crate::refuse!("a fetch after a write to a table in which its subquery locks rows");
         }
-        self.unchecked.clear();
+        self.unchecked.at_first_fetch.clear();
         Ok(())
     }
 
@@ -85,7 +79,28 @@ impl CursorTables {
 }
 
 impl Run {
+    /// For a loop that is being opened. Writes are noted in the result, if it has any to fear.
+    pub(crate) fn watch_loop(&self, plan: &Plan) -> Option<Rc<RefCell<CursorTables>>> {
+        let locks =
+            |it: &Plan| matches!(&it.operator, Operator::Scan(scan) if scan.clause.is_some());
+        let has_locks = is_within(plan, locks);
+        let mut unchecked = has_locks.then(|| UncheckedLocks::of(&self.database().schema, plan))?;
+        // Its first fetch follows at once.
+        unchecked.at_first_fetch.clear();
+        (!unchecked.is_empty()).then(|| {
+            let tables = Rc::new(RefCell::new(CursorTables { unchecked, ..Default::default() }));
+            let mut loops = self.cursors.state().loops.borrow_mut();
+            loops.retain(|it| it.strong_count() > 0);
+            loops.push(Rc::downgrade(&tables));
+            tables
+        })
+    }
+
     fn visit_open_cursors(&self, mut visit: impl FnMut(&mut CursorTables)) {
+        if let Some(state) = self.cursors.0.get() {
+            let loops = state.loops.borrow();
+            loops.iter().filter_map(|it| it.upgrade()).for_each(|it| visit(&mut it.borrow_mut()));
+        }
         let mut visit = |it: &mut Unfetched| visit(&mut it.tables);
         if let Some(state) = self.cursors.0.get() {
             state.open.borrow_mut().unfetched().for_each(&mut visit);
@@ -116,7 +131,7 @@ impl Run {
         if !only_inserts {
             let changed = tables_changed(&self.database(), plan);
             self.visit_open_cursors(|it| {
-                it.is_outdated |= it.unchecked.iter().any(|table| changed.contains(table));
+                it.is_outdated |= it.unchecked.tables().any(|table| changed.contains(table));
             });
         }
     }

@@ -119,6 +119,24 @@ pub(crate) fn shows_zone(database: &Database, plan: &Plan) -> bool {
     shown.reads_zone
 }
 
+/// Whether the time zone goes into what a plan makes of each row's values. An expression that needs
+/// no row does not count, since PostgreSQL too may work it out only once, as the key of an index.
+/// With `waits`, the plan's functions run only as their rows are fetched.
+pub(crate) fn uses_zone_for_rows(database: &Database, plan: &Plan, waits: bool) -> bool {
+    let mut footprint = Footprint::default();
+    plan.visit_exprs(&mut |expr| {
+        if let Expr::Apply(op @ (Op::Cast(_) | Op::Function(_) | Op::Routine(_)), arguments) = expr
+            && !(waits && matches!(op, Op::Routine(_)))
+            && expr.contains(&|it| matches!(it, Expr::Column(_)))
+        {
+            let bare = |it: &Expr| if let Expr::Constant(_) = it { it.clone() } else { Expr::NULL };
+            let alone = Expr::Apply(op.clone(), arguments.iter().map(bare).collect());
+            footprint.add_expr(database, &alone);
+        }
+    });
+    footprint.reads_zone
+}
+
 /// PostgreSQL reads a literal as it opens the cursor, so in the zone of that moment.
 fn with_literals_read(frame: &Frame, plan: &Plan) -> Plan {
     let mut plan = plan.clone();
@@ -172,7 +190,10 @@ pub(crate) fn expose_zoned_outputs(database: &Database, plan: &mut Plan) -> Opti
                 let mut footprint = Footprint::default();
                 footprint.add_expr(database, output);
                 match footprint.reads_zone && output.is_movable() {
-                    true => move_leaves(output, exprs),
+                    true => {
+                        move_leaves(output, exprs);
+                        exprs[at] = Expr::NULL;
+                    }
                     false => *output = Expr::Column(at),
                 }
             }
@@ -262,9 +283,13 @@ impl Run {
 
     /// The time zone that a function's `SET` clause has replaced, if it is another.
     fn zone_of_caller(&self) -> Option<String> {
-        let used = SessionUse { settings: [Some("TimeZone".into())].into(), ..Default::default() };
         let caller = self.session.callers_settings()?;
-        caller.differ_for(&used, &self.settings()).then(|| caller.get("timezone").into())
+        self.has_other_zone_than(&caller).then(|| caller.get("timezone").into())
+    }
+
+    pub(crate) fn has_other_zone_than(&self, settings: &Settings) -> bool {
+        let used = SessionUse { settings: [Some("TimeZone".into())].into(), ..Default::default() };
+        settings.differ_for(&used, &self.settings())
     }
 
     /// Runs a function's cursor to its end. Its rows may depend on the function's time zone, or on

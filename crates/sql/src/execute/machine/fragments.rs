@@ -122,10 +122,10 @@ impl Machine<'_> {
         fragment: FragmentId,
     ) -> Result<&'f Unit> {
         let unit = match &function.units[fragment.0] {
-            Ok(unit) => unit,
-            Err(_) if function.has_mistaken(fragment, &self.frame) => {
+            _ if function.has_mistaken(fragment, &self.frame) => {
                 refuse!("a record whose columns depend on the path taken to it")
             }
+            Ok(unit) => unit,
             Err(error) => {
                 self.run.rely_on_failed_plan(error);
                 return Err(error.clone());

@@ -15,12 +15,14 @@ use std::task::Poll;
 use shardline_transaction::CommandId;
 use shardline_value::Value;
 
-use crate::execute::cursor::open_cursors::refuse_locks_at_each_fetch;
-use crate::execute::cursor::presumed::{expose_zoned_outputs, shows_zone};
+use crate::execute::cursor::open_cursors::{CursorTables, refuse_locks_at_each_fetch};
+use crate::execute::cursor::presumed::{expose_zoned_outputs, shows_zone, uses_zone_for_rows};
 use crate::execute::cursor::recheck::Recheck;
 use crate::execute::read::snapshot::Snapshot;
 use crate::execute::{Boxed, Buffer, Flow, Frame, Row, Run, Sink};
 use crate::plan::{Expr, Footprint, Generator, Op, Operator, Plan, Slot};
+use crate::refuse;
+use crate::settings::Settings;
 
 /// The state of the innermost [`LazyRows`] that is being polled.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -71,6 +73,7 @@ impl LazyRows<'_> {
 }
 
 /// The rows of a query that other statements run between, as those of a `FOR` loop.
+#[derive(Default)]
 pub struct Portal<'a> {
     rows: VecDeque<Row>,
     rest: Option<(LazyRows<'a>, Option<Snapshot<'a>>)>,
@@ -78,11 +81,38 @@ pub struct Portal<'a> {
     zoned: Option<(&'a Run, Vec<Expr>, VecDeque<Row>)>,
     /// See [`Plan::rechecks`].
     pub rechecks: bool,
+    premises: Option<Box<Premises<'a>>>,
+}
+
+/// What must still hold whenever PostgreSQL would go back to a loop's query for more rows, since those
+/// have been worked out already.
+struct Premises<'a> {
+    run: &'a Run,
+    /// Those of the opening, if the rows go by their time zone.
+    settings: Option<Rc<Settings>>,
+    tables: Option<Rc<RefCell<CursorTables>>>,
+    /// How many more rows PostgreSQL would have at hand.
+    at_hand: usize,
+}
+
+impl Premises<'_> {
+    fn check(&mut self, prefetch: usize) -> Flow<()> {
+        if self.at_hand == 0 {
+            if self.settings.as_ref().is_some_and(|it| self.run.has_other_zone_than(it)) {
+                refuse!("going on with a loop in another time zone, if its query depends on that,");
+            }
+            self.tables.iter().try_for_each(|it| it.borrow_mut().start())?;
+            self.at_hand = prefetch;
+        }
+        self.at_hand -= 1;
+        Ok(())
+    }
 }
 
 impl Portal<'_> {
     /// If no row is at hand, it first works out as many as `prefetch`.
     pub async fn fetch(&mut self, prefetch: usize) -> Flow<Option<Row>> {
+        self.premises.iter_mut().try_for_each(|it| it.check(prefetch))?;
         let wanted = if self.rows.is_empty() { prefetch } else { 0 };
         if let Some((run, outputs, inputs)) = &mut self.zoned {
             let frame = run.frame(Vec::new());
@@ -132,16 +162,20 @@ impl CommonTables for CommonTable<'_> {
     }
 }
 
-/// Whether PostgreSQL asks for the role or a setting as each row is fetched. Under a sort, or
-/// anything else that takes all its input first, it has asked for them by the first fetch.
+/// Whether it has a sort, or anything else that takes all its input before it gives a row.
+fn takes_all(plan: &Plan) -> bool {
+    plan.contains(&|it| match &it.operator {
+        Operator::Order(order) => !order.keys.is_empty(),
+        other => matches!(other, Operator::Aggregate(_) | Operator::Distinct(_)),
+    })
+}
+
+/// Whether PostgreSQL asks for the role or a setting as each row is fetched. If the plan [`takes_all`],
+/// it has asked for them by the first fetch.
 fn shows_settings(plan: &Plan) -> bool {
     let asks = |it: &Expr| matches!(it, Expr::Apply(Op::Builtin(it), _) if it.follows_set());
     let shows = |it: &Plan| matches!(&it.operator, Operator::Project(exprs) if exprs.iter().any(|it| it.contains(&asks)));
-    let takes_all = |it: &Plan| match &it.operator {
-        Operator::Order(order) => !order.keys.is_empty(),
-        other => matches!(other, Operator::Aggregate(_) | Operator::Distinct(_)),
-    };
-    plan.contains(&shows) && !plan.contains(&takes_all)
+    plan.contains(&shows) && !takes_all(plan)
 }
 
 impl Run {
@@ -183,8 +217,18 @@ impl Run {
     ) -> Flow<Portal<'a>> {
         let plan = &*owner;
         refuse_locks_at_each_fetch(plan)?;
+        let may_change_zone = reader.changes_settings || reader.may_change_settings;
+        // PostgreSQL too runs a write to its end.
+        let premises_of = |plan: &Plan, waits| {
+            let uses_zone = may_change_zone
+                && !takes_all(plan)
+                && uses_zone_for_rows(&self.database(), plan, waits);
+            let (settings, tables) = (uses_zone.then(|| self.settings()), self.watch_loop(plan));
+            ((uses_zone || tables.is_some()) && !plan.writes_anywhere())
+                .then(|| Box::new(Premises { run: self, settings, tables, at_hand: 0 }))
+        };
         if plan.is_repeatable() && !shows_settings(plan) || plan.writes_anywhere() {
-            if (reader.changes_settings || reader.may_change_settings)
+            if may_change_zone
                 && !plan.writes_anywhere()
                 && shows_zone(&self.database(), plan)
                 && let mut wider = plan.clone()
@@ -192,18 +236,22 @@ impl Run {
             {
                 let inputs = Box::pin(self.collect(frame, &wider)).await?.into_rows().collect();
                 let zoned = Some((self, outputs, inputs));
-                return Ok(Portal { rows: VecDeque::new(), rest: None, zoned, rechecks: false });
+                return Ok(Portal {
+                    zoned,
+                    premises: premises_of(&wider, false),
+                    ..Portal::default()
+                });
             }
             let rows = self.collect(frame, plan).await?.into_rows().collect();
-            return Ok(Portal { rows, rest: None, zoned: None, rechecks: false });
+            return Ok(Portal { rows, premises: premises_of(plan, false), ..Portal::default() });
         }
-        let recheck = self.open_recheck(plan)?;
+        let (recheck, premises) = (self.open_recheck(plan)?, premises_of(plan, true));
         let (snapshot, rechecks) = (self.take_snapshot()?, recheck.is_some());
         let rows = LazyRows { recheck, ..self.lazy_rows(frame, owner) };
         if snapshot.is_some() {
             self.txn.set_command(rows.command.without_snapshot());
         }
-        Ok(Portal { rows: VecDeque::new(), rest: Some((rows, snapshot)), zoned: None, rechecks })
+        Ok(Portal { rest: Some((rows, snapshot)), rechecks, premises, ..Portal::default() })
     }
 
     /// Whether [`Run::await_demand`] would not wait.

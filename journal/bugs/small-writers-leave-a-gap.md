@@ -42,6 +42,13 @@ The cost is that a full node keeps its backlog, and refuses writes that add data
 One quiet round sets a segment's size back to 2 MB, and it then only doubled. So 50 MB that followed 10 s of quiet put the archive 12 to 14 s behind, where it had been 7, beside a store that takes 1 s a write (a tester of standbys, far-9).
 It now grows up to eightfold in a round. To keep the old size was rejected, since the store may have slowed meanwhile. The test is `a_burst_after_a_quiet_spell_takes_one_round_to_find_the_stores_pace`.
 
-## What is left
-Before cluster version 5, a backup replica with several busy primaries may drop its copy, which is a gap if one of them then dies.
-Since then it does so only if its node has been at its memory limit for 20 s.
+## Records were dropped though they had room
+An outage dropped them at a sixteenth of the memory, though a slow store could have them take three eighths. And a backup replica dropped its own beside a store that was only slow, after 20 s at its memory limit.
+Now there is one measure of room. Past it, writers wait if the store is well, and records are dropped if it is away.
+
+Two things followed from the larger backlog.
+When the store returned, it would have passed for writers that outrun the store, and slowed every payment until it had been shipped. So congestion counts only what has been added since.
+And its quick growth passed for that of statements: an update of 5 MB got `53200` on a node of 400 MB. The memory gauge now takes it for stored data.
+
+The tests are `an_outage_leaves_no_gap_while_the_records_have_room`, `an_outage_costs_records_only_once_they_have_no_room`, `what_an_outage_has_left_slows_no_writer` and `a_backup_that_is_short_of_memory_keeps_the_records_for_a_slow_store`.
+The cost is that large statements have less memory late in an outage.

@@ -1,15 +1,22 @@
-# Open: three seeds leave a gap in the archive
+# Three seeds left a gap in the archive
 
 Found by the simulator, seeds 800055000922, 801055000753 and 808055000513, of about 12,000 with an archive.
 
-## How it shows
-The archive lacks some records of one partition. In the last two, which were looked at, those are three or four, amid many short faults and lost disks.
+## How it showed
+The archive lacked three or four records of one partition, amid many short faults and lost disks.
 
 ## Cause
-Not traced. The first fails at dbdc9d0b too. The others pass there, but any change alters a seed's draws.
+A new replica is sent the records that the archive lacks before its rows, and logs each once. A checkpoint while it awaited the rows left those records out, and the log was then trimmed.
+The next copy sent them again, but they were still in memory, so they were not logged. A restart lost them. That was a gap if the replica then came to lead.
 
 ## Fix
-None has been tried, so there is no cost.
+Such a checkpoint logs them. It does so in one turn, like the tail: paced, the last of them could follow the rows in the log, and a replay takes none once it has the rows.
 
 ## Test
-In `tests/known-issues/cases`: `slow-some-seeds-stall-or-leave-a-gap.py`.
+A gap needs several more faults, so the simulator now checks the cause after each turn: a complete replica has all records after its mark.
+That catches the mutant `archive-checkpoint-without-rows` in seed 800000000427. The three seeds are `seeds_that_once_left_a_gap_in_the_archive_leave_none`.
+
+The check first failed in 20 seeds of 87. A replica may have freed records by a mark that is later than the one in its rows, as after a rollback. So it excuses those that the archive has, and then none of the 20 fails.
+
+## Cost
+One larger write, in a checkpoint that is rare.

@@ -1,7 +1,7 @@
 //! What the archive's shipper needs of a shard: its durable records, and now and then its rows.
 //!
-//! Writers that outrun the store wait for it: bulk ones first, and at last all. If the archive is away for too
-//! long, records are dropped, and the shipper finds that out from their ids.
+//! Writers that outrun the store wait for it: bulk ones first, and at last all. Records are dropped only if the
+//! store is away and the node has no more room for them. The shipper finds that out from their ids.
 
 use std::time::Duration;
 
@@ -20,10 +20,6 @@ use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replica
 
 /// An archive that has taken nothing of a backlog for so long is away, as seen from that partition's primary.
 const STALL: Duration = Duration::from_mins(1);
-/// A backup's backlogs may keep memory short for so long.
-const SHORTAGE: Duration = Duration::from_secs(20);
-/// And may be so many times their limit.
-const BURST: u64 = 8;
 /// A store that has answered nothing for so long, besides twice its last round, may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
 
@@ -41,16 +37,21 @@ pub enum Congestion {
 }
 
 impl Congestion {
-    /// The backlogs are `usual` at a sixteenth of the memory. They should leave as much as they take.
-    fn of(bytes: u64, usual: u64, memory_room: u64) -> Congestion {
-        let most = memory_room.clamp(usual / 2, usual.saturating_mul(4));
+    fn of(bytes: u64, room: u64) -> Congestion {
         match bytes {
-            _ if bytes > most.saturating_add(most / 2) => Congestion::Full,
-            _ if bytes > most => Congestion::Severe,
-            _ if bytes > most / 2 => Congestion::Some,
+            _ if bytes > room => Congestion::Full,
+            _ if bytes > room / 3 * 2 => Congestion::Severe,
+            _ if bytes > room / 3 => Congestion::Some,
             _ => Congestion::None,
         }
     }
+}
+
+/// How large a node's backlogs may get, where `usual` is a sixteenth of its memory.
+/// They leave two thirds as much memory free as they take, for the rows that writers add meanwhile.
+fn room_for_backlogs(usual: u64, memory_room: Option<u64>) -> u64 {
+    let most = memory_room.unwrap_or(u64::MAX).clamp(usual / 2, usual.saturating_mul(4));
+    most.saturating_add(most / 2)
 }
 
 /// What decides whether a shard drops records.
@@ -70,8 +71,10 @@ pub(crate) struct Pressure {
     unvisited_since: Option<Time>,
     /// When the store last answered a request that only asks whether it is there.
     answered_at: Time,
-    /// When the backlogs last took no memory that the node was short of.
-    eased_at: Time,
+    /// This shard's, at the last tick.
+    bytes: u64,
+    /// The bytes that are left from an outage. They do not show that writers outrun the store.
+    from_outage: u64,
 }
 
 /// What a replica has that the archive may lack.
@@ -139,6 +142,11 @@ impl Replication {
         self.local.backlogs.congestion == Congestion::Full
     }
 
+    /// What this shard's replicas keep for the archive.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.local.backlogs.bytes
+    }
+
     pub fn is_archived(&self, partition: PartitionId) -> bool {
         self.rows(partition).is_some_and(is_marked)
     }
@@ -190,6 +198,16 @@ impl Replication {
         pressure.last_round = now - pressure.hurried_at.unwrap_or(now);
         pressure.hurried_at = all.iter().any(|it| it.has_more).then_some(now);
         all
+    }
+
+    /// For each complete replica, the last record after its mark that it has not kept, if there is one.
+    pub fn unkept_records(&self) -> impl Iterator<Item = (PartitionId, RecordId)> {
+        self.replicas.values().filter_map(|it| {
+            let history = it.history.as_ref()?;
+            let (marked, _) = mark_in(history.rows()?)?;
+            let unkept = history.backlog.unbroken_since(history.base());
+            (unkept > marked).then_some((it.partition, unkept))
+        })
     }
 
     /// On the primary: the rows as of its last durable record.
@@ -246,6 +264,16 @@ impl Replica {
         }
     }
 
+    /// For a checkpoint of a replica that awaits its rows. It logs no record twice, so a later copy would
+    /// not make up for what the trimmed log had.
+    pub(crate) fn log_inherited_backlog(&self, cx: &mut Local) {
+        let awaiting = self.history.iter().filter(|it| !it.is_complete());
+        for run in awaiting.flat_map(|it| it.backlog.runs_after(RecordId::default())) {
+            cx.count("archive_backlog_logged_without_rows");
+            cx.log.append(&Entry::Backlog(self.partition, run.borrowed(), run.through));
+        }
+    }
+
     fn take_unarchived(&mut self, archived: RecordId, mut room: usize) -> Option<Unarchived> {
         let leads = self.leader.is_some();
         self.owes_archive = leads;
@@ -276,7 +304,7 @@ impl Replica {
     }
 }
 
-/// At each tick: frees what has been archived, and then a backlog if the node's are too large. One that
+/// At each tick: frees what has been archived, and then a backlog if the node has no room. One that
 /// the archive is taking is kept, since its writers wait instead.
 /// `by_shard` has each shard's bytes.
 pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: &mut [u64]) {
@@ -295,34 +323,35 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
         own += history.backlog.bytes();
         owed += if is_owed { history.backlog.bytes() } else { 0 };
     }
-    by_shard[cx.shard.index()] = own;
+    (by_shard[cx.shard.index()], cx.backlogs.bytes) = (own, own);
     let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
     let is_away =
         cx.backlogs.is_outage || now - *cx.backlogs.unvisited_since.get_or_insert(now) > STALL;
+    let room = room_for_backlogs(usual, cx.backlogs.memory_room);
+    let from_outage = if is_away { bytes } else { bytes.min(cx.backlogs.from_outage) };
+    cx.backlogs.from_outage = from_outage;
     cx.backlogs.congestion = match is_away {
         true => Congestion::None,
-        false => Congestion::of(bytes, usual, cx.backlogs.memory_room.unwrap_or(u64::MAX)),
+        false => Congestion::of(bytes - from_outage, room.saturating_sub(from_outage)),
     };
     cx.backlogs.is_behind = !is_away && owed * u64::from(cx.shard_count) > usual / 8;
     // A gap in the archive is better than payments that are refused for long.
-    let limit = if cx.memory_is_short { usual / 8 } else { usual };
-    if !cx.memory_is_short || bytes <= usual {
-        cx.backlogs.eased_at = now;
-    }
+    let limit = if cx.memory_is_short { usual / 8 } else { room.max(usual) };
     if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
         return;
     }
-    let is_cramped = now - cx.backlogs.eased_at > SHORTAGE || bytes / BURST > usual;
     let has_stalled = |it: &Backlog| it.waits_since.is_some_and(|since| now - since > STALL);
     let backlogs = replicas
         .values_mut()
-        .filter_map(|it| Some((!it.owes_archive, &mut it.history.as_mut()?.backlog)));
-    let droppable = backlogs.filter(|(is_spare, it)| {
-        it.bytes() > 0 && (is_away || is_cramped && *is_spare || has_stalled(it))
-    });
+        .filter_map(|it| Some((!it.owes_archive, it.partition, &mut it.history.as_mut()?.backlog)));
+    let droppable = backlogs.filter(|(.., it)| it.bytes() > 0 && (is_away || has_stalled(it)));
     // A backup's goes first, since that leaves a gap only if it comes to lead.
-    if let Some((_, backlog)) = droppable.max_by_key(|(is_spare, it)| (*is_spare, it.bytes())) {
+    if let Some((is_backup, partition, backlog)) = droppable.max_by_key(|it| (it.0, it.2.bytes())) {
         cx.count("archive_backlog_dropped");
+        tracing::warn!(
+            %partition, is_backup, bytes = backlog.bytes(),
+            "the archive is away, and the node has no more room for its records; dropping some"
+        );
         *backlog = Backlog::default();
     }
 }

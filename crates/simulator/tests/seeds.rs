@@ -206,6 +206,14 @@ fn an_archive_restores_whole_transactions_with_all_that_they_read() {
     }
 }
 
+/// In each, a replica was checkpointed as it awaited its rows, and restarted once it had them.
+#[test]
+fn seeds_that_once_left_a_gap_in_the_archive_leave_none() {
+    for seed in [800_055_000_922, 801_055_000_753, 808_055_000_513] {
+        run_theme(seed, 1, &[]);
+    }
+}
+
 #[test]
 fn after_two_lost_disks_data_is_refused_or_right() {
     let paths = ["refused after two lost disks", "served after two lost disks"];

@@ -172,6 +172,15 @@ impl Client {
         Shipment { partitions, partition_count: state.partitions_logged(), version, terms }
     }
 
+    /// For each complete replica, the last record after its mark that it has not kept, if there is one.
+    pub fn unkept_records(&self) -> Vec<(PartitionId, RecordId)> {
+        self.0.state().replication.unkept_records().collect()
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.0.state().replication.backlog_bytes()
+    }
+
     pub fn set_archive_outage(&self, is_away: bool) {
         let state = &mut *self.0.state();
         state.replication.set_archive_outage(is_away, state.memory.room() as u64);

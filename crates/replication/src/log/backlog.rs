@@ -85,6 +85,12 @@ impl Backlog {
         self.runs.range(self.runs.partition_point(|run| run.through <= after)..)
     }
 
+    /// The earliest record after which it has all up to `end`.
+    pub fn unbroken_since(&self, end: RecordId) -> RecordId {
+        let extend = |at, run: &SharedRun| if run.through >= at { run.after.min(at) } else { at };
+        self.runs.iter().rev().fold(end, extend)
+    }
+
     /// `rows` are the replica's.
     pub fn push(&mut self, run: RecordRun, through: RecordId, rows: Option<&Rows>) {
         self.bytes += run.records.len();

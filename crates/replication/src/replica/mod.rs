@@ -318,6 +318,7 @@ impl Replica {
         let commit_point = history.commit_point();
         cx.log.append(&Entry::Reopen(self.partition, commit_point));
         cx.log.append_tail(self.partition, history, commit_point);
+        self.log_inherited_backlog(cx);
         let mut reader = SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?);
         reader.backlog = history.unarchived_through(commit_point, cx.log.version()).collect();
         Some(reader)

@@ -2,28 +2,36 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Config, PartitionId};
+use shardline_replication::{Config, Congestion, PartitionId};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
 
 const LIMIT: u64 = 1 << 20;
 
-/// The shipper has just begun a round.
 fn with_long_backlog() -> Cluster {
-    let mut cluster = Cluster::of(&[4]);
+    with_long_backlog_on(&[4])
+}
+
+/// The shipper has just begun a round.
+fn with_long_backlog_on(releases: &[u16]) -> Cluster {
+    let mut cluster = Cluster::of(releases);
     // The calls below go to the first shard.
     cluster.shards = Some(1);
-    cluster.start_with(0, 4, |config| Config { backlog_bytes: LIMIT, ..config });
+    for (node, &release) in releases.iter().enumerate() {
+        cluster.start_with(node, release, |config| Config { backlog_bytes: LIMIT, ..config });
+    }
     cluster.settle();
-    cluster.processes[0].node.begin_archiving(PartitionId(1));
+    let leads = |it: &super::Process| it.node.pin_durable(PartitionId(1)).is_some();
+    let primary = cluster.processes.iter().position(leads).unwrap();
+    cluster.processes[primary].node.begin_archiving(PartitionId(1));
     for _ in 0..100 {
         let mut batch = Batch::new();
         batch.put(Space(100), &[0], &[0; 40_000]);
-        cluster.processes[0].node.append(PartitionId(1), batch);
+        cluster.processes[primary].node.append(PartitionId(1), batch);
         cluster.run(4 * STEP);
     }
-    cluster.processes[0].node.take_unarchived(|_| Default::default(), 1);
+    cluster.processes[primary].node.take_unarchived(|_| Default::default(), 1);
     cluster
 }
 
@@ -66,4 +74,34 @@ fn a_store_is_not_late_while_it_answers() {
         }
         assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
     }
+}
+
+#[test]
+fn an_outage_costs_records_only_once_they_have_no_room() {
+    let mut cluster = with_long_backlog();
+    for (memory_room, dropped) in [(100 * LIMIT, 0), (3 * LIMIT, 0), (2 * LIMIT, 1)] {
+        cluster.processes[0].node.set_archive_outage(true, memory_room);
+        cluster.run(Duration::from_secs(70));
+        assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
+    }
+}
+
+#[test]
+fn what_an_outage_has_left_slows_no_writer() {
+    let mut cluster = with_long_backlog();
+    for (is_away, congestion) in
+        [(false, Some(Congestion::Severe)), (true, None), (false, Some(Congestion::None))]
+    {
+        cluster.processes[0].node.set_archive_outage(is_away, 3 * LIMIT);
+        cluster.run(Duration::from_secs(1));
+        assert_eq!(cluster.processes[0].node.archive_congestion(), congestion);
+    }
+}
+
+#[test]
+fn a_backup_that_is_short_of_memory_keeps_the_records_for_a_slow_store() {
+    let mut cluster = with_long_backlog_on(&[4, 4]);
+    cluster.processes.iter_mut().for_each(|it| it.node.set_memory_short(true));
+    cluster.run(Duration::from_secs(30));
+    assert_eq!(cluster.count("archive_backlog_dropped"), 0);
 }

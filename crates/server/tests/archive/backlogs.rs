@@ -50,3 +50,18 @@ fn a_long_backlog_outlives_moves_and_a_power_cut() {
     succeed(&mut source.start_command());
     assert_no_gap(&source);
 }
+
+/// It writes a fifth of the memory.
+#[test]
+fn an_outage_leaves_no_gap_while_the_records_have_room() {
+    let source = archived(1, "4", "400MB");
+    let away = source.dir().join("away");
+    std::fs::rename(place(&source), &away).unwrap();
+    eventually("it is away", || gauge(&source, 0, "lag_seconds") > Some(3));
+    for round in 10..50 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1000)"));
+    }
+    lull();
+    super::faults::put_back(&away, &source);
+    assert_no_gap(&source);
+}

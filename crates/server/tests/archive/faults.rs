@@ -304,7 +304,10 @@ fn an_outage_that_outlasts_the_memory_leaves_a_gap_that_is_reported() {
     std::fs::rename(place(&source), &away).unwrap();
     eventually("it fails", || gauge(&source, 0, "lag_seconds") > Some(2));
     for round in 1..=50 {
-        run(&source, &format!("UPDATE t SET round = {round}, padding = repeat('{round:02}', 500)"));
+        run(
+            &source,
+            &format!("UPDATE t SET round = {round}, padding = repeat('{round:02}', 2500)"),
+        );
     }
     let during = lull();
     put_back(&away, &source);

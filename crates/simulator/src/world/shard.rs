@@ -244,6 +244,13 @@ impl World {
         {
             self.breach.get_or_insert(format!("{host} takes its own disk for a rehearsal's"));
         }
+        if self.has_shippers {
+            for (partition, unkept) in self.shard_mut(host, id).node.client().unkept_records() {
+                if let Err(breach) = self.workload.archive.borrow().check_kept(partition, unkept) {
+                    self.breach.get_or_insert(format!("{breach}, on {host}"));
+                }
+            }
+        }
         let routes = self.shard_mut(host, id).node.routes();
         self.check_epochs(routes);
         self.check_traps(host, wrote);

@@ -53,6 +53,7 @@ pub struct MemoryWatch {
     capacity: Cell<Capacity>,
     /// The size of the rows when it was last looked at.
     rows: Cell<u64>,
+    backlog: Cell<u64>,
     short: Cell<bool>,
     is_tight: Cell<bool>,
     heap: Cell<Heap>,
@@ -146,6 +147,7 @@ impl MemoryWatch {
             gauge,
             capacity: Cell::default(),
             rows: Cell::new(0),
+            backlog: Cell::new(0),
             short: Cell::new(false),
             is_tight: Cell::new(false),
             heap: Cell::default(),
@@ -169,11 +171,14 @@ impl MemoryWatch {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
         self.keep_no_stock_if_tight(resident);
-        let Usage { rows, parked, retained, is_working } = usage;
+        let Usage { rows, backlog, parked, retained, is_working } = usage;
         let full = limit - limit / RESERVE;
         if let Some(now) = rows {
             self.gauge.note_rows(now.saturating_sub(self.rows.replace(now)), resident.min(full));
         }
+        // Records that wait for the archive are no statement's either. They take only their own size.
+        let queued = backlog.saturating_sub(self.backlog.replace(backlog));
+        self.gauge.note_rows(queued / GROWTH_BY_ROWS, resident.min(full));
         self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
         if !is_working && resident + WORKING_BYTES > statements_limit(limit) {
             let ceiling = if self.is_short() { full.midpoint(limit) } else { full };

@@ -28,6 +28,8 @@ impl Budget {
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub rows: Option<u64>,
+    /// Of records that wait for the archive.
+    pub backlog: u64,
     /// By big statements that are waiting.
     pub parked: u64,
     /// By all the node's connections, beyond their allowances.
@@ -41,6 +43,7 @@ impl Usage {
     pub fn of(node: &Node, with_rows: bool) -> Usage {
         Usage {
             rows: with_rows.then(|| node.status().copies.iter().map(|copy| copy.bytes).sum()),
+            backlog: node.client().backlog_bytes(),
             parked: shardline_fiber::parked_bytes() as u64,
             retained: shardline_postgres::retained_excess() as u64,
             is_working: shardline_fiber::parked_bytes() > 0 || shardline_fiber::has_long_jobs(),
@@ -51,6 +54,7 @@ impl Usage {
     pub fn merge(self, other: Usage) -> Usage {
         Usage {
             rows: self.rows.zip(other.rows).map(|(own, other)| own + other),
+            backlog: self.backlog + other.backlog,
             parked: self.parked + other.parked,
             retained: self.retained,
             is_working: self.is_working || other.is_working,

@@ -8,23 +8,29 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use object_store::path::Path;
 use object_store::{
-    OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode, coalesce_ranges,
+    ListResult, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode,
+    coalesce_ranges,
 };
 use serde::{Deserialize, Serialize};
 use shardline_replication::ClusterId;
 
 use crate::Place;
-use crate::client::{BRIEFLY, Client, Written};
+use crate::client::{BRIEFLY, Client, Written, answer_in};
 use crate::format::label::{LABEL, Label};
 use crate::format::seal::{Key, Seal};
+use crate::place::Depth;
 
 /// How long a failed read is tried again, since a restore would lose all its work.
 const PATIENCE: Duration = Duration::from_mins(5);
 /// The same for the first, which fails also if the store's address is wrong.
 const FIRST_PATIENCE: Duration = Duration::from_secs(20);
+/// The least for a request that goes on with a listing or a deletion, which the caller would have to begin again.
+const MIDWAY_PATIENCE: Duration = Duration::from_secs(30);
+/// The most that S3 takes in one request.
+const NAMES_A_DELETE: usize = 1000;
 
 /// All that it takes to open an archive. The key itself never leaves its machine.
 #[derive(Clone, Debug, Eq, PartialEq, Deserialize, Serialize)]
@@ -77,8 +83,10 @@ impl Archive {
         match read(&client, place, LABEL, BRIEFLY).await {
             Err(error) if error.is::<Lost>() => {
                 let path = Path::from(LABEL);
-                let put =
-                    || client.reader.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+                let put = || {
+                    let (store, bytes) = (&client.reader.objects, bytes.clone().into());
+                    store.put_opts(&path, bytes, PutMode::Create.into()).map_err(retry_conflict)
+                };
                 match client.retry(BRIEFLY, put).await {
                     Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
                     Err(error) => bail!("could not write to {place}: {error}"),
@@ -132,16 +140,6 @@ impl Archive {
         self.require_id(read_label(&self.client, &self.place, self.patience).await?.id)
     }
 
-    /// Has release 0.4 say why it cannot read on. It would call a later version's manifests damaged.
-    pub(crate) async fn label_as_versioned(&self) -> Result<()> {
-        let mut label = read_label(&self.client, &self.place, self.patience).await?;
-        self.require_id(label.id)?;
-        if !std::mem::replace(&mut label.is_versioned, true) {
-            self.put(LABEL, label.encode()).await?;
-        }
-        Ok(())
-    }
-
     pub fn require_id(&self, id: u64) -> Result<()> {
         ensure!(id == self.label.id, "{} now has another archive", self.place);
         Ok(())
@@ -158,7 +156,7 @@ impl Archive {
     /// The object appears whole or not at all, and is then durable.
     pub(crate) async fn put(&self, name: &str, bytes: impl Into<Bytes>) -> Result<Written> {
         let put = self.client.put(&Path::from(name), bytes.into()).await;
-        put.map_err(|error| anyhow!("could not write {}/{name}: {error}", self.place))
+        put.with_context(|| format!("could not write {}/{name}", self.place))
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
@@ -169,7 +167,7 @@ impl Archive {
     pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<(Bytes, u64)> {
         let path = Path::from(name);
         let get = || async {
-            let store = &self.client.reader;
+            let store = &self.client.reader.objects;
             match self.client.get(&path, Some(0..bytes)).await {
                 // An empty object has no range.
                 Err(_) if store.head(&path).await.is_ok_and(|it| it.size == 0) => {
@@ -192,9 +190,11 @@ impl Archive {
 
     /// They must lie within the object.
     pub(crate) async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let path = Path::from(name);
-        let get = |range| self.client.get(&path, Some(range)).map_ok(|it| it.0);
-        self.retry(name, || coalesce_ranges(ranges, get, OBJECT_STORE_COALESCE_DEFAULT)).await
+        let path = &Path::from(name);
+        let get = |range: Range<u64>| {
+            self.retry(name, move || self.client.get(path, Some(range.clone())).map_ok(|it| it.0))
+        };
+        coalesce_ranges(ranges, get, OBJECT_STORE_COALESCE_DEFAULT).await
     }
 
     /// What `pick` makes of the names in a folder and those within it.
@@ -212,38 +212,70 @@ impl Archive {
         folder: &str,
         pick: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<(T, Option<String>)>> {
-        let list = || {
-            let objects = self.client.reader.list(Some(&Path::from(folder)));
-            let picked = objects.try_filter_map(|it| {
-                std::future::ready(Ok(pick(it.location.as_ref()).zip(Some(it.e_tag))))
-            });
-            picked.try_collect()
+        let mut picked = Vec::new();
+        let take = |page: ListResult| {
+            let objects = page.objects.into_iter();
+            picked.extend(objects.filter_map(|it| Some((pick(it.location.as_ref())?, it.e_tag))));
         };
-        self.retry(folder, list).await
+        self.for_each_page(folder, Depth::AllObjects, take).await.map(|()| picked)
     }
 
     pub(crate) async fn folders_in(&self, folder: &str) -> Result<Vec<String>> {
-        let path = Path::from(folder);
-        let listed =
-            self.retry(folder, || self.client.reader.list_with_delimiter(Some(&path))).await?;
-        Ok(listed.common_prefixes.into_iter().map(String::from).collect())
+        let mut folders = Vec::new();
+        let take =
+            |page: ListResult| folders.extend(page.common_prefixes.into_iter().map(String::from));
+        self.for_each_page(folder, Depth::Children, take).await.map(|()| folders)
+    }
+
+    /// Only a page that fails is asked for again. Among thousands, one nearly always does.
+    async fn for_each_page(
+        &self,
+        folder: &str,
+        depth: Depth,
+        mut take: impl FnMut(ListResult),
+    ) -> Result<()> {
+        let (mut token, mut patience) = (None, self.patience);
+        loop {
+            let list = || self.client.reader.list_page(folder, depth, token.clone());
+            let page = self.client.retry(patience, list).await;
+            let page = page.map_err(|error| unreadable(&self.place, folder, error))?;
+            take(page.result);
+            (token, patience) = (page.page_token, patience.max(MIDWAY_PATIENCE));
+            if token.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// Another node may have deleted some of them already.
     pub(crate) async fn delete(&self, names: Vec<String>) -> Result<()> {
-        let delete = || async {
-            let paths = stream::iter(names.clone()).map(|name| Ok(Path::from(name)));
-            let mut outcomes = self.client.reader.delete_stream(paths.boxed());
-            while let Some(outcome) = outcomes.next().await {
-                match outcome {
-                    Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                    Err(error) => return Err(error),
+        let mut patience = self.patience;
+        for names in names.chunks(NAMES_A_DELETE) {
+            let delete = || async {
+                let paths = stream::iter(names.to_vec()).map(|name| Ok(Path::from(name)));
+                let mut outcomes = self.client.reader.objects.delete_stream(paths.boxed());
+                while let Some(outcome) = outcomes.next().await {
+                    match outcome {
+                        Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                        Err(error) => return Err(error),
+                    }
                 }
-            }
-            Ok(())
-        };
-        let deleted = self.client.retry(self.patience, delete).await;
-        deleted.map_err(|error| anyhow!("could not delete from {}: {error}", self.place))
+                Ok(())
+            };
+            let deleted = self.client.retry(patience, delete).await;
+            deleted.map_err(|error| anyhow!("could not delete from {}: {error}", self.place))?;
+            patience = patience.max(MIDWAY_PATIENCE);
+        }
+        Ok(())
+    }
+}
+
+/// S3 answers 409 to a conditional write that races another, and asks for a retry. The library takes
+/// that for an object that exists.
+fn retry_conflict(error: object_store::Error) -> object_store::Error {
+    match answer_in(&error) {
+        Some((409, _)) => object_store::Error::Generic { store: "S3", source: error.into() },
+        _ => error,
     }
 }
 

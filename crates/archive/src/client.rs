@@ -14,6 +14,7 @@ use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Place;
+use crate::place::Store;
 
 /// How long a store may be silent.
 pub const SILENCE: Duration = Duration::from_secs(30);
@@ -27,8 +28,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 pub struct Client {
-    pub reader: Arc<dyn ObjectStore>,
-    writer: Arc<dyn ObjectStore>,
+    pub reader: Store,
+    writer: Store,
     /// None for a directory, whose writes cannot be called off.
     rate: Option<AtomicU64>,
     /// It rises with each piece of an object that arrives.
@@ -43,6 +44,18 @@ pub enum Written {
     InDoubt,
 }
 
+/// The error for a write that has failed, and that surely never takes effect.
+#[derive(Debug)]
+pub struct Refused(Error);
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for Refused {}
+
 impl Client {
     pub fn open(place: &Place) -> Result<Client> {
         let rate = matches!(place, Place::S3 { .. }).then(|| FIRST_RATE.into());
@@ -56,7 +69,7 @@ impl Client {
 
     /// All of an object or a range of it, and the object's size.
     pub async fn get(&self, path: &Path, range: Option<Range<u64>>) -> Result<(Bytes, u64), Error> {
-        let got = self.reader.get_opts(path, GetOptions::new().with_range(range)).await?;
+        let got = self.reader.objects.get_opts(path, GetOptions::new().with_range(range)).await?;
         // A file would be streamed in pieces of 8 kB, each by another task.
         if self.rate.is_none() {
             let (size, bytes) = (got.meta.size, got.bytes().await?);
@@ -92,7 +105,7 @@ impl Client {
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Result<Written> {
         let doubts = &AtomicU64::new(0);
         let attempt = || async {
-            let outcome = self.writer.put(path, bytes.clone().into()).await;
+            let outcome = self.writer.objects.put(path, bytes.clone().into()).await;
             outcome.inspect_err(|error| _ = doubts.fetch_add((!is_refusal(error)).into(), Relaxed))
         };
         // One failure is no outage, however long that try has taken.
@@ -102,8 +115,8 @@ impl Client {
                 outcome => outcome,
             }
         };
-        match &self.rate {
-            None => put.await?,
+        let outcome = match &self.rate {
+            None => put.await,
             Some(rate) => {
                 let assumed = rate.load(Relaxed);
                 let limit = SILENCE + Duration::from_secs(bytes.len() as u64 / assumed);
@@ -112,14 +125,32 @@ impl Client {
                         rate.store(LEAST_RATE.max(assumed / 2), Relaxed);
                     }
                     anyhow!("it took over {} s", limit.as_secs())
-                })??
+                })?
             }
         };
-        Ok(if doubts.load(Relaxed) == 0 { Written::Once } else { Written::InDoubt })
+        match (outcome, doubts.load(Relaxed)) {
+            (Ok(_), 0) => Ok(Written::Once),
+            (Ok(_), _) => Ok(Written::InDoubt),
+            (Err(error), 0) => Err(Refused(error).into()),
+            (Err(error), _) => Err(anyhow!("{error}")),
+        }
     }
 }
 
-/// Whether the store is throttling. The library tells the status only in its message.
+/// The status and the body of the store's answer. The library tells them only in its message.
+pub fn answer_in(error: &Error) -> Option<(u16, String)> {
+    let message = error.to_string();
+    let (status, body) = message.split_once("non-2xx status code: ")?.1.split_once(' ')?;
+    Some((status.parse().ok()?, body.to_owned()))
+}
+
+/// Whether the answer proves that a request has no effect, now or later.
+///
+/// No 5xx status does by itself, nor one that says that a connection was given up: a proxy sends those
+/// also after it has passed the request on. S3's code for throttling comes only from the store.
 fn is_refusal(error: &Error) -> bool {
-    error.to_string().contains("503 Service Unavailable")
+    answer_in(error).is_some_and(|(status, body)| match status {
+        400 | 401 | 403 | 404 | 409 | 429 => true,
+        _ => body.contains("<Code>SlowDown"),
+    })
 }

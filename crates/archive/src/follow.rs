@@ -153,6 +153,11 @@ impl Outlook {
         routes.ok().is_none_or(|all| all.iter().all(is_replaced)).then_some(latest)
     }
 
+    /// The first clock from which the archive has all records up to its latest instant.
+    pub fn resumes_at(&self) -> u64 {
+        self.windows.last().map_or(0, |it| *it.start())
+    }
+
     /// A store may list what it cannot deliver.
     pub async fn probe_bases(&self, archive: &Archive, at: Point) -> Result<()> {
         let routes =

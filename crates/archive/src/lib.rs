@@ -12,6 +12,7 @@
 
 mod archive;
 mod client;
+mod credentials;
 mod follow;
 mod format;
 mod index;

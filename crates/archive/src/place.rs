@@ -9,12 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
+use object_store::path::{DELIMITER, Path};
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
+use object_store::{ClientOptions, ListResult, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
+
+use crate::credentials::Credentials;
 
 /// Looks up an environment variable.
 type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -65,38 +69,82 @@ impl Place {
     }
 
     /// A request fails after `silence` without an answer, or without more of one. None is tried again.
-    pub(crate) fn open(&self, silence: Option<Duration>) -> Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn open(&self, silence: Option<Duration>) -> Result<Store> {
         match self {
             Place::Directory(path) => {
                 std::fs::read_dir(path).with_context(|| format!("could not open {self}"))?;
                 let files = LocalFileSystem::new_with_prefix(path)?;
-                Ok(Arc::new(files.with_fsync(true).with_automatic_cleanup(true)))
+                let objects = Arc::new(files.with_fsync(true).with_automatic_cleanup(true));
+                Ok(Store { objects, bucket: None })
             }
             Place::S3 { bucket, prefix } => {
                 let client = s3_client(&|name| std::env::var(name).ok(), silence)?;
-                let bucket = client.with_bucket_name(bucket).build()?;
-                Ok(Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
+                let (bucket, prefix) =
+                    (client.with_bucket_name(bucket).build()?, Path::parse(prefix)?);
+                let objects = Arc::new(PrefixStore::new(bucket.clone(), prefix.clone()));
+                Ok(Store { objects, bucket: Some((bucket, prefix)) })
             }
         }
+    }
+}
+
+/// An open place.
+pub(crate) struct Store {
+    pub objects: Arc<dyn ObjectStore>,
+    /// With the place's prefix in it.
+    bucket: Option<(AmazonS3, Path)>,
+}
+
+/// How much of a folder a listing has.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Depth {
+    /// Its own objects and folders.
+    Children,
+    AllObjects,
+}
+
+impl Store {
+    /// Makes one request, for the page that `token` names or else the first. A directory has one page.
+    pub async fn list_page(
+        &self,
+        folder: &str,
+        depth: Depth,
+        token: Option<String>,
+    ) -> object_store::Result<PaginatedListResult> {
+        let Some((bucket, prefix)) = &self.bucket else {
+            let folder = Some(&Path::from(folder));
+            let result = match depth {
+                Depth::Children => self.objects.list_with_delimiter(folder).await?,
+                Depth::AllObjects => ListResult {
+                    common_prefixes: Vec::new(),
+                    objects: self.objects.list(folder).try_collect().await?,
+                    extensions: Default::default(),
+                },
+            };
+            return Ok(PaginatedListResult { result, page_token: None });
+        };
+        let delimiter = (depth == Depth::Children).then(|| DELIMITER.into());
+        let options = PaginatedListOptions { delimiter, page_token: token, ..Default::default() };
+        let folder = Path::from_iter(prefix.parts().chain(Path::from(folder).parts()));
+        let mut page =
+            bucket.list_paginated(Some(&format!("{folder}{DELIMITER}")), options).await?;
+        let ListResult { objects, common_prefixes, .. } = &mut page.result;
+        for path in objects.iter_mut().map(|it| &mut it.location).chain(common_prefixes) {
+            *path = path.parts().skip(prefix.parts().count()).collect();
+        }
+        Ok(page)
     }
 }
 
 /// It always has credentials of its own. Without any, the library would ask the machine's metadata service.
 fn s3_client(environment: Environment, silence: Option<Duration>) -> Result<AmazonS3Builder> {
     let optional = |name: &str| environment(name).filter(|value| !value.is_empty());
-    let required =
-        |name| optional(name).with_context(|| format!("S3 needs {name} in the environment"));
-    let credential = AwsCredential {
-        key_id: required("AWS_ACCESS_KEY_ID")?,
-        secret_key: required("AWS_SECRET_ACCESS_KEY")?,
-        token: optional("AWS_SESSION_TOKEN"),
-    };
+    let credentials = Credentials::named_in(optional)?;
     let region = optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION"));
     let endpoint = optional("AWS_ENDPOINT_URL_S3").or_else(|| optional("AWS_ENDPOINT_URL"));
     // The library panics on what cannot go in a request's head, and a panic ends a node.
-    let sent = [Some(&credential.key_id), credential.token.as_ref(), endpoint.as_ref()];
     ensure!(
-        sent.into_iter().flatten().all(|it| it.bytes().all(|byte| byte.is_ascii_graphic()))
+        endpoint.iter().all(|it| it.bytes().all(|byte| byte.is_ascii_graphic()))
             && region.iter().all(|it| it.chars().all(|c| c.is_ascii_alphanumeric() || c == '-')),
         "an AWS_ variable in the environment has a character that it cannot have"
     );
@@ -107,7 +155,7 @@ fn s3_client(environment: Environment, silence: Option<Duration>) -> Result<Amaz
     let options = ClientOptions::new().with_timeout_disabled();
     let mut client = AmazonS3Builder::new()
         .with_client_options(silence.into_iter().fold(options, ClientOptions::with_read_timeout))
-        .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+        .with_credentials(Arc::new(credentials))
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     if let Some(region) = region {
         client = client.with_region(region);

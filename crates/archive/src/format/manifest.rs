@@ -15,7 +15,7 @@ use crate::lineage::Landmarks;
 use crate::{Archive, Lost, Moment};
 
 pub const MANIFESTS: &str = "manifests";
-/// The place of the block in a manifest that has an annex. So release 0.4 cannot open one.
+/// The place of the block in a manifest that has an annex. One from cluster version 4 has none.
 const WITH_ANNEX: usize = 1;
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -93,10 +93,6 @@ impl Manifest {
         }
     }
 
-    pub fn has_annex(&self) -> bool {
-        self.annex.version >= ClusterVersion::RELEASE_0_5
-    }
-
     /// An instant before this needs nothing of the volume.
     pub fn first_clock(&self) -> u64 {
         let records = self.spans.iter().flat_map(|it| &it.landmarks.0).filter_map(|it| it.1);
@@ -134,10 +130,7 @@ impl Manifest {
 
     pub async fn write(&self, archive: &Archive) -> Result<Written> {
         let name = Manifest::name(self.volume);
-        let block = match self.has_annex() {
-            true => archive.seal(&name).close(WITH_ANNEX, &encode(&(&self.annex, self))),
-            false => archive.seal(&name).close(0, &encode(self)),
-        };
+        let block = archive.seal(&name).close(WITH_ANNEX, &encode(&(&self.annex, self)));
         archive.put(&name, block).await
     }
 

@@ -1,7 +1,7 @@
 //! A *round* stores one segment, and then the manifest that lists it.
 //!
 //! A write that has failed may still take effect at any time. So a volume ends with the first manifest
-//! that took more than one try, and a late one replaces only the same bytes.
+//! of which a try is in doubt, and a late one replaces only the same bytes. A refusal leaves no doubt.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -15,7 +15,7 @@ use shardline_replication::{ClusterVersion, PartitionId};
 use tokio::time::sleep_until;
 
 use super::{PERIOD, Shards, Shipper, persist};
-use crate::client::Written;
+use crate::client::{Refused, Written};
 use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
@@ -140,9 +140,6 @@ impl<S: Shards> Shipper<'_, S> {
                     self.archive.check_presence().await?;
                     let mut manifest = Manifest::new(sample);
                     manifest.annex.version = version;
-                    if manifest.has_annex() {
-                        self.archive.label_as_versioned().await?;
-                    }
                     if manifest.write(self.archive).await? == Written::Once {
                         return Ok(manifest);
                     }
@@ -173,10 +170,11 @@ impl<S: Shards> Shipper<'_, S> {
         let write = async || {
             self.archive.check_presence().await?;
             self.archive.put(&name, bytes.clone()).await?;
-            let was_in_doubt = is_in_doubt.replace(true);
-            if manifest.write(self.archive).await? == Written::Once {
-                is_in_doubt.set(was_in_doubt);
-            }
+            let written = manifest.write(self.archive).await;
+            let is_settled =
+                written.as_ref().map_or_else(|it| it.is::<Refused>(), |&it| it == Written::Once);
+            is_in_doubt.update(|it| it || !is_settled);
+            written?;
             self.archive.check_presence().await
         };
         persist(self.monitor, write).await;

@@ -1,10 +1,11 @@
 //! Each node reads the archive back now and then, and takes new bases of what that has lost. The one that
 //! leads the system partition does so often, to say what can be restored, and prunes it.
 
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use shardline_replication::PartitionId;
 use tokio::time::sleep;
 
@@ -22,9 +23,40 @@ const LONGEST_REST: Duration = Duration::from_mins(1);
 /// A store that can be read, and has refused every write for so long, is taken to be full.
 const REFUSAL: Duration = Duration::from_secs(10);
 
+/// It runs beside the readings, since it lists every piece, which can take far longer than they may.
+#[derive(Default)]
+struct Pruning {
+    /// The latest reading, if this node may prune by it.
+    index: Cell<Option<Index>>,
+    failure: RefCell<Option<String>>,
+}
+
 impl<S> Shipper<'_, S> {
     pub(super) async fn keep_up(&self) -> Infallible {
-        let (mut pruned_at, mut cache) = Default::default();
+        let pruning = &Pruning::default();
+        tokio::select! {
+            never = self.read_back(pruning) => never,
+            never = self.prune_for_ever(pruning) => never,
+        }
+    }
+
+    async fn prune_for_ever(&self, pruning: &Pruning) -> Infallible {
+        loop {
+            sleep(PERIOD / 4).await;
+            let Some(index) = pruning.index.take() else { continue };
+            let outcome = prune(self.archive, &index, self.setting.keep, Moment::now()).await;
+            drop(index);
+            pruning.failure.replace(outcome.as_ref().err().map(|error| format!("{error:#}")));
+            if outcome.is_ok() {
+                sleep(self.setting.volume_period()).await;
+            }
+            // The next goes by a fresh reading.
+            pruning.index.take();
+        }
+    }
+
+    async fn read_back(&self, pruning: &Pruning) -> Infallible {
+        let mut cache = Cache::default();
         let mut audited_at = Instant::now();
         loop {
             let began = Instant::now();
@@ -32,7 +64,7 @@ impl<S> Shipper<'_, S> {
                 self.cursors.borrow().0.get(&PartitionId::SYSTEM).is_some_and(|it| it.leads)
                     || self.resumed_at.get().is_some();
             let mut outcome = match leads {
-                true => self.review(&mut pruned_at, &mut cache).await,
+                true => self.review(pruning, &mut cache).await,
                 false => {
                     self.monitor.note_contents(None);
                     Ok(())
@@ -60,7 +92,7 @@ impl<S> Shipper<'_, S> {
         Ok(())
     }
 
-    async fn review(&self, pruned_at: &mut Option<Instant>, cache: &mut Cache) -> Result<()> {
+    async fn review(&self, pruning: &Pruning, cache: &mut Cache) -> Result<()> {
         self.archive.check_presence().await?;
         let index = Index::refresh(self.archive, cache).await?;
         let windows = index.windows();
@@ -83,10 +115,7 @@ impl<S> Shipper<'_, S> {
                 .resumed_at
                 .get()
                 .is_some_and(|it| is_refused || index.reaches(PartitionId::SYSTEM, it));
-        if counts && pruned_at.is_none_or(|at| at.elapsed() >= self.setting.volume_period()) {
-            prune(self.archive, &index, self.setting.keep, Moment::now()).await?;
-            *pruned_at = Some(Instant::now());
-        }
-        Ok(())
+        pruning.index.set(counts.then_some(index));
+        pruning.failure.borrow().iter().try_for_each(|failure| bail!("{failure}"))
     }
 }

@@ -113,12 +113,22 @@ fn random_faults_of_the_store_lose_no_payment() {
 
 #[test]
 fn a_late_manifest_and_an_ignored_condition_cost_no_instant() {
+    store_a_manifest_late(504);
+}
+
+/// A proxy answers so also if its connection breaks after the request has gone.
+#[test]
+fn a_manifest_that_got_503_may_still_be_stored() {
+    store_a_manifest_late(503);
+}
+
+fn store_a_manifest_late(status: u16) {
     let ((bucket, source), (delay, late)) = (archived(1, &[]), channel());
     let mut delay = Some(delay);
     bucket.set_faults(move |method, name, body| {
         let delay = delay.take_if(|_| method == Method::PUT && name.starts_with("manifests"))?;
         _ = delay.send((name.to_owned(), body.clone()));
-        Some(Fault::Refuse(504))
+        Some(Fault::Refuse(status))
     });
     let late = late.recv().unwrap();
     let time = lull();
@@ -127,6 +137,43 @@ fn a_late_manifest_and_an_ignored_condition_cost_no_instant() {
     bucket.contents.objects.lock().extend([late]);
     succeed(&mut check(&bucket, &source, time));
     assert_no_gap(&bucket, &source);
+}
+
+#[test]
+fn a_volume_outlasts_any_number_of_refusals() {
+    let (bucket, source) = archived(1, &[]);
+    let manifests = bucket.names("manifests");
+    for fault in [Fault::Refuse(429), Fault::SlowDown, Fault::Refuse(403)] {
+        bucket.set_faults(move |method, name, _| {
+            (method == Method::PUT && name.starts_with("manifests")).then_some(fault)
+        });
+        eventually("it fails", || source.run(&["status"]).contains("could not write"));
+        bucket.heal();
+        assert_no_gap(&bucket, &source);
+    }
+    assert_eq!(bucket.names("manifests"), manifests);
+}
+
+/// No listing of the bases gets to its end without a page that fails.
+#[test]
+fn a_listing_goes_on_from_the_page_that_failed() {
+    let (bucket, source) = archived(1, &[]);
+    let (early, mut pages) = (bucket.names("bases"), 0);
+    *bucket.contents.page_size.lock() = Some(2);
+    bucket.set_faults(move |method, name, _| {
+        let is_page = method == Method::GET && name.is_empty();
+        pages += u32::from(is_page);
+        (is_page && pages % 3 == 0).then_some(Fault::SlowDown)
+    });
+    succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "10s"]));
+    eventually("they are pruned", || bucket.names("bases").iter().all(|it| !early.contains(it)));
+}
+
+#[test]
+fn a_label_whose_write_meets_a_conflict_is_written_again() {
+    let (bucket, mut conflict) = (Bucket::start(), Some(Fault::Refuse(409)));
+    bucket.set_faults(move |method, _, _| conflict.take_if(|_| method == Method::PUT));
+    succeed(&mut bucket.tool("backup", &bucket.cluster(1, &[]), &["--continuous"]));
 }
 
 #[test]
@@ -274,7 +321,7 @@ fn a_full_store_is_pruned_even_after_dropped_records_and_a_restart() {
         run(source, "INSERT INTO t VALUES (1, '')");
         // Each partition logs these, and each must have dropped some.
         for round in 100..300 {
-            run(source, &format!("UPDATE t SET padding = repeat('{round}', 30000)"));
+            run(source, &format!("UPDATE t SET padding = repeat('{round}', 150000)"));
             sleep(Duration::from_millis(50));
         }
         assert!(source.metrics(0).contains("archive_backlog_dropped"));

@@ -19,6 +19,8 @@ use crate::harness::{Cluster, succeed};
 #[derive(Clone, Copy)]
 pub enum Fault {
     Refuse(u16),
+    /// With 503, and S3's own code for it.
+    SlowDown,
     /// It is carried out all the same.
     LoseAnswer,
     Delay(Duration),
@@ -34,6 +36,8 @@ type Faults = Box<dyn FnMut(&Method, &str, &Bytes) -> Option<Fault> + Send>;
 #[derive(Default)]
 pub struct Contents {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// How many names a page of a listing has, if not all.
+    pub page_size: Mutex<Option<usize>>,
     faults: Mutex<Option<Faults>>,
 }
 
@@ -120,6 +124,10 @@ async fn serve(
         Some(Fault::Refuse(status)) => {
             return StatusCode::from_u16(status).unwrap().into_response();
         }
+        Some(Fault::SlowDown) => {
+            let body = "<Error><Code>SlowDown</Code></Error>";
+            return (StatusCode::SERVICE_UNAVAILABLE, body).into_response();
+        }
         Some(Fault::FailAfter(span)) => {
             tokio::time::sleep(span).await;
             return StatusCode::INTERNAL_SERVER_ERROR.into_response();
@@ -143,7 +151,8 @@ async fn serve(
             format!("<DeleteResult>{deleted}</DeleteResult>").into_response()
         }
         _ if name.is_empty() => {
-            list(objects, &uri.query().unwrap().replace("%2F", "/")).into_response()
+            list(objects, &uri.query().unwrap().replace("%2F", "/"), *contents.page_size.lock())
+                .into_response()
         }
         _ => {
             objects.get(name).map_or(StatusCode::NOT_FOUND.into_response(), |it| read(it, &headers))
@@ -175,10 +184,11 @@ fn tag(bytes: &[u8]) -> String {
     format!("\"{:x}\"", xxhash_rust::xxh3::xxh3_64(bytes))
 }
 
-fn list(objects: &BTreeMap<String, Bytes>, query: &str) -> String {
-    let prefix = query.split('&').find_map(|it| it.strip_prefix("prefix=")).unwrap_or("");
-    let mut items = Vec::from_iter(objects.iter().filter_map(|(name, bytes)| {
-        Some(match name.strip_prefix(prefix)?.split_once('/') {
+fn list(objects: &BTreeMap<String, Bytes>, query: &str, page_size: Option<usize>) -> String {
+    let value = |key| query.split('&').find_map(|it| it.strip_prefix(key)).unwrap_or("");
+    let (prefix, first) = (value("prefix="), value("continuation-token=").to_owned());
+    let mut items = Vec::from_iter(objects.range(first..).filter_map(|(name, bytes)| {
+        let item = match name.strip_prefix(prefix)?.split_once('/') {
             Some((folder, _)) if query.contains("delimiter") => {
                 format!("<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>")
             }
@@ -188,10 +198,18 @@ fn list(objects: &BTreeMap<String, Bytes>, query: &str) -> String {
                 bytes.len(),
                 tag(bytes)
             ),
-        })
+        };
+        Some((name, item))
     }));
-    items.dedup();
-    format!("<ListBucketResult>{}</ListBucketResult>", items.concat())
+    items.dedup_by(|one, other| one.1 == other.1);
+    let (page, rest) = items.split_at(page_size.unwrap_or(usize::MAX).min(items.len()));
+    let next = rest.first().map(|(name, _)| {
+        format!(
+            "<IsTruncated>true</IsTruncated><NextContinuationToken>{name}</NextContinuationToken>"
+        )
+    });
+    let page = String::from_iter(page.iter().map(|it| it.1.as_str()).chain(next.as_deref()));
+    format!("<ListBucketResult>{page}</ListBucketResult>")
 }
 
 fn read(bytes: &Bytes, headers: &HeaderMap) -> Response {

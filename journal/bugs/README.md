@@ -741,6 +741,11 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Two seeds' partitions had yet to move after 60 s](two-seeds-were-still-splitting.md)
 - [Two SIGTERMs beside a drain leave every partition refused](two-sigterms-beside-a-drain-refuse-all-rows.md)
 - [One slow or full node kept a standby from crossing a gap](a-slow-or-full-node-stops-a-crossing.md)
+- [After a crossing without a slow node, one more loss left nothing to promote](a-crossing-leaves-no-copy-to-promote.md)
+- [A promotion at a gap waited out its timeout for a node that died](a-promotion-waits-for-a-dead-node.md)
+- [A node whose loads failed late had the others load again and again](a-failing-node-restarts-the-others.md)
+- [Three seeds left a gap in the archive](three-seeds-leave-a-gap.md)
+- [The archive misread some of its store's answers](the-stores-answers-were-misread.md)
 - [A test wrote more than its node had room to commit](a-test-wrote-more-than-its-node-could-commit.md)
 - [A whole row lacks a field after an undone `DROP COLUMN`](a-whole-row-lacks-a-field-after-an-undone-drop.md)
 - [Two more routes let rows expire unsent, and one paused too much](more-routes-past-a-pause-of-expiry.md)

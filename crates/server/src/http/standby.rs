@@ -27,14 +27,16 @@ pub enum StandbyOrder {
         without: BTreeSet<NodeId>,
     },
     Promote(Promotion),
-    /// A new copy, by the same plan.
+    /// A new copy, by the same plan. A node of release 0.5 that comes first gives this order at a gap.
     Load(ClusterId, Point),
-    /// To that copy. The node restarts without an answer.
+    /// To that copy, or to a kept one. The node restarts without an answer.
     Switch(ClusterId),
     /// Has it cross a gap without its usual delay.
     Hurry,
     /// Fails unless the other nodes have every partition.
     CheckCanSpare(BTreeSet<NodeId>),
+    /// The same for a kept copy.
+    CheckKeptCanSpare(ClusterId, BTreeSet<NodeId>),
 }
 
 /// Each release has its own, so a leader shows no node the way to records that are too new for it.
@@ -50,9 +52,10 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
         let obey = move || match order {
             StandbyOrder::Hold { without } => node.hold(&without),
             StandbyOrder::Promote(promotion) => node.promote(&promotion),
-            StandbyOrder::Load(cluster, point) => node.load(cluster, point),
-            StandbyOrder::Switch(cluster) => node.switch(cluster, || ()).map(drop),
+            StandbyOrder::Load(cluster, point) => node.load((cluster, point)),
+            StandbyOrder::Switch(cluster) => node.switch(cluster).map(drop),
             StandbyOrder::CheckCanSpare(nodes) => node.check_can_spare(&nodes),
+            StandbyOrder::CheckKeptCanSpare(copy, nodes) => node.check_kept_can_spare(copy, &nodes),
             StandbyOrder::Hurry => {
                 node.hurry();
                 Ok(())

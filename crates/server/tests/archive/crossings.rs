@@ -20,13 +20,18 @@ pub fn at_a_gap() -> (Bucket, Cluster) {
     succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
     succeed(&mut bucket.tool("standby", &standby, &[]));
     standby.run(&["stop"]);
-    succeed(&mut bucket.tool("backup", &source, &["--stop"]));
-    eventually("it no longer ships", || gauge(&source, 0, "failing").is_none());
-    run(&source, "DELETE FROM cards WHERE id > 400");
-    sleep(Duration::from_secs(2));
-    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    make_gap(&bucket, &source, 400);
     source.run(&["stop"]);
     (bucket, standby)
+}
+
+/// So many cards are left beyond it.
+pub fn make_gap(bucket: &Bucket, source: &Cluster, cards: usize) {
+    succeed(&mut bucket.tool("backup", source, &["--stop"]));
+    eventually("it no longer ships", || gauge(source, 0, "failing").is_none());
+    run(source, &format!("DELETE FROM cards WHERE id > {cards}"));
+    sleep(Duration::from_secs(2));
+    succeed(&mut bucket.tool("backup", source, &["--continuous"]));
 }
 
 fn start(bucket: &Bucket, standby: &Cluster) {

@@ -22,7 +22,7 @@ pub fn post(standby: &Cluster, node: u16, path: &str, order: Value) -> bool {
 }
 
 /// Has nodes 1 and 2 cross a gap, beyond which 400 cards are left.
-fn crossed_without_the_first_node() -> (Cluster, Cluster) {
+pub fn crossed_without_the_first_node() -> (Cluster, Cluster) {
     let (source, standby) = with_cards(3);
     standby.kill(0);
     stop_archiving(&source, 1);
@@ -224,7 +224,7 @@ fn a_repeated_promotion_does_not_leave_out_both_replicas() {
 }
 
 #[test]
-fn a_promotion_names_a_node_that_has_missed_a_crossing_if_the_store_is_lost() {
+fn a_promotion_leaves_out_a_node_that_has_missed_a_crossing_if_the_store_is_lost() {
     let (bucket, standby) = super::crossings::at_a_gap();
     let restart =
         |node| succeed(&mut bucket.with_access(standby.command(&["restart", "--node", node])));
@@ -237,9 +237,8 @@ fn a_promotion_names_a_node_that_has_missed_a_crossing_if_the_store_is_lost() {
     eventually("all fail", || {
         (0..3).all(|node| standby.metrics(node).contains("shardline_standby_failing 1"))
     });
-    let said = fail(&mut standby.command(&["promote", "--timeout", "60"]));
-    assert!(said.contains("which node-2 lacks"), "{said}");
-    standby.run(&["promote", "--without", "2"]);
+    let said = standby.run(&["promote", "--timeout", "60"]);
+    assert!(said.contains("to join again empty: node-2"), "{said}");
     assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
 }
 

@@ -7,16 +7,16 @@ use super::crossings::at_a_gap;
 use super::{CARDS, COUNT, run};
 use crate::harness::{Cluster, ask, eventually, fail, succeed};
 
-fn start(bucket: &Bucket, standby: &Cluster, node: u16) {
+pub fn start(bucket: &Bucket, standby: &Cluster, node: u16) {
     succeed(&mut bucket.with_access(standby.command(&["restart", "--node", &node.to_string()])));
 }
 
-fn has_crossed(standby: &Cluster, node: u16) -> bool {
+pub fn has_crossed(standby: &Cluster, node: u16) -> bool {
     standby.messages(node).matches("standing by").count() >= 3
 }
 
 /// Returns the bucket, the odd node's way to it, and a standby whose other nodes have crossed a gap.
-fn crossed_without(odd: u16, fault: Fault) -> (Bucket, Bucket, Cluster) {
+pub fn crossed_without(odd: u16, fault: Fault) -> (Bucket, Bucket, Cluster) {
     let ((bucket, standby), mirror) = (at_a_gap(), Bucket::start());
     mirror.mirror(&bucket, "bases", Some(fault));
     (0..3).for_each(|node| start(if node == odd { &mirror } else { &bucket }, &standby, node));
@@ -43,7 +43,6 @@ fn a_slow_leader_follows_the_others_across_a_gap() {
     assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
 }
 
-/// Had the others gone first, a promotion would have needed both of them.
 #[test]
 fn a_node_that_restarts_as_it_loads_crosses_with_the_others() {
     let ((bucket, standby), mirror) = (at_a_gap(), Bucket::start());

@@ -131,9 +131,8 @@ fn a_standby_that_needs_its_old_nodes_is_promoted_as_of_before_the_finalizing() 
     assert_at(&standby, Release::default().oldest, "11");
 }
 
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
+/// Its nodes run the previous release, but for the `upgraded`.
+fn at_a_gap(upgraded: &[u16]) -> (Cluster, Cluster) {
     let (old, (source, standby)) = (&previous_release(), followed());
     standby.run(&["stop"]);
     succeed(tool(old, "backup", &source, &source).arg("--stop"));
@@ -144,14 +143,29 @@ fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
     // Or the records might still be in memory.
     std::thread::sleep(Duration::from_secs(2));
     succeed(tool(old, "backup", &source, &source).arg("--continuous"));
-    restart(&standby, 0, old);
-    (1..3).for_each(|node| standby.restart(node));
-    eventually("it sees beyond the gap", || {
-        status(&standby)["standby"]["node-1"]["standby"]["beyond_gap"].is_object()
-    });
+    for node in 0..3 {
+        restart(&standby, node, if upgraded.contains(&node) { Path::new(PROGRAM) } else { old });
+    }
+    (source, standby)
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_standby_of_both_releases_crosses_a_gap() {
+    for upgraded in [&[2][..], &[1, 2], &[0, 1]] {
+        let (_source, standby) = at_a_gap(upgraded);
+        standby.run(&["promote"]);
+        assert_eq!(ask(&mut standby.connect(1), SUM), "11");
+    }
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
+    let (_source, standby) = at_a_gap(&[0]);
     let said = fail(&mut standby.command(&["promote", "--timeout", "60"]));
-    assert!(said.contains("the release on node-0 cannot cross"), "{said}");
-    switch(&standby, &[0], Path::new(PROGRAM));
+    assert!(said.contains("the release on node-1 cannot cross"), "{said}");
+    switch(&standby, &[1, 2], Path::new(PROGRAM));
     standby.run(&["promote"]);
     assert_at(&standby, Release::default().oldest, "11");
 }

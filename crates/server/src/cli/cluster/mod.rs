@@ -4,6 +4,7 @@
 //! true, so it can be interrupted and repeated, and the cluster never depends on it.
 
 mod archiving;
+mod crossing;
 mod lifecycle;
 mod local;
 mod membership;

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shardline_archive::Point;
 use shardline_replication::{ClusterId, MemberState, NodeId};
 
+use super::crossing::{Crossing, View};
 use super::progress::Deadline;
 use super::restoring::{await_start, survey_without};
 use super::standby::Roles;
@@ -19,9 +20,7 @@ use crate::http::standby::{STANDBY, StandbyOrder};
 use crate::node::standby::{GRACE, Promotion, Report, TOO_FAR_AHEAD, Task};
 
 /// An archive that has yielded nothing for so long is taken to be lost with its region.
-const PATIENCE: Duration = Duration::from_secs(4);
-/// A gap cannot be crossed if so many loads fail.
-const CROSSINGS: u32 = 4;
+pub const PATIENCE: Duration = Duration::from_secs(4);
 /// What a store sends is of no use if so many of a node's readings fail.
 const READINGS: u64 = 4;
 /// A node that can be spared is waited for until the others have read the archive so often, twice a second.
@@ -29,7 +28,7 @@ const LAPS: u64 = 20;
 /// By then the nodes have gone on without a slow one, if they can.
 const HELD_BACK: Duration = GRACE.saturating_mul(2);
 /// Nodes that keep up are no further apart.
-const LAG: Duration = Duration::from_secs(2);
+pub const LAG: Duration = Duration::from_secs(2);
 
 /// It begins again if nodes start on another copy meanwhile, as they do after a reload that was cut short.
 pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<()> {
@@ -39,7 +38,9 @@ pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<
     };
     loop {
         let before = copies();
-        let Err(error) = try_to_promote(target, without, before_gap) else { return Ok(()) };
+        let Err(error) = try_to_promote(target, without, &mut Crossing::new(before_gap)) else {
+            return Ok(());
+        };
         let patience = Deadline::after(PATIENCE);
         while copies().is_subset(&before) {
             if patience.has_passed() || target.deadline.has_passed() {
@@ -50,28 +51,39 @@ pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<
     }
 }
 
-fn try_to_promote(target: &Target, without: &[String], before_gap: bool) -> Result<()> {
-    let may_cross = !before_gap && await_crossing(target, without)?;
+fn try_to_promote(target: &Target, named: &[String], crossing: &mut Crossing) -> Result<()> {
     let members = target.survey().require_answer()?.members.into_keys();
     let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
-    let (mut survey, absent) = survey_without(target, without)?;
-    let roles = Roles::ask(&target.api, &survey);
-    // An earlier decision may come to light meanwhile, since a node is silent as it starts its shards.
-    let overtaken = |error| {
-        std::thread::sleep(PATIENCE / 4);
-        let (survey, _) = survey_without(target, without)?;
-        Roles::ask(&target.api, &survey).promotion().cloned().ok_or(error)
-    };
-    let Promotion { cluster, point, without: left_out, .. } = match roles.promotion() {
-        Some(promotion) => promotion.clone(),
-        None => match decide(target, &survey, &roles, absent.clone(), may_cross) {
-            Ok(Verdict::Promoted(promotion)) => promotion,
-            Ok(Verdict::BeginAgain { without: more }) => {
-                return try_to_promote(target, &[without, &more].concat(), before_gap);
+    let (mut without, mut is_afresh) = (named.to_vec(), true);
+    let (promotion, mut survey, absent) = loop {
+        if std::mem::take(&mut is_afresh) {
+            let (survey, left_out) = &survey_without(target, named)?;
+            let roles = Roles::ask(&target.api, survey);
+            let silent = crossing.wait(View { target, survey, left_out, roles })?;
+            if !silent.is_empty() {
+                println!("Left out for not answering, to join again empty: {}.", silent.join(", "));
             }
-            Err(error) => overtaken(error)?,
-        },
+            without = [named, &silent].concat();
+        }
+        let (survey, absent) = survey_without(target, &without)?;
+        let roles = Roles::ask(&target.api, &survey);
+        // An earlier decision may come to light meanwhile, since a node is silent as it starts its shards.
+        let overtaken = |error| {
+            std::thread::sleep(PATIENCE / 4);
+            let (survey, _) = survey_without(target, &without)?;
+            Roles::ask(&target.api, &survey).promotion().cloned().ok_or(error)
+        };
+        let verdict = match roles.promotion() {
+            Some(promotion) => Ok(Verdict::Promoted(promotion.clone())),
+            None => decide(View { target, survey: &survey, left_out: &absent, roles }, crossing),
+        };
+        match verdict.or_else(|error| overtaken(error).map(Verdict::Promoted))? {
+            Verdict::Promoted(promotion) => break (promotion, survey, absent),
+            Verdict::LeaveOut(more) => without.extend(more),
+            Verdict::BeginAgain => is_afresh = true,
+        }
     };
+    let Promotion { cluster, point, without: left_out, .. } = promotion;
     if !absent.is_subset(&left_out) {
         require_replicas(target, cluster)?;
     }
@@ -88,78 +100,6 @@ fn try_to_promote(target: &Target, without: &[String], before_gap: bool) -> Resu
     Ok(())
 }
 
-/// The commits beyond a gap would be lost, so it waits for a standby that can still reach them.
-/// Returns false if another try would be in vain.
-fn await_crossing(target: &Target, without: &[String]) -> Result<bool> {
-    // A node that is to be left out may still lead the others across.
-    let all = target.survey().require_answer()?;
-    let ((survey, absent), mut was_crossing) = (survey_without(target, without)?, false);
-    let is_too_old = |(name, it): (&String, &Report)| {
-        it.failed_crossings.is_none() && absent.contains(&NodeId::named(name))
-    };
-    if !absent.is_empty()
-        && (!can_spare(target, &survey, absent.clone())
-            || Roles::ask(&target.api, &all).reports().any(is_too_old))
-    {
-        return Ok(false);
-    }
-    // A gap may come to light only with the next reading.
-    if let Some(roles) = Roles::of_standby(&target.api, &survey) {
-        let (patience, first) = (Deadline::after(PATIENCE), Vec::from_iter(roles.reports()));
-        target.deadline.wait("reading the archive", || {
-            let roles = Roles::ask(&target.api, &survey);
-            let reading = roles.reports().zip(&first).filter(|((_, now), (_, then))| {
-                now.readings < then.readings + 2 && now.errors.is_empty() && !patience.has_passed()
-            });
-            Ok(reading.map(|((name, _), _)| format!("{name} is still reading")).collect())
-        })?;
-    }
-    let (mut failed_before, mut patience) = (BTreeMap::new(), Deadline::after(Duration::ZERO));
-    let mut failures = 0;
-    target.deadline.wait("crossing a gap in the archive", || {
-        let mut roles = Roles::ask(&target.api, &all);
-        failures = 0;
-        for (name, report) in roles.reports() {
-            let count = report.failed_crossings.unwrap_or(0);
-            failures += count.saturating_sub(*failed_before.entry(name.clone()).or_insert(count));
-        }
-        roles.0.retain(|name, _| !absent.contains(&NodeId::named(name)));
-        let is_stranded = is_stranded(&roles);
-        let reports = || roles.reports().map(|it| it.1).filter(|it| !is_stranded(it));
-        let absences = roles.absences(&survey);
-        if !absences.is_empty() {
-            // They restart on the new copy.
-            return Ok(if was_crossing { absences } else { Vec::new() });
-        }
-        if BTreeSet::from_iter(reports().map(|it| it.standby.0)).len() > 1
-            && reports().any(|it| it.errors.is_empty())
-            || reports().any(|it| it.beyond_gap.is_some())
-        {
-            patience = Deadline::after(PATIENCE);
-        } else if reports().all(|it| it.errors.is_empty()) {
-            return Ok(Vec::new());
-        }
-        was_crossing = !patience.has_passed()
-            && failures < CROSSINGS
-            && roles.promotion().is_none()
-            && !reports().any(|it| it.is_held);
-        if !was_crossing {
-            return Ok(Vec::new());
-        } else if let Some((name, _)) = roles.reports().find(|it| it.1.failed_crossings.is_none()) {
-            bail!(
-                "the archive has commits beyond a gap, which the release on {name} cannot cross. \
-                 Upgrade that node, or stop it and name it with --without. --before-gap gives those commits up"
-            );
-        }
-        for_all(&all.addresses(), |it| {
-            target.api.post(it, STANDBY, &StandbyOrder::Hurry, PATIENCE)
-        });
-        Ok(vec!["the nodes load a later copy; --before-gap does not wait".into()])
-    })?;
-    Ok(failures < CROSSINGS)
-}
-
-/// Nodes of release 0.4 cannot say.
 fn can_spare(target: &Target, survey: &Survey, nodes: BTreeSet<NodeId>) -> bool {
     let order = StandbyOrder::CheckCanSpare(nodes);
     survey.addresses().iter().any(|it| target.api.post(it, STANDBY, &order, PATIENCE).is_ok())
@@ -200,21 +140,10 @@ fn forget(target: &Target, survey: &Survey, name: &str) -> Result<()> {
 
 enum Verdict {
     Promoted(Promotion),
-    /// Nothing has changed. The nodes may yet cross a gap, or have gone on without these.
-    BeginAgain {
-        without: Vec<String>,
-    },
-}
-
-/// Whether a node cannot load the copy on which another follows the archive.
-fn is_stranded(roles: &Roles) -> impl Fn(&Report) -> bool + Copy {
-    let ahead = roles.reports().map(|it| it.1).max_by_key(|it| (it.fetched.clock, !it.cannot_load));
-    let ahead = ahead.filter(|it| !it.errors.contains_key(&Task::Fetch));
-    // By its second reading, every node that has loaded that copy has left the old one.
-    let has_failed = ahead.is_some_and(|it| it.readings > 1)
-        && roles.reports().any(|(_, it)| it.failed_crossings > Some(0));
-    let copy = ahead.map(|it| it.standby);
-    move |it| (it.cannot_load || has_failed) && copy.is_some_and(|copy| copy != it.standby)
+    /// Nothing has been decided. It can go on without these nodes.
+    LeaveOut(Vec<String>),
+    /// Nothing has been decided. The nodes may yet cross a gap, or another copy has more.
+    BeginAgain,
 }
 
 fn names(roles: &Roles, holds: impl Fn(&Report) -> bool) -> Vec<String> {
@@ -224,17 +153,13 @@ fn names(roles: &Roles, holds: impl Fn(&Report) -> bool) -> Vec<String> {
 fn leave_out(without: Vec<String>) -> Option<Verdict> {
     (!without.is_empty()).then(|| {
         println!("Left out for being behind, to join again empty: {}.", without.join(", "));
-        Verdict::BeginAgain { without }
+        Verdict::LeaveOut(without)
     })
 }
 
-fn decide(
-    target: &Target,
-    survey: &Survey,
-    roles: &Roles,
-    mut without: BTreeSet<NodeId>,
-    may_cross: bool,
-) -> Result<Verdict> {
+fn decide(mut view: View, crossing: &mut Crossing) -> Result<Verdict> {
+    let (View { target, survey, .. }, mut without) = (&view, view.left_out.clone());
+    let (target, survey) = (*target, *survey);
     let tell_all = |order: StandbyOrder| {
         let tell = |address: &String| {
             let answer = target.api.post(address, STANDBY, &order, target.deadline.left());
@@ -242,18 +167,20 @@ fn decide(
         };
         for_all(&survey.addresses(), tell)
     };
-    if let Some(verdict) = leave_out(names(roles, is_stranded(roles))) {
+    require_answers(&view.roles, survey)?;
+    if let Some(verdict) = leave_out(crossing.choose(&view)?) {
         return Ok(verdict);
     }
-    let standby = require_all(roles, survey)?;
-    let Drained { shortfall, slow } = drain(target, survey, roles, &without)?;
-    let now = Roles::ask(&target.api, survey);
-    let any = |holds: fn(&Report) -> bool| now.reports().any(|(_, report)| holds(report));
+    let first = Roles::ask(&target.api, survey);
+    let standby = require_all(&first, survey)?;
+    let Drained { shortfall, slow } = drain(target, survey, &first, &without)?;
+    view.roles = Roles::ask(&target.api, survey);
+    let now = &view.roles;
     let applied = now.reports().map(|(_, it)| it.applied.time).max();
     let is_stuck = |it: &Report| !it.errors.is_empty() && Some(it.fetched.time.plus(LAG)) < applied;
-    if may_cross && any(|it| it.beyond_gap.is_some()) && !any(|it| it.is_held) {
-        return Ok(Verdict::BeginAgain { without: Vec::new() });
-    } else if let Some(verdict) = leave_out(slow).or_else(|| leave_out(names(&now, is_stuck))) {
+    if crossing.is_worth_a_wait(&view) || crossing.give_up_if_behind(&view, standby) {
+        return Ok(Verdict::BeginAgain);
+    } else if let Some(verdict) = leave_out(slow).or_else(|| leave_out(names(now, is_stuck))) {
         return Ok(verdict);
     } else if let Some(why) = shortfall {
         println!("The archive could not be read to its end, and may have later commits ({why}).");
@@ -303,13 +230,19 @@ fn decide(
     Ok(Verdict::Promoted(promotion))
 }
 
-/// Returns the id of the standby to which all the members belong.
-fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
+/// Returns the copy that one of the members uses.
+fn require_answers(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
     ensure!(roles.promotion().is_none(), "another command is promoting it");
     let standby = roles.slowest().context("the cluster is not a standby")?.1.standby;
     if let absences @ [_, ..] = &roles.absences(survey)[..] {
         bail!("{}. To go on without a node, name it with --without", absences.join("; "));
     }
+    Ok(standby)
+}
+
+/// Returns the copy that all the members use.
+fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
+    let standby = require_answers(roles, survey)?;
     let behind = roles.reports().filter(|(_, report)| report.standby == standby);
     let behind = Vec::from_iter(behind.map(|(name, _)| name.as_str()));
     ensure!(
@@ -319,6 +252,11 @@ fn require_all(roles: &Roles, survey: &Survey) -> Result<ClusterId> {
         behind.join(", ")
     );
     Ok(standby)
+}
+
+/// Whether it has met no gap, and its store has not failed.
+pub fn is_following(report: &Report) -> bool {
+    report.errors.get(&Task::Fetch).is_none_or(|why| why == TOO_FAR_AHEAD)
 }
 
 fn is_held_back(report: &Report) -> bool {

@@ -98,7 +98,7 @@ impl Roles {
 
     pub fn reports(&self) -> impl Iterator<Item = (&String, &Report)> {
         self.0.iter().filter_map(|(name, role)| match role {
-            Role::Standby(report) => Some((name, report)),
+            Role::Standby(report) => Some((name, &**report)),
             Role::Promoted(_) => None,
         })
     }

@@ -16,9 +16,11 @@ use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use shardline_replication::NodeId;
 
-const LOG: &str = "log";
+pub const LOG: &str = "log";
 /// A restored log, which is to take the place of that one.
 pub const NEXT_LOG: &str = "log-next";
+/// If a standby's node has made this directory, the replaced log goes in there.
+pub const LEAVING: &str = "standby-leaving";
 
 /// A directory that this process alone may use.
 pub struct Directory {
@@ -89,7 +91,10 @@ impl Directory {
             fs::remove_file(place)?;
         }
         if self.log().exists() {
-            let mut names = (1..).map(|it| self.path.join(format!("log-before-restore-{it}")));
+            let kept =
+                Some(self.path.join(LEAVING)).filter(|it| it.exists()).map(|it| it.join(LOG));
+            let names = (1..).map(|it| self.path.join(format!("log-before-restore-{it}")));
+            let mut names = kept.into_iter().chain(names);
             rename_durably(&self.log(), &names.find(|it| !it.exists()).expect("they never end"))?;
         }
         rename_durably(&next, &self.log())?;

@@ -159,11 +159,6 @@ impl Restorer {
         rename_durably(&self.site.ready_log(cluster), &next)
             .context("it has not loaded that restore")
     }
-
-    /// After that: has the next start delete the present log. If this fails, it is only kept.
-    pub fn give_up_own_log(&self) {
-        _ = rename_durably(&self.site.directory.join("log"), &self.site.directory.join(DRAFT));
-    }
 }
 
 impl Site {

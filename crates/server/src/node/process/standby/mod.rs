@@ -8,6 +8,7 @@
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
 mod gaps;
+mod kept;
 mod overruled;
 mod store;
 mod tasks;
@@ -32,10 +33,13 @@ use shardline_replication::{ClusterId, ClusterVersion, Config, Genesis, NodeId, 
 use shardline_wal::Log;
 use tracing::info;
 
+pub use kept::KeptCopy;
 pub use overruled::leave_if_overruled;
 pub use store::Store;
 pub use tasks::{GRACE, TOO_FAR_AHEAD, Task};
 
+use self::gaps::Load;
+use self::kept::KeptCopies;
 use super::directory::write_durably;
 use super::restoring::{Plan, Restorer};
 use crate::certs::Credentials;
@@ -43,6 +47,8 @@ use crate::{http, ports};
 
 const PROMOTION: &str = "promotion";
 const PROMOTED: &str = "it has been promoted";
+/// How many peers a node asks at a time, where every node asks.
+const MOST_ASKED: usize = 16;
 /// A leader that has finished no reading for so long may have lost its own way to the archive.
 const OUTLOOK_LIFE: Duration = Duration::from_secs(3);
 /// A store that has not shown the bases beyond a gap for so long, besides its usual time, has fallen silent.
@@ -51,7 +57,7 @@ const BEYOND_GAP_LIFE: Duration = Duration::from_secs(8);
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    Standby(Report),
+    Standby(Box<Report>),
     Promoted(Promotion),
 }
 
@@ -66,30 +72,31 @@ pub struct Report {
     pub leads: bool,
     /// How often this process has read the archive to its end.
     pub readings: u64,
-    /// How often that has failed, and the bytes that the store has sent. Release 0.4 leaves both out.
-    #[serde(default)]
+    /// How often that has failed, and the bytes that the store has sent.
     pub failed_readings: u64,
-    #[serde(default)]
     pub received: u64,
     pub errors: BTreeMap<Task, String>,
     /// A later instant, which it can reach only from new bases.
     pub beyond_gap: Option<Point>,
-    /// It has failed to fetch, and could not load a new copy either. Or the others have found its load too slow.
-    #[serde(default)]
+    /// It has failed to fetch, and could not load a new copy either.
     pub cannot_load: bool,
-    /// The copy that a leader, and not an operator, last had this process load.
+    /// The copy that this process last began to load at a gap, and not for an operator.
     pub crossing_to: Option<ClusterId>,
-    /// How often this process has tried in vain to have all nodes load that. Release 0.4 cannot try.
-    pub failed_crossings: Option<u32>,
+    /// How many such loads have failed in this process.
+    pub failed_crossings: u32,
     /// The cluster that it follows. A standby that 0.4 loaded learns that from the archive.
     pub origin: Option<ClusterId>,
     /// That of the original, as of `fetched`.
-    #[serde(default = "version_of_release_0_4")]
     pub version: ClusterVersion,
-}
-
-fn version_of_release_0_4() -> ClusterVersion {
-    ClusterVersion(4)
+    /// The instant that was loaded for the copy in use. Release 0.5 leaves out this and the rest.
+    pub loaded: Option<Point>,
+    /// The copy that it has chosen to load, until it has switched to it or failed.
+    pub loading: Option<Load>,
+    /// It has loaded that, and is about to restart.
+    #[serde(default)]
+    pub is_switching: bool,
+    #[serde(default)]
+    pub kept: Vec<KeptCopy>,
 }
 
 /// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
@@ -100,7 +107,7 @@ pub struct Promotion {
     pub cluster: ClusterId,
     pub point: Point,
     pub without: BTreeSet<NodeId>,
-    /// That of the original, as of the point. Release 0.4 leaves it out.
+    /// That of the original, as of the point. A file from release 0.4 lacks it.
     pub version: Option<ClusterVersion>,
 }
 
@@ -130,8 +137,12 @@ pub struct Standby {
     crossing_error: Mutex<Option<String>>,
     /// A promotion waits for the next crossing.
     is_hurried: AtomicBool,
-    /// It is still loading a copy that others have started on.
-    is_left_behind: AtomicBool,
+    /// The first clock after the archive's last gap, as of `beyond_gap`.
+    resumes_at: AtomicU64,
+    /// Locked after the store, and before the report.
+    kept: Mutex<KeptCopies>,
+    /// A promotion has taken it back to an earlier copy, so it crosses no gap.
+    has_gone_back: bool,
     was_asked_to_hold: AtomicBool,
     promotion: OnceLock<Promotion>,
     outcome: Sender<Result<(Replay, Log)>>,
@@ -152,6 +163,7 @@ pub fn await_promotion(
         return Ok((replay, log));
     }
     let (store, (outcome, ended)) = (Store::open(replay, log)?, channel());
+    let kept = KeptCopies::open(&restorer.site.directory, &store.plan)?;
     let report = Report {
         standby: store.plan.cluster,
         place: store.plan.source.place.clone(),
@@ -166,9 +178,13 @@ pub fn await_promotion(
         beyond_gap: None,
         cannot_load: false,
         crossing_to: None,
-        failed_crossings: Some(0),
+        failed_crossings: 0,
         origin: store.plan.origin,
         version: store.version(),
+        loaded: Some(store.plan.point),
+        loading: None,
+        is_switching: false,
+        kept: kept.promotable().collect(),
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
     let standby = Arc::new(Standby {
@@ -185,7 +201,9 @@ pub fn await_promotion(
         beyond_gap_due_at: Mutex::new(Instant::now()),
         crossing_error: Mutex::default(),
         is_hurried: AtomicBool::new(false),
-        is_left_behind: AtomicBool::new(false),
+        resumes_at: AtomicU64::new(0),
+        has_gone_back: kept.has_later(),
+        kept: Mutex::new(kept),
         was_asked_to_hold: AtomicBool::new(false),
         promotion: OnceLock::new(),
         outcome,
@@ -202,9 +220,16 @@ pub fn await_promotion(
     };
     port.close();
     is_new.set(standby.was_asked_to_hold.load(Relaxed));
-    let restorer = restorer.clone();
-    std::thread::spawn(move || restorer.discard());
+    std::thread::spawn(move || {
+        standby.restorer.discard().and(standby.kept.lock().delete_earlier())
+    });
     Ok(promoted)
+}
+
+fn check_can_spare(genesis: &Genesis, absent: &BTreeSet<NodeId>) -> Result<()> {
+    let is_whole = genesis.is_whole_without(absent);
+    ensure!(is_whole, "some partitions are only on the nodes that would be left out");
+    Ok(())
 }
 
 fn contain(work: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -216,7 +241,7 @@ impl Standby {
     pub fn report(&self) -> Report {
         let mut report = self.report.lock().clone();
         report.received = self.received.load(Relaxed);
-        report.cannot_load |= self.is_left_behind.load(Relaxed);
+        report.is_held |= self.has_gone_back;
         report.beyond_gap.take_if(|_| self.beyond_gap_due_at.lock().elapsed() > BEYOND_GAP_LIFE);
         if let Some(error) = self.crossing_error.lock().clone() {
             report.errors.entry(Task::Apply).or_insert(error);
@@ -225,7 +250,10 @@ impl Standby {
     }
 
     pub fn role(&self) -> Role {
-        self.promotion.get().cloned().map_or_else(|| Role::Standby(self.report()), Role::Promoted)
+        self.promotion
+            .get()
+            .cloned()
+            .map_or_else(|| Role::Standby(self.report().into()), Role::Promoted)
     }
 
     /// If not, it may be a copy, and the other members' addresses those of its original.
@@ -292,7 +320,12 @@ impl Standby {
     }
 
     pub fn check_can_spare(&self, nodes: &BTreeSet<NodeId>) -> Result<()> {
-        self.store.lock().as_ref().context(PROMOTED)?.check_can_spare(nodes)
+        check_can_spare(&self.genesis, nodes)
+    }
+
+    pub fn check_kept_can_spare(&self, copy: ClusterId, nodes: &BTreeSet<NodeId>) -> Result<()> {
+        let genesis = self.kept.lock().plan_of(copy).context("it has no such copy")?.genesis();
+        check_can_spare(&genesis, nodes)
     }
 
     /// The first phase of a promotion.

@@ -10,12 +10,10 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::tasks::{PEER_TIMEOUT, api_with, join_empty};
-use super::{Promotion, Role};
+use super::{MOST_ASKED, Promotion, Role};
 use crate::http::client::for_all;
 use crate::http::standby::STANDBY;
 use crate::node::Server;
-
-const MOST_ASKED: usize = 16;
 
 /// Ends once a partition of its own cluster has recovered.
 pub async fn leave_if_overruled(server: Rc<Server>) {
@@ -31,7 +29,7 @@ pub async fn leave_if_overruled(server: Rc<Server>) {
             let addresses = Vec::from_iter(others.map(|it| &it.profile.http_address));
             for_all(&addresses, |it| api.get::<Option<Role>>(it, STANDBY).ok().flatten())
         };
-        let overrules = |role: &Role| matches!(role, Role::Promoted(it) if it.standby == own.standby && it.without.contains(&site.node));
+        let overrules = |role: &Role| matches!(role, Role::Promoted(it) if it.point.archive == own.point.archive && it.without.contains(&site.node));
         let roles = spawn_blocking(ask).await.unwrap_or_default();
         if roles.iter().flatten().any(overrules) && is_unformed() {
             let Err(error) = join_empty(site);

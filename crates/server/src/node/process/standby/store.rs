@@ -3,8 +3,6 @@
 //! It can be promoted to any instant between the two, without the archive. Each step is one group of
 //! the log, so a crash leaves all of it or none.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,7 +11,7 @@ use shardline_replication::{ClusterVersion, Draft, NodeId, PartitionId, Replay};
 use shardline_sql::first_change_after_restore;
 use shardline_wal::{Log, OVERHEAD_BYTES};
 
-use super::Promotion;
+use super::{Promotion, check_can_spare};
 use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
 
 /// The keys of the draft's notes. Any other is a clock, and has fetched records up to that.
@@ -162,12 +160,6 @@ impl Store {
         Ok(())
     }
 
-    pub fn check_can_spare(&self, absent: &BTreeSet<NodeId>) -> Result<()> {
-        let is_whole = self.plan.genesis().is_whole_without(absent);
-        ensure!(is_whole, "some partitions are only on the nodes that would be left out");
-        Ok(())
-    }
-
     pub fn check(&self, Promotion { standby, point, without, .. }: &Promotion) -> Result<()> {
         let State { applied, fetched, .. } = &self.state;
         ensure!(*standby == self.plan.cluster, "it belongs to another standby");
@@ -179,7 +171,7 @@ impl Store {
             applied.time,
             fetched.point.time
         );
-        self.check_can_spare(without)
+        check_can_spare(&self.plan.genesis(), without)
     }
 
     pub fn promote(mut self, promotion: &Promotion, node: NodeId) -> Result<(Replay, Log)> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,7 @@ pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 pub const GRACE: Duration = Duration::from_mins(1);
 /// Why a node fetches no more until it may apply what it has.
 pub const TOO_FAR_AHEAD: &str = "it is too far ahead of the other nodes";
+pub const DISK_FULL: &str = "its disk is nearly full";
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -138,6 +140,7 @@ impl Standby {
                 let beyond_gap = outlook.beyond_gap(&position, is_own);
                 if let Some(point) = beyond_gap {
                     outlook.probe_bases(&archive, point).await?;
+                    self.resumes_at.store(outlook.resumes_at(), Relaxed);
                     *self.beyond_gap_due_at.lock() = Instant::now() + 2 * began.elapsed();
                 }
                 self.report.lock().beyond_gap = beyond_gap;
@@ -167,7 +170,7 @@ impl Standby {
         let (is_latest, free) = (advance.is_latest, self.free_bytes()?);
         let fits =
             self.store.lock().as_ref().is_none_or(|it| it.has_disk_for(advance.bytes(), free));
-        ensure!(fits, "its disk is nearly full");
+        ensure!(fits, DISK_FULL);
         self.change(|store| store.add(advance, version)).map(|()| is_latest)
     }
 
@@ -228,11 +231,6 @@ impl Standby {
                 || self.is_crowded())
     }
 
-    /// A leader also has the others cross gaps.
-    fn may_lead(&self, peer: &Report) -> bool {
-        !self.is_stuck(peer) && (!peer.cannot_load || self.report.lock().cannot_load)
-    }
-
     /// Among the peers that count. Those that have answered since `began` do, unless they are stuck.
     fn least_fetched(&self, peers: &[Peer], began: Instant) -> Result<Option<Point>> {
         let grace = if self.is_crowded() { Duration::ZERO } else { GRACE };
@@ -265,14 +263,17 @@ impl Standby {
                 // The others may have crossed a gap while this node was away.
                 Role::Promoted(it) => {
                     (it.standby == self.plan.cluster
+                        || self.kept.lock().plan_of(it.standby).is_some()
                         || it.without.contains(&self.restorer.site.node))
                         && self.is_in_place()
                 }
             })
         };
         match known.and_then(|address| ask(&address)) {
-            None | Some(Role::Standby(Report { leads: false, .. })) => *self.leader.lock() = None,
-            Some(Role::Standby(report)) if !self.may_lead(&report) => *self.leader.lock() = None,
+            None => *self.leader.lock() = None,
+            Some(Role::Standby(it)) if !it.leads || self.is_stuck(&it) => {
+                *self.leader.lock() = None
+            }
             role => return role,
         }
         let (roles, mut leader) = (for_all(peers, |it| ask(&it.profile.http_address)), None);
@@ -281,7 +282,7 @@ impl Standby {
                 Some(Role::Standby(report)) => {
                     (peer.fetched, peer.heard_at) = (report.fetched, Instant::now());
                     peer.is_stuck = self.is_stuck(&report);
-                    if peer.profile.name < self.config.profile.name && self.may_lead(&report) {
+                    if peer.profile.name < self.config.profile.name && !peer.is_stuck {
                         leader.get_or_insert((peer.profile.http_address.clone(), report));
                     }
                 }
@@ -300,12 +301,17 @@ impl Standby {
 
     fn follow(&self, promotion: &Promotion) -> Result<()> {
         let site = &self.restorer.site;
+        let is_included = !promotion.without.contains(&site.node);
+        if is_included && promotion.standby != self.plan.cluster {
+            return self.switch(promotion.standby).map(drop);
+        }
         // A disk that lacks the instant is from before the promotion, and has been put back.
         let Report { applied, fetched, .. } = self.report();
         let has_instant = (applied.clock..=fetched.clock).contains(&promotion.point.clock);
-        if has_instant && !promotion.without.contains(&site.node) {
+        if has_instant && is_included {
             return self.promote(promotion);
         }
+        self.kept.lock().delete_earlier()?;
         join_empty(site).map(drop)
     }
 }

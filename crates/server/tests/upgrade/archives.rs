@@ -73,7 +73,8 @@ fn insert(source: &Cluster, n: u32, standby: &Cluster, nodes: &[u16]) -> String 
 
 fn await_refusals(standby: &Cluster, count: usize) {
     eventually("the old nodes say why they have stopped", || {
-        standby.run(&["status"]).matches("was written by a later release").count() == count
+        let status = standby.run(&["status"]);
+        status.lines().filter(|it| it.contains("was written by a later release")).count() == count
     });
 }
 

@@ -338,6 +338,9 @@ impl Decoder {
                 check_header(&self.options.split(line, &[])?, &names)?;
             }
         }
+        if self.finished && self.names.is_some() {
+            return Err(malformed("the data is empty, and so lacks its header line"));
+        }
         Ok(None)
     }
 

@@ -211,6 +211,9 @@ impl Reader {
                 values.collect::<Result<_>>().map(Some)
             }
             Reader::Binary(reader) => match reader.next_row(types, cx)? {
+                None if done && !reader.past_header => {
+                    Err(bad_format("COPY file signature not recognized"))
+                }
                 None if done && !reader.data.is_empty() && reader.data != BINARY_TRAILER => {
                     Err(bad_format("unexpected EOF in COPY data"))
                 }

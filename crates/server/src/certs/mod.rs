@@ -16,9 +16,10 @@ use anyhow::{Context, Result, ensure};
 pub use issue::{add_authority, make, retire_authorities};
 use parking_lot::Mutex;
 pub use reload::Credentials;
+use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use shardline_postgres::Tls;
@@ -187,14 +188,18 @@ impl NodeCredentials {
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let peer_server = ServerConfig::builder_with_details(provider(), clock.clone())
+        let mut peer_server = ServerConfig::builder_with_details(provider(), clock.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let peer_client = ClientConfig::builder_with_details(provider(), clock)
+        let mut peer_client = ClientConfig::builder_with_details(provider(), clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key)?;
+        // A resumed session verifies no certificate, so an expired one would go on working.
+        peer_server.session_storage = Arc::new(NoServerSessionStorage {});
+        peer_server.send_tls13_tickets = 0;
+        peer_client.resumption = Resumption::disabled();
         Ok(NodeCredentials {
             public: Tls::new(public, &chain[0]),
             peer_server: Arc::new(peer_server),
@@ -240,6 +245,35 @@ mod tests {
         let node = NodeCredentials::with_clock(dir.path(), || SystemTime::now() + 2 * DAY).unwrap();
         for refusal in [handshake(&thief, &node).await, handshake(&node, &thief).await] {
             assert!(refusal.unwrap_err().to_string().to_lowercase().contains("expired"));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_shows_its_certificate_at_every_connection() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let dir = tempfile::tempdir().unwrap();
+        make(dir.path(), Vec::new(), DAY).unwrap();
+        let node = NodeCredentials::load(dir.path()).unwrap();
+        let mut eager_client = (*node.peer_client).clone();
+        eager_client.resumption = Resumption::default();
+        let mut eager_server = (*node.peer_server).clone();
+        eager_server.session_storage = rustls::server::ServerSessionMemoryCache::new(64);
+        eager_server.send_tls13_tickets = 2;
+        for (client, server) in [
+            (Arc::new(eager_client), node.peer_server.clone()),
+            (node.peer_client.clone(), Arc::new(eager_server)),
+        ] {
+            for _ in 0..2 {
+                let (near, far) = tokio::io::duplex(1 << 16);
+                let dial =
+                    TlsConnector::from(client.clone()).connect(PEER_NAME.try_into().unwrap(), near);
+                let (mut near, mut far) =
+                    tokio::try_join!(dial, TlsAcceptor::from(server.clone()).accept(far)).unwrap();
+                assert_eq!(far.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+                // A ticket would arrive ahead of this byte.
+                far.write_u8(1).await.unwrap();
+                near.read_u8().await.unwrap();
+            }
         }
     }
 

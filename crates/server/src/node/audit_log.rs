@@ -5,7 +5,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::SystemTime;
@@ -77,14 +77,34 @@ fn line_of(now: &str, fields: &[(&str, Value)]) -> String {
     format!("{}\n", json!(Map::from_iter(fields.chain([("timestamp".into(), json!(now))]))))
 }
 
-/// A part of a line is taken back, or it would spoil the next.
+/// A failed write is taken back. A part of a line that a power cut has left is ended, or it would spoil the next.
 fn append(folder: &Path, name: &str, lines: &str) -> io::Result<()> {
     create(folder)?;
-    let mut file = File::options().append(true).create(true).open(folder.join(name))?;
+    let mut file = File::options().read(true).append(true).create(true).open(folder.join(name))?;
     let length = file.metadata()?.len();
     if length == 0 {
         [folder, &folder.join("..")].iter().try_for_each(|it| File::open(it)?.sync_all())?;
+    } else {
+        let mut last = [0];
+        file.read_exact_at(&mut last, length - 1)?;
+        if last != *b"\n" {
+            file.write_all(b"\n")?;
+        }
     }
     file.write_all(lines.as_bytes()).inspect_err(|_| _ = file.set_len(length))?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_a_power_cut_has_torn_does_not_spoil_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("day");
+        std::fs::write(&file, "{}\n{\"us").unwrap();
+        (0..2).for_each(|_| append(folder.path(), "day", "{}\n").unwrap());
+        assert_eq!(std::fs::read_to_string(file).unwrap(), "{}\n{\"us\n{}\n{}\n");
+    }
 }

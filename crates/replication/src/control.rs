@@ -6,6 +6,7 @@ use crate::archive::limit_backlogs;
 use crate::cluster::placement_driver::PlacementDriver;
 use crate::cluster::reports::Reports;
 use crate::context::{Common, Context};
+use crate::files::stock::Stocks;
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::{Aggregation, Inbound};
@@ -36,6 +37,7 @@ pub(crate) struct NodeState {
     pub inbound: Inbound,
     /// Those that one shard has handed over, and another has yet to take.
     pub in_transit: Replicas,
+    pub stocks: Stocks,
     pub relays: Relays,
     /// The latest time that any holder of the lock has had.
     pub now: Time,
@@ -53,6 +55,7 @@ impl NodeState {
             summaries: Summaries::new(shards, now),
             inbound: Inbound::default(),
             in_transit: Replicas::default(),
+            stocks: Stocks::default(),
             relays: Relays::default(),
             now,
             lock_count: 0,
@@ -71,6 +74,7 @@ pub(crate) struct Control<'a> {
     pub summaries: &'a mut Summaries,
     pub inbound: &'a mut Inbound,
     pub in_transit: &'a mut Replicas,
+    pub stocks: &'a mut Stocks,
     pub dealer: &'a Dealer,
 
     pub replicas: &'a mut Replicas,
@@ -230,6 +234,7 @@ impl Control<'_> {
             Topic::Pace { snapshot, bytes_per_second } => {
                 self.transfers.on_pace(snapshot, bytes_per_second)
             }
+            Topic::Files(topic) => self.on_file_topic(from, partition, *topic),
             topic if !self.is_own(partition) => {
                 let (cluster, mut message) = (self.cx.directory.cluster(), Vec::new());
                 encode(&Message::About(partition, topic), &mut message);
@@ -268,6 +273,7 @@ impl Control<'_> {
         });
         self.release_vacated();
         limit_backlogs(&mut self.cx, self.replicas, &mut self.summaries.backlog_bytes);
+        busy |= self.tick_files();
         busy |= self.even_out();
         busy |= self.spread_route_news();
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {

@@ -55,6 +55,15 @@ pub struct Config {
     pub onlookers: usize,
     /// Partitions split when they outgrow this, or are too few for the nodes. With none, they never do.
     pub split_bytes: Option<usize>,
+    /// With any, rows may be flushed to files of these sizes, so that history can outgrow memory. It is off by
+    /// default until the archive and splits can handle files. Only tests turn it on; see `journal/cold-files.md`.
+    pub cold_rows: Option<shardline_runs::Sizes>,
+    /// The files of cold rows that the disk has at the start.
+    pub files: crate::Inventory,
+    /// How much memory their indexes and filters may take, on all shards together.
+    pub file_cache_bytes: usize,
+    /// Each is checked for damage once in this time.
+    pub scrub_period: Duration,
 }
 
 /// What a disk records, beside its log, of the partitions that lack a witness.
@@ -90,6 +99,10 @@ impl Config {
             max_direct_askers: 20,
             onlookers: 6,
             split_bytes: None,
+            cold_rows: None,
+            files: Default::default(),
+            file_cache_bytes: 256 << 20,
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
         }
     }
 }
@@ -109,6 +122,8 @@ pub enum Event {
     ChangedShards(PartitionId),
     /// The partition has another primary.
     Rerouted(PartitionId),
+    /// [`crate::Replication::take_file_work`] may now give something. It can come more than once.
+    FileWorkDone(crate::WorkId),
 }
 
 /// Since cluster version 4. The shard that sent a message of the layer above, and is to get the answer.

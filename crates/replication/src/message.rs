@@ -273,6 +273,8 @@ pub(crate) enum Topic<'a> {
     },
     /// Since cluster version 4. Goes before a snapshot: earlier records, up to this one, that the archive lacks.
     Backlog(#[serde(borrow)] RecordRun<'a>, RecordId),
+    /// Since cluster version 6.
+    Files(Box<crate::files::FileTopic>),
 }
 
 impl Topic<'_> {

@@ -549,6 +549,9 @@ impl Replication {
     /// For a record that nobody waits for. It is durable with the next one, or at the next tick,
     /// and so costs no fsync or packet of its own.
     pub fn append_lazily(&mut self, partition: PartitionId, batch: impl AsRef<[u8]>) -> Barrier {
+        if !self.local.files.unseen_runs.is_empty() {
+            self.note_unseen_runs(partition);
+        }
         let clock = self.local.clock.get();
         Barrier::for_write(self.led(partition).1.apply_pending(Some(clock), batch.as_ref()))
     }

@@ -10,6 +10,8 @@ mod clocks;
 mod direct;
 #[path = "versions/echoes.rs"]
 mod echoes;
+#[path = "versions/files.rs"]
+mod files;
 #[path = "versions/forks.rs"]
 mod forks;
 #[path = "versions/node.rs"]
@@ -112,6 +114,7 @@ impl Cluster {
     }
 
     fn start_with(&mut self, rank: usize, release: u16, adjust: impl Fn(Config) -> Config) {
+        let files = self.processes.get(rank).map(|it| it.node.files.clone()).unwrap_or_default();
         let log = (rank < self.processes.len()).then(|| self.processes.remove(rank).log);
         let (log, mut replay) = (log.unwrap_or_default(), Replay::default());
         log.iter().for_each(|write| replay.replay(write).unwrap());
@@ -119,12 +122,10 @@ impl Cluster {
         let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
         self.starts += 1;
         let shards = self.shards.unwrap_or(if IS_SHARDED { 1 + self.starts as u16 % 4 } else { 1 });
-        let node = Node::new(
-            replay,
-            adjust(Config::new(profile, Incarnation(self.starts))),
-            shards,
-            self.now,
-        );
+        let config = Config::new(profile, Incarnation(self.starts));
+        let config = adjust(Config { files: files.inventory(), ..config });
+        let mut node = Node::new(replay, config, shards, self.now);
+        node.files = files;
         self.processes.insert(rank, Process { node, log });
     }
 

@@ -15,6 +15,9 @@ pub trait Disk {
     /// Stores a file durably, in place of any of that name. A crash leaves all of it or none.
     fn create(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()>;
 
+    /// It may be back after a crash. It is no error if there is no such file.
+    fn delete(&mut self, file: FileId) -> io::Result<()>;
+
     /// A fresh random key, and a tag for the file's name.
     fn draw(&mut self) -> (FileKey, u64);
 }
@@ -51,6 +54,8 @@ impl FileError {
 pub struct MemoryDisk {
     pub files: BTreeMap<FileId, Vec<u8>>,
     pub seed: u64,
+    /// It is full at this many bytes.
+    pub limit: Option<usize>,
 }
 
 impl Disk for MemoryDisk {
@@ -61,7 +66,16 @@ impl Disk for MemoryDisk {
     }
 
     fn create(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
+        let used = || self.files.values().map(Vec::len).sum::<usize>();
+        if self.limit.is_some_and(|limit| used() + bytes.len() > limit) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.files.insert(file, bytes.to_vec());
+        Ok(())
+    }
+
+    fn delete(&mut self, file: FileId) -> io::Result<()> {
+        self.files.remove(&file);
         Ok(())
     }
 

@@ -1,15 +1,14 @@
 //! A space of runs against a `BTreeMap`, damage to every byte, and a stored sample of the format.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use shardline_runs::{
-    Cache, Disk, Done, FileError, Layers, Memory, MemoryDisk, Sizes, Work, is_intact, next_merge,
+    Cache, Done, FileError, Layers, Memory, MemoryDisk, Sizes, Work, is_intact, next_merge,
 };
-use shardline_store::{FileId, FileKey, JobId, Run};
+use shardline_store::{FileId, JobId, Run};
 
 type Bytes = Vec<u8>;
 const JOB: JobId = JobId { epoch: 3, number: 300 };
@@ -253,21 +252,9 @@ fn a_merge_of_a_damaged_file_fails() {
 
 #[test]
 fn a_full_disk_fails_the_build() {
-    struct Full(MemoryDisk);
-    impl Disk for Full {
-        fn read(&mut self, file: FileId, bytes: Range<u64>) -> io::Result<Bytes> {
-            self.0.read(file, bytes)
-        }
-        fn create(&mut self, _: FileId, _: &[u8]) -> io::Result<()> {
-            Err(io::ErrorKind::StorageFull.into())
-        }
-        fn draw(&mut self) -> (FileKey, u64) {
-            self.0.draw()
-        }
-    }
-    let Space { disk, runs, cache, sizes, .. } = sample();
-    let work = Work::Build { job: JOB, layers: Layers { runs, memory: vec![] }, older: vec![] };
-    assert_eq!(work.run(&mut Full(disk), &cache, &sizes), Err(FileError::DiskFull));
+    let mut space = sample();
+    space.disk.limit = Some(0);
+    assert_eq!(space.build(0..2, vec![]), Err(FileError::DiskFull));
 }
 
 #[test]

@@ -6,10 +6,12 @@
 use std::fmt;
 use std::sync::{Arc, Weak};
 
+use serde::{Deserialize, Serialize};
+
 use crate::varint;
 
-/// A flush or a merge.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+/// Since cluster version 6. A flush or a merge.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct JobId {
     /// The partition's epoch when the job began. It has one primary, so no two nodes make the same id.
     pub epoch: u64,
@@ -28,8 +30,8 @@ impl JobId {
     }
 }
 
-/// Names one file of a partition.
-#[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd)]
+/// Since cluster version 6. Names one file of a partition.
+#[derive(Clone, Copy, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct FileId {
     pub job: JobId,
     /// Random, so that a name never has two contents, even if a job runs twice or a cluster is restored.

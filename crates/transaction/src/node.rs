@@ -602,6 +602,18 @@ impl Node {
         self.shared.state().replication.poll_write()
     }
 
+    /// Work on the files of cold rows. Call it after every turn, and run each where blocking does no harm.
+    pub fn poll_file_work(&self) -> Option<replication::FileWork> {
+        self.shared.state().replication.poll_file_work()
+    }
+
+    /// Takes the result of some of that.
+    pub fn file_done(&self, now: Time, done: replication::FileDone) {
+        let replication = &mut self.shared.state().replication;
+        replication.set_time(now);
+        replication.file_done(done);
+    }
+
     /// Founds a cluster of this node and the nodes without a cluster that have greeted it. A node
     /// that greets a member later joins by itself.
     pub fn bootstrap(&self, partitions: u32) -> Result<(), Refusal> {
@@ -858,6 +870,7 @@ impl State {
                 Some(Event::Deposed(partition)) => self.on_deposed(partition),
                 Some(Event::Advanced(partition)) => self.on_advanced(partition),
                 Some(Event::ChangedShards(partition)) => self.on_changed_shards(partition),
+                Some(Event::FileWorkDone(_)) => {}
                 Some(Event::Quiescing(partition)) => {
                     self.quiescing.retain(|&(it, _)| it != partition);
                     self.quiescing.push((partition, self.now()));

@@ -88,6 +88,11 @@ impl History {
         self.id_at(self.commit_point).expect("the commit point is in the tail")
     }
 
+    /// The last record that the rows reflect, which on a primary may be a pending one.
+    pub fn applied(&self) -> Lsn {
+        self.applied
+    }
+
     pub fn tip(&self) -> RecordId {
         self.tip
     }

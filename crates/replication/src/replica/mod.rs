@@ -18,6 +18,7 @@ mod primary;
 mod readmission;
 mod recovery;
 mod revert;
+pub(crate) mod stocking;
 mod switchover;
 pub(crate) mod transfer;
 mod unwitnessed;
@@ -163,6 +164,7 @@ impl Replica {
             | Topic::WillRelay { .. }
             | Topic::WantSnapshot { .. }
             | Topic::Pace { .. }
+            | Topic::Files(_)
             | Topic::ChunkSynced { .. } => {}
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::follower::checksum_of;
+use super::stocking::{FollowerFiles, Stocking};
 use super::switchover::Switchover;
 use super::transfer::{LEAST_CHUNK_BYTES, RebuildPressure};
 use super::witness::Witness;
@@ -61,6 +62,7 @@ pub(crate) struct Leader {
     pub(super) durable: RecordId,
     synced: RecordId,
     pub(super) witness: Witness,
+    pub(super) stocking: Stocking,
     /// ReadIndex rounds, in which the backup confirms that the epoch is current.
     round_wanted: u64,
     round_sent: u64,
@@ -96,6 +98,7 @@ pub(super) struct Follower {
     pub complete: bool,
     /// Of the records since it became a learner.
     pub new_bytes: u64,
+    pub files: FollowerFiles,
     /// None until it has reported where its log diverges from the primary's.
     sent: Option<Lsn>,
     /// The end and size of each run that it has not yet fsynced.
@@ -143,6 +146,7 @@ impl Follower {
             synced,
             complete: false,
             new_bytes: 0,
+            files: FollowerFiles::default(),
             sent: None,
             in_flight,
             bytes_in_flight: 0,
@@ -231,7 +235,7 @@ impl Leader {
         self.backup.iter_mut().chain(&mut self.learner)
     }
 
-    fn follower(&mut self, peer: Peer, epoch: EpochNumber) -> Option<&mut Follower> {
+    pub(super) fn follower(&mut self, peer: Peer, epoch: EpochNumber) -> Option<&mut Follower> {
         let current = epoch == self.epoch.number;
         self.followers().find(|follower| current && follower.peer == peer)
     }
@@ -266,6 +270,7 @@ impl Leader {
             }
             None if self.switchover.as_ref().is_none_or(Switchover::only_awaits_handover)
                 && self.is_fully_replicated()
+                && self.is_stocked()
                 && cx.replicated(partition) == self.epoch
                 && self.epoch.peers().all(is_current) =>
             {
@@ -295,6 +300,7 @@ impl Replica {
                 durable: RecordId::default(),
                 synced: RecordId::default(),
                 witness: Witness::default(),
+                stocking: Stocking::default(),
                 round_wanted: 0,
                 round_sent: 0,
                 round_sent_at: cx.now,
@@ -310,6 +316,7 @@ impl Replica {
         self.owes_archive = true;
         leader.epoch = epoch;
         (leader.backup, leader.learner) = (epoch.backup.map(Follower::new), None);
+        leader.stocking = Stocking::new(self.partition, history, cx);
         leader.round_sent_at = Time::default();
         leader.switchover.take_if(|switchover| !switchover.finish_step());
         // Inherited records become durable only with a record of this epoch, as with Raft's no-op.
@@ -533,6 +540,7 @@ mod tests {
             durable: inherits,
             synced: inherits,
             witness: Witness::default(),
+            stocking: Stocking::default(),
             round_wanted: 0,
             round_sent: 0,
             round_sent_at: Time(0),

@@ -78,14 +78,16 @@ impl Leader {
     fn teach(&mut self, peer: Peer) -> bool {
         self.learner.take_if(|learner| learner.peer != peer);
         self.learner.get_or_insert_with(|| Follower::learner(peer)).is_caught_up(self.durable)
+            && self.learner_lacks_no_file()
     }
 
     /// Chooses the next step, or starts the learner that it needs.
     fn next_step(&mut self, cx: &mut Context, target: Option<Placement>) -> Option<Roles> {
         let Epoch { primary: me, backup, arbiter, .. } = self.epoch;
         let now = self.epoch.placement();
-        let target = target.filter(|_| self.is_fully_replicated()).unwrap_or(now);
-        let fit = backup.filter(|backup| !cx.excludes(backup.node));
+        let target =
+            target.filter(|_| self.is_fully_replicated() && self.lacks_no_file()).unwrap_or(now);
+        let fit = backup.filter(|backup| !cx.excludes(backup.node) && self.is_stocked());
         let swap = fit.map(|backup| Roles { primary: backup, backup: Some(me), arbiter });
 
         let wanted = || [target.primary].into_iter().chain(target.backup);

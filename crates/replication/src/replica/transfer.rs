@@ -32,7 +32,7 @@ pub(crate) const CANCEL: u64 = u64::MAX;
 pub(crate) const THROTTLE_LOAD: u32 = 3000;
 
 /// A transfer's first chunk, and any on a link that carries no more in a heartbeat.
-pub(super) const LEAST_CHUNK_BYTES: usize = 512;
+pub(crate) const LEAST_CHUNK_BYTES: usize = 512;
 const MAX_CONCURRENT: usize = 2;
 /// Shared by the transfers under way. It sets their speed: this much for each round trip and
 /// fsync.
@@ -109,7 +109,7 @@ pub(crate) fn pace_sender(cx: &mut Context, from: NodeId, partition: PartitionId
 }
 
 /// Watches a snapshot's other end, counts its latest bytes, and returns the rate that this node allows it.
-fn meter(
+pub(crate) fn meter(
     cx: &mut Context,
     way: Direction,
     peer: NodeId,

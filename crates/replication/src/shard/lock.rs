@@ -148,6 +148,7 @@ impl Replication {
                 summaries,
                 inbound,
                 in_transit,
+                stocks,
                 ..
             } = node;
             work(&mut Control {
@@ -159,6 +160,7 @@ impl Replication {
                 summaries,
                 inbound,
                 in_transit,
+                stocks,
                 dealer: &self.shared.dealer,
                 replicas,
                 routing,

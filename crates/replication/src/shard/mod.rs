@@ -29,6 +29,7 @@ pub(crate) use outlet::Outlet;
 use rustc_hash::FxHashMap;
 
 use crate::cluster::directory::Directory;
+use crate::files::requests::Requests;
 use crate::log::Log;
 use crate::message::Message;
 use crate::net::coalescing::Coalescing;
@@ -80,6 +81,7 @@ pub(crate) struct Local {
     pub log_is_full: bool,
     pub rebuild_pressure: RebuildPressure,
     pub backlogs: crate::archive::Pressure,
+    pub files: Requests,
     pub clock: Clock,
     pub logical_time: LogicalTime,
     /// For each node, the logical time of its last message for the layer above, and when that
@@ -126,6 +128,7 @@ impl Local {
             log_is_full: false,
             rebuild_pressure: RebuildPressure::Low,
             backlogs: Default::default(),
+            files: Requests::new(config.file_cache_bytes / usize::from(shard_count)),
             clock: Clock::default(),
             logical_time: LogicalTime(shard.0.into()),
             heard: FxHashMap::default(),

@@ -69,7 +69,7 @@ impl<'a> Outlet<'a> {
             Message::About(partition, Topic::Lead { .. } | Topic::Run { .. }) => {
                 self.route(*partition).has_copy_on(to)
             }
-            Message::About(_, topic) => !matches!(topic, Topic::Chunk(_)),
+            Message::About(_, topic) => !matches!(topic, Topic::Chunk(_) | Topic::Files(_)),
             Message::Watermarks(..) => true,
             _ => false,
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::context::Common;
 use crate::control::NodeState;
+use crate::files::stock::Stocks;
 use crate::log::Log;
 use crate::log::history::History;
 use crate::log::replay::Recovered;
@@ -37,6 +38,7 @@ impl Replay {
         config.is_copy &= version >= ClusterVersion::RELEASE_0_3;
         config.is_put_back &= config.is_copy && directory.cluster().is_some() && !has_just_forked;
         let marks = std::mem::take(&mut config.marks);
+        let stocks = Stocks::new(std::mem::take(&mut config.files));
         votes.insert(directory.fork_id());
 
         let count = usize::from(shards.get());
@@ -52,6 +54,7 @@ impl Replay {
         let mut node = NodeState::new(Common::new(&config, directory, now), count, now);
         node.common.membership.forks.own = votes;
         node.common.unlinked = unlinked;
+        node.stocks = stocks;
         for (partition, recovered) in partitions {
             let mut recovered = recovered.expect("every share has been joined");
             let directory = &mut node.common.directory;

@@ -5,8 +5,8 @@ use std::num::NonZero;
 use std::ops::{Deref, DerefMut};
 
 use shardline_replication::{
-    Address, Barrier, Config, EpochNumber, Event, LogWrite, Lsn, Malformed, Packet, PartitionId,
-    Peer, Replay, Replication, ShardId, Status, Time, WriteNumber, frames,
+    Address, Barrier, Config, EpochNumber, Event, LogWrite, Lsn, Malformed, MemoryFiles, Packet,
+    PartitionId, Peer, Replay, Replication, ShardId, Status, Time, WriteNumber, frames,
 };
 use shardline_store::{Batch, Rows};
 
@@ -20,6 +20,7 @@ pub struct Node {
     pub lost_micros: u64,
     /// Whether it hears of no more fsyncs.
     pub is_disk_full: bool,
+    pub files: MemoryFiles,
     rng: fastrand::Rng,
     synced: WriteNumber,
 }
@@ -47,6 +48,7 @@ impl Node {
             lag: 0.0,
             lost_micros: 0,
             is_disk_full: false,
+            files: MemoryFiles::default(),
             rng,
             synced: WriteNumber(0),
         }
@@ -75,7 +77,11 @@ impl Node {
         self.synced(self.synced);
         self.empty_inboxes().unwrap();
         for index in self.running_in_any_order() {
-            self.shards[index].replication.turn();
+            let shard = &mut self.shards[index].replication;
+            let mut work = Vec::from_iter(std::iter::from_fn(|| shard.poll_file_work()));
+            self.rng.shuffle(&mut work);
+            work.into_iter().for_each(|it| shard.file_done(self.files.run(it, self.rng.u64(..))));
+            shard.turn();
         }
     }
 

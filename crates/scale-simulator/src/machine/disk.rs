@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use shardline_transaction::replication::{Incarnation, LogWrite, Replay, WriteNumber};
+use shardline_transaction::replication::{
+    FileWork, Incarnation, LogWrite, MemoryFiles, Replay, ShardId, WriteNumber,
+};
 
 use super::process::Input;
 use super::{Event, Machine};
@@ -13,6 +15,7 @@ use crate::hardware::{self, Thread};
 
 #[derive(Default)]
 pub struct Disk {
+    pub files: MemoryFiles,
     thread: Thread,
     durable: VecDeque<Box<[u8]>>,
     unsynced: VecDeque<LogWrite>,
@@ -55,6 +58,29 @@ impl Machine {
         if self.incarnation() == Some(incarnation) {
             self.disk.unsynced.extend(writes);
             self.begin_fsync();
+        }
+    }
+
+    /// Whatever its size, it takes as long as an fsync, and no CPU.
+    pub(super) fn begin_file_work(
+        &mut self,
+        incarnation: Incarnation,
+        shard: ShardId,
+        work: FileWork,
+    ) {
+        let done = self.now + hardware::fsync(&mut self.rng);
+        self.schedule(done, Event::FileWork(incarnation, shard, Box::new(work)));
+    }
+
+    pub(super) fn finish_file_work(
+        &mut self,
+        incarnation: Incarnation,
+        shard: ShardId,
+        work: FileWork,
+    ) {
+        if self.incarnation() == Some(incarnation) {
+            let done = self.disk.files.run(work, self.rng.random());
+            self.feed_shard(shard, Input::FileDone(done));
         }
     }
 

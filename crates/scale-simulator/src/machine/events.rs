@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use shardline_transaction::replication::{Incarnation, LogWrite, Peer, ShardId};
+use shardline_transaction::replication::{FileWork, Incarnation, LogWrite, Peer, ShardId};
 
 use super::generator::ClientEvent;
 use super::{MachineId, Message};
@@ -21,6 +21,7 @@ pub enum Event {
     Sibling(Peer, ShardId, Vec<u8>),
     Append(Incarnation, Vec<LogWrite>),
     Synced(u64),
+    FileWork(Incarnation, ShardId, Box<FileWork>),
     Client(ClientEvent),
     Probe,
 }

@@ -108,9 +108,20 @@ pub struct Args {
     /// Splits a counter into shares from this many additions a second, so that tests can reach that.
     #[arg(long, hide = true)]
     pub share_threshold: Option<u32>,
+    /// Lets old rows leave memory for files. Not ready for use: see `journal/cold-files.md`.
+    #[arg(long, hide = true, value_name = "SIZES", env = "SHARDLINE_COLD_ROWS")]
+    // It lets history outgrow memory. It is off until the archive and splits can handle files.
+    pub cold_rows: Option<ColdSizes>,
     /// Leaves the terminal's session, so that closing the terminal does not end the node.
     #[arg(long, hide = true)]
     pub detach: bool,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum ColdSizes {
+    Real,
+    /// A few rows fill a file, so that tests reach merges.
+    Tiny,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

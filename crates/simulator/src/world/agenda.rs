@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 
-use shardline_transaction::replication::ShardId;
+use shardline_transaction::replication::{FileWork, Peer, ShardId};
 
 use super::HostId;
 use super::network::Flight;
@@ -22,6 +22,12 @@ pub(super) enum Event {
     SyncDone {
         host: HostId,
         sync: u64,
+    },
+    FileWork {
+        host: HostId,
+        peer: Peer,
+        shard: ShardId,
+        work: Box<FileWork>,
     },
     /// Ends a sleep of one of a host's clients, or else of the scenario.
     Alarm {

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_transaction::replication::{LogWrite, Marks, WriteNumber};
+use shardline_transaction::replication::{LogWrite, Marks, MemoryFiles, WriteNumber};
 
 use super::agenda::Event;
+use super::files::undelete;
 use super::process::Input;
 use super::{HostId, World};
 use crate::rng::Rng;
@@ -27,6 +28,7 @@ pub struct Contents {
     /// Whether a rehearsal has run on it, so that its node is right to stop.
     pub is_rehearsed: bool,
     pub marks: Marks,
+    pub files: MemoryFiles,
 }
 
 impl Contents {
@@ -65,6 +67,8 @@ pub struct Disk {
     /// Until this time, each takes just this much longer.
     pub throttled: (Duration, Duration),
     pub stalled_until: Duration,
+    /// The files of a while ago, whose deletions may not have been synced.
+    pub(super) earlier_files: MemoryFiles,
     unsynced: VecDeque<LogWrite>,
     /// How many of the unsynced writes the sync in progress covers.
     syncing: usize,
@@ -84,6 +88,7 @@ impl Disk {
         for write in std::mem::take(&mut self.unsynced).into_iter().take(survivors) {
             self.contents.keep(write, rng);
         }
+        undelete(&mut self.contents.files, std::mem::take(&mut self.earlier_files), rng);
         self.syncing = 0;
         self.syncs += 1;
     }

@@ -6,6 +6,7 @@
 mod agenda;
 mod disk;
 mod epochs;
+mod files;
 mod network;
 mod process;
 mod shard;
@@ -171,6 +172,9 @@ impl World {
             Event::Turn(host, shard) => self.take_turn(host, shard),
             Event::Arrival(flight) => self.arrive(flight),
             Event::SyncDone { host, sync } => self.finish_sync(host, sync),
+            Event::FileWork { host, peer, shard, work } => {
+                self.finish_file_work(host, peer, shard, *work)
+            }
             Event::Alarm { host, bell } => {
                 if let (Ok(()), Some(host)) = (bell.send(()), host) {
                     self.prod(host);

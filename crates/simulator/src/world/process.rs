@@ -8,7 +8,7 @@ use std::task::Wake;
 use std::time::Duration;
 
 use shardline_transaction::replication::{
-    Config, Echo, Hello, Incarnation, NodeId, Peer, Replay, Time, WriteNumber,
+    Config, Echo, FileDone, Hello, Incarnation, NodeId, Peer, Replay, Time, WriteNumber,
 };
 use shardline_transaction::{Node, ShardSeed, Task};
 
@@ -26,6 +26,7 @@ pub(super) enum Input {
     Reset { from: HostId, link: u64 },
     Packet(Peer, Vec<u8>),
     Synced(WriteNumber),
+    FileDone(FileDone),
     FalseHint(NodeId),
     Vacant(NodeId),
     EchoRequest(HostId, Echo),
@@ -115,6 +116,7 @@ impl World {
         config.is_copy = host.disk.contents.is_copy;
         config.is_put_back = host.disk.contents.is_put_back;
         config.marks = host.disk.contents.marks.clone();
+        config.files = host.disk.contents.files.inventory();
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =

@@ -94,7 +94,7 @@ impl World {
         }
     }
 
-    fn feed_shard(&mut self, host: HostId, shard: ShardId, input: Input) {
+    pub(super) fn feed_shard(&mut self, host: HostId, shard: ShardId, input: Input) {
         self.shard_mut(host, shard).inbox.push_back(input);
         self.prod_shard(host, shard);
     }
@@ -205,6 +205,7 @@ impl World {
                 node.receive(time, from, &bytes).expect("a node can read its peer's packets");
             }
             Input::Synced(write) => node.synced(time, write),
+            Input::FileDone(done) => node.file_done(time, done),
             Input::EchoRequest(from, echo) => self.answer_echo(host, from, echo),
             Input::EchoAnswer(echo) => node.on_echo(echo),
             Input::Vacant(about) => node.on_vacant_address(about),
@@ -228,6 +229,9 @@ impl World {
             (self.agenda.now(), to, &bytes).hash(&mut self.fingerprint);
             let me = self.process_mut(host).peer;
             self.feed_shard(host, to, Input::Packet(me, bytes));
+        }
+        while let Some(work) = self.shard_mut(host, id).node.poll_file_work() {
+            self.begin_file_work(host, id, work);
         }
         let mut wrote = false;
         while let Some(write) = self.shard_mut(host, id).node.poll_write() {

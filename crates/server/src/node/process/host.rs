@@ -4,12 +4,14 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use shardline_replication::WriteNumber;
+use shardline_replication::{FileDone, FileWork, WriteNumber};
 use tokio::task::spawn_local;
 
+use super::cold_files::FileWorkers;
 use super::disk::Disk;
 use super::memory::Ledger;
 use super::{Server, background};
@@ -22,6 +24,7 @@ const CHECKS_PER_DISK: u64 = 32;
 
 pub struct Common {
     pub disk: Disk,
+    pub(super) files: FileWorkers,
     pub(super) network: Arc<Network>,
     pub(super) memory: Ledger,
     /// As each shard has last measured it.
@@ -40,6 +43,9 @@ struct ShardHost {
     memory_room: Option<Room>,
     /// How much the node may have logged before the disk's room is worked out again.
     disk_check_at: u64,
+    files_done: (Sender<FileDone>, Receiver<FileDone>),
+    /// How much work on files is under way. A turn looks for results only if there is some.
+    files_awaited: usize,
 }
 
 /// Gives a shard its turns, its jobs and its background work, on the calling thread.
@@ -60,6 +66,8 @@ pub async fn run(
         granted: None,
         memory_room: None,
         disk_check_at: u64::MAX,
+        files_done: channel(),
+        files_awaited: 0,
     };
     // As a task, so that it queues behind the input and does not run ahead of it.
     Ok(spawn_local(async move { shard.driver.run(host, port, shares_machine).await }).await?)
@@ -76,6 +84,21 @@ impl Host for ShardHost {
             self.report_usage();
             self.grant_room();
         }
+    }
+
+    fn start_file_work(&mut self, work: FileWork) {
+        let (results, waker) = (self.files_done.0.clone(), self.shard.driver.waker());
+        self.files_awaited += 1;
+        self.common.files.start(work, self.common.disk.allocated_bytes(), move |done| {
+            _ = results.send(done);
+            waker.wake();
+        });
+    }
+
+    fn poll_file_done(&mut self) -> Option<FileDone> {
+        let done = (self.files_awaited > 0).then(|| self.files_done.1.try_recv().ok())??;
+        self.files_awaited -= 1;
+        Some(done)
     }
 
     fn maintain(&mut self, now: Instant, starvation: f32) {

@@ -5,6 +5,7 @@ mod archiving;
 mod background;
 mod capacity;
 mod clients;
+mod cold_files;
 mod control_groups;
 pub mod cores;
 mod directory;
@@ -149,6 +150,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
     let common = Arc::new(Common {
         disk: Disk::start(log, (directory.log(), route), queue, cpus.disk, wakers)?,
+        files: cold_files::FileWorkers::new(directory.log(), count)?,
         network: peers.network.clone(),
         memory: Ledger::new(count),
         starvation: vec![0.0; count].into(),

@@ -3,11 +3,12 @@
 use std::num::NonZero;
 
 use anyhow::Result;
+use shardline_replication::runs::Sizes;
 use shardline_replication::{Config, Incarnation};
 
 use super::{Directory, cores, disk, memory};
 use crate::certs::Credentials;
-use crate::node::args::{Args, Sockets};
+use crate::node::args::{Args, ColdSizes, Sockets};
 use crate::tuning::affinity;
 
 pub struct Setup {
@@ -48,6 +49,12 @@ impl Setup {
         config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
         let memory_limit = args.memory_limit.map_or_else(memory::default_limit, |it| it.as_u64());
         config.backlog_bytes = memory_limit / 16;
+        config.cold_rows = args.cold_rows.map(|sizes| match sizes {
+            ColdSizes::Real => Sizes::REAL,
+            ColdSizes::Tiny => Sizes::TINY,
+        });
+        config.files = super::cold_files::take_inventory(&directory.log())?;
+        config.file_cache_bytes = (memory_limit / 3) as usize;
         let cores = (args.cores.and_then(NonZero::new))
             .unwrap_or_else(|| cores::by_default(args.nodes_on_disk, memory_limit));
         Ok(Setup { args, sockets, credentials, directory, config, memory_limit, cores })

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{
-    Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, ShardId, Time, WriteNumber,
+    FileDone, FileWork, Hello, Malformed, NodeId, Packet, Peer, Profile, Refusal, ShardId, Time,
+    WriteNumber,
 };
 use shardline_transaction::Node;
 use tokio::task::yield_now;
@@ -37,6 +38,11 @@ pub trait Host {
     fn synced(&self) -> WriteNumber;
     /// Has whatever is in the log's queue synced.
     fn sync(&mut self);
+    /// The shard is woken when it is done.
+    fn start_file_work(&mut self, work: FileWork);
+
+    fn poll_file_done(&mut self) -> Option<FileDone>;
+
     /// Called at every `MAINTENANCE_INTERVAL`, between turns, with the share of time that was lost.
     fn maintain(&mut self, now: Instant, starvation: f32);
 }
@@ -141,6 +147,9 @@ impl Driver {
                 synced = host.synced();
                 node.synced(now, synced);
             }
+            while let Some(done) = host.poll_file_done() {
+                node.file_done(now, done);
+            }
             let next_turn = node.turn(now);
 
             // The disk goes first, so that it syncs while the packets are sent.
@@ -154,6 +163,9 @@ impl Driver {
                 port.queue(instant, &packet);
             }
             port.flush(if polling.is_saturated() { WRITE_SPACING } else { Duration::ZERO });
+            while let Some(work) = node.poll_file_work() {
+                host.start_file_work(work);
+            }
             if instant >= next_maintenance {
                 let elapsed = instant - next_maintenance + peers::MAINTENANCE_INTERVAL;
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;

@@ -1,0 +1,391 @@
+//! Gets a sound copy of a file from any node that has one, and checks the node's own files now and then.
+//!
+//! Nobody records who has which file, so nodes are asked in turn, the likeliest first. A file comes a part at
+//! a time, within the rates that snapshots keep to, and is checked whole before it is stored.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use shardline_runs::FileError;
+use shardline_store::{File, FileId, Rows, Run};
+
+use super::io::Operation;
+use super::stock::Stock;
+use super::{FileTopic, Opaque};
+use crate::control::Control;
+use crate::net::throttle::{Direction, TRICKLE};
+use crate::replica::transfer::{LEAST_CHUNK_BYTES, meter};
+use crate::shard::Local;
+use crate::timeouts::{EXPIRY, HEARTBEAT, LONG_HOLD_DOWN, SUSPICION, TICK};
+use crate::{NodeId, PartitionId, Time};
+
+/// A part is at most this many chunks.
+const MOST_CHUNKS: u64 = 4;
+/// Whatever the other node's chunks are.
+const MOST_PART_BYTES: u64 = 1 << 20;
+
+/// Why a file is wanted. The first goes first.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Need {
+    Read,
+    /// By a job with this many bytes, so that a flush does not wait for a merge.
+    Job(u64),
+    Stock,
+}
+
+impl Need {
+    /// It starts only if the node has fewer fetches than this, since each keeps its file in memory.
+    fn limit(self) -> usize {
+        match self {
+            Need::Read => 8,
+            Need::Job(_) => 4,
+            Need::Stock => 2,
+        }
+    }
+}
+
+/// One partition's. It fetches one file at a time.
+#[derive(Default)]
+pub(super) struct Fetching {
+    current: Option<Fetch>,
+    /// The files that reads wait for.
+    urgent: VecDeque<File>,
+    failures: BTreeMap<FileId, Failure>,
+    last_source: Option<NodeId>,
+    /// The file that was scrubbed last, and when. The check may still be under way.
+    scrubbed: Option<(FileId, Time)>,
+    is_scrubbing: bool,
+}
+
+/// When all the nodes were asked in vain.
+#[derive(Clone, Copy)]
+pub(super) struct Failure {
+    pub first: Time,
+    pub last: Time,
+}
+
+struct Fetch {
+    file: File,
+    need: Need,
+    /// The first is being asked. This node stands for a check of its own copy.
+    sources: VecDeque<NodeId>,
+    bytes: Vec<u8>,
+    step: Step,
+    part_bytes: u64,
+    /// The least that a part has taken. Anything beyond that is spent in a queue.
+    fastest: Duration,
+    /// When the rate allows the next part to be asked for.
+    next_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Resting,
+    Asked { first: Time, last: Time },
+    OnDisk,
+}
+
+impl Fetching {
+    pub fn is_idle(&self) -> bool {
+        self.current.is_none() && self.urgent.is_empty() && !self.is_scrubbing
+    }
+
+    /// If so, it is not deleted, or it might be counted as there after it had gone.
+    pub fn is_busy_with(&self, file: FileId) -> bool {
+        self.current.as_ref().is_some_and(|it| it.file.id == file)
+            || self.is_scrubbing && self.scrubbed.is_some_and(|it| it.0 == file)
+    }
+}
+
+impl Stock {
+    /// A read of it has failed.
+    pub(super) fn need_at_once(&mut self, file: &File) {
+        self.suspect(file.id);
+        self.keep_urgent(file);
+    }
+
+    pub(super) fn keep_urgent(&mut self, file: &File) {
+        let Fetching { urgent, current, .. } = &mut self.fetching;
+        match current.as_mut().filter(|it| it.file.id == file.id) {
+            Some(fetch) => fetch.need = Need::Read,
+            None if urgent.iter().all(|it| it.id != file.id) => urgent.push_back(file.clone()),
+            None => {}
+        }
+    }
+
+    pub(super) fn failure_of(&self, file: FileId) -> Option<Failure> {
+        self.fetching.failures.get(&file).copied()
+    }
+
+    fn next_wanted(&self, now: Time) -> Option<(Need, &File)> {
+        let is_due = |need: Need, file: &File| {
+            let is_rested = self.failure_of(file.id).is_none_or(|Failure { first, last }| {
+                let most = if need == Need::Read { HEARTBEAT } else { LONG_HOLD_DOWN };
+                now - last >= ((last - first) / 4).clamp(HEARTBEAT, most)
+            });
+            is_rested
+                && !self.holds(file)
+                && !self.is_deleting(file.id)
+                && !self.fetching.is_busy_with(file.id)
+        };
+        let first_of =
+            |need, files| Some((need, <[File]>::iter(files).find(|it| is_due(need, it))?));
+        let urgent = self.fetching.urgent.iter().find(|it| is_due(Need::Read, it));
+        let offered =
+            || self.offers.iter().filter_map(|it| first_of(Need::Job(it.bytes()), it.files()));
+        urgent
+            .map(|file| (Need::Read, file))
+            .or_else(|| offered().min_by_key(|it| it.0))
+            .or_else(|| first_of(Need::Stock, &self.lacking))
+    }
+
+    /// Checks one file after another, so that all are checked once in the configured period.
+    pub(super) fn scrub(&mut self, partition: PartitionId, rows: Option<&Rows>, cx: &mut Local) {
+        let runs = || rows.into_iter().flat_map(Rows::runs);
+        let count = runs().map(|run| run.files().len()).sum::<usize>();
+        if count == 0 || !self.fetching.is_idle() {
+            return;
+        }
+        let files = || runs().flat_map(Run::files);
+        // It starts anywhere, or a node that restarts often would check only the first few.
+        let start = || (files().nth(cx.rng.usize(..count)).expect("they were counted").id, cx.now);
+        let (last, at) = *self.fetching.scrubbed.get_or_insert_with(start);
+        if cx.now - at >= cx.config.scrub_period / count as u32
+            && let Some(file) = files().min_by_key(|it| (it.id <= last, it.id))
+        {
+            (self.fetching.scrubbed, self.fetching.is_scrubbing) =
+                (Some((file.id, cx.now)), self.holds(file));
+            if self.fetching.is_scrubbing {
+                cx.files.submit(partition, Operation::Check(file.clone()));
+            }
+        }
+    }
+}
+
+impl Control<'_> {
+    /// Starts the most pressing ones of the whole node. Any shard may, and the partition's own goes on.
+    pub(super) fn start_fetches(&mut self) {
+        loop {
+            let stocks = || self.stocks.0.iter().filter(|it| it.0.index() < self.cx.routes.len());
+            let under_way = stocks().filter(|it| it.1.fetching.current.is_some()).count();
+            let idle = stocks().filter(|it| it.1.fetching.current.is_none());
+            let wanted = idle.filter_map(|(&id, it)| Some((id, it.next_wanted(self.cx.now)?)));
+            let Some((partition, (need, file))) = wanted.min_by_key(|it| it.1.0) else { return };
+            if under_way >= need.limit() {
+                return;
+            }
+            let (file, me) = (file.clone(), self.cx.me.node);
+            let stock = self.stocks.of(partition);
+            stock.fetching.urgent.retain(|it| it.id != file.id);
+            let likely =
+                stock.fetching.last_source.into_iter().chain(self.cx.route(partition).nodes());
+            let mut sources = VecDeque::from_iter(stock.has_any_copy(file.id).then_some(me));
+            for node in likely.chain(self.cx.directory.present()) {
+                // Only the likely ones can come twice.
+                if node != me && !sources.iter().take(5).any(|&it| it == node) {
+                    sources.push_back(node);
+                }
+            }
+            let (bytes, part_bytes, next_at) = Default::default();
+            let (step, fastest) = (Step::Resting, Duration::MAX);
+            stock.fetching.current =
+                Some(Fetch { file, need, sources, bytes, step, part_bytes, fastest, next_at });
+            self.drive_fetch(partition);
+        }
+    }
+
+    /// Takes the next step, if one is due. Returns whether it rests until the rate allows one.
+    pub(super) fn drive_fetch(&mut self, partition: PartitionId) -> bool {
+        let (now, Some(stock)) = (self.cx.now, self.stocks.0.get_mut(&partition)) else {
+            return false;
+        };
+        let mut urgent = std::mem::take(&mut stock.fetching.urgent);
+        urgent.retain(|it| !stock.holds(it));
+        stock.fetching.urgent = urgent;
+        let Some(fetch) = &mut stock.fetching.current else { return false };
+        let Some(&source) = fetch.sources.front() else {
+            let (file, failures) = (fetch.file.id, &mut stock.fetching.failures);
+            failures.retain(|_, it| now - it.last < 2 * LONG_HOLD_DOWN);
+            failures.entry(file).or_insert(Failure { first: now, last: now }).last = now;
+            stock.fetching.current = None;
+            self.cx.count("file_not_fetched");
+            return false;
+        };
+        let first = match fetch.step {
+            Step::OnDisk => return false,
+            _ if source == self.cx.me.node => {
+                fetch.step = Step::OnDisk;
+                self.cx.files.submit(partition, Operation::Check(fetch.file.clone()));
+                return false;
+            }
+            Step::Resting if now < fetch.next_at => return true,
+            Step::Resting => now,
+            Step::Asked { first, .. }
+                if now - first > EXPIRY || self.cx.detector.is_silent(source, now) =>
+            {
+                return self.try_next_source(partition);
+            }
+            Step::Asked { last, .. } if now - last < SUSPICION => return false,
+            Step::Asked { first, .. } => {
+                self.cx.detector.watch(source, now);
+                fetch.part_bytes /= 4;
+                first
+            }
+        };
+        let most = MOST_CHUNKS * self.cx.config.chunk_bytes as u64;
+        fetch.part_bytes =
+            fetch.part_bytes.max(LEAST_CHUNK_BYTES as u64).min(most).min(MOST_PART_BYTES);
+        fetch.step = Step::Asked { first, last: now };
+        let at = fetch.bytes.len() as u64;
+        let (file, bytes) = (fetch.file.id, at..fetch.file.bytes.min(at + fetch.part_bytes));
+        self.tell_of_files(source, partition, FileTopic::Want { file, bytes });
+        false
+    }
+
+    fn try_next_source(&mut self, partition: PartitionId) -> bool {
+        if let Some(fetch) = &mut self.stocks.of(partition).fetching.current {
+            fetch.sources.pop_front();
+            // The node that supplies a damaged copy is told so, and so all its parts come from one.
+            (fetch.bytes, fetch.step, fetch.fastest) = (Vec::new(), Step::Resting, Duration::MAX);
+        }
+        self.drive_fetch(partition)
+    }
+
+    /// The fetch that waits for this node's answer about this file.
+    fn asking(&mut self, from: NodeId, partition: PartitionId, file: FileId) -> Option<&mut Fetch> {
+        let fetch = self.stocks.0.get_mut(&partition)?.fetching.current.as_mut()?;
+        let is_asked =
+            matches!(fetch.step, Step::Asked { .. }) && fetch.sources.front() == Some(&from);
+        (is_asked && fetch.file.id == file).then_some(fetch)
+    }
+
+    pub(super) fn on_no_file(&mut self, from: NodeId, partition: PartitionId, file: FileId) {
+        if self.asking(from, partition, file).is_some() {
+            self.try_next_source(partition);
+            self.start_fetches();
+        }
+    }
+
+    pub(super) fn on_part(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        (file, at): (FileId, u64),
+        bytes: &[u8],
+        allowed: u64,
+    ) {
+        let (now, length) = (self.cx.now, bytes.len() as u64);
+        let Some(need) = self.asking(from, partition, file).map(|it| it.need) else { return };
+        let own = meter(&mut self.cx, Direction::In, from, file.tag, length, need == Need::Read);
+        let fetch = self.asking(from, partition, file).filter(|it| it.bytes.len() as u64 == at);
+        let Some(fetch @ &mut Fetch { step: Step::Asked { last, .. }, .. }) = fetch else { return };
+        fetch.bytes.extend_from_slice(bytes);
+        if fetch.bytes.len() as u64 >= fetch.file.bytes {
+            let store = Operation::Store(fetch.file.clone(), std::mem::take(&mut fetch.bytes));
+            fetch.step = Step::OnDisk;
+            self.cx.monitor.throttle.on_end(file.tag);
+            return self.cx.files.submit(partition, store);
+        }
+        // Pings queue behind a part, so it is no larger than the link carries in a moment.
+        let rate = own.min(allowed).max(TRICKLE);
+        fetch.fastest = fetch.fastest.min(now - last);
+        let is_queued = now - last > fetch.fastest + HEARTBEAT / 4;
+        fetch.part_bytes = (if is_queued { length / 2 } else { 4 * length }).min(rate / 50);
+        let earliest = Time(now.0.saturating_sub(2 * TICK.as_micros() as u64));
+        fetch.next_at =
+            fetch.next_at.max(earliest) + Duration::from_secs_f64(length as f64 / rate as f64);
+        fetch.step = Step::Resting;
+        if self.drive_fetch(partition) {
+            self.cx.tick_soon();
+        }
+    }
+
+    pub(super) fn on_stored(
+        &mut self,
+        partition: PartitionId,
+        file: &File,
+        result: Result<(), FileError>,
+    ) {
+        let fetching = &mut self.stocks.of(partition).fetching;
+        let fetch = fetching.current.as_mut().expect("it waits for its disk");
+        let source = fetch.sources[0];
+        match result {
+            Ok(()) => {
+                fetching.last_source = Some(source);
+                self.cx.count("file_fetched");
+                return self.end_fetch(partition, file);
+            }
+            Err(FileError::Unreadable(..)) => {
+                self.tell_of_files(source, partition, FileTopic::Damaged(file.id))
+            }
+            Err(error @ (FileError::DiskFull | FileError::Failed(_))) => {
+                tracing::warn!(%partition, %error, "could not store a file from another node");
+                fetch.sources.clear();
+            }
+        }
+        self.try_next_source(partition);
+    }
+
+    pub(super) fn on_checked(&mut self, partition: PartitionId, file: &File, is_sound: bool) {
+        let stock = self.stocks.of(partition);
+        if !is_sound {
+            tracing::error!(%partition, file = %file.id, "a file of cold rows is damaged or missing");
+            self.cx.count("file_damaged");
+            stock.suspect(file.id);
+        }
+        if stock.fetching.current.as_ref().is_none_or(|it| it.file.id != file.id) {
+            stock.fetching.is_scrubbing = false;
+        } else if is_sound {
+            self.end_fetch(partition, file);
+        } else {
+            self.try_next_source(partition);
+        }
+    }
+
+    fn end_fetch(&mut self, partition: PartitionId, file: &File) {
+        let stock = self.stocks.of(partition);
+        stock.add(file.id, file.bytes);
+        stock.fetching.failures.remove(&file.id);
+        stock.fetching.current = None;
+        let is_held = |run: &Run| run.files().iter().all(|it| stock.holds(it));
+        stock.owes_answer |= stock.offers.iter().any(is_held) || stock.lacking.len() == 1;
+    }
+
+    pub(super) fn on_want(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        file: FileId,
+        bytes: Range<u64>,
+    ) {
+        let is_here = self.stocks.0.get(&partition).is_some_and(|it| it.has_any_copy(file));
+        if is_here && (1..=MOST_PART_BYTES).contains(&bytes.end.saturating_sub(bytes.start)) {
+            self.cx.files.submit(partition, Operation::Serve(from, file, bytes));
+        } else {
+            self.tell_of_files(from, partition, FileTopic::NoFile(file));
+        }
+    }
+
+    pub(super) fn on_served(
+        &mut self,
+        to: NodeId,
+        partition: PartitionId,
+        (file, at): (FileId, u64),
+        bytes: Option<Vec<u8>>,
+    ) {
+        let Some(bytes) = bytes else {
+            self.stocks.suspect(partition, file);
+            return self.tell_of_files(to, partition, FileTopic::NoFile(file));
+        };
+        // The sender does not know where a file ends, so all of a partition's count as one flow.
+        let flow = to.0 ^ u64::from(partition.0);
+        let bytes_per_second =
+            meter(&mut self.cx, Direction::Out(to), to, flow, bytes.len() as u64, false);
+        self.tell_of_files(
+            to,
+            partition,
+            FileTopic::Part { file, at, bytes: Opaque(bytes), bytes_per_second },
+        );
+    }
+}

@@ -1,0 +1,565 @@
+//! The files of cold rows: copying, repair and deletion. These tests stand in for the layer above.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shardline_replication::runs::{Done, FileError, Layers, Memory, Sizes, Work, next_merge};
+use shardline_replication::{
+    ClusterVersion, Config, EpochNumber, Incarnation, MemberState, MemoryFiles, PartitionId,
+    Replication, Status, WorkId,
+};
+use shardline_store::{Batch, FileId, JobId, LayerChange, Run, Space};
+
+use super::Cluster;
+
+const RELEASE: u16 = ClusterVersion::RELEASE_0_6.0;
+const PARTITION: PartitionId = PartitionId(1);
+const SPACE: Space = Space(100);
+/// In steps.
+const SECOND: u32 = 200;
+
+struct Site {
+    cluster: Cluster,
+    /// The nodes that are cut off.
+    away: Vec<usize>,
+    /// Rows are numbered from 0.
+    rows: u32,
+    scrub_period: Duration,
+    wipes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Job {
+    id: JobId,
+    work: WorkId,
+    term: (usize, EpochNumber),
+}
+
+/// Scattered, so that runs overlap.
+fn key(row: u32) -> Vec<u8> {
+    row.reverse_bits().to_be_bytes().to_vec()
+}
+
+impl Site {
+    fn of(nodes: usize) -> Site {
+        Site::scrubbing(nodes, Duration::MAX)
+    }
+
+    fn scrubbing(nodes: usize, scrub_period: Duration) -> Site {
+        let cluster = Cluster::of(&vec![RELEASE; nodes]);
+        let mut site = Site { cluster, away: vec![], rows: 0, scrub_period, wipes: 0 };
+        (0..nodes).for_each(|rank| site.restart(rank));
+        site.settle();
+        site
+    }
+
+    fn restart(&mut self, rank: usize) {
+        let (scrub_period, log_bits) = (self.scrub_period, self.wipes << Incarnation::START_BITS);
+        self.cluster.start_with(rank, RELEASE, |config| Config {
+            incarnation: Incarnation(config.incarnation.0 | log_bits),
+            cold_rows: Some(Sizes::TINY),
+            chunk_bytes: 40,
+            scrub_period,
+            ..config
+        });
+        self.cluster.processes[rank].node.vouch_for_disk();
+        for other in self.ranks().filter(|&other| other != rank) {
+            for (from, to) in [(rank, other), (other, rank)] {
+                let hello = self.cluster.processes[from].node.hello();
+                self.cluster.processes[to].node.on_hello(hello).unwrap();
+            }
+        }
+    }
+
+    fn wipe(&mut self, rank: usize) {
+        self.cluster.processes[rank].log.clear();
+        *self.disk(rank) = MemoryFiles::default();
+        self.wipes += 1;
+        self.restart(rank);
+    }
+
+    fn drain(&mut self, rank: usize) {
+        let node = self.cluster.processes[rank].node.me().node;
+        let asked = self.ranks().find(|it| !self.away.contains(it)).unwrap();
+        self.cluster.processes[asked].node.set_member_state(node, MemberState::Draining).unwrap();
+    }
+
+    fn ranks(&self) -> std::ops::Range<usize> {
+        0..self.cluster.processes.len()
+    }
+
+    fn run(&mut self, steps: u32) {
+        self.cluster.run_without_all(&self.away, steps);
+    }
+
+    fn problems(&self) -> Vec<String> {
+        Status::problems(&Vec::from_iter(self.cluster.processes.iter().map(|it| it.node.status())))
+    }
+
+    fn is_whole(&self) -> bool {
+        self.problems().is_empty()
+    }
+
+    fn settle(&mut self) {
+        self.away.clear();
+        for _ in 0..120 {
+            self.run(SECOND);
+            if self.is_whole() {
+                return;
+            }
+        }
+        self.cluster.settle();
+    }
+
+    /// The latest primary, and the first epoch of its term.
+    fn term(&self) -> Option<(usize, EpochNumber)> {
+        let of = |rank: usize| Some((rank, self.cluster.processes[rank].node.term(PARTITION)?.0));
+        self.ranks().filter_map(of).max_by_key(|it| it.1)
+    }
+
+    fn pair(&self) -> [usize; 2] {
+        let primary = self.term().unwrap().0;
+        let placement = self.cluster.processes[primary].node.placements()[PARTITION.index()];
+        [primary, self.cluster.rank_of(placement.backup.unwrap())]
+    }
+
+    fn shard(&mut self, rank: usize) -> &mut Replication {
+        let node = &mut self.cluster.processes[rank].node;
+        let owner = node.owner(PARTITION);
+        &mut node.shards[owner].replication
+    }
+
+    fn primary(&mut self) -> &mut Replication {
+        self.shard(self.term().unwrap().0)
+    }
+
+    fn disk(&mut self, rank: usize) -> &mut MemoryFiles {
+        &mut self.cluster.processes[rank].node.files
+    }
+
+    fn files_on(&self, rank: usize) -> BTreeSet<FileId> {
+        let disk = self.cluster.processes[rank].node.files.partitions.get(&PARTITION);
+        disk.iter().flat_map(|it| it.files.keys().copied()).collect()
+    }
+
+    fn bytes_of(&mut self, rank: usize, file: FileId) -> &mut Vec<u8> {
+        self.disk(rank).partitions.get_mut(&PARTITION).unwrap().files.get_mut(&file).unwrap()
+    }
+
+    fn runs(&mut self) -> Vec<Run> {
+        self.primary().rows(PARTITION).unwrap().view(SPACE).runs().to_vec()
+    }
+
+    fn named(&mut self) -> BTreeSet<FileId> {
+        self.runs().iter().flat_map(Run::files).map(|file| file.id).collect()
+    }
+
+    fn change(&mut self, change: LayerChange) {
+        let mut batch = Batch::new();
+        batch.change_layers(SPACE, &change);
+        self.primary().append(PARTITION, batch);
+    }
+
+    fn begin_flush(&mut self) -> Job {
+        let mut batch = Batch::new();
+        (self.rows..self.rows + 30).for_each(|row| batch.put(SPACE, &key(row), &row.to_le_bytes()));
+        self.rows += 30;
+        self.primary().append(PARTITION, batch);
+        let id = self.primary().new_job(PARTITION);
+        self.change(LayerChange::BeginFlush(id));
+        let frozen = self.primary().rows(PARTITION).unwrap().view(SPACE).frozen().unwrap().clone();
+        let memory = vec![Memory { rows: frozen.rows, tombstones: frozen.tombstones }];
+        let older = self.runs();
+        self.start(id, Layers { runs: vec![], memory }, older)
+    }
+
+    fn begin_merge(&mut self, first: usize) -> Job {
+        let (id, mut older) = (self.primary().new_job(PARTITION), self.runs());
+        self.change(LayerChange::BeginMerge(id, first..older.len()));
+        self.start(id, Layers { runs: older.split_off(first), memory: vec![] }, older)
+    }
+
+    fn start(&mut self, id: JobId, layers: Layers, older: Vec<Run>) -> Job {
+        let work =
+            self.primary().start_file_work(PARTITION, Work::Build { job: id, layers, older });
+        Job { id, work, term: self.term().unwrap() }
+    }
+
+    /// Returns whether the job has ended.
+    fn try_to_finish(&mut self, job: Job) -> bool {
+        match self.primary().take_file_work(job.work) {
+            Some(Ok(Done::Run(run))) => self.change(LayerChange::Finish(job.id, run)),
+            Some(_) => self.change(LayerChange::Cancel(job.id)),
+            None => return false,
+        }
+        true
+    }
+
+    /// Gives up after ten seconds.
+    fn finish(&mut self, job: Job) -> bool {
+        (0..10 * SECOND).any(|_| {
+            self.run(1);
+            self.try_to_finish(job)
+        })
+    }
+
+    fn flush(&mut self, times: usize) {
+        for _ in 0..times {
+            let job = self.begin_flush();
+            assert!(self.finish(job));
+        }
+        self.run(10);
+    }
+
+    fn merge(&mut self) {
+        let job = self.begin_merge(0);
+        assert!(self.finish(job));
+    }
+
+    /// How many rows these runs have, read on this node.
+    fn count(&mut self, rank: usize, runs: Vec<Run>) -> Result<u32, FileError> {
+        let (layers, shard) = (Layers { runs, memory: vec![] }, self.shard(rank).shard().index());
+        let scan = Work::Scan {
+            layers,
+            from: vec![],
+            to: None,
+            is_backward: false,
+            max_bytes: usize::MAX,
+        };
+        let work = self.shard(rank).start_file_work(PARTITION, scan);
+        for _ in 0..60 * SECOND {
+            self.run(1);
+            if let Some(done) =
+                self.cluster.processes[rank].node.shards[shard].replication.take_file_work(work)
+            {
+                let Done::Piece(piece) = done? else { panic!() };
+                let is_right = |(at, value): (&[u8], &[u8])| {
+                    at == key(u32::from_le_bytes(value.try_into().unwrap()))
+                };
+                assert!(piece.rows().all(is_right));
+                return Ok(piece.rows().count() as u32);
+            }
+        }
+        panic!("a read has waited for a minute")
+    }
+
+    fn count_on_primary(&mut self) -> Result<u32, FileError> {
+        let runs = self.runs();
+        self.count(self.term().unwrap().0, runs)
+    }
+
+    /// Sooner or later both replicas have exactly the named files, and no other node has any.
+    fn assert_tidy(&mut self) {
+        for _ in 0..90 {
+            self.run(SECOND);
+            if self.term().is_some() && self.is_whole() {
+                let (named, pair) = (self.named(), self.pair());
+                let is_tidy = |rank| match pair.contains(&rank) {
+                    true => self.files_on(rank) == named,
+                    false => self.files_on(rank).is_empty(),
+                };
+                if self.ranks().all(is_tidy) {
+                    return;
+                }
+            }
+        }
+        let on_disks = Vec::from_iter(self.ranks().map(|it| self.files_on(it).len()));
+        panic!(
+            "{on_disks:?} files for {} on {:?}; {:?}",
+            self.named().len(),
+            self.pair(),
+            self.problems()
+        );
+    }
+
+    /// Fills the disks of all but these nodes.
+    fn leave_room_only_on(&mut self, ranks: &[usize]) {
+        self.ranks().for_each(|it| self.disk(it).limit = (!ranks.contains(&it)).then_some(0));
+    }
+
+    fn leave_room(&mut self) {
+        self.leave_room_only_on(&Vec::from_iter(self.ranks()));
+    }
+}
+
+#[test]
+fn a_job_finishes_only_once_the_backup_has_its_files() {
+    let mut site = Site::of(3);
+    let [primary, backup] = site.pair();
+    site.leave_room_only_on(&[primary]);
+    let job = site.begin_flush();
+    assert!(!site.finish(job));
+    site.leave_room();
+    assert!(site.finish(job));
+    assert!(site.named().len() > 1);
+    assert_eq!(site.files_on(backup), site.named());
+}
+
+#[test]
+fn the_files_of_an_open_job_stay_and_those_of_a_canceled_one_go() {
+    let mut site = Site::of(3);
+    let job = site.begin_flush();
+    site.run(5 * SECOND);
+    assert!(site.pair().iter().all(|&it| !site.files_on(it).is_empty()));
+    assert_eq!(site.cluster.count("file_deleted"), 0);
+    site.change(LayerChange::Cancel(job.id));
+    assert!(matches!(site.primary().take_file_work(job.work), Some(Err(_))));
+    site.assert_tidy();
+}
+
+#[test]
+fn a_build_on_a_full_disk_fails_and_can_be_done_again() {
+    let mut site = Site::of(3);
+    let [primary, _] = site.pair();
+    site.disk(primary).limit = Some(500);
+    let job = site.begin_flush();
+    site.run(5);
+    assert_eq!(site.primary().take_file_work(job.work), Some(Err(FileError::DiskFull)));
+    site.change(LayerChange::Cancel(job.id));
+    site.leave_room();
+    site.flush(2);
+    assert_eq!(site.count_on_primary(), Ok(site.rows));
+    site.assert_tidy();
+}
+
+#[test]
+fn files_stay_until_the_end_of_their_job_is_committed() {
+    let mut site = Site::of(3);
+    let job = site.begin_flush();
+    site.run(SECOND);
+    let [primary, backup] = site.pair();
+    let built = site.files_on(primary);
+    site.cluster.processes[backup].node.is_disk_full = true;
+    site.change(LayerChange::Cancel(job.id));
+    site.run(SECOND / 2);
+    assert_eq!(site.files_on(primary), built);
+    site.cluster.processes[backup].node.is_disk_full = false;
+    site.assert_tidy();
+}
+
+#[test]
+fn a_snapshot_keeps_its_files_through_a_merge_and_a_move() {
+    let mut site = Site::of(4);
+    site.flush(3);
+    let (pinned, [primary, _]) = (site.runs(), site.pair());
+    site.merge();
+    site.drain(primary);
+    site.run(60 * SECOND);
+    assert!(!site.pair().contains(&primary));
+    assert_eq!(site.count(primary, pinned), Ok(90));
+    site.assert_tidy();
+}
+
+#[test]
+fn a_snapshot_keeps_a_run_that_is_cleared_in_the_turn_that_made_it() {
+    let mut site = Site::of(3);
+    let job = site.begin_flush();
+    assert!(site.finish(job));
+    let (pinned, mut batch) = (site.runs(), Batch::new());
+    batch.clear_space(SPACE);
+    site.primary().append(PARTITION, batch);
+    site.run(5 * SECOND);
+    assert_eq!(site.count(site.pair()[0], pinned), Ok(30));
+    site.assert_tidy();
+}
+
+/// The backup is failed over from and drained, while the other nodes have no room for the files.
+fn with_unstocked_backup() -> (Site, [usize; 2]) {
+    let mut site = Site::of(4);
+    site.flush(2);
+    let pair @ [_, former] = site.pair();
+    site.leave_room_only_on(&pair);
+    site.away = vec![former];
+    site.run(15 * SECOND);
+    site.drain(former);
+    site.run(SECOND);
+    site.away.clear();
+    site.run(60 * SECOND);
+    assert!(site.cluster.processes[former].node.rows(PARTITION).is_none());
+    (site, pair)
+}
+
+#[test]
+fn a_former_replica_keeps_its_files_until_an_epoch_is_stocked() {
+    let (mut site, [_, former]) = with_unstocked_backup();
+    assert_eq!(site.files_on(former), site.named());
+    assert!(!site.is_whole());
+    site.restart(former);
+    site.run(10 * SECOND);
+    assert_eq!(site.files_on(former), site.named());
+    site.leave_room();
+    site.assert_tidy();
+}
+
+#[test]
+fn a_primary_without_files_reads_them_from_a_former_replica() {
+    let (mut site, [primary, former]) = with_unstocked_backup();
+    site.away = vec![former];
+    site.wipe(primary);
+    site.run(5 * SECOND);
+    site.leave_room();
+    assert!(matches!(site.count_on_primary(), Err(FileError::Unreadable(..))));
+    site.away.clear();
+    site.run(SECOND);
+    assert_eq!(site.count_on_primary(), Ok(60));
+    site.assert_tidy();
+}
+
+#[test]
+fn a_partition_moves_only_to_a_node_that_has_its_files() {
+    let mut site = Site::of(4);
+    site.flush(2);
+    let pair = site.pair();
+    site.leave_room_only_on(&pair);
+    site.drain(pair[1]);
+    site.run(30 * SECOND);
+    assert_eq!(BTreeSet::from(site.pair()), pair.into());
+    site.leave_room();
+    site.assert_tidy();
+    assert!(!site.pair().contains(&pair[1]));
+}
+
+#[test]
+fn a_cluster_is_not_whole_while_a_primary_lacks_a_file() {
+    let mut site = Site::of(3);
+    site.flush(1);
+    let ([primary, backup], file) = (site.pair(), site.named().pop_first().unwrap());
+    site.leave_room_only_on(&[backup]);
+    site.bytes_of(primary, file)[9] ^= 1;
+    assert!(site.count_on_primary().is_err());
+    assert!(!site.is_whole());
+    site.leave_room();
+    site.assert_tidy();
+}
+
+#[test]
+fn a_read_repairs_a_damaged_file_and_fails_only_if_every_copy_is_damaged() {
+    let mut site = Site::of(3);
+    site.flush(2);
+    let ([primary, backup], file) = (site.pair(), site.named().pop_first().unwrap());
+    let sound = site.bytes_of(primary, file).clone();
+    let damages: [fn(&mut Vec<u8>); 3] = [|it| it[9] ^= 1, |it| it.truncate(20), Vec::clear];
+    for damage in damages {
+        damage(site.bytes_of(primary, file));
+        assert_eq!(site.count_on_primary(), Ok(60));
+        assert_eq!(*site.bytes_of(primary, file), sound);
+    }
+    for rank in [primary, backup] {
+        site.bytes_of(rank, file)[9] ^= 1;
+    }
+    assert!(matches!(site.count_on_primary(), Err(FileError::Unreadable(id, _)) if id == file));
+    // An operator puts one back.
+    site.bytes_of(backup, file).clone_from(&sound);
+    assert_eq!(site.count_on_primary(), Ok(60));
+    site.assert_tidy();
+}
+
+#[test]
+fn scrubbing_repairs_files_that_nobody_reads() {
+    let mut site = Site::scrubbing(3, Duration::from_secs(10));
+    site.flush(2);
+    let [primary, backup] = site.pair();
+    site.named().into_iter().for_each(|file| site.bytes_of(backup, file)[9] ^= 1);
+    site.run(15 * SECOND);
+    assert_eq!(
+        site.disk(backup).partitions[&PARTITION].files.clone(),
+        site.disk(primary).partitions[&PARTITION].files
+    );
+}
+
+#[test]
+fn a_node_alone_flushes_merges_and_restarts() {
+    let mut site = Site::of(1);
+    site.flush(3);
+    site.merge();
+    site.run(SECOND);
+    site.restart(0);
+    site.settle();
+    assert_eq!(site.count_on_primary(), Ok(90));
+    assert_eq!(site.files_on(0), site.named());
+}
+
+/// Flushes and merges go on through random faults. After every step, each named file is on two disks, or on
+/// one if a disk has been lost since the cluster was whole.
+fn storm(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut site = Site::of(rng.usize(3..=5));
+    let (mut job, mut least_copies, mut finished) = (None::<Job>, 2, 0);
+    for _ in 0..12 {
+        let victim = match site.term() {
+            Some(_) if rng.bool() => site.pair()[rng.usize(..2)],
+            _ => rng.usize(site.ranks()),
+        };
+        site.away.clear();
+        match rng.u8(..7) {
+            0 => site.restart(victim),
+            1 => site.ranks().for_each(|rank| site.restart(rank)),
+            2 | 3 => site.away = vec![victim],
+            4 => site.disk(victim).limit = Some(0),
+            5 if site.is_whole() => {
+                least_copies = 1;
+                site.wipe(victim);
+            }
+            _ => site.leave_room(),
+        }
+        site.cluster
+            .processes
+            .iter_mut()
+            .for_each(|it| it.node.lag = if seed.is_multiple_of(2) { 0.0 } else { 0.2 });
+        let most = rng.choice([SECOND / 4, 2 * SECOND, 8 * SECOND, 40 * SECOND]).unwrap();
+        for step in 0..rng.u32(..most) {
+            site.run(1);
+            if least_copies == 1 && step % SECOND == SECOND - 1 && site.is_whole() {
+                least_copies = 2;
+            }
+            let Some(term) = site.term() else { continue };
+            let disks = Vec::from_iter(site.ranks().map(|it| site.files_on(it)));
+            for file in site.named() {
+                let copies = disks.iter().filter(|it| it.contains(&file)).count();
+                assert!(copies >= least_copies, "seed {seed}: {file} is on {copies} disks");
+            }
+            if let Some(ended) = job.take_if(|it| it.term != term) {
+                let shards = &mut site.cluster.processes[ended.term.0].node.shards;
+                shards.iter_mut().for_each(|it| it.replication.abandon_file_work(ended.work));
+            }
+            let open = site.primary().rows(PARTITION).unwrap().jobs().next();
+            match (job, open) {
+                (Some(it), _) if rng.u8(..4) == 0 && site.try_to_finish(it) => {
+                    (job, finished) = (None, finished + 1)
+                }
+                (Some(_), _) => {}
+                (None, Some(orphan)) => site.change(LayerChange::Cancel(orphan)),
+                (None, None) => match next_merge(&site.runs(), 0) {
+                    Some(inputs) => job = Some(site.begin_merge(inputs.start)),
+                    None if step < SECOND && rng.u8(..50) == 0 => job = Some(site.begin_flush()),
+                    None => {}
+                },
+            }
+        }
+    }
+    site.leave_room();
+    site.settle();
+    if let Some(Job { work, term: (rank, _), .. }) = job {
+        site.cluster.processes[rank]
+            .node
+            .shards
+            .iter_mut()
+            .for_each(|it| it.replication.abandon_file_work(work));
+    }
+    let open = site.primary().rows(PARTITION).unwrap().jobs().next();
+    open.into_iter().for_each(|it| site.change(LayerChange::Cancel(it)));
+    site.assert_tidy();
+    let stored = site.runs().iter().map(Run::rows).sum::<u64>();
+    assert_eq!(site.count_on_primary(), Ok(stored as u32), "seed {seed}, after {finished} jobs");
+}
+
+#[test]
+fn no_storm_of_faults_costs_a_file() {
+    (0..20).for_each(storm);
+}
+
+#[test]
+#[ignore = "takes minutes; run it before a release"]
+fn nor_do_many_more_storms() {
+    (20..1000).for_each(storm);
+}

@@ -1,0 +1,225 @@
+//! The files of cold rows, in `log/cold/PARTITION/`, and the threads that work on them.
+//!
+//! They share a disk with the log, whose fsyncs every commit waits for. So the whole node has at most one
+//! slice of a file on its way to the disk, and then leaves the disk alone for as long as that took. A file is
+//! refused if it would take room that the log may need.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use parking_lot::{FairMutex, Mutex};
+use shardline_replication::runs::Disk;
+use shardline_replication::{FileDone, FileWork, Inventory, PartitionId};
+use shardline_store::{FileId, FileKey};
+use shardline_wal::SEGMENT_BYTES;
+use tokio::runtime::{Builder, Runtime};
+
+use super::disk_space::DiskWatch;
+
+/// It is inside the log's directory, so that whatever moves or copies a log takes its files along.
+const COLD: &str = "cold";
+const UNFINISHED: &str = "unfinished";
+/// An fsync of the log can wait for this much: a quarter of a millisecond at 2 GB/s.
+const SLICE_BYTES: usize = 512 << 10;
+
+/// Lists the files that are there, and makes sure that they would be after a power cut too.
+pub fn take_inventory(log: &Path) -> Result<Inventory> {
+    let (root, mut inventory) = (log.join(COLD), Inventory::new());
+    let mut list = || -> io::Result<()> {
+        for directory in fs::read_dir(&root)? {
+            let directory = directory?;
+            let Some(Ok(partition)) = directory.file_name().to_str().map(str::parse) else {
+                continue;
+            };
+            for entry in fs::read_dir(directory.path())? {
+                let entry = entry?;
+                if let Some(file) = entry.file_name().to_str().and_then(FileId::parse) {
+                    let files = inventory.entry(PartitionId(partition)).or_default();
+                    files.insert(file, entry.metadata()?.len());
+                } else if entry.path().extension().is_some_and(|it| it == UNFINISHED) {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+            sync_names(&directory.path())?;
+        }
+        Ok(())
+    };
+    if root.exists() {
+        list().with_context(|| format!("could not list {}", root.display()))?;
+    }
+    Ok(inventory)
+}
+
+/// Those in a partition's directory, and its own and its parent's.
+fn sync_names(directory: &Path) -> io::Result<()> {
+    directory.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+/// Three pools, so that no read waits for a flush, and no flush for a merge. A thread starts when it is needed.
+pub struct FileWorkers {
+    reads: Runtime,
+    writes: Runtime,
+    merges: Runtime,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    log: PathBuf,
+    /// Held while a slice is written, and for as long again.
+    turn: FairMutex<()>,
+    /// The bytes of the files that are being written.
+    promised: Mutex<u64>,
+}
+
+impl FileWorkers {
+    pub fn new(log: PathBuf, cores: usize) -> io::Result<FileWorkers> {
+        let pool = |name: &str, threads: usize| {
+            Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()
+        };
+        Ok(FileWorkers {
+            // These mostly wait for the disk, which is fastest with many reads in its queue.
+            reads: pool("cold-read", 8 + 2 * cores)?,
+            writes: pool("cold-write", 2 + cores / 8)?,
+            merges: pool("cold-merge", 1 + cores / 4)?,
+            shared: Arc::new(Shared { log, turn: FairMutex::new(()), promised: Mutex::new(0) }),
+        })
+    }
+
+    /// `log_bytes` is what the log's files take. It is left room to double.
+    pub fn start(
+        &self,
+        work: FileWork,
+        log_bytes: u64,
+        deliver: impl FnOnce(FileDone) + Send + 'static,
+    ) {
+        let pool = match (work.is_read(), work.is_merge()) {
+            (true, _) => &self.reads,
+            (false, false) => &self.writes,
+            (false, true) => &self.merges,
+        };
+        let mut disk =
+            PartitionFiles::new(self.shared.clone(), work.partition, log_bytes + 2 * SEGMENT_BYTES);
+        pool.spawn_blocking(move || deliver(work.run(&mut disk)));
+    }
+}
+
+struct PartitionFiles {
+    shared: Arc<Shared>,
+    directory: PathBuf,
+    /// So much of the disk is to stay free.
+    reserve: u64,
+}
+
+impl PartitionFiles {
+    fn new(shared: Arc<Shared>, partition: PartitionId, reserve: u64) -> PartitionFiles {
+        let directory = shared.log.join(COLD).join(partition.to_string());
+        PartitionFiles { shared, directory, reserve }
+    }
+
+    fn path(&self, file: FileId) -> PathBuf {
+        self.directory.join(file.to_string())
+    }
+
+    fn write(&self, unfinished: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let free = DiskWatch::new(&self.shared.log)?.free_bytes();
+        if free.is_some_and(|free| free < self.reserve.saturating_add(*self.shared.promised.lock()))
+        {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        fs::create_dir_all(&self.directory)?;
+        let mut file = File::create(unfinished)?;
+        for slice in bytes.chunks(SLICE_BYTES) {
+            let _turn = self.shared.turn.lock();
+            let began = Instant::now();
+            file.write_all(slice)?;
+            file.sync_data()?;
+            std::thread::sleep(began.elapsed());
+        }
+        fs::rename(unfinished, path)?;
+        sync_names(&self.directory)
+    }
+}
+
+impl Disk for PartitionFiles {
+    fn read(&mut self, file: FileId, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut read = vec![0; (bytes.end - bytes.start) as usize];
+        File::open(self.path(file))?.read_exact_at(&mut read, bytes.start)?;
+        Ok(read)
+    }
+
+    fn create(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
+        let (path, length) = (self.path(file), bytes.len() as u64);
+        let unfinished = path.with_extension(UNFINISHED);
+        *self.shared.promised.lock() += length;
+        let result = self.write(&unfinished, &path, bytes);
+        *self.shared.promised.lock() -= length;
+        // After a failed fsync the kernel may have dropped the pages, so the file is never used.
+        result.inspect_err(|_| _ = fs::remove_file(unfinished))
+    }
+
+    fn delete(&mut self, file: FileId) -> io::Result<()> {
+        match fs::remove_file(self.path(file)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn draw(&mut self) -> (FileKey, u64) {
+        let mut key = [0; 32];
+        let tag = getrandom::fill(&mut key).and_then(|()| getrandom::u64());
+        (FileKey(key), tag.expect("the node drew random bytes as it started"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardline_store::JobId;
+
+    use super::*;
+
+    fn files_in(log: &Path, reserve: u64) -> PartitionFiles {
+        PartitionFiles::new(
+            FileWorkers::new(log.into(), 1).unwrap().shared,
+            PartitionId(7),
+            reserve,
+        )
+    }
+
+    const FILE: FileId = FileId { job: JobId { epoch: 1, number: 2 }, tag: 3 };
+
+    #[test]
+    fn a_start_finds_whole_files_and_removes_unfinished_ones() {
+        let log = tempfile::tempdir().unwrap();
+        let (mut files, bytes) = (files_in(log.path(), 0), vec![9; SLICE_BYTES + 5]);
+        assert_eq!(take_inventory(log.path()).unwrap(), Inventory::new());
+        files.create(FILE, &bytes).unwrap();
+        let unfinished = files.path(FileId { tag: 4, ..FILE }).with_extension(UNFINISHED);
+        let stranger = files.directory.join("notes.txt");
+        [&unfinished, &stranger].iter().for_each(|path| fs::write(path, "x").unwrap());
+
+        let length = bytes.len() as u64;
+        assert_eq!(
+            take_inventory(log.path()).unwrap(),
+            [(PartitionId(7), [(FILE, length)].into())].into()
+        );
+        assert!(!unfinished.exists() && stranger.exists());
+        assert_eq!(files.read(FILE, 0..length).unwrap(), bytes);
+        assert!(files.read(FILE, 1..length + 1).is_err());
+        (0..2).for_each(|_| files.delete(FILE).unwrap());
+        assert!(files.read(FILE, 0..1).is_err());
+    }
+
+    #[test]
+    fn a_file_does_not_take_the_logs_room() {
+        let log = tempfile::tempdir().unwrap();
+        let error = files_in(log.path(), u64::MAX).create(FILE, &[1]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull);
+        assert_eq!(take_inventory(log.path()).unwrap(), Inventory::new());
+    }
+}

@@ -33,4 +33,4 @@ A draw now names the latest catalog that its node knows, by which it has checked
 To name the transaction's own catalog, and run it again, would have let any change of schema restart a long insert.
 
 That costs nothing but a few bytes, unless a change of schema is in doubt or has just committed: then two more round trips. Numbers that a node has already cached under `CACHE` can still be used up.
-The test is `a_whole_transaction_draws_no_number_by_a_right_that_was_revoked_meanwhile`.
+The test is `a_node_that_was_cut_off_draws_no_number_by_a_right_that_was_revoked_meanwhile`. A pause does not show it.

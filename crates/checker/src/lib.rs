@@ -27,7 +27,7 @@ mod metrics;
 pub mod migrations;
 pub mod models;
 mod nemesis;
-mod network;
+pub mod network;
 pub mod passes;
 mod plan;
 pub mod ports;

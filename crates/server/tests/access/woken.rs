@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use postgres::Client;
 use rustix::process::Signal;
+use shardline_checker::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
 
 use super::{PASSWORD, log_in};
-use crate::harness::{Cluster, ask, eventually};
+use crate::harness::{Cluster, ask, eventually, succeed};
 use crate::wire::{Wire, encode};
 
 /// Leaves node 1 paused, after a change that it has missed.
@@ -163,25 +164,38 @@ fn a_block_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
     assert_eq!(ask(&mut admin, "SELECT count(last_value) FROM pg_sequences"), "0");
 }
 
+/// Unlike one that wakes, such a node cannot tell by its clock that it has missed anything.
 #[test]
-fn a_whole_transaction_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
-    let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);
+fn a_node_that_was_cut_off_draws_no_number_by_a_right_that_was_revoked_meanwhile() {
+    let cluster = Cluster::unstarted();
+    let network = Network::start(cluster.dir().into(), cluster.sql_port(0), 3, Duration::ZERO);
+    let network = network.unwrap();
+    let flags = ["--cores", "1", "--listen", HIDDEN_HOST, "--advertise", PUBLIC_HOST];
+    succeed(cluster.start_command().args(["--nodes", "3", "--"]).args(flags));
     let mut admin = cluster.connect(0);
-    admin.batch_execute(&format!("CREATE USER clerk SUPERUSER PASSWORD '{PASSWORD}'")).unwrap();
-    // Their counters are on different nodes.
-    for at in 0..12 {
-        admin.batch_execute(&format!("CREATE SEQUENCE s{at} CACHE {}", 1 + at % 2)).unwrap();
-    }
-    let mut clerks = [(); 12].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
-    change_behind_its_back(&cluster, &mut admin, "ALTER ROLE clerk NOSUPERUSER");
+    let setup = format!(
+        "CREATE USER clerk SUPERUSER PASSWORD '{PASSWORD}';  CREATE TABLE t (id int, n bigint)"
+    );
+    admin.batch_execute(&setup).unwrap();
+    // Their counters and their coordinators are on different nodes.
+    let sequences = (0..24).map(|at| format!("CREATE SEQUENCE s{at} CACHE {};", 1 + at % 2));
+    admin.batch_execute(&String::from_iter(sequences)).unwrap();
+    let mut clerks = [(); 24].map(|()| log_in(&cluster, "clerk", PASSWORD).unwrap());
+    clerks[16..].iter_mut().for_each(|it| it.batch_execute("BEGIN").unwrap());
+    network.cut([(0, 1), (1, 0), (1, 2), (2, 1)]);
+    sleep(Duration::from_secs(1));
+    eventually("the change commits", || {
+        admin.batch_execute("ALTER ROLE clerk NOSUPERUSER").is_ok()
+    });
     scope(|scope| {
         for (at, clerk) in clerks.iter_mut().enumerate() {
             scope.spawn(move || {
-                assert_eq!(ask(clerk, &format!("SELECT nextval('s{at}')")), "42501")
+                let answer = ask(clerk, &format!("INSERT INTO t VALUES ({at}, nextval('s{at}'))"));
+                assert!(["42501", "40001", "08007"].contains(&&*answer), "{answer}");
             });
         }
         sleep(Duration::from_millis(100));
-        cluster.signal(1, Signal::CONT);
+        network.heal();
     });
     cluster.wait();
     assert_eq!(ask(&mut admin, "SELECT count(last_value) FROM pg_sequences"), "0");

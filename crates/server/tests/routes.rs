@@ -39,6 +39,11 @@ fn with_records_whose_columns_vary() {
 }
 
 #[test]
+fn with_no_write_compiled_or_deferred() {
+    assert_same_as_postgres(&Cluster::with_general_writes(3, 7), 3);
+}
+
+#[test]
 fn with_every_join_repartitioned() {
     let cluster = Cluster::unstarted();
     let flags = ["--nodes", "3", "--partitions", "7"];

@@ -1,4 +1,5 @@
-//! Each file in `sql/` gets the same answers on PostgreSQL, on one node and on three.
+//! Each file in `sql/` gets the same answers on PostgreSQL, on one node and on three, and with
+//! no write compiled or deferred.
 //!
 //! To add a case, write it into a file there and let PostgreSQL fill in the result:
 //! `cargo run -p shardline-oracle -- record crates/server/tests/sql/FILE.slt`.
@@ -15,10 +16,11 @@ use shardline_oracle::{Reference, logic_test};
 /// Runs a file, and returns its failures.
 type Check = fn(&Path) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 3] = [
+const CHECKS: [(&str, Check); 4] = [
     ("on_postgresql", on_postgresql),
     ("on_one_node", on_one_node),
     ("on_three_nodes", on_three_nodes),
+    ("with_general_writes", with_general_writes),
 ];
 
 fn on_postgresql(file: &Path) -> Vec<String> {
@@ -39,6 +41,11 @@ fn on_one_node(file: &Path) -> Vec<String> {
 fn on_three_nodes(file: &Path) -> Vec<String> {
     let (cluster, mut nodes) = (Cluster::start(3), (0..3).cycle());
     logic_test::run(file, || cluster.connect(nodes.next().unwrap())).unwrap()
+}
+
+fn with_general_writes(file: &Path) -> Vec<String> {
+    let cluster = Cluster::with_general_writes(1, 3);
+    logic_test::run(file, || cluster.connect(0)).unwrap()
 }
 
 fn main() {

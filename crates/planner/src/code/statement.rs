@@ -10,6 +10,7 @@ use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
     Action, Expr, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Slots, Wait, Write,
+    has_only_general_writes,
 };
 
 /// What is wanted of a plan.
@@ -69,7 +70,11 @@ impl<'p> Point<'p> {
 
 impl<'p> Source<'p> {
     fn of_write(database: &Database, write: &'p Write, input: &'p Plan) -> Option<Source<'p>> {
-        if !write.triggers.is_empty() || write.leaves.is_some() || write.is_shared {
+        if !write.triggers.is_empty()
+            || write.leaves.is_some()
+            || write.is_shared
+            || has_only_general_writes()
+        {
             return None;
         }
         let relation = database.relation(write.table).ok()?;

@@ -1,11 +1,23 @@
 //! Changing a table, and whether a change can be made wholly on its row's own partition.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 use shardline_store::Mode;
 
 use super::{Credit, Escrow, Expr, Obstacle, RowTriggers};
 use crate::cache::Database;
 use crate::catalog::{Deferral, ForeignKey, Index, Oid, Operation, Schema, Table};
+
+/// For testing that the route of a write changes no answer. In a debug build,
+/// `SHARDLINE_GENERAL_WRITES=1` keeps every write from being compiled or deferred. It only costs
+/// speed, so it is never on outside tests. See `journal/one-description-of-a-write.md`.
+#[inline(always)]
+pub fn has_only_general_writes() -> bool {
+    static IS_SET: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os("SHARDLINE_GENERAL_WRITES").is_some());
+    cfg!(debug_assertions) && *IS_SET
+}
 
 /// Changes one row of a table for each input row, which starts with the table's columns: the new
 /// ones for an insert, else the old ones. It yields the input rows as they are after the change.

@@ -87,6 +87,14 @@ impl Cluster {
         cluster
     }
 
+    /// Its nodes neither compile nor defer a write.
+    pub fn with_general_writes(nodes: u16, partitions: u16) -> Cluster {
+        let cluster = Cluster::unstarted();
+        let flags = ["--nodes", &nodes.to_string(), "--partitions", &partitions.to_string()];
+        succeed(cluster.start_command().args(flags).env("SHARDLINE_GENERAL_WRITES", "1"));
+        cluster
+    }
+
     /// An empty directory, and ports for it.
     pub fn unstarted() -> Cluster {
         Cluster::on(free_ports())

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use shardline_transaction::ReportSlot;
 
-use crate::plan::Credit;
+use crate::plan::{Credit, has_only_general_writes};
 
 /// A loop that waits for a write to find nothing would never end if all its writes were assumed to
 /// find something. After this many, work is waited for again.
@@ -32,7 +32,11 @@ pub struct RemoteState {
 
 impl RemoteState {
     pub(super) fn new(is_coordinator: bool) -> RemoteState {
-        let deferrals_left = Cell::new(if is_coordinator { MOST_DEFERRALS } else { 0 });
+        let deferrals_left = Cell::new(if is_coordinator && !has_only_general_writes() {
+            MOST_DEFERRALS
+        } else {
+            0
+        });
         let (latest_write, calls, gathered_bytes, report_slot) = Default::default();
         RemoteState { deferrals_left, latest_write, calls, gathered_bytes, report_slot }
     }

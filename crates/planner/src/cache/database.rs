@@ -18,7 +18,7 @@ use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
 use crate::code::Code;
-use crate::plan::{Piece, Row};
+use crate::plan::{Piece, Row, RowPlan};
 use crate::plpgsql::Function;
 use crate::settings::Settings;
 use crate::{bail, codec, parse};
@@ -44,8 +44,9 @@ pub struct Database {
     scope: Scope,
     is_same_for_all_roles: bool,
     other_scopes: Memo<Scope, Rc<Database>>,
-    /// Shared by all scopes, as are `compiling` and `audited`.
+    /// Shared by all scopes, as are `row_plans`, `compiling` and `audited`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
+    row_plans: Rc<RefCell<FxHashMap<Oid, Rc<RowPlan>>>>,
     functions: Memo<FunctionId, Rc<Function>>,
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
@@ -85,6 +86,7 @@ impl Database {
             is_same_for_all_roles,
             other_scopes,
             relations,
+            row_plans: Rc::default(),
             functions,
             compiling,
             statements,
@@ -178,6 +180,7 @@ impl Database {
         let database = Rc::new(Database {
             scope: scope.clone(),
             relations: self.relations.clone(),
+            row_plans: self.row_plans.clone(),
             compiling: self.compiling.clone(),
             audited: self.audited.clone(),
             obsolete: self.obsolete.clone(),
@@ -390,6 +393,14 @@ impl Database {
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
+    }
+
+    pub fn row_plan(&self, table: Oid) -> Result<Rc<RowPlan>> {
+        if let Some(plan) = self.row_plans.borrow().get(&table) {
+            return Ok(plan.clone());
+        }
+        let plan = Rc::new(RowPlan::new(self, self.relation(table)?));
+        Ok(self.row_plans.borrow_mut().entry(table).or_insert(plan).clone())
     }
 
     /// A routine, or the function of a trigger.

@@ -27,7 +27,7 @@ use shardline_fiber::FiberId;
 use shardline_value::Result;
 
 pub use self::database::{CompiledPiece, Database};
-pub use self::relation::Relation;
+pub use self::relation::{Columns, Relation};
 use crate::plan::LARGEST_PLAN_BYTES;
 
 /// What the keys and values of a generation may take, as the statement's budget measures them.

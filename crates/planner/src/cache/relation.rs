@@ -13,7 +13,7 @@ use shardline_value::{Result, Type, Value, key, row};
 use super::Database;
 use crate::bind;
 use crate::catalog::{Check, Definition, Index, Oid, Operation, PartitionLevel, Presence, Table};
-use crate::plan::{Evaluator, Expr, Scan, Write};
+use crate::plan::{Evaluator, Expr, Scan};
 
 /// A row's values by column, which need not lie side by side.
 pub trait Columns: std::ops::Index<usize, Output = Value> {}
@@ -25,7 +25,7 @@ pub struct Relation {
     /// The columns in a stored row, in order.
     pub stored: Vec<usize>,
     /// Each column's, and whether that has been dropped. The columns themselves lie several cache lines apart.
-    types: Vec<(Type, bool)>,
+    pub(crate) types: Vec<(Type, bool)>,
     /// The conditions of `table.checks`. A partition's bound is among them here, without a name.
     pub checks: Vec<Expr>,
     /// Those that call a function, by their positions. They may wait, so `checks` has only `true` for them.
@@ -45,8 +45,6 @@ pub struct Relation {
     pub leaves: Vec<Oid>,
     /// Whether release 0.2 may have put some rows in the wrong ones.
     pub may_have_misplaced_rows: bool,
-    /// Whether any foreign key points at it.
-    pub is_referenced: bool,
     /// The writes that go to the change feed.
     pub published: Vec<Operation>,
     /// The columns that this node has added to under escrow locks.
@@ -133,7 +131,6 @@ impl Relation {
             stored: positions.clone().filter(is_stored).collect(),
             checks,
             not_null: positions.filter(|&column| table.columns[column].not_null).collect(),
-            is_referenced: database.schema.references_to(table.id).next().is_some(),
             published: database.schema.published_operations(table),
             escrowed: RefCell::default(),
         })
@@ -239,7 +236,18 @@ impl Relation {
         is_given: impl Fn(usize) -> bool,
     ) -> Result<()> {
         self.relabel(frame, values)?;
-        for (column, expr) in self.derived.iter().filter(|it| !is_given(it.0)) {
+        self.fill_in(frame, &self.derived, values, is_given)
+    }
+
+    /// Works out some of the derived columns, in order.
+    pub fn fill_in(
+        &self,
+        frame: &Evaluator,
+        derived: &[(usize, Expr)],
+        values: &mut [Value],
+        is_given: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        for (column, expr) in derived.iter().filter(|it| !is_given(it.0)) {
             let is_excluded = self.condition_of(*column).is_some_and(|it| values[it].is_null());
             values[*column] = if is_excluded { Value::Null } else { frame.eval(expr, values)? };
         }
@@ -317,19 +325,6 @@ impl Relation {
         bytes.extend_from_slice(&uncopied[..uncopied.len() - reader.rest().len()]);
     }
 
-    /// The checks that an update could break.
-    pub fn checks_concerning<'a>(&'a self, write: &'a Write) -> impl Iterator<Item = &'a Expr> {
-        let checks = self.checks.iter().zip(&self.table.checks);
-        // A whole row may have gained columns, and a check of the time may fail as it passes.
-        let is_concerned = |condition: &Expr| {
-            condition.contains(&|it| it.as_column().is_some_and(|it| write.assigns_any(&[it])))
-                || !condition.is_immutable()
-        };
-        checks
-            .filter(move |(condition, check)| !check.is_valid || is_concerned(condition))
-            .map(|(condition, _)| condition)
-    }
-
     /// Fills in the columns that are `wanted`, and leaves the other values as they are.
     pub fn decode(
         &self,
@@ -387,7 +382,7 @@ impl Relation {
     }
 
     /// Whether no other row may have this row's values in the index. NULLs do not usually clash.
-    pub fn must_be_unique(index: &Index, values: &[Value]) -> bool {
+    pub fn must_be_unique(index: &Index, values: &(impl Columns + ?Sized)) -> bool {
         index.is_unique()
             && index.columns[index.clashing_nulls..].iter().all(|&column| !values[column].is_null())
     }
@@ -425,7 +420,12 @@ impl Relation {
         bytes
     }
 
-    pub fn append_index_key(&self, index: &Index, values: &[Value], bytes: &mut Vec<u8>) {
+    pub fn append_index_key(
+        &self,
+        index: &Index,
+        values: &(impl Columns + ?Sized),
+        bytes: &mut Vec<u8>,
+    ) {
         assert!(!index.is_inverted(), "a row has several entries there");
         index.columns.iter().for_each(|&column| self.encode_key(values, column, bytes));
         if !Relation::must_be_unique(index, values) {

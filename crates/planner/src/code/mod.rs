@@ -10,9 +10,8 @@
 mod body;
 mod builder;
 mod expression;
-mod insert;
 mod statement;
-mod upsert;
+mod write;
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
@@ -24,8 +23,10 @@ use shardline_value::{Cast, Function, IntegerOperator, SqlError, SqlState, Value
 
 use crate::access::Need;
 use crate::cache::Relation;
-use crate::catalog::{BucketWidth, FunctionId, Oid, Stamp};
-use crate::plan::{Comparison, Credit, Escrow, Expr, Op, Scan, Slot};
+use crate::catalog::{FunctionId, Oid, Stamp};
+use crate::plan::{
+    ChangeKind, Comparison, Credit, Escrow, Expr, Op, RowEffect, RowPlan, Scan, Slot,
+};
 use crate::plpgsql::program::{CursorAction, Execute, FragmentId, Iteration, Raise, Source};
 
 #[derive(Default)]
@@ -247,35 +248,22 @@ pub enum Instruction {
     KeepLocks,
     DeclareRowLock { space: Space, mode: Mode },
     /// Goes on if an exclusive lock is needed.
-    Add { lookup: Rc<Lookup>, escrow: Box<Escrow>, done: Label },
+    Add { lookup: Rc<Lookup>, addition: Box<Addition>, done: Label },
     /// The new row has passed its `CHECK`s.
     Checked,
     Patch(Box<Patch>),
-    /// Completes a new row.
-    Derive { relation: Rc<Relation>, row: Registers },
-    /// Makes a new row's key and bytes, if it belongs in this partition.
-    Encode { row: Rc<NewRow>, elsewhere: Label },
-    /// The same for its entry in an index, if it has one there.
-    EncodeEntry { row: Rc<NewRow>, index: u32, absent: Label },
-    /// As `Encode`, for a row that may not be inserted after all. So it also jumps if the row is refused.
-    Propose { row: Rc<NewRow>, otherwise: Label },
-    /// If the new row's key is taken, it goes on with just that key.
+    /// Holds a new row to its `NOT NULL`s, and to its other checks unless it has passed them.
+    Check { row: Box<NewRow>, not_null: Box<[Operand]> },
+    /// Makes the key of a row that an upsert proposes, if that belongs in this partition.
+    Propose { row: Box<NewRow>, otherwise: Label },
+    /// Jumps if no row has that key.
     BranchIfFree(Label),
-    /// Writes either, unless the key is taken.
-    Insert { row: Rc<NewRow>, index: Option<u32> },
-    ClearKey,
-    /// Jumps if the key is that of the row which was last patched, and so is locked and present.
-    BranchIfPatched { space: Space, to: Label },
-    /// As `Lock`, to read a key of a reference table.
-    LockReference(Space),
-    /// The key must be present, for one of the new row's foreign keys.
-    Require { row: Rc<NewRow>, parent: u32 },
-    /// Inserts a row wherever it belongs, with its index entries and the checks of its foreign keys.
-    Store(Rc<NewRow>),
+    /// Applies the effects of a new row that has been checked, wherever they are.
+    Insert(Box<Insert>),
     /// Goes on only if the fragment's insert into another partition may be deferred.
     EnterDeferred { fragment: u32, otherwise: Label },
-    /// Sends that as edits, which spares its partition a job. Jumps if the row is refused, or big.
-    Defer { row: Rc<NewRow>, fragment: u32, otherwise: Label },
+    /// Sends that as edits, which spares its partition a job. Jumps if the row is big.
+    Defer { insert: Box<Insert>, fragment: u32, otherwise: Label },
     /// There is one row.
     Found(Label),
     /// Has the general operators run the fragment's plan, for its first row and a count up to two.
@@ -320,15 +308,11 @@ impl Instruction {
             Jump(to) | BranchIfNoRow(to) | BranchIfFree(to) | Found(to) => visit(to),
             Propose { otherwise, .. } | Defer { otherwise, .. } => visit(otherwise),
             Branch { to, .. } | BranchIfKnown { to, .. } | Compare { to, .. } => visit(to),
-            BranchIfPatched { to, .. } => visit(to),
-            Key { absent, .. } | Decode { absent, .. } | EncodeEntry { absent, .. } => {
-                visit(absent)
-            }
+            Key { absent, .. } | Decode { absent, .. } => visit(absent),
             Add { done, .. } => visit(done),
             Round { end, .. } | NextRow { end } => visit(end),
             Logic { decided, .. } => visit(decided),
             Enter { otherwise, .. } | EnterDeferred { otherwise, .. } => visit(otherwise),
-            Encode { elsewhere, .. } => visit(elsewhere),
             Try(catches) => catches.handlers.iter_mut().for_each(|(_, start)| visit(start)),
             _ => {}
         }
@@ -378,31 +362,31 @@ impl Lookup {
     }
 }
 
+/// Adds to some counters of the stored row.
+pub struct Addition {
+    pub plan: Rc<RowPlan>,
+    pub escrow: Escrow,
+}
+
 /// Replaces some columns of the stored row.
 pub struct Patch {
-    pub relation: Rc<Relation>,
+    pub plan: Rc<RowPlan>,
+    pub kind: ChangeKind,
     /// By column.
     pub values: Box<[Option<Operand>]>,
     pub not_null: Box<[Operand]>,
 }
 
 pub struct NewRow {
-    pub relation: Rc<Relation>,
+    pub plan: Rc<RowPlan>,
     pub values: Box<[Operand]>,
-    /// The same side by side, if it has index entries or foreign keys.
-    pub whole: Option<Registers>,
-    /// `None` unless each of its index entries and parents is one key.
-    pub parents: Option<Vec<Parent>>,
-    pub credit: Credit,
 }
 
-/// The key that a foreign key refers to.
-pub struct Parent {
-    pub foreign_key: u32,
-    pub space: Space,
-    pub parts: Vec<Operand>,
-    /// The part that decides its partition. `None` for a reference table.
-    pub route: Option<(Operand, BucketWidth)>,
+pub struct Insert {
+    pub row: NewRow,
+    /// See [`RowPlan::edits_of_insert`]. Without them, only the general write can make it.
+    pub edits: Option<Box<[RowEffect]>>,
+    pub credit: Credit,
 }
 
 pub struct Catches {

@@ -2,15 +2,12 @@
 
 use std::rc::Rc;
 
-use shardline_store::Mode;
-
 use super::builder::Builder;
-use super::{Code, Instruction, Label, Lookup, Operand, Patch, Registers, upsert};
+use super::{Code, Instruction, Label, Lookup, Operand, Registers, write};
 use crate::access::Need;
 use crate::cache::{Database, Relation};
 use crate::plan::{
-    Action, Expr, KeyPart, Op, Operator, Plan, Route, Scan, Slot, Slots, Wait, Write,
-    has_only_general_writes,
+    Action, Expr, KeyPart, Op, Operator, Plan, Route, RowPlan, Scan, Slot, Slots, Wait, Write,
 };
 
 /// What is wanted of a plan.
@@ -24,9 +21,9 @@ pub(super) enum Wanted {
 enum Source<'p> {
     Values(&'p [Expr]),
     Read(Rc<Relation>, &'p Scan),
-    Update(Rc<Relation>, &'p Write, &'p Scan),
-    Insert(Rc<Relation>, &'p Write, &'p [Expr]),
-    Upsert(Rc<Relation>, &'p Write, &'p [Expr]),
+    Update(Rc<RowPlan>, &'p Write, &'p Scan),
+    Insert(Rc<RowPlan>, &'p [Expr]),
+    Upsert(Rc<RowPlan>, &'p Write, &'p [Expr]),
 }
 
 struct Point<'p> {
@@ -70,22 +67,17 @@ impl<'p> Point<'p> {
 
 impl<'p> Source<'p> {
     fn of_write(database: &Database, write: &'p Write, input: &'p Plan) -> Option<Source<'p>> {
-        if !write.triggers.is_empty()
-            || write.leaves.is_some()
-            || write.is_shared
-            || has_only_general_writes()
-        {
-            return None;
-        }
-        let relation = database.relation(write.table).ok()?;
+        let plan = database.row_plan(write.table).ok().filter(|it| it.may_compile(write))?;
         match (&write.action, &input.operator) {
-            (Action::UpdateInPlace, Operator::Scan(scan)) if scan.is_point(&relation.table) => {
-                Some(Source::Update(relation, write, scan))
+            (Action::UpdateInPlace, Operator::Scan(scan))
+                if scan.is_point(&plan.relation.table) =>
+            {
+                Some(Source::Update(plan, write, scan))
             }
-            (Action::Insert, _) => Some(Source::Insert(relation, write, input.as_row()?)),
+            (Action::Insert, _) => Some(Source::Insert(plan, input.as_row()?)),
             _ => {
-                let values = input.as_row().filter(|it| upsert::is_by_key(&relation, write, it))?;
-                Some(Source::Upsert(relation, write, values))
+                let values = input.as_row().filter(|it| write::may_upsert(&plan, write, it))?;
+                Some(Source::Upsert(plan, write, values))
             }
         }
     }
@@ -146,14 +138,11 @@ impl Builder<'_> {
         let first = self.temporaries(if let Wanted::Row { .. } = wanted { width } else { 0 });
         let (otherwise, end) = (self.label(), self.label());
         let routed_insert = match &point {
-            Some(Point {
-                route: Some(_),
-                source: Source::Insert(relation, write, exprs),
-                stages,
-            }) if matches!(wanted, Wanted::Count { .. })
-                && stages.iter().all(|it| it.exprs().is_empty()) =>
+            Some(Point { route: Some(_), source: Source::Insert(plan, exprs), stages })
+                if matches!(wanted, Wanted::Count { .. })
+                    && stages.iter().all(|it| it.exprs().is_empty()) =>
             {
-                Some((relation.clone(), *write, *exprs))
+                Some((plan.clone(), *exprs))
             }
             _ => None,
         };
@@ -170,8 +159,8 @@ impl Builder<'_> {
             self.emit(Instruction::Found(end));
         }
         self.place(otherwise);
-        if let Some((relation, write, exprs)) = routed_insert {
-            self.defer_insert(fragment, (relation, write, exprs), end);
+        if let Some((plan, exprs)) = routed_insert {
+            self.defer_insert(fragment, &plan, exprs, end);
         }
         self.emit(match wanted {
             Wanted::Row { looks_further } => Instruction::Query { fragment, first, looks_further },
@@ -198,9 +187,9 @@ impl Builder<'_> {
             }
             Source::Values(exprs) => self.values(exprs, &[]),
             Source::Read(relation, scan) => self.read(relation, scan, absent),
-            Source::Update(relation, write, scan) => self.update(relation, write, scan, absent),
-            Source::Insert(relation, write, exprs) => self.insert(relation, write, exprs),
-            Source::Upsert(relation, write, exprs) => self.upsert(relation, write, exprs, exits),
+            Source::Update(plan, write, scan) => self.update(&plan, write, scan, absent),
+            Source::Insert(plan, exprs) => self.insert(&plan, exprs),
+            Source::Upsert(plan, write, exprs) => self.upsert(&plan, write, exprs, exits),
         };
         for stage in point.stages.into_iter().rev() {
             match stage {
@@ -211,7 +200,12 @@ impl Builder<'_> {
         row
     }
 
-    fn lookup(&mut self, relation: Rc<Relation>, scan: &Scan, absent: Label) -> Rc<Lookup> {
+    pub(super) fn lookup(
+        &mut self,
+        relation: Rc<Relation>,
+        scan: &Scan,
+        absent: Label,
+    ) -> Rc<Lookup> {
         for KeyPart::Is(part) | KeyPart::In(part) in &scan.prefix {
             let part = self.value(part, &[]);
             self.emit(Instruction::Key { part, absent });
@@ -221,7 +215,7 @@ impl Builder<'_> {
     }
 
     /// The row that has just been read, if it meets the scan's conditions.
-    fn decode(&mut self, lookup: &Rc<Lookup>, absent: Label) -> Vec<Operand> {
+    pub(super) fn decode(&mut self, lookup: &Rc<Lookup>, absent: Label) -> Vec<Operand> {
         self.emit(Instruction::Decode { lookup: lookup.clone(), absent });
         let columns = lookup.row.iter().zip(&lookup.scan.wanted);
         let row = columns.map(|(it, &is_wanted)| if is_wanted { it.into() } else { Operand::NULL });
@@ -241,63 +235,5 @@ impl Builder<'_> {
             self.emit(Instruction::DeclareRowLock { space: table.space, mode });
         }
         row
-    }
-
-    fn update(
-        &mut self,
-        relation: Rc<Relation>,
-        write: &Write,
-        scan: &Scan,
-        absent: Label,
-    ) -> Vec<Operand> {
-        let lookup = self.lookup(relation.clone(), scan, absent);
-        let (space, done) = (relation.table.space, self.label());
-        if let Some(escrow) = &write.escrow {
-            self.emit(Instruction::Lock { space, mode: Mode::Escrow });
-            self.emit(Instruction::Decode { lookup: lookup.clone(), absent });
-            let escrow = Box::new(escrow.clone());
-            self.emit(Instruction::Add { lookup: lookup.clone(), escrow, done });
-        }
-        self.emit(Instruction::Lock { space, mode: Mode::Update });
-        let old = self.decode(&lookup, absent);
-        let new = self.patch(relation, write, &old);
-        self.place(done);
-        // Nothing reads a counter that escrow has changed.
-        if write.escrow.is_some() { old } else { new }
-    }
-
-    /// Overwrites the row that has just been read, which `old` starts with.
-    pub(super) fn patch(
-        &mut self,
-        relation: Rc<Relation>,
-        write: &Write,
-        old: &[Operand],
-    ) -> Vec<Operand> {
-        let mut new = old[..relation.width()].to_vec();
-        for (column, value) in &write.assignments {
-            new[*column] = self.value(value, old);
-        }
-        for (column, current) in &relation.labeled {
-            if new[*column] != Operand::NULL {
-                new[*column] = self.value(current, &new);
-            }
-        }
-        self.checks(relation.checks_concerning(write), &new);
-        let values = (0..new.len()).map(|at| write.assigns_any(&[at]).then_some(new[at]));
-        let values = Box::from_iter(values);
-        let not_null = relation.not_null.iter().filter_map(|&column| values[column]).collect();
-        self.emit(Instruction::Patch(Box::new(Patch { relation, values, not_null })));
-        new
-    }
-
-    /// Only passes a row. One that is not passed is checked in the general way, which has the errors.
-    pub fn checks<'c>(&mut self, checks: impl Iterator<Item = &'c Expr>, row: &[Operand]) {
-        let (checks, start, end) = (Vec::from_iter(checks), self.position(), self.label());
-        if checks.iter().all(|check| check.is_movable()) {
-            checks.into_iter().for_each(|check| self.if_false(check, row, end));
-            self.emit(Instruction::Checked);
-            self.code.checks.push(start..self.position());
-        }
-        self.place(end);
     }
 }

@@ -49,10 +49,10 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
     else {
         return Ok(());
     };
-    let relation = database.relation(write.table)?;
-    let table = &relation.table;
+    let row_plan = database.row_plan(write.table)?;
+    let (relation, table) = (&row_plan.relation, &row_plan.relation.table);
     let is_simple =
-        write.action == Action::Update && !write.is_row_by_row && write.is_self_contained(table);
+        write.action == Action::Update && !write.is_row_by_row && row_plan.updates_only_row(write);
     // A part of a key that is NULL could not be found again by `=`.
     let has_nulls = table.key.iter().any(|&column| !table.columns[column].not_null);
     if !is_simple || has_nulls || !scan.is_distant_point(table) {
@@ -67,7 +67,7 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
         let part = Expr::Apply(Op::Element, vec![Expr::Variable(slot), Expr::constant(position)]);
         Expr::equal(Expr::Column(column), part)
     });
-    scan.restrict(&relation, equalities.collect());
+    scan.restrict(relation, equalities.collect());
     let found = (slot, Expr::Apply(Op::Subquery(Box::new(subquery)), Vec::new()));
     *plan = std::mem::replace(plan, Plan::row(Vec::new())).with_variables(vec![found]);
     Ok(())

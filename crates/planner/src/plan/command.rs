@@ -90,7 +90,8 @@ impl Effects {
                             self.add_expr(database, condition);
                         }
                     }
-                    self.queues_events |= write.queues_events(&database.schema);
+                    let plan = database.row_plan(write.table);
+                    self.queues_events |= plan.map_or(true, |it| it.queues_events(write));
                     write
                         .triggers
                         .before

@@ -322,45 +322,33 @@ pub(super) fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
 }
 
 fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Result<Placed> {
-    let relation = database.relation(write.table)?;
-    let table = &relation.table;
+    let plan = database.row_plan(write.table)?;
+    let (table, updates_only_row) = (&plan.relation.table, plan.updates_only_row(&write));
     write.obstacle = match write.action {
         Action::Upsert(_) | Action::Update if !write.triggers.before.is_empty() => {
             Some(Obstacle::Trigger)
         }
-        Action::Update if write.leaves.is_some() || write.is_self_contained(table) => {
-            Some(Obstacle::NotByKey)
-        }
+        Action::Update if write.leaves.is_some() || updates_only_row => Some(Obstacle::NotByKey),
         Action::Upsert(_) if !write.triggers.is_empty() => Some(Obstacle::Trigger),
-        Action::Upsert(_) if write.leaves.is_some() || write.is_self_contained(table) => {
-            Some(Obstacle::Upsert)
-        }
+        Action::Upsert(_) if write.leaves.is_some() || updates_only_row => Some(Obstacle::Upsert),
         Action::Upsert(_) | Action::Update => Some(Obstacle::Indexed),
         _ => None,
     };
     if let (Action::Update, Operator::Scan(scan)) = (&write.action, &mut input.plan.operator)
         && scan.lists_keys(table)
         && write.triggers.before.is_empty()
-        && write.is_self_contained(table)
+        && updates_only_row
         && !table.is_reference()
     {
         let values = write.assignments.iter().map(|(_, value)| value);
-        let exprs = values.chain(&scan.conditions).chain(relation.checks_concerning(&write));
+        let exprs = values.chain(&scan.conditions).chain(plan.conditions_in_place(&write));
         let read: Vec<usize> =
             exprs.flat_map(Expr::columns).chain(write.returned.clone()).collect();
-        scan.wanted = (0..relation.width()).map(|column| read.contains(&column)).collect();
-        write.set_escrow(Escrow::recognize(&relation, &write, &scan.conditions));
+        scan.wanted = (0..table.columns.len()).map(|column| read.contains(&column)).collect();
+        write.set_escrow(Escrow::recognize(&plan, &write, &scan.conditions));
         write.action = Action::UpdateInPlace;
     }
-    // With outdated values, any other write may move an entry, or have to read the whole table.
-    let mut stays = write.stays_beside_row(&database.schema, table)
-        && (relation.outdated.is_empty() || write.action == Action::UpdateInPlace);
-    // Only the coordinator can check the row behind an entry of a parent's outdated index.
-    for key in table.foreign_keys.iter().filter(|key| write.adds(&key.columns)) {
-        let parent = database.relation(key.parent)?;
-        let index = parent.table.indexes.iter().find(|index| index.id == key.parent_index);
-        stays &= !index.is_some_and(|index| parent.is_outdated(index));
-    }
+    let mut stays = plan.stays_beside_row(&write);
     if write.inserts() {
         match insert_route(table, &input.plan).filter(|_| stays && input.locus == Locus::Anywhere) {
             Some(value) => {
@@ -370,16 +358,14 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         }
     }
     let is_with_rows = stays && matches!(input.locus, Locus::Partitions { .. });
-    if let Action::Upsert(arbiter) = write.action
+    if let Action::Upsert(_) = write.action
         && is_with_rows
         && !write.is_shared
         && write.triggers.is_empty()
         && input.plan.as_row().is_some()
-        && table.indexes[arbiter].space.is_none()
-        && !table.indexes[arbiter].is_deferrable()
-        && write.is_self_contained(table)
+        && plan.upserts_in_place(&write)
     {
-        write.set_escrow(Escrow::recognize(&relation, &write, &write.conditions));
+        write.set_escrow(Escrow::recognize(&plan, &write, &write.conditions));
     }
     let top = Plan::leaf(Operator::Write(Box::new(write)), input.plan.width);
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })

@@ -12,8 +12,7 @@
 use serde::{Deserialize, Serialize};
 use shardline_value::Type;
 
-use super::{Comparison, Expr, Op, Write};
-use crate::cache::Relation;
+use super::{Comparison, Condition, Expr, Op, RowCheck, RowPlan, Violation, Write};
 use crate::catalog::Table;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -87,11 +86,8 @@ impl Obstacle {
 
 impl Escrow {
     /// For a self-contained update of rows that are named by key, and that must pass the `guards`.
-    pub fn recognize(
-        relation: &Relation,
-        write: &Write,
-        guards: &[Expr],
-    ) -> Result<Escrow, Obstacle> {
+    pub fn recognize(plan: &RowPlan, write: &Write, guards: &[Expr]) -> Result<Escrow, Obstacle> {
+        let relation = &plan.relation;
         let is_fixed = |expr: &Expr| expr.is_movable() && !write.assigns_any(&expr.columns());
         // An upsert also reads the row that it would have inserted, which is nobody else's business.
         let is_counter = |column: usize| column < relation.width() && relation.is_counter(column);
@@ -138,11 +134,19 @@ impl Escrow {
         if !guards.iter().all(|guard| is_fixed(guard) || require(guard.clone(), true)) {
             return Err(Obstacle::Guard);
         }
-        for (condition, check) in relation.checks.iter().zip(&relation.table.checks) {
-            let still_holds = |part: &Expr| check.is_valid && part.is_immutable() && is_fixed(part);
-            let mut parts = condition.clone().into_conjuncts().into_iter();
+        for check in plan.checks_in_place(write) {
+            let Condition { expr, is_valid, violation, waits: _ } = match check {
+                // Escrow is refused if the counter or the amount is NULL.
+                RowCheck::NotNull(_) => continue,
+                RowCheck::Condition(condition) => condition,
+            };
+            let still_holds = |part: &Expr| *is_valid && part.is_immutable() && is_fixed(part);
+            let mut parts = expr.clone().into_conjuncts().into_iter();
             if !parts.all(|part| still_holds(&part) || require(part, false)) {
-                return Err(Obstacle::Check(check.name.clone()));
+                return Err(Obstacle::Check(match *violation {
+                    Violation::Check(position) => relation.table.checks[position].name.clone(),
+                    Violation::MovedByUpsert => String::new(),
+                }));
             }
         }
         read.sort_unstable();

@@ -14,6 +14,7 @@ mod access_path;
 mod command;
 mod conditions;
 mod distribute;
+mod effects;
 mod escrow;
 mod eval;
 mod explain;
@@ -50,6 +51,7 @@ pub use command::{
     calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads,
     stable_calls_may_read, tables_changed, tables_used,
 };
+pub use effects::*;
 pub use escrow::{Escrow, Limit, Obstacle, Step, Sum, summands};
 pub use eval::{Evaluator, Lazy};
 pub use explain::{Line, analyzed, explain};

@@ -1,13 +1,13 @@
-//! Changing a table, and whether a change can be made wholly on its row's own partition.
+//! What a statement asks of a table. What each row's change then involves is in its [`RowPlan`](super::RowPlan).
 
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use shardline_store::Mode;
 
-use super::{Credit, Escrow, Expr, Obstacle, RowTriggers};
+use super::{ChangeKind, Credit, Escrow, Expr, Obstacle, RowTriggers};
 use crate::cache::Database;
-use crate::catalog::{Deferral, ForeignKey, Index, Oid, Operation, Schema, Table};
+use crate::catalog::{Oid, Operation, Schema};
 
 /// For testing that the route of a write changes no answer. In a debug build,
 /// `SHARDLINE_GENERAL_WRITES=1` keeps every write from being compiled or deferred. It only costs
@@ -116,8 +116,27 @@ impl Write {
 
     /// The checks with calls in them that its rows must pass.
     pub fn calling_checks(&self, database: &Database) -> Vec<Expr> {
-        let relation = database.relation(self.table).ok().filter(|_| self.action != Action::Delete);
-        relation.iter().flat_map(|it| &it.calling_checks).map(|(_, check)| check.clone()).collect()
+        let Ok(plan) = database.row_plan(self.table) else { return Vec::new() };
+        let checks =
+            plan.checks.iter().filter(|it| self.kinds().iter().any(|&kind| it.is_for(kind)));
+        let conditions = checks.filter_map(|it| it.what.condition());
+        conditions.filter(|it| it.waits).map(|it| it.expr.clone()).collect()
+    }
+
+    /// What may become of a row.
+    pub fn kinds(&self) -> &'static [ChangeKind] {
+        match self.action {
+            Action::Insert | Action::InsertOrSkip(_) => &[ChangeKind::Insert],
+            Action::Upsert(_) => &[ChangeKind::Insert, ChangeKind::ConflictUpdate],
+            Action::Update | Action::UpdateInPlace => &[ChangeKind::Update],
+            Action::Delete => &[ChangeKind::Delete],
+        }
+    }
+
+    /// `None` if it updates no row.
+    pub fn kind_of_update(&self) -> Option<ChangeKind> {
+        let last = self.kinds().last().copied();
+        last.filter(|it| matches!(it, ChangeKind::Update | ChangeKind::ConflictUpdate))
     }
 
     pub fn inserts(&self) -> bool {
@@ -142,34 +161,6 @@ impl Write {
         self.action == Action::Insert && self.assignments.contains(&(column, Expr::Column(column)))
     }
 
-    /// Whether it concerns nothing but the stored row itself.
-    pub fn is_self_contained(&self, table: &Table) -> bool {
-        self.leaves.is_none()
-            && !self.assigns_any(&table.key)
-            && !self.assignments.iter().any(|(column, _)| table.columns[*column].is_generated())
-            && !table.indexes.iter().any(|index| self.assigns_any(&index.columns))
-            && !table.foreign_keys.iter().any(|key| self.assigns_any(&key.columns))
-    }
-
-    /// Whether it may leave anything to be done at the end of its statement.
-    pub fn queues_events(&self, schema: &Schema) -> bool {
-        let table = &schema.tables[&self.table];
-        let may_wait = |deferral, columns| deferral != Deferral::Never && self.adds(columns);
-        self.triggers.queue_events()
-            || schema.references_to(self.table).any(|(_, key)| self.removes(&key.parent_columns))
-            || table.foreign_keys.iter().any(|key| may_wait(key.deferral, &key.columns))
-            || table.indexes.iter().any(|index| {
-                index.excludes() && (self.adds(&index.columns) || self.adds(&table.key))
-                    || may_wait(index.deferral, &index.columns)
-                    || may_wait(index.deferral, &table.key)
-            })
-    }
-
-    /// Whether it may put new values of these columns in the table.
-    pub(super) fn adds(&self, columns: &[usize]) -> bool {
-        self.inserts() || self.assigns_any(columns)
-    }
-
     /// Whether it may take values of these columns out of the table.
     pub fn removes(&self, columns: &[usize]) -> bool {
         self.action == Action::Delete || self.assigns_any(columns)
@@ -182,44 +173,4 @@ impl Write {
             && schema.references_to(self.table).all(|(_, key)| !self.removes(&key.parent_columns));
         if keeps_keys { Mode::Update } else { Mode::Exclusive }
     }
-
-    /// Whether all that it reads and writes for a row is on that row's partition.
-    pub fn stays_beside_row(&self, schema: &Schema, table: &Table) -> bool {
-        let Some(distribution) = table.distribution_column() else { return false };
-        let adds = |columns: &[usize]| self.adds(columns);
-        let removes = |columns: &[usize]| self.removes(columns);
-        // It derives all of a row's columns anew, even those that a build has yet to fill in.
-        let derives = matches!(self.action, Action::Update | Action::Upsert(_));
-        let moves_entry = |index: &Index| {
-            let is_derived = |&column: &usize| table.columns[column].derivation.is_some();
-            adds(&index.columns)
-                || removes(&index.columns)
-                || removes(&table.key)
-                || derives && !index.is_valid && index.columns.iter().any(is_derived)
-        };
-        let checks_parent =
-            |key: &ForeignKey| adds(&key.columns) || !key.is_valid && adds(&table.key);
-        let is_near = |key| is_parent_near(schema, table, distribution, key);
-        self.leaves.is_none()
-            && self.later_arbiters.is_empty()
-            && !self.assigns_any(&[distribution])
-            && table
-                .indexes
-                .iter()
-                .all(|i| table.is_beside_rows(i) && !i.excludes() || !moves_entry(i))
-            && table.foreign_keys.iter().all(|key| !checks_parent(key) || is_near(key))
-            && schema.references_to(table.id).all(|(_, key)| !removes(&key.parent_columns))
-    }
-}
-
-/// Whether the key that a row refers to is found on the row's own partition.
-fn is_parent_near(schema: &Schema, table: &Table, distribution: usize, key: &ForeignKey) -> bool {
-    let parent = &schema.tables[&key.parent];
-    if parent.partitioning.is_some() {
-        return false;
-    }
-    let index = parent.indexes.iter().find(|index| index.id == key.parent_index);
-    let Some(routing) = index.and_then(|index| parent.routing_column(index)) else { return true };
-    table.bucket_width(distribution) == parent.bucket_width(routing)
-        && key.columns.iter().zip(&key.parent_columns).any(|pair| pair == (&distribution, &routing))
 }

@@ -172,9 +172,9 @@ impl Backfill {
             }
         }
         if let Some(index) = index {
-            run.fill_index(&relation, index, &rows).await?;
+            run.backfill(table.id, index.id, &rows).await?;
         } else if let Some(key) = table.foreign_keys.iter().find(|key| key.id == self.object) {
-            run.check_parents(&relation, key, &rows).await?;
+            run.backfill(table.id, key.id, &rows).await?;
         } else {
             self.check(run, &relation, &rows).await?;
         }

@@ -10,8 +10,8 @@ use super::Editor;
 use super::constraint::Consequence;
 use crate::bind::Binder;
 use crate::catalog::{Attribute, Check, Distribution, IndexKind, Oid, Presence, Table};
-use crate::execute::{Buffer, Change, Flow, Stop, breathe};
-use crate::plan::{Credit, Expr, Gather, Route, Scan};
+use crate::execute::{Buffer, Change, Flow, Stop, WriteMode, breathe};
+use crate::plan::{ChangeKind, Credit, Expr, Gather, Route, Scan};
 use crate::refuse;
 
 /// Rows are collected up to about this size before their parents are looked up. Each lookup may call
@@ -175,22 +175,17 @@ impl Editor<'_> {
         if let Consequence::CheckDetached(key, detached) = consequence {
             return Box::pin(self.check_detached(key, detached)).await;
         }
-        let (run, relation) = (self.run, self.run.database().relation(table)?);
+        let (run, plan) = (self.run, self.run.database().row_plan(table)?);
+        let relation = plan.relation.clone();
         let (frame, table) = (run.frame(Vec::new()), &relation.table);
         let mut shares = self.run.shares(table).into_iter();
         while let Some(share) = shares.next() {
             let rows = self.read_share(table, &share).await?;
             match consequence {
-                Consequence::Fill(id) => {
-                    for index in table.indexes.iter().filter(|index| index.id == id) {
-                        run.fill_index(&relation, index, &rows).await?;
-                    }
-                }
+                Consequence::Fill(id) => run.backfill(table.id, id, &rows).await?,
                 Consequence::CheckParents(id) => {
                     let rows = self.read_on(table, rows, &mut shares).await?;
-                    for key in table.foreign_keys.iter().filter(|key| key.id == id) {
-                        run.check_parents(&relation, key, &rows).await?;
-                    }
+                    run.backfill(table.id, id, &rows).await?;
                 }
                 Consequence::CheckExclusions => {
                     for index in table.indexes.iter().filter(|index| index.excludes()) {
@@ -205,7 +200,7 @@ impl Editor<'_> {
                     let validated = run.checks_validated_by_restore(&relation)?;
                     for row in rows.iter() {
                         run.check_strictly(&frame, &relation, &validated, row)?;
-                        run.check_calls(&frame, &relation, row).await?;
+                        run.check_calls(&frame, &plan, ChangeKind::Insert, row).await?;
                         breathe!(run);
                     }
                 }
@@ -300,7 +295,8 @@ impl Editor<'_> {
         self.install().await?;
 
         let (run, database) = (self.run, self.run.database());
-        let (frame, relation) = (run.frame(Vec::new()), database.relation(id)?);
+        let (frame, plan) = (run.frame(Vec::new()), database.row_plan(id)?);
+        let relation = &plan.relation;
         let mut exprs = Vec::new();
         for (position, column) in relation.table.columns.iter().enumerate() {
             exprs.push(match work.computed.get(&position) {
@@ -328,15 +324,17 @@ impl Editor<'_> {
                         "a change of type after which a generated column would have other values"
                     );
                 }
-                if !relation.calling_checks.is_empty() {
+                if plan.has_waiting_checks() {
                     // The owner's code must not get the rights of whoever renames an enum's label.
                     let _owner = run.restrict_to(self.schema.owner_of(id));
-                    run.check_calls(&frame, &relation, row).await?;
+                    run.check_calls(&frame, &plan, ChangeKind::Insert, row).await?;
+                } else {
+                    run.check_row(&frame, &plan, ChangeKind::Insert, row)?;
                 }
                 breathe!(run);
             }
             let changes: Vec<_> = rows.iter().map(Change::insert).collect();
-            run.make_changes(&frame, &relation, &changes, &Credit::none(), false).await?;
+            run.apply_effects(&frame, id, &changes, &Credit::none(), WriteMode::Rewrite).await?;
         }
         // A function may have changed the schema.
         self.reload();

@@ -48,7 +48,7 @@ use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};
 pub use turns::Turns;
 pub use validate::objects::UsedObjects;
-pub use write::Change;
+pub use write::{Change, WriteMode};
 
 use crate::cache::Database;
 use crate::catalog::BucketWidth;

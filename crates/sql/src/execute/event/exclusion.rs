@@ -2,26 +2,12 @@
 
 use shardline_value::Value;
 
-use super::Cause;
 use crate::bind::Binder;
-use crate::cache::Relation;
 use crate::catalog::Oid;
 use crate::error;
-use crate::execute::{Change, Flow, Run};
+use crate::execute::{Flow, Run};
 
 impl Run {
-    pub(crate) fn queue_exclusions(&self, relation: &Relation, changes: &[Change]) {
-        let table = &relation.table;
-        for index in table.indexes.iter().filter(|index| index.excludes()) {
-            let changed =
-                changes.iter().filter(|it| it.alters(&index.columns) || it.alters(&table.key));
-            for new in changed.filter_map(|change| change.new) {
-                let row = new[..relation.width()].to_vec();
-                self.queue(table.id, Cause::Exclusion { index: index.id, row });
-            }
-        }
-    }
-
     /// Fails if a row is still as it was written, and conflicts with another. The scan's locks keep
     /// other transactions from adding such a row.
     pub async fn check_exclusion(&self, index: Oid, row: &[Value]) -> Flow<()> {

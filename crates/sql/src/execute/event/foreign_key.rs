@@ -10,11 +10,11 @@ use shardline_value::{Result, SqlError, Type, Value};
 
 use super::{Cause, Event};
 use crate::cache::Relation;
-use crate::catalog::{Deferral, Definer, ForeignKey, KeyEnd, Oid, Reaction, Schema, Table, Timing};
+use crate::catalog::{Deferral, Definer, ForeignKey, Oid, Reaction, Schema, Table, Timing};
 use crate::execute::remote::access::{Answer, Spot, Verb};
 use crate::execute::{Change, Flow, Row, Run};
 use crate::parse::lexer::quote_name;
-use crate::plan::Operator;
+use crate::plan::{Operator, RowPlan};
 use crate::{bail, error, refuse};
 
 impl Run {
@@ -111,19 +111,14 @@ impl Run {
         Ok(())
     }
 
-    pub(crate) fn enforces(&self, table: &Table, end: KeyEnd) -> bool {
-        self.view.unscoped().schema.enforces(table, end)
-    }
-
     /// A later part of the statement may remove a parent that was there. The new row is then an
     /// error, and not one for the key's action to delete.
-    pub(crate) fn queue_parent_checks(&self, child: &Relation, changes: &[Change]) {
-        let table = &child.table;
-        if self.settings().is_replica {
+    pub(crate) fn queue_parent_checks(&self, child: &RowPlan, changes: &[Change]) {
+        let table = &child.relation.table;
+        if self.settings().is_replica || !self.has_snapshot() {
             return;
         }
-        let keys = table.foreign_keys.iter().filter(|key| key.acts() && self.has_snapshot());
-        for key in keys.filter(|key| self.enforces(table, KeyEnd::Child(key.id))) {
+        for key in child.enforced_keys().filter(|key| key.acts()) {
             for new in changes.iter().filter(|it| it.alters(&key.columns)).filter_map(|it| it.new) {
                 let values = key.columns.iter().map(|&column| new[column].clone()).collect();
                 self.queue(table.id, Cause::MissingParent { foreign_key: key.id, key: values });
@@ -131,44 +126,31 @@ impl Run {
         }
     }
 
-    pub(crate) fn queue_lost_parents(&self, parent: &Relation, changes: &[Change]) -> Result<()> {
-        if changes.iter().all(|change| change.old.is_none()) {
-            return Ok(());
-        }
-        let database = self.database();
-        // A partitioned child is acted on as a whole, which fires only its own statement triggers.
-        let keys = database.schema.references_to(parent.table.id).map(|(_, key)| key);
-        let keys = keys.filter(|key| self.enforces(&parent.table, KeyEnd::Parent(key.id)));
-        let mut keys =
-            Vec::from_iter(keys.filter(|key| !database.schema.inherited.contains_key(&key.id)));
-        // As in PostgreSQL, the oldest key acts first, whichever table is older.
-        keys.sort_unstable_by_key(|key| database.schema.key_age(key.id));
-        for key in keys {
-            let key_of =
-                |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
-            let keys = changes
-                .iter()
-                .filter_map(|change| Some((key_of(change.old?), change.new.map(key_of))));
-            // The children follow even a change that leaves the key equal, as from 1.0 to 1.00.
-            let is_kept =
-                |old: &Row, new: &Row| old.iter().zip(new).all(|(a, b)| a.is_identical(b));
-            let keys = Vec::from_iter(
-                keys.filter(|(old, new)| !new.as_ref().is_some_and(|new| is_kept(old, new))),
-            );
-            let moved = keys.iter().filter_map(|(old, new)| new.as_ref().filter(|new| *new != old));
-            let arrived: FxHashSet<Row> = moved.cloned().collect();
-            for (old, new) in keys.into_iter().filter(|(old, _)| !old.iter().any(Value::is_null)) {
-                match key.on_update {
-                    _ if !arrived.contains(&old) => {}
-                    Reaction::NoAction => continue,
-                    Reaction::Restrict => {}
-                    _ => refuse!("a cascade from keys that take each other's places"),
-                }
-                self.queue(
-                    parent.table.id,
-                    Cause::LostParent { foreign_key: key.id, key: old, new },
-                );
+    pub(crate) fn queue_lost_parents(
+        &self,
+        parent: Oid,
+        key: &ForeignKey,
+        changes: &[Change],
+    ) -> Result<()> {
+        let key_of =
+            |row: &[Value]| Row::from_iter(key.parent_columns.iter().map(|&c| row[c].clone()));
+        let keys =
+            changes.iter().filter_map(|change| Some((key_of(change.old?), change.new.map(key_of))));
+        // The children follow even a change that leaves the key equal, as from 1.0 to 1.00.
+        let is_kept = |old: &Row, new: &Row| old.iter().zip(new).all(|(a, b)| a.is_identical(b));
+        let keys = Vec::from_iter(
+            keys.filter(|(old, new)| !new.as_ref().is_some_and(|new| is_kept(old, new))),
+        );
+        let moved = keys.iter().filter_map(|(old, new)| new.as_ref().filter(|new| *new != old));
+        let arrived: FxHashSet<Row> = moved.cloned().collect();
+        for (old, new) in keys.into_iter().filter(|(old, _)| !old.iter().any(Value::is_null)) {
+            match key.on_update {
+                _ if !arrived.contains(&old) => {}
+                Reaction::NoAction => continue,
+                Reaction::Restrict => {}
+                _ => refuse!("a cascade from keys that take each other's places"),
             }
+            self.queue(parent, Cause::LostParent { foreign_key: key.id, key: old, new });
         }
         Ok(())
     }

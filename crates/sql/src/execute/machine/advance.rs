@@ -118,8 +118,7 @@ impl Machine<'_> {
                 Instruction::Key { part, absent } => jump_if!(!self.extend_key(part, code), absent),
                 Instruction::Lock { space, mode } if self.try_lock(space, mode)? => {}
                 Instruction::Read(ref lookup) if self.try_read(lookup)? => {}
-                Instruction::LockReference(space) if self.try_lock_reference(space)? => {}
-                Instruction::Lock { .. } | Instruction::LockReference(_) | Instruction::Read(_) => {
+                Instruction::Lock { .. } | Instruction::Read(_) => {
                     return Ok(Break::Wait);
                 }
                 Instruction::Decode { ref lookup, absent } => {
@@ -129,38 +128,22 @@ impl Machine<'_> {
                 Instruction::DeclareRowLock { space, mode } => {
                     self.run.txn.declare_row_lock(space, &self.bytes, mode)
                 }
-                Instruction::Add { ref lookup, ref escrow, done } => {
-                    jump_if!(self.add(lookup, escrow)?, done)
+                Instruction::Add { ref lookup, ref addition, done } => {
+                    jump_if!(self.add(lookup, addition)?, done)
                 }
                 Instruction::Checked => self.is_checked = true,
                 Instruction::Patch(ref patch) => self.patch(patch, code)?,
-                Instruction::Derive { ref relation, row } => self.derive(relation, row)?,
-                Instruction::Encode { ref row, elsewhere } => {
-                    jump_if!(!self.encode(row, code)?, elsewhere)
-                }
-                Instruction::EncodeEntry { ref row, index, absent } => {
-                    jump_if!(!self.encode_entry(row, index), absent)
-                }
-                Instruction::Insert { ref row, index } => self.insert(row, index, code)?,
+                Instruction::Check { ref row, ref not_null } => self.check(row, not_null, code)?,
                 Instruction::Propose { ref row, otherwise } => {
-                    jump_if!(!matches!(self.encode(row, code), Ok(true)), otherwise)
+                    jump_if!(!self.propose(row, code), otherwise)
                 }
-                Instruction::BranchIfFree(_) if self.is_present => {
-                    self.bytes.truncate(self.key_length)
-                }
-                Instruction::BranchIfFree(to) => next = to.position(),
-                Instruction::ClearKey => self.bytes.clear(),
-                Instruction::BranchIfPatched { space, to } => {
-                    jump_if!(self.patched.is(space, &self.bytes), to)
-                }
-                Instruction::Require { ref row, parent } => {
-                    self.require_parent(row, parent, code)?
-                }
+                Instruction::BranchIfFree(to) => jump_if!(!self.is_present, to),
+                Instruction::Insert(ref insert) if self.try_to_insert(insert, code)? => {}
                 Instruction::EnterDeferred { fragment, otherwise } => {
                     jump_if!(!self.may_defer_insert(body.plan(fragment)), otherwise)
                 }
-                Instruction::Defer { ref row, fragment, otherwise } => {
-                    jump_if!(!self.defer_insert(row, body.plan(fragment), code)?, otherwise)
+                Instruction::Defer { ref insert, fragment, otherwise } => {
+                    jump_if!(!self.defer_insert(insert, body.plan(fragment), code)?, otherwise)
                 }
                 Instruction::Found(end) => (self.count, next) = (1, end.position()),
                 Instruction::Perform { fragment, is_count_needed } => {
@@ -210,7 +193,7 @@ impl Machine<'_> {
                 }
 
                 Instruction::Evaluate { .. }
-                | Instruction::Store(_)
+                | Instruction::Insert(_)
                 | Instruction::Query { .. }
                 | Instruction::StoreMissing { .. }
                 | Instruction::NextRow { .. }

@@ -10,12 +10,12 @@ mod commit;
 mod control;
 mod dynamic;
 mod fragments;
+mod insert;
 mod loops;
 mod migration;
 mod raise;
 mod registers;
 mod rows;
-mod scatter;
 
 use std::mem::take;
 use std::rc::Rc;
@@ -48,7 +48,6 @@ pub(super) struct Machine<'a> {
     callers: SmallVec<[Caller<'a>; 2]>,
     /// A key, and then perhaps its new row.
     bytes: Vec<u8>,
-    key_length: usize,
     /// The row under that key, if it `is_present`.
     stored: Vec<u8>,
     is_present: bool,
@@ -217,7 +216,6 @@ impl<'a> Machine<'a> {
             call: Activation { body, position: 0, settled, basis, rare: None, stopwatch: None },
             callers: SmallVec::new(),
             bytes,
-            key_length: 0,
             stored,
             is_present: false,
             lock: None,
@@ -268,9 +266,6 @@ impl<'a> Machine<'a> {
             &Instruction::Lock { space, .. } => {
                 self.then_next(async move |it| it.wait_for_lock(space).await)
             }
-            &Instruction::LockReference(space) => {
-                self.then_next(async move |it| it.wait_for_reference(space).await)
-            }
             Instruction::Read(lookup) => self.then_next(async |it| it.wait_to_read(lookup).await),
             &Instruction::Begin { fragment, needs, is_tallied, .. } => {
                 Box::pin(self.begin(fragment, needs, is_tallied))
@@ -315,8 +310,8 @@ impl<'a> Machine<'a> {
                     Ok(())
                 })
             }
-            Instruction::Store(row) => {
-                self.then_next(async move |it| it.store_anywhere(row, body.code()).await)
+            Instruction::Insert(insert) => {
+                self.then_next(async move |it| it.insert(insert, body.code()).await)
             }
             &Instruction::StoreMissing { fragment } => self.then_next(async move |it| {
                 let function = it.function().clone();

@@ -1,35 +1,15 @@
-//! The instructions that read and write one row of this partition.
+//! The instructions that read and update one row of this partition.
 
 use std::mem::take;
-use std::ops::Index;
 
-use shardline_planner::code::{Code, Lookup, NewRow, Operand, Parent, Patch, Registers};
+use shardline_planner::code::{Addition, Code, Lookup, Operand, Patch};
 use shardline_store::Space;
-use shardline_transaction::{Abort, Mode, RowHandle};
-use shardline_value::{Result, Value, key};
+use shardline_transaction::{Abort, Mode, PartitionId, RowHandle};
+use shardline_value::{Value, key};
 
 use super::Machine;
 use super::registers::put;
-use crate::cache::Relation;
-use crate::catalog::{BucketWidth, Operation};
-use crate::execute::{Change, Flow, ShortRow, boxed};
-use crate::plan::Escrow;
-
-/// A row whose values are wherever they were worked out.
-pub(super) struct Scattered<'a> {
-    pub operands: &'a [Operand],
-    pub registers: &'a [Value],
-    pub constants: &'a [Value],
-}
-
-impl Index<usize> for Scattered<'_> {
-    type Output = Value;
-
-    #[inline]
-    fn index(&self, column: usize) -> &Value {
-        self.operands[column].read(self.registers, self.constants)
-    }
-}
+use crate::execute::Flow;
 
 /// The key of the row that a machine has last updated.
 ///
@@ -65,31 +45,37 @@ impl Patched {
 }
 
 impl Machine<'_> {
-    /// Whether a value hashes to this partition.
     #[inline]
     pub(super) fn is_here(&mut self, value: Operand, code: &Code) -> bool {
+        Some(self.partition_of(value, code)) == self.run.here
+    }
+
+    /// The partition that a value hashes to.
+    #[inline]
+    pub(super) fn partition_of(&mut self, value: Operand, code: &Code) -> PartitionId {
         let value = value.read(self.frame.registers_mut(), &code.constants);
-        if value.as_int().is_some_and(|it| self.local == Some(it)) {
-            return true;
+        if let (Some(integer), Some(here)) = (value.as_int(), self.run.here)
+            && self.local == Some(integer)
+        {
+            return here;
         }
-        let is_here = Some(self.run.partition_of(value)) == self.run.here;
-        if is_here {
+        let partition = self.run.partition_of(value);
+        if Some(partition) == self.run.here {
             self.local = value.as_int();
         }
-        is_here
+        partition
     }
 
     #[inline]
     pub(super) fn extend_key(&mut self, part: Operand, code: &Code) -> bool {
         let value = part.read(self.frame.registers_mut(), &code.constants);
         key::encode(value, &mut self.bytes);
-        self.key_length = self.bytes.len();
         !value.is_null()
     }
 
     /// Locks the key and reads its row, if that needs no wait.
     pub(super) fn try_lock(&mut self, space: Space, mode: Mode) -> Result<bool, Abort> {
-        let key = &self.bytes[..self.key_length];
+        let key = &self.bytes[..];
         if mode == Mode::Update && self.patched.is(space, key) && self.patched.has_latest_lock {
             let lock = self.lock.take().expect("it was written under that");
             return self.load(lock).map(|()| true);
@@ -105,7 +91,7 @@ impl Machine<'_> {
 
     pub(super) async fn wait_for_lock(&mut self, space: Space) -> Flow<()> {
         let mode = self.awaited.take().expect("it has been tried");
-        let lock = self.run.txn.lock_row(space, &self.bytes[..self.key_length], mode).await?;
+        let lock = self.run.txn.lock_row(space, &self.bytes, mode).await?;
         Ok(self.load(lock)?)
     }
 
@@ -140,7 +126,7 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    pub(super) fn try_lock_reference(&mut self, space: Space) -> Result<bool, Abort> {
+    fn try_lock_reference(&mut self, space: Space) -> Result<bool, Abort> {
         let txn = &self.run.txn;
         let is_locked =
             !self.run.has_snapshot() && txn.try_lock_reference_row(space, &self.bytes)?;
@@ -148,13 +134,6 @@ impl Machine<'_> {
             self.keep(txn.catalog().rows.get(space, &self.bytes));
         }
         Ok(is_locked)
-    }
-
-    pub(super) async fn wait_for_reference(&mut self, space: Space) -> Flow<()> {
-        let (latest, _) =
-            self.run.lock_references(space, &[(&self.bytes, None)], Mode::Shared).await?;
-        self.keep(latest.rows.get(space, &self.bytes));
-        Ok(())
     }
 
     pub(super) async fn wait_to_read(
@@ -183,15 +162,19 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    pub(super) fn add(&mut self, lookup: &Lookup, escrow: &Escrow) -> Flow<bool> {
-        let Lookup { relation, scan, row, .. } = lookup;
+    pub(super) fn add(
+        &mut self,
+        lookup: &Lookup,
+        Addition { plan, escrow }: &Addition,
+    ) -> Flow<bool> {
+        let Lookup { scan, row, .. } = lookup;
         // The general evaluator is given the whole row, so nothing may be left in it from before.
         let columns = self.frame.registers_mut()[row.range()].iter_mut().zip(&scan.wanted);
         columns.filter(|it| !it.1).for_each(|(column, _)| put(column, Value::Null));
         let row = &self.frame.registers()[row.range()];
         self.run.claim(
             &self.frame,
-            relation,
+            plan,
             (escrow, &scan.conditions),
             (&self.bytes, self.lock()),
             row,
@@ -205,118 +188,20 @@ impl Machine<'_> {
         let read = |operand: Operand| operand.read(registers, &code.constants);
         let is_checked =
             take(&mut self.is_checked) && !patch.not_null.iter().any(|&it| read(it).is_null());
-        patch.relation.append_changed(stored, |at| patch.values[at].map(read), &mut self.bytes);
+        patch.plan.relation.append_changed(
+            stored,
+            |at| patch.values[at].map(read),
+            &mut self.bytes,
+        );
         let new = self.bytes.split_at(key_length);
         self.run.replace_row(
             &self.frame,
-            &patch.relation,
+            (&patch.plan, patch.kind),
             (stored, self.lock()),
             new,
             is_checked,
         )?;
-        self.patched.remember(patch.relation.table.space, new.0);
-        Ok(())
-    }
-
-    #[inline(never)]
-    pub(super) fn derive(&mut self, relation: &Relation, row: Registers) -> Result<()> {
-        let mut values = ShortRow::from(&self.frame.registers_mut()[row.range()]);
-        relation.derive(&self.frame, &mut values)?;
-        self.frame.registers_mut()[row.range()].swap_with_slice(&mut values);
-        Ok(())
-    }
-
-    /// Either setting changes what is done about indexes and foreign keys.
-    pub(super) fn has_unusual_upkeep(&self) -> bool {
-        let settings = &self.run.session.assigned().current;
-        settings.is_replica || settings.is_sweep
-    }
-
-    #[inline(never)]
-    pub(super) fn encode(&mut self, row: &NewRow, code: &Code) -> Result<bool> {
-        let (run, relation, table) = (self.run, &*row.relation, &row.relation.table);
-        let is_checked = take(&mut self.is_checked);
-        let is_here = table.distribution_column().is_some_and(|at| match table.bucket_width(at) {
-            BucketWidth::ONE => self.is_here(row.values[at], code),
-            width => Some(run.partition_in(width, self.get(row.values[at], code))) == run.here,
-        });
-        if !is_here || row.whole.is_some() && self.has_unusual_upkeep() {
-            return Ok(false);
-        }
-        run.check_current(&self.frame, table.id)?;
-        let mut not_null = relation.not_null.iter();
-        if !is_checked || not_null.any(|&at| self.get(row.values[at], code).is_null()) {
-            let values: ShortRow = self.copies(&row.values, code);
-            run.check_row(&self.frame, relation, &values)?;
-        }
-        let (registers, constants) = (self.frame.registers_mut(), &code.constants);
-        let values = Scattered { operands: &row.values, registers, constants };
-        relation.append_key(&values, &mut self.bytes);
-        self.key_length = self.bytes.len();
-        relation.append_row(&values, &mut self.bytes);
-        run.check_size(self.bytes.len())?;
-        run.check_room().or_else(|full| match run.session.assigned().current.is_sweep {
-            true => run.check_room_to_replace(self.bytes.len()),
-            false => Err(full),
-        })?;
-        Ok(true)
-    }
-
-    #[inline(never)]
-    pub(super) fn encode_entry(&mut self, row: &NewRow, index: u32) -> bool {
-        let values = &self.frame.registers_mut()[row.whole.unwrap_or_default().range()];
-        let (relation, index) = (&row.relation, &row.relation.table.indexes[index as usize]);
-        if !relation.table.has_entry(index, values) {
-            return false;
-        }
-        self.bytes.clear();
-        relation.append_index_key(index, values, &mut self.bytes);
-        self.key_length = self.bytes.len();
-        relation.append_key(values, &mut self.bytes);
-        true
-    }
-
-    #[inline(never)]
-    pub(super) fn insert(&mut self, row: &NewRow, index: Option<u32>, code: &Code) -> Flow<()> {
-        let relation = &*row.relation;
-        if self.is_present {
-            let values: ShortRow = self.copies(&row.values, code);
-            let index = index.map(|at| &relation.table.indexes[at as usize]);
-            return Err(self.run.duplicate(relation, &values, index).into());
-        }
-        self.run.check_size(self.bytes.len())?;
-        let (key, stored) = self.bytes.split_at(self.key_length);
-        self.run.txn.put_row(self.lock(), stored);
-        if index.is_none() && relation.published.contains(&Operation::Insert) {
-            self.run.publish_put(relation, key, None, stored)?;
-        }
-        Ok(())
-    }
-
-    #[inline(never)]
-    pub(super) fn require_parent(&mut self, row: &NewRow, parent: u32, code: &Code) -> Result<()> {
-        let parents = row.parents.as_deref().unwrap_or_default();
-        let Parent { foreign_key, space, route, .. } = parents[parent as usize];
-        if route.is_some() {
-            self.run.txn.declare_row_lock(space, &self.bytes, Mode::Exists);
-        }
-        if self.is_present {
-            return Ok(());
-        }
-        let values: ShortRow = self.copies(&row.values, code);
-        let key = &row.relation.table.foreign_keys[foreign_key as usize];
-        self.run.miss_parent(&row.relation, key, &values)
-    }
-
-    pub(super) async fn store_anywhere(&mut self, row: &NewRow, code: &Code) -> Flow<()> {
-        if self.scatter(row, code).await? {
-            return Ok(());
-        }
-        let values: ShortRow = self.copies(&row.values, code);
-        let changes = [Change::insert(&values)];
-        boxed(|| self.run.make_changes(&self.frame, &row.relation, &changes, &row.credit, false))
-            .await?;
-        self.run.queue_exclusions(&row.relation, &changes);
+        self.patched.remember(patch.plan.relation.table.space, new.0);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use crate::cache::{Database, Relation};
 use crate::catalog::Oid;
 use crate::error;
 use crate::execute::{Frame, Run};
-use crate::plan::{Operator, Plan};
+use crate::plan::{Operator, Plan, RowPlan};
 
 impl Run {
     /// As the current role sees it, by the current search path.
@@ -65,6 +65,11 @@ impl Run {
     pub(crate) fn relation(&self, frame: &Frame, table: Oid) -> Result<Rc<Relation>> {
         self.check_current(frame, table)?;
         self.view.database.borrow().relation(table)
+    }
+
+    pub(crate) fn row_plan(&self, frame: &Frame, table: Oid) -> Result<Rc<RowPlan>> {
+        self.check_current(frame, table)?;
+        self.view.database.borrow().row_plan(table)
     }
 
     /// A change of the catalog waits as it commits, and only a gateway can limit that wait.

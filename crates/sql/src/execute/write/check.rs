@@ -1,36 +1,92 @@
-//! Holding one row to its table's `NOT NULL`s and checks.
+//! Completing a new row and holding it to its checks, in the order of its [`RowPlan`].
 
 use shardline_value::{Result, SqlError, Value};
 
+use super::Batch;
 use crate::cache::Relation;
-use crate::catalog::{Check, Table};
+use crate::catalog::Table;
 use crate::error;
-use crate::execute::{Boxed, Frame, Run};
-use crate::plan::{Expr, Op};
+use crate::execute::{Boxed, Flow, Frame, Run};
+use crate::plan::{ChangeKind, Condition, Expr, Op, RowCheck, RowPlan, Violation, Write};
 
-/// Only with a user's function can a partition's bound refuse a row that it once admitted.
-fn has_call(condition: &Expr) -> bool {
-    condition.contains(&|it| matches!(it, Expr::Apply(Op::Inlined(_), _)))
+fn kind_of(write: &Write, has_old_row: bool) -> ChangeKind {
+    write.kind_of_update().filter(|_| has_old_row).unwrap_or(ChangeKind::Insert)
+}
+
+/// Whether a row may have passed it when it was written, as in another time zone or with fewer columns.
+fn is_waived_by_restore(table: &Table, condition: &Condition) -> bool {
+    let has_call = || condition.expr.contains(&|it| matches!(it, Expr::Apply(Op::Inlined(_), _)));
+    match condition.violation {
+        // Only with a user's function can a partition's bound refuse a row that it once admitted.
+        Violation::Check(position) => !table.checks[position].name.is_empty() || has_call(),
+        Violation::MovedByUpsert => false,
+    }
 }
 
 impl Run {
-    pub fn check_row(&self, frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
-        let table = &relation.table;
-        if let Some(&column) = relation.not_null.iter().find(|&&column| row[column].is_null()) {
-            let (name, column) = (&table.name, &table.columns[column].name);
-            let error = error!(
-                NOT_NULL_VIOLATION,
-                "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
-            );
-            return Err(self.about_row(table, row, error.with_column(column)));
+    /// Gives new rows their generated columns. If a check may wait, it also runs the checks now, since
+    /// their functions may change rows that are about to be written.
+    pub(super) async fn complete(
+        &self,
+        frame: &Frame<'_>,
+        write: &Write,
+        plan: &RowPlan,
+        batch: &mut Batch,
+    ) -> Flow<()> {
+        for [old, new] in batch.iter_mut() {
+            let Some(new) = new else { continue };
+            plan.relation.relabel(frame, new)?;
+            plan.relation.fill_in(frame, &plan.generated, new, |it| write.keeps(it))?;
+            if plan.has_waiting_checks() {
+                self.check_calls(frame, plan, kind_of(write, old.is_some()), new).await?;
+            }
         }
-        for (condition, check) in relation.checks.iter().zip(&table.checks) {
-            match frame.eval(condition, row).map(|it| it.as_bool()) {
-                Ok(Some(true) | None) => {}
-                // It passed when it was written, as in another time zone or with fewer columns.
-                _ if self.is_restoring() && (!check.name.is_empty() || has_call(condition)) => {}
-                Ok(Some(false)) => return Err(self.violation(table, check, row)),
-                Err(error) => return Err(error),
+        Ok(())
+    }
+
+    /// Checks a row that is complete, and then works out the index values that are `wanted`.
+    pub(super) fn check_and_index(
+        &self,
+        frame: &Frame,
+        (write, plan): (&Write, &RowPlan),
+        (old, new): (Option<&[Value]>, &mut [Value]),
+        wanted: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        self.check_row(frame, plan, kind_of(write, old.is_some()), new)?;
+        let mut left = Vec::new();
+        if let Some(old) = old {
+            left = plan.relation.left_to_builds(old, new);
+            left.iter().for_each(|&column| new[column] = old[column].clone());
+        }
+        let is_given = |it| write.keeps(it) || left.contains(&it) || !wanted(it);
+        plan.relation.fill_in(frame, &plan.index_values, new, is_given)
+    }
+
+    /// Runs all the checks that need no wait.
+    pub fn check_row(
+        &self,
+        frame: &Frame,
+        plan: &RowPlan,
+        kind: ChangeKind,
+        row: &[Value],
+    ) -> Result<()> {
+        let table = &plan.relation.table;
+        for check in plan.checks_for(kind) {
+            match check {
+                &RowCheck::NotNull(column) if row[column].is_null() => {
+                    return Err(self.null_violation(table, column, row));
+                }
+                RowCheck::NotNull(_) | RowCheck::Condition(Condition { waits: true, .. }) => {}
+                RowCheck::Condition(condition) => {
+                    match frame.eval(&condition.expr, row).map(|it| it.as_bool()) {
+                        Ok(Some(true) | None) => {}
+                        _ if self.is_restoring() && is_waived_by_restore(table, condition) => {}
+                        Ok(Some(false)) => {
+                            return Err(self.violation(table, condition.violation, row));
+                        }
+                        Err(error) => return Err(error),
+                    }
+                }
             }
         }
         Ok(())
@@ -63,32 +119,50 @@ impl Run {
     ) -> Result<()> {
         for &at in positions {
             if frame.eval(&relation.checks[at], row)?.as_bool() == Some(false) {
-                return Err(self.violation(&relation.table, &relation.table.checks[at], row));
+                return Err(self.violation(&relation.table, Violation::Check(at), row));
             }
         }
         Ok(())
     }
 
-    /// The checks that `check_row` cannot wait for.
+    /// Runs all the checks, those that may wait too.
     pub fn check_calls<'a>(
         &'a self,
         frame: &'a Frame<'_>,
-        relation: &'a Relation,
+        plan: &'a RowPlan,
+        kind: ChangeKind,
         row: &'a [Value],
     ) -> Boxed<'a, ()> {
         Box::pin(async move {
-            self.check_row(frame, relation, row)?;
-            for (position, condition) in &relation.calling_checks {
-                if self.evaluate(frame, condition, row).await?.as_bool() == Some(false) {
-                    let table = &relation.table;
-                    return Err(self.violation(table, &table.checks[*position], row).into());
+            self.check_row(frame, plan, kind, row)?;
+            let conditions = plan.checks_for(kind).filter_map(RowCheck::condition);
+            for Condition { expr, violation, .. } in conditions.filter(|it| it.waits) {
+                if self.evaluate(frame, expr, row).await?.as_bool() == Some(false) {
+                    return Err(self.violation(&plan.relation.table, *violation, row).into());
                 }
             }
             Ok(())
         })
     }
 
-    fn violation(&self, table: &Table, check: &Check, row: &[Value]) -> SqlError {
+    fn null_violation(&self, table: &Table, column: usize, row: &[Value]) -> SqlError {
+        let (name, column) = (&table.name, &table.columns[column].name);
+        let error = error!(
+            NOT_NULL_VIOLATION,
+            "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
+        );
+        self.about_row(table, row, error.with_column(column))
+    }
+
+    fn violation(&self, table: &Table, violation: Violation, row: &[Value]) -> SqlError {
+        let check = match violation {
+            Violation::Check(position) => &table.checks[position],
+            Violation::MovedByUpsert => {
+                return error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
+                    "The result tuple would appear in a different partition than the original tuple.",
+                );
+            }
+        };
         let start = format!("new row for relation \"{}\" violates", table.name);
         let error = match &*check.name {
             "" => error!(CHECK_VIOLATION, "{start} partition constraint"),

@@ -10,9 +10,8 @@ use shardline_value::{Kind, Type, Value};
 use smallvec::SmallVec;
 
 use crate::cache::Relation;
-use crate::catalog::Operation;
 use crate::execute::{Flow, Frame, Run, nulls};
-use crate::plan::{Comparison, Escrow, Expr, Limit, Scan, Step, Sum};
+use crate::plan::{Comparison, Escrow, Expr, Limit, RowPlan, Scan, Step, Sum};
 
 /// Counters and amounts stay within this, so that sums of many of them fit in 128 bits.
 const LARGEST_COUNT: i128 = 10_i128.pow(30);
@@ -31,18 +30,18 @@ impl Run {
     pub(super) async fn add_in_escrow(
         &self,
         frame: &Frame<'_>,
-        relation: &Relation,
+        plan: &RowPlan,
         (escrow, guards): (&Escrow, &[Expr]),
         key: &[u8],
         wanted: impl Fn(usize) -> bool,
         row: &mut [Value],
     ) -> Flow<Tried> {
-        let space = relation.table.space;
+        let (relation, space) = (&plan.relation, plan.relation.table.space);
         let Some((stored, lock)) = self.get_to_change(space, key, Mode::Escrow).await? else {
             return Ok(Tried::Absent);
         };
         relation.decode(key, &stored, wanted, row);
-        let is_done = self.claim(frame, relation, (escrow, guards), (key, &lock), row)?;
+        let is_done = self.claim(frame, plan, (escrow, guards), (key, &lock), row)?;
         Ok(if is_done { Tried::Done } else { Tried::Refused })
     }
 
@@ -50,11 +49,12 @@ impl Run {
     pub(crate) fn claim(
         &self,
         frame: &Frame<'_>,
-        relation: &Relation,
+        plan: &RowPlan,
         (escrow, guards): (&Escrow, &[Expr]),
         (key, lock): (&[u8], &RowHandle),
         row: &[Value],
     ) -> Flow<bool> {
+        let relation = &*plan.relation;
         for column in escrow.columns() {
             if !relation.escrowed.borrow().contains(&column) {
                 relation.escrowed.borrow_mut().push(column);
@@ -70,13 +70,8 @@ impl Run {
             {
                 false
             }
-            Some(claims) if self.txn.claim_row(lock, &claims) => {
-                if relation.published.contains(&Operation::Update) {
-                    self.publish_addition(relation, key, &claims)?;
-                }
-                true
-            }
-            _ => false,
+            Some(claims) => self.add_to_row(plan, (key, lock), &claims)?,
+            None => false,
         })
     }
 

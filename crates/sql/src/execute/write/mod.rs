@@ -1,14 +1,18 @@
-//! Inserts, updates and deletes in general, with the indexes and constraints that they concern.
+//! Inserts, updates and deletes. What a row's change involves is listed in its table's [`RowPlan`].
 //!
-//! Rows are written in batches: all of a statement's at once, unless a function could tell. Within a
-//! batch everything old is removed before anything new is added, so keys need be unique only at its end.
+//! This file turns a statement's input into batches of changes: all of its rows at once, unless a
+//! function could tell. `check` completes and checks each new row, and `apply` applies the effects.
+//! `shortcut` is faster for one row. Both get their keys from `emit`.
 
+mod apply;
 mod check;
 mod delivery;
+mod emit;
 mod escrow;
 mod outdated;
 mod partition;
 mod publish;
+mod shortcut;
 mod update;
 mod upsert;
 
@@ -17,15 +21,15 @@ use std::cell::Cell;
 use shardline_store::Space;
 use shardline_value::{Result, SqlError, Value};
 
-use super::event::Cause;
+pub use self::apply::WriteMode;
+pub(super) use self::shortcut::Insertion;
 use super::operators::Seen;
-use super::remote::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb};
 use super::{Buffer, Bulk, Flow, Frame, Row, Run, Sink, breathe};
 use crate::cache::Relation;
-use crate::catalog::{ForeignKey, Index, KeyEnd, Oid};
+use crate::catalog::Index;
 use crate::error;
 use crate::feed::Order;
-use crate::plan::{Action, Credit, Plan, Write};
+use crate::plan::{Action, ChangeKind, Plan, RowPlan, Write};
 
 /// Where over half of the memory is in use.
 const DELETED_AT_A_TIME: usize = 512;
@@ -59,33 +63,17 @@ impl<'a> Change<'a> {
         Change { old: None, new: Some(row.as_ref()) }
     }
 
+    fn kind(&self) -> ChangeKind {
+        match (self.old, self.new) {
+            (None, _) => ChangeKind::Insert,
+            (Some(_), Some(_)) => ChangeKind::Update,
+            (Some(_), None) => ChangeKind::Delete,
+        }
+    }
+
     pub(super) fn alters(&self, columns: &[usize]) -> bool {
         let Change { old: Some(old), new: Some(new) } = self else { return true };
         columns.iter().any(|&column| old[column] != new[column])
-    }
-}
-
-/// The constraint that is broken if an access fails.
-#[derive(Clone, Copy)]
-enum Guard<'a> {
-    Key,
-    Unique(&'a Index),
-    /// A deferrable unique index.
-    Alone(&'a Index),
-    Parent(&'a ForeignKey),
-}
-
-/// Accesses, each with the row that it is for and what its failure would mean.
-#[derive(Default)]
-struct Edits<'a> {
-    accesses: Vec<(Place, Access)>,
-    purposes: Vec<(&'a [Value], Guard<'a>)>,
-}
-
-impl<'a> Edits<'a> {
-    fn push(&mut self, spot: Spot, verb: Verb, row: &'a [Value], guard: Guard<'a>) {
-        self.accesses.push(spot.access(verb));
-        self.purposes.push((row, guard));
     }
 }
 
@@ -160,9 +148,9 @@ impl Run {
         if let Some(leaves) = &write.leaves {
             return self.write_leaves(frame, (write, leaves), rows, sink).await;
         }
-        let relation = self.relation(frame, write.table)?;
-        let mut batch = self.propose(frame, write, &relation, rows).await?;
-        self.complete(frame, write, &relation, &mut batch).await?;
+        let plan = self.row_plan(frame, write.table)?;
+        let mut batch = self.propose(frame, write, &plan.relation, rows).await?;
+        self.complete(frame, write, &plan, &mut batch).await?;
         match &write.action {
             Action::InsertOrSkip(arbiters) => {
                 batch = self.upsert(frame, write, arbiters, batch).await?
@@ -171,7 +159,7 @@ impl Run {
                 let arbiters = [&[*arbiter], &write.later_arbiters[..]].concat();
                 batch = self.upsert(frame, write, &arbiters, batch).await?
             }
-            _ => self.store(frame, write, &relation, &mut batch, false).await?,
+            _ => self.store(frame, write, &plan, &mut batch, WriteMode::Statement).await?,
         }
         if write.tells_updates {
             for [old, new] in batch.iter_mut() {
@@ -232,49 +220,30 @@ impl Run {
         Ok(())
     }
 
-    /// Works out the new rows' derived columns, and runs the checks that call functions.
-    pub(super) async fn complete(
-        &self,
-        frame: &Frame<'_>,
-        write: &Write,
-        relation: &Relation,
-        batch: &mut Batch,
-    ) -> Flow<()> {
-        for [old, new] in batch.iter_mut() {
-            let Some(new) = new else { continue };
-            let mut left = Vec::new();
-            if let Some(old) = old {
-                left = relation.left_to_builds(old, new);
-                left.iter().for_each(|&column| new[column] = old[column].clone());
-            }
-            relation.derive_except(frame, new, |it| write.keeps(it) || left.contains(&it))?;
-        }
-        if !relation.calling_checks.is_empty() {
-            for row in batch.iter().filter_map(|[_, new]| new.as_ref()) {
-                self.check_calls(frame, relation, row).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Leaves in the batch the changes that were made.
+    /// For rows that are complete. Leaves in the batch the changes that were made.
     pub(super) async fn store(
         &self,
         frame: &Frame<'_>,
         write: &Write,
-        relation: &Relation,
+        plan: &RowPlan,
         batch: &mut Batch,
-        are_moving: bool,
+        mode: WriteMode,
     ) -> Flow<()> {
+        let relation = &*plan.relation;
         self.skip_changed(write, relation, batch).await?;
+        for [old, new] in batch.iter_mut() {
+            if let Some(new) = new {
+                self.check_and_index(frame, (write, plan), (old.as_deref(), new), |_| true)?;
+                breathe!(self);
+            }
+        }
         let changes =
             batch.iter().map(|[old, new]| Change { old: old.as_deref(), new: new.as_deref() });
         let changes = Vec::from_iter(changes);
         let first = self.events.count();
-        self.make_changes(frame, relation, &changes, &write.credit, are_moving).await?;
-        self.queue_exclusions(relation, &changes);
+        self.apply_effects(frame, write.table, &changes, &write.credit, mode).await?;
         if write.is_row_by_row {
-            self.queue_parent_checks(relation, &changes);
+            self.queue_parent_checks(plan, &changes);
         }
         if write.triggers.queue_events() || self.has_actions_and_checks(first) {
             self.after_rows(write, relation, &changes, first).await?;
@@ -293,251 +262,6 @@ impl Run {
             new[*column] = self.evaluate(frame, value, old).await?;
         }
         Ok(new)
-    }
-
-    /// `are_moving` is for deletes of rows that an update takes to another leaf.
-    pub async fn make_changes(
-        &self,
-        frame: &Frame<'_>,
-        relation: &Relation,
-        changes: &[Change<'_>],
-        credit: &Credit,
-        are_moving: bool,
-    ) -> Flow<()> {
-        self.check_current(frame, relation.table.id)?;
-        if !relation.outdated.is_empty() {
-            Box::pin(self.check_stale_rows(frame, relation, changes, false)).await?;
-        }
-        let mut edits = self.edits_for(frame, relation, changes).await?;
-        let keeps_references = !self.session.assigned().current.is_replica;
-        let is_checked = |key: &&ForeignKey| {
-            keeps_references && self.enforces(&relation.table, KeyEnd::Child(key.id))
-        };
-        for key in relation.table.foreign_keys.iter().filter(is_checked) {
-            self.require_parents(relation, key, changes, &mut edits).await?;
-        }
-        let is_expiry = !are_moving && self.session.assigned().current.is_sweep;
-        if !relation.published.is_empty() {
-            // These cannot fail, so they need no purposes.
-            let as_expiry =
-                is_expiry || !are_moving && self.deletes_as_expiry(relation, changes)?;
-            edits.accesses.extend(Box::pin(self.events_for(relation, changes, as_expiry)).await?);
-        }
-        self.carry_out(relation, edits, credit).await?;
-        if is_expiry && self.database().schema.has_been_published(&relation.table) {
-            Box::pin(self.check_delivered(relation, changes)).await?;
-        }
-        if relation.is_referenced && keeps_references {
-            self.queue_lost_parents(relation, changes)?;
-        }
-        Ok(())
-    }
-
-    /// What changes need done to rows and index entries.
-    async fn edits_for<'a>(
-        &self,
-        frame: &Frame<'_>,
-        relation: &'a Relation,
-        changes: &[Change<'a>],
-    ) -> Flow<Edits<'a>> {
-        let table = &relation.table;
-        let indexes = |row: &'a [Value]| {
-            let ordered = table.indexes.iter().filter(|it| it.space.is_some() && !it.is_inverted());
-            ordered.filter(move |it| table.has_entry(it, row))
-        };
-        let moves_entry = |change: &Change, index: &Index| {
-            change.alters(&index.columns) || change.alters(&table.key)
-        };
-        let room = 2 + table.indexes.len() + table.foreign_keys.len();
-        let mut edits =
-            Edits { accesses: Vec::with_capacity(room), purposes: Vec::with_capacity(room) };
-        for change in changes {
-            let Some(old) = change.old else { continue };
-            if change.alters(&table.key) {
-                edits.push(Spot::of_row(self, relation, old), Verb::Delete, old, Guard::Key);
-            }
-            for index in indexes(old).filter(|index| moves_entry(change, index)) {
-                // In an index that is being built, the entry may be that of a duplicate.
-                let verb =
-                    if index.is_valid { Verb::Delete } else { Verb::DeleteIf(relation.key(old)) };
-                edits.push(Spot::of_entry(self, relation, index, old), verb, old, Guard::Key);
-            }
-            breathe!(self, ROWS_AN_ACCESS);
-        }
-        for change in changes {
-            let Some(new) = change.new else { continue };
-            self.check_row(frame, relation, new)?;
-            let mut stored = Vec::with_capacity(64);
-            relation.append_row(new, &mut stored);
-            let spot = Spot::of_row(self, relation, new);
-            self.check_size(spot.key.len() + stored.len())?;
-            let replaces = change.old.is_some() || self.session.assigned().current.is_sweep;
-            let insert = if replaces { Verb::Reinsert } else { Verb::Insert };
-            let verb = if change.alters(&table.key) { insert(stored) } else { Verb::Put(stored) };
-            edits.push(spot, verb, new, Guard::Key);
-            for index in indexes(new).filter(|index| moves_entry(change, index)) {
-                // Release 0.2 may have left this very entry behind.
-                let verb = if relation.is_outdated(index) { Verb::Ensure } else { insert };
-                self.add_entry(relation, index, new, verb, &mut edits);
-            }
-            breathe!(self, ROWS_AN_ACCESS);
-        }
-        for index in table.indexes.iter().filter(|it| it.is_inverted()) {
-            Box::pin(self.edit_inverted(relation, index, changes, &mut edits)).await?;
-        }
-        Ok(edits)
-    }
-
-    /// Touches only the entries of the terms that a row gains or loses.
-    async fn edit_inverted<'a>(
-        &self,
-        relation: &Relation,
-        index: &'a Index,
-        changes: &[Change<'a>],
-        edits: &mut Edits<'a>,
-    ) -> Flow<()> {
-        let space = index.space.expect("it is not the table's key");
-        // One row may take the key that another gives up.
-        for adds in [false, true] {
-            let changed = changes
-                .iter()
-                .filter(|it| it.alters(&index.columns) || it.alters(&relation.table.key));
-            for &Change { old, new } in changed {
-                let (Some(row), other) = (if adds { (new, old) } else { (old, new) }) else {
-                    continue;
-                };
-                let kept = other.map(|it| relation.inverted_keys(index, it)).transpose()?;
-                let Spot { place, key: row_key, .. } = Spot::of_row(self, relation, row);
-                for key in relation.inverted_keys(index, row)? {
-                    if kept.as_ref().is_none_or(|it| !it.contains(&key)) {
-                        let verb = if adds { Verb::Ensure(row_key.clone()) } else { Verb::Delete };
-                        edits.push(Spot { place, space, key }, verb, row, Guard::Unique(index));
-                    }
-                    breathe!(self, ROWS_AN_ACCESS);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives a new index its entries for some rows.
-    pub async fn fill_index(&self, relation: &Relation, index: &Index, rows: &[Row]) -> Flow<()> {
-        // Writers may have made some of an invalid index's entries already.
-        let (mut edits, verb) =
-            (Edits::default(), if index.is_valid { Verb::Insert } else { Verb::Ensure });
-        if index.is_inverted() {
-            let changes = Vec::from_iter(rows.iter().map(Change::insert));
-            self.edit_inverted(relation, index, &changes, &mut edits).await?;
-        } else {
-            for row in rows.iter().filter(|row| relation.table.has_entry(index, row)) {
-                self.add_entry(relation, index, row, verb, &mut edits);
-                breathe!(self, ROWS_AN_ACCESS);
-            }
-        }
-        self.carry_out(relation, edits, &Credit::none()).await
-    }
-
-    /// Checks some rows against a new foreign key.
-    pub async fn check_parents(
-        &self,
-        relation: &Relation,
-        key: &ForeignKey,
-        rows: &[Row],
-    ) -> Flow<()> {
-        let (mut edits, changes) =
-            (Edits::default(), Vec::from_iter(rows.iter().map(Change::insert)));
-        self.require_parents(relation, key, &changes, &mut edits).await?;
-        self.carry_out(relation, edits, &Credit::none()).await
-    }
-
-    fn add_entry<'a>(
-        &self,
-        relation: &Relation,
-        index: &'a Index,
-        row: &'a [Value],
-        verb: fn(Vec<u8>) -> Verb,
-        edits: &mut Edits<'a>,
-    ) {
-        let spot = Spot::of_entry(self, relation, index, row);
-        edits.push(spot, verb(relation.key(row)), row, Guard::Unique(index));
-        if index.is_deferrable()
-            && !index.excludes()
-            && !index.columns.iter().any(|&column| row[column].is_null())
-        {
-            edits.push(
-                self.entries_like(relation, index, row),
-                Verb::Alone,
-                row,
-                Guard::Alone(index),
-            );
-        }
-    }
-
-    pub(super) fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {
-        Spot {
-            key: relation.index_prefix(index, row),
-            ..Spot::of_entry(self, relation, index, row)
-        }
-    }
-
-    /// Looks again at a value that a deferrable index has had twice.
-    pub(super) async fn check_unique(&self, index: Oid, row: &[Value]) -> Flow<()> {
-        let database = self.database();
-        let Some((table, index)) = database.schema.index(index) else { return Ok(()) };
-        let relation = database.relation(table.id)?;
-        let probe = self.entries_like(&relation, index, row).access(Verb::Alone);
-        match self.exchange(vec![probe]).await?[..] {
-            [Answer::Failed] => Err(self.duplicate(&relation, row, Some(index)).into()),
-            _ => Ok(()),
-        }
-    }
-
-    async fn require_parents<'a>(
-        &self,
-        child: &Relation,
-        key: &'a ForeignKey,
-        changes: &[Change<'a>],
-        edits: &mut Edits<'a>,
-    ) -> Flow<()> {
-        let parent = self.view.unscoped().relation(key.parent)?;
-        // A row that moves could otherwise slip past a validation that is under way.
-        let is_due =
-            |it: &&Change| it.alters(&key.columns) || !key.is_valid && it.alters(&child.table.key);
-        for new in changes.iter().filter(is_due).filter_map(|c| c.new) {
-            self.check_match(child, key, new)?;
-            let values = key.columns.iter().map(|&column| new[column].clone());
-            if let Some((spot, verb)) = self.parent_probe(&parent, key, values)? {
-                if !parent.outdated.is_empty()
-                    && Box::pin(self.is_left_behind(&parent, &spot)).await?
-                {
-                    self.miss_parent(child, key, new)?;
-                } else {
-                    edits.push(spot, verb, new, Guard::Parent(key));
-                }
-            }
-            breathe!(self, ROWS_AN_ACCESS);
-        }
-        Ok(())
-    }
-
-    async fn carry_out(&self, relation: &Relation, edits: Edits<'_>, credit: &Credit) -> Flow<()> {
-        for failure in self.apply(edits.accesses, credit).await? {
-            match edits.purposes[failure] {
-                (row, Guard::Key) => return Err(self.duplicate(relation, row, None).into()),
-                (row, Guard::Unique(index) | Guard::Alone(index))
-                    if relation.is_outdated(index)
-                        && Box::pin(self.reclaim_key(relation, index, row)).await? => {}
-                (row, Guard::Alone(index)) if self.has_snapshot() => {
-                    let row = row[..relation.width()].to_vec();
-                    self.queue(relation.table.id, Cause::Duplicate { index: index.id, row });
-                }
-                (row, Guard::Unique(index) | Guard::Alone(index)) => {
-                    return Err(self.duplicate(relation, row, Some(index)).into());
-                }
-                (row, Guard::Parent(key)) => self.miss_parent(relation, key, row)?,
-            }
-        }
-        Ok(())
     }
 
     /// Without an index, it is about the key that the rows are stored under.

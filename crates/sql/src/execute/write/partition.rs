@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardline_transaction::Mode;
 use shardline_value::Value;
 
-use super::Batch;
+use super::{Batch, WriteMode};
 use crate::cache::Relation;
 use crate::catalog::Oid;
 use crate::error;
@@ -76,7 +76,7 @@ impl Run {
                 };
                 if write.is_row_by_row && write.action != Action::Delete {
                     let changes = Vec::from_iter(written.iter().map(Change::insert));
-                    self.queue_parent_checks(&parent, &changes);
+                    self.queue_parent_checks(&*self.row_plan(frame, write.table)?, &changes);
                 }
                 for row in written {
                     wants_more = wants_more && sink(&row)?;
@@ -95,7 +95,8 @@ impl Run {
         rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
     ) -> Flow<Vec<Row>> {
         let (leaf, write) = (&leaves[at], &leaves[at].write);
-        let relation = self.relation(frame, write.table)?;
+        let plan = self.row_plan(frame, write.table)?;
+        let relation = plan.relation.clone();
         let (input, width) =
             (self.handed_over(frame, &relation, (leaf, write), rows).await?, relation.width());
         let (mut staying, mut leaving) = (Batch::default(), BTreeMap::<_, Vec<_>>::new());
@@ -118,13 +119,13 @@ impl Run {
             let rows = rows.iter().map(|(old, new)| (&old[..], &new[..]));
             let input = self.handed_over(frame, &relation, (leaf, delete), rows).await?;
             let mut gone = self.propose(frame, delete, &relation, input).await?;
-            self.store(frame, delete, &relation, &mut gone, true).await?;
+            self.store(frame, delete, &plan, &mut gone, WriteMode::Move).await?;
             let rows =
                 gone.iter().flat_map(|[old, _]| old).map(|row| (&row[width..], &row[width..]));
             written.extend(self.write_leaf(frame, parent, (&leaves[to], insert), rows).await?);
         }
-        self.complete(frame, write, &relation, &mut staying).await?;
-        self.store(frame, write, &relation, &mut staying, false).await?;
+        self.complete(frame, write, &plan, &mut staying).await?;
+        self.store(frame, write, &plan, &mut staying, WriteMode::Statement).await?;
         let stayed = staying.iter().flat_map(|[_, new]| new);
         written.extend(stayed.map(|row| handed_back(parent, leaf, width, row)));
         Ok(written)

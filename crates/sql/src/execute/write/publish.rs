@@ -120,21 +120,8 @@ impl Run {
         self.encode_event(&Event::Row { table: relation.table.id, hash, change })
     }
 
-    /// For a row of this partition: an insert, or with the row as it was, an update.
-    #[cold]
-    pub(crate) fn publish_put(
-        &self,
-        relation: &Relation,
-        key: &[u8],
-        old: Option<&[u8]>,
-        new: &[u8],
-    ) -> Flow<()> {
-        self.txn.publish(&self.put_event(relation, key, old, new)?);
-        Ok(())
-    }
-
-    #[inline]
-    pub(crate) fn put_event(
+    /// For an insert, or with the row as it was, an update.
+    pub(super) fn put_event(
         &self,
         relation: &Relation,
         key: &[u8],

@@ -2,17 +2,16 @@
 //! Only the columns that matter are decoded; the others are copied as they are.
 
 use shardline_store::Space;
-use shardline_transaction::{Mode, RowHandle};
+use shardline_transaction::Mode;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
 use super::escrow::Tried;
 use crate::cache::Relation;
-use crate::catalog::Operation;
 use crate::execute::read::scan::append_key;
 use crate::execute::remote::access::ROWS_AN_ACCESS;
 use crate::execute::{Change, Flow, Frame, Run, Sink, breathe, nulls};
-use crate::plan::{Scan, Write};
+use crate::plan::{ChangeKind, RowCheck, RowPlan, Scan, Write};
 
 impl Run {
     pub(crate) async fn update_in_place(
@@ -23,13 +22,13 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_writable("UPDATE")?;
-        let relation = self.relation(frame, write.table)?;
-        if !scan.is_point(&relation.table) {
-            return Box::pin(self.update_listed(frame, &relation, write, scan, sink)).await;
+        let plan = self.row_plan(frame, write.table)?;
+        if !scan.is_point(&plan.relation.table) {
+            return Box::pin(self.update_listed(frame, &plan, write, scan, sink)).await;
         }
         let mut key = self.engine.pool().bytes();
         let wants_more = !append_key(frame, scan, &mut key)?
-            || self.update_row(frame, &relation, write, scan, &mut key, sink).await?;
+            || self.update_row(frame, &plan, write, scan, &mut key, sink).await?;
         self.engine.pool().keep_bytes(key);
         Ok(wants_more)
     }
@@ -37,7 +36,7 @@ impl Run {
     async fn update_listed(
         &self,
         frame: &Frame<'_>,
-        relation: &Relation,
+        plan: &RowPlan,
         write: &Write,
         scan: &Scan,
         sink: Sink<'_>,
@@ -48,8 +47,8 @@ impl Run {
             wants_more = wants_more && sink(row)?;
             Ok(true)
         };
-        for mut key in self.listed_keys(frame, scan, &relation.table)? {
-            self.update_row(frame, relation, write, scan, &mut key, &mut pass).await?;
+        for mut key in self.listed_keys(frame, scan, &plan.relation.table)? {
+            self.update_row(frame, plan, write, scan, &mut key, &mut pass).await?;
             breathe!(self, ROWS_AN_ACCESS);
         }
         Ok(wants_more)
@@ -66,12 +65,13 @@ impl Run {
     async fn update_row(
         &self,
         frame: &Frame<'_>,
-        relation: &Relation,
+        plan: &RowPlan,
         write: &Write,
         scan: &Scan,
         bytes: &mut Vec<u8>,
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        let relation = &*plan.relation;
         let (space, wanted) = (relation.table.space, |column: usize| scan.wanted[column]);
         if write.is_shared && Box::pin(self.has_changed(space, write, bytes)).await? {
             return Ok(true);
@@ -79,7 +79,7 @@ impl Run {
         let mut row = nulls(relation.width());
         if let Some(escrow) = &write.escrow {
             match self
-                .add_in_escrow(frame, relation, (escrow, &scan.conditions), bytes, wanted, &mut row)
+                .add_in_escrow(frame, plan, (escrow, &scan.conditions), bytes, wanted, &mut row)
                 .await?
             {
                 // No trigger reads the columns that have changed.
@@ -104,12 +104,12 @@ impl Run {
             return Ok(true);
         }
         let old = write.triggers.queue_events().then(|| row.to_vec());
-        let is_allowed = assign(frame, relation, write, &mut row)?;
+        let is_allowed = assign(frame, plan, write, &mut row)?;
         let key_length = bytes.len();
         relation.append_changed(&stored, |at| write.assigns_any(&[at]).then(|| &row[at]), bytes);
         self.replace_row(
             frame,
-            relation,
+            (plan, ChangeKind::Update),
             (&stored, &lock),
             bytes.split_at(key_length),
             is_allowed,
@@ -118,28 +118,6 @@ impl Run {
             Box::pin(self.after_update(write, relation, &old, &row)).await?;
         }
         Ok(sink(&row)?)
-    }
-
-    /// Writes a row that is locked. Unless it `is_checked`, all its constraints are tested in order.
-    #[inline]
-    pub(crate) fn replace_row(
-        &self,
-        frame: &Frame,
-        relation: &Relation,
-        (old, lock): (&[u8], &RowHandle),
-        (key, new): (&[u8], &[u8]),
-        is_checked: bool,
-    ) -> Flow<()> {
-        self.check_size(key.len() + new.len())?;
-        if !is_checked {
-            self.check_row(frame, relation, &relation.decode_whole(key, new))?;
-        }
-        self.check_growth(old, new)?;
-        self.txn.put_row(lock, new);
-        if relation.published.contains(&Operation::Update) {
-            self.publish_put(relation, key, Some(old), new)?;
-        }
-        Ok(())
     }
 
     async fn after_update(
@@ -156,18 +134,19 @@ impl Run {
 
 /// Changes a row of which only the columns that matter are known. Says whether the constraints on
 /// the changed columns hold.
-fn assign(frame: &Frame, relation: &Relation, write: &Write, row: &mut [Value]) -> Result<bool> {
+fn assign(frame: &Frame, plan: &RowPlan, write: &Write, row: &mut [Value]) -> Result<bool> {
     let mut values = SmallVec::<[Value; 4]>::new();
     for (_, value) in &write.assignments {
         values.push(frame.eval(value, row)?);
     }
-    let mut is_allowed = true;
     for ((column, _), value) in write.assignments.iter().zip(&mut values) {
-        is_allowed &= !(value.is_null() && relation.table.columns[*column].not_null);
         std::mem::swap(&mut row[*column], value);
     }
-    relation.relabel(frame, row)?;
-    let mut checks = relation.checks_concerning(write);
-    Ok(is_allowed
-        && checks.all(|check| frame.eval(check, row).is_ok_and(|v| v.as_bool() != Some(false))))
+    plan.relation.relabel(frame, row)?;
+    Ok(plan.checks_in_place(write).all(|check| match check {
+        RowCheck::NotNull(column) => !row[*column].is_null(),
+        RowCheck::Condition(it) => {
+            frame.eval(&it.expr, row).is_ok_and(|value| value.as_bool() != Some(false))
+        }
+    }))
 }

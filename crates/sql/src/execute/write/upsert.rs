@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::Mode;
-use shardline_value::{Result, SqlError, Value};
+use shardline_value::{SqlError, Value};
 
 use super::escrow::Tried;
-use super::{Batch, affected_twice};
+use super::{Batch, WriteMode, affected_twice};
 use crate::cache::Relation;
 use crate::catalog::Index;
 use crate::error;
 use crate::execute::remote::access::{ROWS_AN_ACCESS, Spot, Verb};
 use crate::execute::{Bulk, Change, Flow, Frame, Row, Run, breathe};
-use crate::plan::{Action, Write};
+use crate::plan::{Action, ChangeKind, RowPlan, Write};
 
 impl Run {
     /// Takes the rows that are proposed, and gives the changes that were made.
@@ -23,24 +23,21 @@ impl Run {
         arbiters: &[usize],
         mut proposed: Batch,
     ) -> Flow<Batch> {
-        let relation = self.relation(frame, write.table)?;
-        let rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
+        let plan = &*self.row_plan(frame, write.table)?;
+        let relation = &*plan.relation;
+        let mut rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
         if !relation.outdated.is_empty() {
+            for row in rows.iter_mut() {
+                self.check_and_index(frame, (write, plan), (None, row), |_| true)?;
+            }
             let changes = Vec::from_iter(rows.iter().map(Change::insert));
-            Box::pin(self.check_stale_rows(frame, &relation, &changes, true)).await?;
+            Box::pin(self.check_stale_rows(frame, relation, &changes, true)).await?;
         }
         if let (Some(escrow), [new], false) = (&write.escrow, &rows[..], write.tells_updates) {
-            self.check_row(frame, &relation, new)?;
+            self.check_row(frame, plan, ChangeKind::Insert, new)?;
             let (key, mut both) = (relation.key(new), [&new[..], new].concat());
             let tried = self
-                .add_in_escrow(
-                    frame,
-                    &relation,
-                    (escrow, &write.conditions),
-                    &key,
-                    |_| true,
-                    &mut both,
-                )
+                .add_in_escrow(frame, plan, (escrow, &write.conditions), &key, |_| true, &mut both)
                 .await?;
             if let Tried::Done = tried {
                 both.truncate(relation.width());
@@ -53,11 +50,9 @@ impl Run {
         let mut unique = relation.table.indexes.iter().filter(|index| index.is_unique());
         let moves_rows = unique.any(|index| write.assigns_any(&index.columns));
         let (mut taken, mut written) = (BTreeSet::new(), Batch::default());
-        for rows in rows.chunks(if moves_rows { 1 } else { usize::MAX }) {
+        for rows in rows.chunks_mut(if moves_rows { 1 } else { usize::MAX }) {
             written.append(
-                &mut *self
-                    .upsert_batch(frame, write, &relation, &arbiters, rows, &mut taken)
-                    .await?,
+                &mut *self.upsert_batch(frame, write, plan, &arbiters, rows, &mut taken).await?,
             );
         }
         Ok(written)
@@ -68,11 +63,14 @@ impl Run {
         &self,
         frame: &Frame<'_>,
         write: &Write,
-        relation: &Relation,
+        plan: &RowPlan,
         arbiters: &[&Index],
-        rows: &[Row],
+        rows: &mut [Row],
         taken: &mut BTreeSet<Spot>,
     ) -> Flow<Batch> {
+        let relation = &*plan.relation;
+        // A row that is never stored must not get the errors of the other indexes' expressions.
+        let is_searched = |column| arbiters.iter().any(|it| it.columns.contains(&column));
         // As in PostgreSQL, a deferrable index is an error only for a row that gets as far as it.
         let usable = arbiters.iter().take_while(|index| !index.is_deferrable()).count();
         let spots_of = |row: &[Value]| -> Vec<Spot> {
@@ -81,8 +79,8 @@ impl Run {
             unique.map(|index| Spot::of_entry(self, relation, index, row)).collect()
         };
         let mut spots = Vec::with_capacity(rows.len());
-        for row in rows {
-            self.check_row(frame, relation, row)?;
+        for row in rows.iter_mut() {
+            self.check_and_index(frame, (write, plan), (None, row), is_searched)?;
             spots.push(spots_of(row));
             breathe!(self, ROWS_AN_ACCESS);
         }
@@ -130,9 +128,10 @@ impl Run {
                     new.truncate(relation.width());
                     let mut change = Bulk(vec![[Some(old), Some(new)]]);
                     self.before_rows(write, relation, &mut change).await?;
-                    self.complete(frame, write, relation, &mut change).await?;
-                    for new in change.iter().flat_map(|[_, new]| new) {
-                        check_stays(frame, relation, new)?;
+                    self.complete(frame, write, plan, &mut change).await?;
+                    if let [[old, Some(new)]] = &mut change[..] {
+                        let rows = (old.as_deref(), &mut new[..]);
+                        self.check_and_index(frame, (write, plan), rows, is_searched)?;
                     }
                     change
                 }
@@ -141,7 +140,7 @@ impl Run {
             taken.extend(change.iter().flat_map(|[_, new]| new).flat_map(|new| spots_of(new)));
             batch.append(&mut change);
         }
-        self.store(frame, write, relation, &mut batch, false).await?;
+        self.store(frame, write, plan, &mut batch, WriteMode::Statement).await?;
         Ok(batch)
     }
 
@@ -179,17 +178,6 @@ impl Run {
         }
         Ok(occupants)
     }
-}
-
-/// Unlike an `UPDATE`, an upsert may not move a row to another partition of its table.
-fn check_stays(frame: &Frame, relation: &Relation, row: &[Value]) -> Result<()> {
-    let bound = relation.table.partition_of.as_ref().and(relation.checks.last());
-    if !frame.holds(bound.map_or(&[], std::slice::from_ref), row)? {
-        return Err(error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
-            "The result tuple would appear in a different partition than the original tuple.",
-        ));
-    }
-    Ok(())
 }
 
 fn deferrable_arbiter() -> SqlError {

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fmt;
+use std::io::Write;
 
 use bytes::BytesMut;
 use postgres::fallible_iterator::FallibleIterator;
@@ -63,6 +64,13 @@ impl Answer {
         }
         answer.count = rows.rows_affected().unwrap_or(0);
         Ok(answer)
+    }
+
+    /// For a `COPY FROM STDIN`.
+    pub fn copy(client: &mut Client, sql: &str, input: &str) -> Result<Self, Refusal> {
+        let mut writer = client.copy_in(sql)?;
+        writer.write_all(input.as_bytes()).expect("a short input is only buffered");
+        Ok(Self { count: writer.finish()?, ..Self::default() })
     }
 
     pub fn sorted(mut self) -> Self {

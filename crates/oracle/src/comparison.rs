@@ -100,9 +100,10 @@ impl Report {
 }
 
 fn ask(client: &mut Client, statement: &Statement) -> Result<Answer, Refusal> {
-    let answer = match &statement.parameters {
-        None => Answer::simple(client, &statement.sql)?,
-        Some(parameters) => Answer::extended(client, &statement.sql, parameters)?,
+    let answer = match (&statement.input, &statement.parameters) {
+        (Some(input), _) => Answer::copy(client, &statement.sql, input)?,
+        (None, None) => Answer::simple(client, &statement.sql)?,
+        (None, Some(parameters)) => Answer::extended(client, &statement.sql, parameters)?,
     };
     Ok(if statement.ordered { answer } else { answer.sorted() })
 }

@@ -6,7 +6,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use postgres::{Client, NoTls};
-use shardline_oracle::{Generator, Reference, compare, logic_test, records, routes};
+use shardline_oracle::{
+    Generator, Reference, compare, count_pairs, logic_test, pairs, records, routes,
+};
 
 #[derive(Parser)]
 enum Command {
@@ -27,6 +29,9 @@ enum Command {
         /// Compare random functions over records whose columns vary, and not single statements
         #[arg(long = "records", conflicts_with = "programs")]
         has_records: bool,
+        /// Compare each feature of a table through each form of write, and not random statements
+        #[arg(long = "pairs", conflicts_with_all = ["programs", "has_records"])]
+        has_pairs: bool,
         /// Print each statement
         #[arg(long)]
         verbose: bool,
@@ -39,7 +44,15 @@ fn main() -> Result<ExitCode> {
     let command = Command::parse();
     let reference = Reference::start()?.context("PostgreSQL 15 is needed")?;
     match command {
-        Command::Compare { addresses, seed, scenarios, programs, has_records, verbose } => {
+        Command::Compare {
+            addresses,
+            seed,
+            scenarios,
+            programs,
+            has_records,
+            has_pairs,
+            verbose,
+        } => {
             let connect = |address| {
                 Client::connect(&format!("postgresql://shardline@{address}/shardline"), NoTls)
             };
@@ -47,14 +60,15 @@ fn main() -> Result<ExitCode> {
             let scenario = match (programs, has_records) {
                 (true, _) => routes,
                 (_, true) => records,
+                _ if has_pairs => pairs,
                 _ => Generator::scenario,
             };
-            let report =
-                compare(&mut nodes, &reference, scenario, seed..seed + scenarios, |statement| {
-                    if verbose {
-                        println!("{statement}");
-                    }
-                })?;
+            let end = (seed + scenarios).min(if has_pairs { count_pairs() } else { u64::MAX });
+            let report = compare(&mut nodes, &reference, scenario, seed..end, |statement| {
+                if verbose {
+                    println!("{statement}");
+                }
+            })?;
             println!("{report}");
             Ok(if report.differences.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
         }

@@ -36,6 +36,7 @@ mod membership;
 mod metrics;
 mod old_rows;
 mod outcomes;
+mod pairs;
 mod procedures;
 mod protocol;
 mod requests;

@@ -10,6 +10,7 @@ mod effects;
 mod expression;
 mod grammar;
 mod meanings;
+mod pairs;
 mod query;
 mod records;
 mod roles;
@@ -22,6 +23,7 @@ use std::fmt;
 
 use fastrand::Rng;
 
+pub use self::pairs::{count_pairs, pairs};
 pub use self::records::records;
 pub use self::roles::SECRET;
 pub use self::routes::routes;
@@ -35,6 +37,8 @@ pub struct Statement {
     pub sql: String,
     /// With these, it goes by the extended protocol.
     pub parameters: Option<Vec<String>>,
+    /// The text that a `COPY FROM STDIN` reads.
+    pub input: Option<String>,
     /// Whether the order of its rows is defined.
     pub ordered: bool,
     pub writes: bool,

@@ -51,7 +51,7 @@ fn reusable<'a>(layers: &'a Layers, older: &[Run], sizes: &Sizes) -> Vec<&'a Fil
     let files = layers.runs.iter().flat_map(Run::files);
     let mut files = Vec::from_iter(files.filter(|file| {
         let has_needless_tombstones = file.tombstones > 0 && older.is_empty();
-        2 * file.bytes >= sizes.file_bytes as u64 && !has_needless_tombstones && is_alone(file)
+        4 * file.bytes >= sizes.file_bytes as u64 && !has_needless_tombstones && is_alone(file)
     }));
     files.sort_by_key(|file| &file.first);
     files

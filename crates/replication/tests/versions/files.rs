@@ -392,6 +392,45 @@ fn a_former_replica_keeps_its_files_until_an_epoch_is_stocked() {
 }
 
 #[test]
+fn a_former_replica_keeps_its_files_until_its_log_says_that_it_has_left() {
+    let (mut site, [_, former]) = with_unstocked_backup();
+    site.cluster.processes[former].node.is_disk_full = true;
+    site.leave_room();
+    site.run(40 * SECOND);
+    assert_eq!(site.files_on(site.pair()[1]), site.named());
+    assert_eq!(site.files_on(former), site.named());
+    site.restart(former);
+    site.assert_tidy();
+}
+
+#[test]
+fn an_earlier_epoch_that_was_stocked_does_not_release_a_former_replica() {
+    let mut site = Site::of(5);
+    site.flush(2);
+    site.run(2 * SECOND);
+    let (named, pair @ [_, former]) = (site.named(), site.pair());
+    site.leave_room_only_on(&pair);
+    site.away = vec![former];
+    site.run(15 * SECOND);
+    // It hears of the new epoch only from the others.
+    site.away = site.pair().into();
+    site.run(60 * SECOND);
+    assert!(site.cluster.processes[former].node.rows(PARTITION).is_none());
+    assert_eq!(site.files_on(former), named);
+}
+
+#[test]
+fn a_damaged_file_is_not_copied() {
+    let (mut site, [primary, former]) = with_unstocked_backup();
+    let file = site.named().pop_first().unwrap();
+    site.bytes_of(primary, file)[9] ^= 1;
+    let sound = site.bytes_of(former, file).clone();
+    site.leave_room();
+    site.assert_tidy();
+    site.pair().into_iter().for_each(|rank| assert_eq!(*site.bytes_of(rank, file), sound));
+}
+
+#[test]
 fn a_primary_without_files_reads_them_from_a_former_replica() {
     let (mut site, [primary, former]) = with_unstocked_backup();
     site.away = vec![former];
@@ -485,6 +524,7 @@ fn storm(seed: u64) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut site = Site::of(rng.usize(3..=5));
     let (mut job, mut least_copies, mut finished) = (None::<Job>, 2, 0);
+    let mut latest_term = EpochNumber(0);
     for _ in 0..12 {
         let victim = match site.term() {
             Some(_) if rng.bool() => site.pair()[rng.usize(..2)],
@@ -512,7 +552,9 @@ fn storm(seed: u64) {
             if least_copies == 1 && step % SECOND == SECOND - 1 && site.is_whole() {
                 least_copies = 2;
             }
-            let Some(term) = site.term() else { continue };
+            // A deposed primary that is cut off names old files, and is all there is while its successor restarts.
+            let Some(term) = site.term().filter(|it| it.1 >= latest_term) else { continue };
+            latest_term = term.1;
             let disks = Vec::from_iter(site.ranks().map(|it| site.files_on(it)));
             for file in site.named() {
                 let copies = disks.iter().filter(|it| it.contains(&file)).count();

@@ -79,6 +79,10 @@ impl Keys {
         all.filter(|(key, _)| range.contains(key))
     }
 
+    pub fn targets(&self) -> impl Iterator<Item = &Target> {
+        self.0.iter().flat_map(Slab::values).map(|it| &it.target)
+    }
+
     pub fn trim(&mut self) {
         self.0.iter_mut().for_each(Slab::trim);
     }

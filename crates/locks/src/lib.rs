@@ -649,6 +649,16 @@ impl LockTable {
         all.filter(|held| !held.mode.access().is_read()).map(|held| held.owner.attempt)
     }
 
+    /// The ranges that are held and overlap one space, or a part of it.
+    pub fn ranges_over<'a>(&'a self, range: &'a Target) -> impl Iterator<Item = &'a Target> {
+        self.ranges.near(range).map(|it| &it.target).filter(|it| it.overlaps(range))
+    }
+
+    /// Those, and the keys in it that are held or waited for.
+    pub fn held_within<'a>(&'a self, range: &'a Target) -> impl Iterator<Item = &'a Target> {
+        self.keys.targets().filter(|key| range.contains(key.start())).chain(self.ranges_over(range))
+    }
+
     pub fn mode_of(&self, attempt: AttemptId, key: &Key) -> Option<LockMode> {
         self.keys.get(key)?.mode_of(attempt)
     }

@@ -80,6 +80,16 @@ fn aborted(abort: Abort) -> SqlError {
             "the transaction has over a million changes of published tables",
         )
         .with_hint("Make them in batches, or set real_time_order = true on some publication."),
+        Abort::Unreadable(partition) => {
+            SqlError::new(SqlState::IO_ERROR, "could not read a file of cold rows")
+                .with_detail(format!(
+                    "Partition {} has no copy of it that can be read.",
+                    partition.0
+                ))
+                .with_hint(
+                    "Nothing was written. Start any node that is down, and see the nodes' logs.",
+                )
+        }
         // A connection reports its own interruptions, so the client did not ask for this one.
         Abort::Canceled => transaction_lost(),
     }

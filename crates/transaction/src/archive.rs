@@ -66,7 +66,7 @@ pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
         let space = target.start().space();
         match target {
             Target::Range(_) => {
-                target.spaces().for_each(|it| rows.set_tree(it, all.tree(it).clone()))
+                target.spaces().for_each(|it| rows.set_tree(it, all.view(it).clone()))
             }
             Target::Key(key) => all
                 .get(space, key.bytes())
@@ -105,6 +105,11 @@ impl crate::Node {
 }
 
 impl Client {
+    /// Whether this node may move rows to files, or leads a partition that has. Those cannot be archived.
+    pub fn has_cold_rows(&self) -> bool {
+        self.0.state().has_cold_rows()
+    }
+
     /// By the latest catalog that this shard has seen.
     pub fn archive_setting(&self) -> (CatalogVersion, Option<Vec<u8>>) {
         let state = self.0.state();
@@ -190,8 +195,17 @@ impl Client {
         self.0.state().replication.note_store_answers();
     }
 
+    /// None for a partition with cold rows, since a base would lack their files.
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
-        self.0.state().replication.pin_durable(partition)
+        let pin = self.0.state().replication.pin_durable(partition)?;
+        if pin.1.has_cold_layers() {
+            tracing::error!(
+                partition = partition.0,
+                "a partition with cold rows cannot be archived"
+            );
+            return None;
+        }
+        Some(pin)
     }
 
     /// Takes the mark off each of this shard's partitions whose own catalog has no archive.
@@ -221,7 +235,7 @@ impl Client {
 }
 
 impl State {
-    fn archive_setting(&self) -> Option<Vec<u8>> {
+    pub(crate) fn archive_setting(&self) -> Option<Vec<u8>> {
         let row = self.catalogs.latest.rows.get(ARCHIVE, &[])?;
         let (cluster, setting) = postcard::from_bytes(row).ok()?;
         (self.replication.hello().cluster == Some(cluster)).then_some(setting)

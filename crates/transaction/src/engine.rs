@@ -109,6 +109,8 @@ pub enum Abort {
     /// It was given a snapshot that it had not asked for, and has then written or locked.
     /// Since cluster version 4.
     WroteOnSnapshot,
+    /// It needs a file of cold rows of which no copy can be read. Since cluster version 6.
+    Unreadable(PartitionId),
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

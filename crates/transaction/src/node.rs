@@ -540,6 +540,9 @@ impl Node {
                 (2 * commit_time(&state.replication), state.replication.is_large());
             state.flow_control.borrow_mut().expire(limit, is_large, now);
             state.settle_shares();
+            if state.flushes_eagerly() {
+                self.begin_cold_jobs(state);
+            }
             state.poll_requests(None);
             state.poll_attempts(None);
             state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));
@@ -549,6 +552,7 @@ impl Node {
             state.forget_old_uploads();
             state.poll_pins();
             state.limit_pins();
+            self.begin_cold_jobs(state);
             state.report_memory();
             state.tidy_throttle();
             if state.sweep_outboxes() && state.feed.begin_dropping() {
@@ -578,6 +582,12 @@ impl Node {
             let primaries = state.primaries.values_mut();
             let forsaken: Vec<_> = primaries.flat_map(|p| p.forsaken_attempts(now)).collect();
             forsaken.into_iter().for_each(|attempt| state.abort(attempt, Abort::Canceled));
+        }
+    }
+
+    fn begin_cold_jobs(&self, state: &mut State) {
+        for job in state.begin_cold_jobs() {
+            self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().run_cold_job(job)));
         }
     }
 
@@ -870,7 +880,7 @@ impl State {
                 Some(Event::Deposed(partition)) => self.on_deposed(partition),
                 Some(Event::Advanced(partition)) => self.on_advanced(partition),
                 Some(Event::ChangedShards(partition)) => self.on_changed_shards(partition),
-                Some(Event::FileWorkDone(_)) => {}
+                Some(Event::FileWorkDone(id)) => self.on_file_work_done(id),
                 Some(Event::Quiescing(partition)) => {
                     self.quiescing.retain(|&(it, _)| it != partition);
                     self.quiescing.push((partition, self.now()));

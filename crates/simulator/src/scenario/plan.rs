@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardline_transaction::replication::runs::Sizes;
 use strum::VariantArray;
 
 use super::faults::Fault;
@@ -39,6 +40,8 @@ pub const RAISED_SEEDS: u64 = 2 * PIPELINED_SEEDS;
 pub const SHARDED_SEEDS: u64 = 4 * PIPELINED_SEEDS;
 /// Added to any of those, it has the cluster archived, with times of day that are hours apart, and restored.
 pub const ARCHIVED_SEEDS: u64 = 8 * PIPELINED_SEEDS;
+/// Added to any of those, it has every row flushed to a tiny file at once. Half have no filters.
+pub const COLD_SEEDS: u64 = 16 * PIPELINED_SEEDS;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Theme {
@@ -98,6 +101,7 @@ impl Plan {
 
     pub fn draw(seed: u64) -> (Plan, World) {
         let rng = Rng::new(seed);
+        let (is_cold, seed) = (seed >= COLD_SEEDS, seed % COLD_SEEDS);
         let (is_archived, seed) = (seed >= ARCHIVED_SEEDS, seed % ARCHIVED_SEEDS);
         let (is_sharded, seed) = (seed >= SHARDED_SEEDS, seed % SHARDED_SEEDS);
         let (is_raised, seed) = (seed >= RAISED_SEEDS, seed % RAISED_SEEDS);
@@ -207,6 +211,11 @@ impl Plan {
             share_threshold: if shares { rng.pick(&[1, 4]) } else { u32::MAX },
             // So few that much can happen between the waking of a task and its running.
             polls_per_turn: if is_crowded && stormy { rng.pick(&[1, 3, 2048]) } else { 2048 },
+            cold_rows: is_cold.then(|| Sizes {
+                file_bytes: rng.pick(&[2, 256]),
+                has_filters: rng.chance(0.5),
+                ..Sizes::TINY
+            }),
             shards: if is_sharded { 4 } else { 1 },
             // Only then do a node's shards pause for a cut at times that are well apart.
             stalls: if theme == Theme::Cuts { 0.4 } else { 0.02 },

@@ -54,6 +54,7 @@ impl Scenario {
             aggregation_threshold: 14_000,
             polls_per_turn: 2048,
             share_threshold: u32::MAX,
+            cold_rows: None,
             split_bytes: None,
         };
         let repertoire = Repertoire {

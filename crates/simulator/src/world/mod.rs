@@ -23,6 +23,7 @@ pub use epochs::Ledger;
 pub use network::{Effect, Obstacle, Traffic};
 pub use process::{Death, Flag};
 use rustc_hash::{FxHashMap, FxHasher};
+use shardline_transaction::replication::runs::Sizes;
 use shardline_transaction::replication::{CopyState, NodeId, Profile, Release, Status};
 use shardline_transaction::{Node, PartitionId};
 pub use trap::Bait;
@@ -69,6 +70,7 @@ pub struct Parameters {
     pub aggregation_threshold: u32,
     pub onlookers: usize,
     pub share_threshold: u32,
+    pub cold_rows: Option<Sizes>,
     pub split_bytes: Option<usize>,
     pub polls_per_turn: usize,
     /// A node draws its number of shards at each start, up to this.

@@ -112,6 +112,7 @@ impl World {
         config.chunk_bytes = self.parameters.chunk_bytes;
         config.split_bytes = self.parameters.split_bytes;
         config.share_threshold = self.parameters.share_threshold;
+        config.cold_rows = self.parameters.cold_rows;
         config.onlookers = self.parameters.onlookers;
         config.is_copy = host.disk.contents.is_copy;
         config.is_put_back = host.disk.contents.is_put_back;

@@ -161,6 +161,7 @@ impl Shared {
                 Abort::Canceled => "abort_by_cancel",
                 Abort::Overdue => "abort_by_deadline",
                 Abort::TooManyEvents => "abort_by_event_count",
+                Abort::Unreadable(_) => "abort_by_unreadable_file",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
             let owners = attempt.iter().flat_map(|it| it.share_owners());
@@ -180,6 +181,7 @@ impl Shared {
             | Abort::LockTimeout
             | Abort::Overdue
             | Abort::TooManyEvents
+            | Abort::Unreadable(_)
             | Abort::WroteOnSnapshot => {
                 return Err(Failure::Aborted(why));
             }

@@ -66,7 +66,8 @@ impl Client {
     pub fn size_of(&self, partition: PartitionId, space: Space) -> (usize, usize) {
         let state = self.0.state();
         let rows = state.replication.rows(partition);
-        rows.map_or((0, 0), |rows| (rows.tree(space).len(), rows.tree(space).bytes()))
+        let view = rows.map(|rows| rows.view(space));
+        view.map_or((0, 0), |it| (it.estimated_len(), it.bytes()))
     }
 
     /// Lets so many more long jobs go on in each of this shard's turns.

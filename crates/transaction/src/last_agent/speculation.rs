@@ -1,6 +1,6 @@
 //! A branch that has met a hot row, and takes no more locks.
 //!
-//! Not even on cold rows: their keys may be made from the hot value, as a ledger's sequence number
+//! Not even on quiet rows: their keys may be made from the hot value, as a ledger's sequence number
 //! is, and then every concurrent attempt would predict the same key and queue for it.
 
 use std::time::Duration;
@@ -62,6 +62,17 @@ pub(crate) struct ReadSet<T> {
     /// A batch that puts them.
     pub rows: Bytes,
     pub loans: Vec<(Key, Loan)>,
+}
+
+impl Branch {
+    /// What it has read without a lock.
+    pub fn speculative_reads(&self) -> impl Iterator<Item = &Target> {
+        let skipped = match &self.state {
+            BranchState::Speculative(speculation) => &speculation.skipped[..],
+            _ => &[],
+        };
+        skipped.iter().map(|it| &it.target)
+    }
 }
 
 impl Primary {
@@ -210,7 +221,7 @@ impl Primary {
         }
     }
 
-    /// A prepared branch's encoded [`ReadSet`], unless that is too big.
+    /// A prepared branch's encoded [`ReadSet`], unless that is too big, or partly in cold layers.
     pub fn read_set(&self, replication: &Replication, attempt: AttemptId) -> Option<Bytes> {
         if self.locks.targets_of(attempt).len() > MOST_LOCKS {
             return None;
@@ -227,11 +238,14 @@ impl Primary {
                 Target::Key(key) => {
                     if let Some(row) = stored.get(key.space(), key.bytes()) {
                         put(key, key.bytes(), row)?;
+                    } else if !self.is_resident(replication, key) {
+                        return None;
                     }
                 }
                 Target::Range(range) => {
                     let to = Some(range.1.bytes()).filter(|_| range.1.space() == from.space());
-                    let mut within = stored.tree(from.space()).range(from.bytes(), to);
+                    let tree = stored.view(from.space()).tree_for(from.bytes(), to)?;
+                    let mut within = tree.range(from.bytes(), to);
                     within.try_for_each(|(key, row)| put(from, key, row))?;
                 }
             }

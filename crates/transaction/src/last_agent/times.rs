@@ -17,6 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use shardline_replication::PartitionId;
 use shardline_store::Space;
 
+use crate::ids::Key;
 use crate::locks::Target;
 use crate::{Mode, Txn};
 
@@ -96,7 +97,12 @@ impl Txn {
     #[inline]
     pub(crate) fn note_lock_for_replay(&self, target: &Target, mode: Mode) {
         let Some(replay) = self.replay() else { return };
-        let is_new = matches!(target, Target::Key(key) if self.with_rows(|_, rows, _| rows.get(key.space(), key.bytes()).is_none()) == Ok(true));
+        let is_absent = |key: &Key| {
+            self.with_rows(|_, rows, _| rows.get(key.space(), key.bytes()).is_none()) == Ok(true)
+                && (self.is_shadow()
+                    || self.with_primary(|it, node| it.is_resident(node, key)) == Ok(true))
+        };
+        let is_new = matches!(target, Target::Key(key) if is_absent(key));
         replay.note_lock(self.partition(), target, !is_new && mode != Mode::Exists);
     }
 

@@ -30,6 +30,7 @@ use crate::bookkeeping::Date;
 use crate::bookkeeping::prepared::{Prepared, StoredBranches};
 use crate::catalog::Pointer;
 use crate::catalog::alterations::Alterations;
+use crate::cold::ColdRows;
 use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
 use crate::coordinator::request::Answer;
@@ -96,6 +97,8 @@ pub(crate) struct Primary {
     /// Those that may yet have to take in a commit.
     pub pins: Vec<Weak<RefCell<Pin>>>,
     pub tail: Weak<Tail>,
+    /// None while all its rows have been in memory.
+    pub cold: Option<Box<ColdRows>>,
     pub waiting_move: Option<WaitingMove>,
     /// No branch has to ask after its attempt before then, unless somebody waits for a lock.
     pub(super) next_poll: Time,
@@ -178,6 +181,7 @@ impl Primary {
             range_times: None,
             pins: Vec::new(),
             tail: Weak::new(),
+            cold: rows.has_cold_layers().then(Box::default),
             waiting_move: None,
             next_poll: Time::default(),
             waiting: Waiting::default(),

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use shardline_store::{Batch, Change as BatchChange, Rows, Space, Tree, changes};
+use shardline_store::{Batch, Change as BatchChange, Rows, Space, changes};
 use smallvec::SmallVec;
 
 use crate::ids::{CATALOG, EVENTS, Key, Row, SHARES, as_bytes};
@@ -15,7 +15,7 @@ use crate::participant::bulk::ITEM_BYTES;
 use crate::snapshot::Stamp;
 use crate::snapshot::pin::Effect;
 use crate::split::copy::shadow_of;
-use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten};
+use crate::{Claim, CommandId, Engine, FIRST_ENGINE_SPACE, Overwritten, RowCursor};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) enum Change {
@@ -384,16 +384,24 @@ impl Writes {
         key: &Key,
         engine: &dyn Engine,
     ) -> Option<Overwritten> {
-        let written = |at: usize| &self.changes[at];
-        let versions =
-            std::iter::successors(self.position(key).map(written), |it| it.replaces.map(written));
-        let first = versions.take_while(|version| version.command >= command).last()?;
+        let first = self.versions(key).take_while(|version| version.command >= command).last()?;
         let committed = self.base(rows, key);
         let row = match first.replaces {
-            Some(at) => written(at).change.applied_to(committed, engine),
+            Some(at) => self.changes[at].change.applied_to(committed, engine),
             None => committed.map(Row::from_slice),
         };
         Some(Overwritten { by: first.command, row })
+    }
+
+    /// Whether a command before this one has written a key.
+    pub fn wrote_before(&self, command: CommandId, key: &Key) -> bool {
+        self.versions(key).any(|version| version.command < command)
+    }
+
+    /// A key's changes, the last first.
+    fn versions(&self, key: &Key) -> impl Iterator<Item = &Written> {
+        let written = |at: usize| &self.changes[at];
+        std::iter::successors(self.position(key).map(written), move |it| it.replaces.map(written))
     }
 
     pub fn keys_in<'a>(&'a self, from: &'a Key, to: &'a Key) -> impl Iterator<Item = &'a Key> {
@@ -403,11 +411,11 @@ impl Writes {
         self.index.range(from..to).map(|(key, _)| key).chain(unindexed)
     }
 
-    /// Makes a tree show this transaction's writes within a range. Returns where to go on from, if they
+    /// Makes a cursor show this transaction's writes within a range. Returns where to go on from, if they
     /// weigh more than `room`.
     pub fn overlay(
         &self,
-        tree: &mut Tree,
+        cursor: &mut RowCursor,
         rows: &Rows,
         (from, to): (&Key, &Key),
         mut room: usize,
@@ -420,10 +428,7 @@ impl Writes {
             }
             let row = self.read(rows, key, engine);
             room = room.saturating_sub(ITEM_BYTES + row.as_ref().map_or(0, Row::len));
-            match row {
-                Some(row) => tree.put(key.bytes(), &row),
-                None => tree.remove(key.bytes()),
-            }
+            cursor.set(key.bytes(), row.as_deref());
         }
         None
     }

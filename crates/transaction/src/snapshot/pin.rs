@@ -11,7 +11,7 @@ use std::task::Waker;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{Lsn, Replication, Time};
-use shardline_store::{Batch, Rows};
+use shardline_store::{Batch, Probe, Rows};
 
 use super::members::Members;
 use super::{CutId, Stamp};
@@ -104,6 +104,13 @@ impl Pin {
                 None => self.give_up(),
             },
             Phase::Broken => {}
+        }
+    }
+
+    /// Takes a put of the row that its files have for this key; see `cold`.
+    pub fn warm(&mut self, key: &Key, put: &Batch) {
+        if let Probe::InFiles(_) = self.rows.view(key.space()).probe(key.bytes()) {
+            self.rows.apply(put.as_bytes());
         }
     }
 
@@ -201,9 +208,12 @@ impl Primary {
         self.pins.iter().filter_map(Weak::upgrade)
     }
 
+    pub fn paused_pins(&self) -> impl Iterator<Item = SharedPin> {
+        self.live_pins().filter(|pin| matches!(pin.borrow().phase, Phase::Paused(_)))
+    }
+
     pub fn write_to_paused_pins(&self, batch: &Batch) {
-        let paused = self.live_pins().filter(|pin| matches!(pin.borrow().phase, Phase::Paused(_)));
-        paused.for_each(|pin| pin.borrow_mut().rows.apply(batch.as_bytes()));
+        self.paused_pins().for_each(|pin| pin.borrow_mut().rows.apply(batch.as_bytes()));
     }
 
     /// Shows the pins what a prepared branch is about to write.

@@ -203,6 +203,14 @@ impl Split {
         let catalog = self.txn.partitions_catalog().await?;
         let engine = self.txn.shared.state().engine.clone();
         let rows = self.txn.with_primary(|primary, node| primary.rows(node).clone())?;
+        // It would copy no files. No flush begins while it has the shadows, so the tail has none.
+        if rows.has_cold_layers() {
+            tracing::warn!(
+                partition = self.txn.partition().0,
+                "a partition with cold rows cannot be split"
+            );
+            return Err(Abort::Canceled);
+        }
         let tail = self.tail.take();
         let (mut fresh, mut distributions) = (Rows::default(), Vec::new());
         let spaces = rows.spaces().filter(|&it| is_engines(it));

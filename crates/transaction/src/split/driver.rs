@@ -71,13 +71,15 @@ impl State {
     /// Size goes by this node's median, since no split would help a partition that one key has filled.
     fn wants_more_partitions(&self) -> bool {
         let size = |rows: &Rows| {
-            rows.spaces().filter(|&it| is_engines(it)).map(|it| rows.tree(it).bytes()).sum()
+            rows.spaces().filter(|&it| is_engines(it)).map(|it| rows.view(it).bytes()).sum()
         };
         let mut sizes: Vec<usize> =
             self.mapped_primaries().map(|it| size(it.rows(&self.replication))).collect();
         sizes.sort_unstable();
         let median = sizes.get(sizes.len().saturating_sub(1) / 2);
-        self.replication.wants_more_partitions(median.copied().unwrap_or(0))
+        // A split could not finish; see `Split::catch_up`.
+        !self.has_cold_rows()
+            && self.replication.wants_more_partitions(median.copied().unwrap_or(0))
     }
 
     /// How many of the next splits can be made together. No node is to copy two at once.

@@ -1,12 +1,15 @@
 //! Nodes whose packets arrive and whose writes sync a step later, with an engine whose jobs are closures.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shardline_replication::{Config, Incarnation, Peer, Profile, Release, Replay, Status, Time};
+use shardline_replication::runs::Sizes;
+use shardline_replication::{
+    Config, FileDone, Incarnation, MemoryFiles, Peer, Profile, Release, Replay, Status, Time,
+};
 use shardline_store::Space;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -107,13 +110,28 @@ pub struct Cluster {
     pub largest_packet: usize,
     /// The next packet of at least this size is lost.
     pub loses_from: Option<usize>,
+    cold_rows: Option<Sizes>,
+    /// By node.
+    pub files: BTreeMap<usize, MemoryFiles>,
+    /// So many of the next reads of files are done at once, but heard of only at `release_reads`.
+    pub reads_to_hold: usize,
+    held_reads: Vec<(usize, FileDone)>,
+    /// Whether the results of all other work on files wait.
+    pub holds_builds: bool,
+    held_builds: Vec<(usize, FileDone)>,
+    seeds: fastrand::Rng,
 }
 
-fn start_node(rank: usize, release: Release, engine: &Rc<Closures>, now: Time) -> Node {
+fn start_node(
+    rank: usize,
+    (release, cold_rows): (Release, Option<Sizes>),
+    engine: &Rc<Closures>,
+    now: Time,
+) -> Node {
     let name = rank.to_string();
     let profile = Profile { machine: name.clone(), name, release, ..Profile::default() };
     let config = Config::new(profile, Incarnation(rank as u64 + 1 + now.0));
-    let config = Config { chunk_bytes: CHUNK_BYTES, ..config };
+    let config = Config { chunk_bytes: CHUNK_BYTES, cold_rows, ..config };
     Node::new(config, Replay::default(), engine.clone(), now)
 }
 
@@ -131,8 +149,24 @@ impl Cluster {
     }
 
     pub fn founded_by(founder: usize, releases: &[Release], partitions: u32) -> Cluster {
+        Cluster::configured(founder, releases, partitions, None)
+    }
+
+    /// It flushes every row as soon as it can, to files without filters.
+    pub fn cold() -> Cluster {
+        let sizes = Sizes { has_filters: false, ..Sizes::TINY };
+        Cluster::configured(0, &vec![Release::default(); NODES], PARTITIONS, Some(sizes))
+    }
+
+    fn configured(
+        founder: usize,
+        releases: &[Release],
+        partitions: u32,
+        cold_rows: Option<Sizes>,
+    ) -> Cluster {
         let (engine, size) = (Rc::<Closures>::default(), releases.len());
-        let start = |rank: usize| start_node(rank, releases[rank].clone(), &engine, Time(0));
+        let start =
+            |rank: usize| start_node(rank, (releases[rank].clone(), cold_rows), &engine, Time(0));
         let nodes = Vec::from_iter((0..size).map(start));
         for (one, other) in (0..size * size).map(|pair| (pair / size, pair % size)) {
             nodes[one].on_hello(nodes[other].hello()).unwrap();
@@ -155,6 +189,13 @@ impl Cluster {
             largest_write,
             largest_packet,
             loses_from,
+            cold_rows,
+            files: BTreeMap::new(),
+            reads_to_hold: 0,
+            held_reads: Vec::new(),
+            holds_builds: false,
+            held_builds: Vec::new(),
+            seeds: fastrand::Rng::with_seed(0),
         };
         cluster.until(millis(60_000), Cluster::is_whole);
         cluster
@@ -166,7 +207,7 @@ impl Cluster {
 
     /// Starts a node, which greets all but a paused one.
     pub fn empty_node(&self, rank: usize) -> Node {
-        let new = start_node(rank, Release::default(), &self.engine, self.now);
+        let new = start_node(rank, (Release::default(), self.cold_rows), &self.engine, self.now);
         for (_, old) in
             self.nodes.iter().enumerate().filter(|it| it.0 != rank && self.paused != Some(it.0))
         {
@@ -195,6 +236,9 @@ impl Cluster {
             }
         }
         self.heat();
+        for (rank, done) in self.held_builds.extract_if(.., |_| !self.holds_builds) {
+            self.nodes[rank].file_done(self.now, done);
+        }
         let mut context = Context::from_waker(Waker::noop());
         self.clients.retain_mut(|client| client.as_mut().poll(&mut context).is_pending());
         for (rank, node) in self.nodes.iter().enumerate().filter(|it| self.paused != Some(it.0)) {
@@ -202,6 +246,18 @@ impl Cluster {
             while let Some(write) = node.poll_write() {
                 self.largest_write = self.largest_write.max(write.bytes.len());
                 node.synced(self.now, write.number);
+            }
+            while let Some(work) = node.poll_file_work() {
+                let is_read = work.is_read();
+                let done = self.files.entry(rank).or_default().run(work, self.seeds.u64(..));
+                if !is_read {
+                    self.held_builds.push((rank, done));
+                } else if let Some(left) = self.reads_to_hold.checked_sub(1) {
+                    self.reads_to_hold = left;
+                    self.held_reads.push((rank, done));
+                } else {
+                    node.file_done(self.now, done);
+                }
             }
             while let Some(packet) = node.poll_packet() {
                 self.largest_packet = self.largest_packet.max(packet.bytes.len());
@@ -219,6 +275,12 @@ impl Cluster {
                     None => self.in_flight.push_back((rank, from, to, packet.bytes)),
                 }
             }
+        }
+    }
+
+    pub fn release_reads(&mut self) {
+        for (rank, done) in self.held_reads.drain(..) {
+            self.nodes[rank].file_done(self.now, done);
         }
     }
 

@@ -4,6 +4,7 @@
 mod blocks;
 mod bulk;
 pub(crate) mod cluster;
+mod cold;
 mod convoys;
 mod counters;
 mod cuts;

@@ -101,13 +101,14 @@ impl Txn {
     pub fn rewind(&self, cursor: &mut RowCursor) {
         let ends = self.command().has_snapshot().then(|| cursor.ends());
         let Some((from, to)) = ends.flatten() else { return };
-        let (space, tree) = (from.space(), &mut cursor.tree);
         let keys = self.with_writes(|writes| writes.keys_in(&from, &to).cloned().collect());
         let keys: Vec<Key> = keys.unwrap_or_default();
         for key in keys {
-            match self.overwritten(space, key.bytes()).map(|overwritten| overwritten.row) {
-                Some(Some(row)) => tree.put(key.bytes(), &row),
-                Some(None) => tree.remove(key.bytes()),
+            let wrote_before = || self.with_writes(|it| it.wrote_before(self.command(), &key));
+            match self.overwritten(key.space(), key.bytes()).map(|overwritten| overwritten.row) {
+                // A row that a scan has led it to write may be in a file.
+                Some(None) if wrote_before() == Ok(false) => cursor.unset(key.bytes()),
+                Some(row) => cursor.set(key.bytes(), row.as_deref()),
                 None => {}
             }
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shardline_store::{Rows, Space};
+use shardline_store::{Probe, Rows, Space};
 
 use super::source::RowSource;
 use crate::ids::{AttemptId, Key};
@@ -15,7 +15,7 @@ use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, hold_alone};
 use crate::{Abort, Claim, Mode, Row, Txn};
 
-/// Good for the [`Txn`] that gave it, until its job ends.
+/// Good for the [`Txn`] that gave it, until its job ends. Its row, if there is one, is in memory.
 #[derive(Clone)]
 pub struct RowHandle {
     key: Key,
@@ -48,7 +48,7 @@ impl Primary {
 }
 
 impl Txn {
-    /// Locks a key, present or not, if that needs no wait. On None, await `lock_row`.
+    /// Locks a key, present or not, if that needs no wait and no file. On None, await `lock_row`.
     #[inline]
     pub fn try_lock_row(
         &self,
@@ -69,10 +69,22 @@ impl Txn {
         let target = Target::Key(row.key.clone());
         match self.source(mode)? {
             RowSource::Snapshot(pin) => {
-                let read = |rows: &Rows| rows.get(space, key).map(Row::from_slice);
-                row.pinned = Some(Box::new(Box::pin(self.read_pin(&pin, target, read)).await?));
+                let read = |rows: &Rows| rows.view(space).clone();
+                let view = Box::pin(self.read_pin(&pin, target, read)).await?;
+                row.pinned = Some(Box::new(match view.probe(key) {
+                    Probe::Row(row) => Some(Row::from_slice(row)),
+                    Probe::Absent => None,
+                    Probe::InFiles(runs) => Box::pin(self.read_runs(runs, &row.key)).await?,
+                }));
             }
-            RowSource::Primary | RowSource::Copy => self.protect(&target, mode).await?,
+            RowSource::Copy => self.protect(&target, mode).await?,
+            RowSource::Primary => {
+                self.protect(&target, mode).await?;
+                // Its lock may let others write the row meanwhile.
+                if self.warm(&row.key).await? {
+                    self.with_primary(|it, _| it.note_locked_read(self.attempt, &target, false))??;
+                }
+            }
         }
         Ok(row)
     }
@@ -152,9 +164,10 @@ impl Txn {
             }
             match grant {
                 Grant::Queued | Grant::Refused => Ok(false),
-                _ => primary
-                    .note_locked_read(self.attempt, target, grant != Grant::Again)
-                    .map(|()| true),
+                _ => {
+                    primary.note_locked_read(self.attempt, target, grant != Grant::Again)?;
+                    Ok(if_blocked == IfBlocked::Queue || primary.is_resident(node, target.start()))
+                }
             }
         });
         // A snapshot's branch need not be at a primary.
@@ -200,7 +213,8 @@ impl Txn {
         let change = || row.map_or(Change::Delete, |row| Change::Put(Row::from_slice(row)));
 
         let needed = |rows: Option<&Rows>| {
-            let inserts = rows.is_some_and(|it| it.get(key.space(), key.bytes()).is_none());
+            let inserts =
+                rows.is_some_and(|it| it.view(key.space()).probe(key.bytes()) == Probe::Absent);
             if row.is_none() || inserts { Mode::Exclusive } else { Mode::Update }
         };
         let is_locked = match self.is_shadow() {

@@ -236,11 +236,17 @@ impl Txn {
     }
 
     /// Reads a row without a lock, unless it [is taken](Txn::is_taken).
-    pub fn get_if_free(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
-        if self.is_taken(space, key, mode)? {
+    pub async fn get_if_free(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+    ) -> Result<Option<Row>, Abort> {
+        let (bytes, key) = (key, Key::new(space, key));
+        let is_taken = || self.is_taken(space, bytes, mode);
+        if is_taken()? || self.warm(&key).await? && is_taken()? {
             return Ok(None);
         }
-        let key = Key::new(space, key);
         self.with_primary(|primary, _| primary.note_read(self.attempt, &key, false).map(drop))??;
         self.with_rows(|writes, rows, engine| writes.read(rows, &key, engine))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_store::{Space, Tree};
+use shardline_store::{Space, Tree, View};
 
 use super::source::RowSource;
 use crate::ids::{Key, Row};
@@ -16,16 +16,16 @@ use crate::{Abort, Claim, Mode, RowCursor, Txn};
 const MANY_RANGES: usize = 64;
 
 /// What can be told of a space's committed rows without a lock or a wait. It is only a hint.
-pub struct Glance(Tree);
+pub struct Glance(View);
 
 impl Glance {
     pub fn row_count(&self) -> usize {
-        self.0.len()
+        self.0.estimated_len()
     }
 
     /// Some or all of the keys in a range.
     pub fn keys(&self, from: &[u8], to: Option<&[u8]>) -> impl DoubleEndedIterator<Item = &[u8]> {
-        self.0.range(from, to).map(|(key, _)| key)
+        self.0.newest().range(from, to).map(|(key, _)| key)
     }
 }
 
@@ -72,9 +72,9 @@ impl Txn {
     /// Gives a cursor a space's rows, as this transaction sees them within a range.
     async fn open(&self, cursor: &mut RowCursor, mut from: Key, to: &Key) -> Result<(), Abort> {
         let room = part_bytes(self.shared.state().replication.config());
-        cursor.tree = self.with_rows(|_, rows, _| rows.tree(from.space()).clone())?;
+        cursor.open(self, self.with_rows(|_, rows, _| rows.view(from.space()).clone())?);
         while let Some(next) = self.with_rows(|writes, rows, engine| {
-            writes.overlay(&mut cursor.tree, rows, (&from, to), room, engine)
+            writes.overlay(cursor, rows, (&from, to), room, engine)
         })? {
             from = next;
             Box::pin(self.take_turn(Duration::ZERO)).await?;
@@ -89,7 +89,7 @@ impl Txn {
         target: Target,
     ) -> Result<(), Abort> {
         let space = target.start().space();
-        cursor.tree = self.read_pin(pin, target, |rows| rows.tree(space).clone()).await?;
+        cursor.open(self, self.read_pin(pin, target, |rows| rows.view(space).clone()).await?);
         Ok(())
     }
 
@@ -142,10 +142,7 @@ impl Txn {
         })??;
         self.open(&mut cursor, from, &to).await?;
         for key in in_doubt {
-            match self.get(space, key.bytes(), Mode::Shared).await? {
-                Some(row) => cursor.tree.put(key.bytes(), &row),
-                None => cursor.tree.remove(key.bytes()),
-            }
+            cursor.set(key.bytes(), self.get(space, key.bytes(), Mode::Shared).await?.as_deref());
         }
         Ok(cursor)
     }
@@ -153,15 +150,16 @@ impl Txn {
     /// For choosing what to read.
     pub fn glance_at(&self, space: Space) -> Result<Glance, Abort> {
         Ok(Glance(match self.source(Mode::Shared)? {
-            RowSource::Snapshot(pin) => pin.borrow().kept().tree(space).clone(),
+            RowSource::Snapshot(pin) => pin.borrow().kept().view(space).clone(),
             RowSource::Primary | RowSource::Copy => {
-                self.with_rows(|_, rows, _| rows.tree(space).clone())?
+                self.with_rows(|_, rows, _| rows.view(space).clone())?
             }
         }))
     }
 
     /// The key that lies `skipped` committed rows from one end of a range, for a scan that would
-    /// rather not lock the rest. It is only a hint, and a snapshot, which locks nothing, gets none.
+    /// rather not lock the rest. It is only a hint, which counts no cold row. A snapshot locks nothing,
+    /// and gets none.
     pub fn nth_key(
         &self,
         space: Space,
@@ -173,7 +171,7 @@ impl Txn {
             return Ok(None);
         }
         self.with_rows(|_, rows, _| {
-            let mut rows = rows.tree(space).range(from, Some(to));
+            let mut rows = rows.view(space).newest().range(from, Some(to));
             let mut next = || if is_backward { rows.next_back() } else { rows.next() }.map(drop);
             (0..skipped).try_for_each(|_| next())?;
             if is_backward { rows.next_back() } else { rows.next() }.map(|(key, _)| key.to_vec())

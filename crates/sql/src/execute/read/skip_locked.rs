@@ -188,7 +188,7 @@ impl Run {
     ) -> Flow<bool> {
         let is_whole = self.script.open_statement().is_none();
         let is_it = |row: Option<&[u8]>| row.is_some_and(|row| digest(row) == expected);
-        Ok(is_it(self.txn.get_if_free(space, key, mode)?.as_deref())
+        Ok(is_it(self.txn.get_if_free(space, key, mode).await?.as_deref())
             && is_it(self.txn.get_unless_taken(space, key, mode, is_whole).await?.as_deref()))
     }
 

@@ -1,0 +1,220 @@
+//! Flushes and merges. Only a primary runs them, and each is two records:
+//!
+//! 1. `BeginFlush` freezes a space's tree, or `BeginMerge` names some of its runs.
+//! 2. Once that is durable, a worker builds the files, and the backup fetches them.
+//! 3. `Finish` puts the new run in the place of the inputs.
+//!
+//! So a row leaves memory only when two disks have its file. A new primary cancels the jobs that it
+//! finds open, and begins them again.
+
+use std::ops::Range;
+
+use shardline_replication::runs::{Done, Layers, Memory, Sizes, Work, next_merge};
+use shardline_replication::{Barrier, EpochNumber, PartitionId, Replication};
+use shardline_store::{Batch, JobId, LayerChange, Run, Space, View};
+
+use super::keep::Kept;
+use super::reads::FileWork;
+use crate::ids::Key;
+use crate::locks::Target;
+use crate::participant::primary::Primary;
+use crate::split::copy::is_engines;
+use crate::state::{Shared, State};
+use crate::timeouts::{GIVE_UP, TICK};
+
+/// One that has been logged, and needs a task.
+pub(crate) struct Job {
+    partition: PartitionId,
+    term: EpochNumber,
+    space: Space,
+    id: JobId,
+    is_flush: bool,
+    begun: Barrier,
+}
+
+impl State {
+    /// Whether this node may move rows to files, or this shard leads a partition that has.
+    pub fn has_cold_rows(&self) -> bool {
+        self.replication.has_cold_rows() || self.primaries.values().any(|it| it.cold.is_some())
+    }
+
+    /// Whether it flushes every row at the next tick. Tests ask for that by setting tiny files.
+    #[inline]
+    pub fn flushes_eagerly(&self) -> bool {
+        self.replication
+            .config()
+            .cold_rows
+            .is_some_and(|it| it.file_bytes < Sizes::REAL.block_bytes)
+    }
+
+    pub fn begin_cold_jobs(&mut self) -> Vec<Job> {
+        let sizes =
+            self.replication.config().cold_rows.filter(|_| self.replication.has_cold_rows());
+        let Some(sizes) = sizes else { return Vec::new() };
+        let flush_bytes = if self.flushes_eagerly() { 1 } else { sizes.file_bytes / 2 };
+        let (is_archived, spared) = (self.archive_setting().is_some(), self.engine.schema_space());
+        let (replication, mut jobs) = (&mut self.replication, Vec::new());
+        for primary in self.primaries.values_mut() {
+            let here = primary.partition;
+            let is_ready = replication.accepts_work(here)
+                && primary.is_mapped(replication)
+                && !primary.awaits_repair;
+            // Neither the archive nor a split would copy the files.
+            if !is_ready
+                || is_archived
+                || replication.is_archived(here)
+                || primary.splitter().is_some()
+            {
+                continue;
+            }
+            primary.cancel_orphans(replication);
+            let views = primary.rows(replication).views();
+            let mut due = Vec::new();
+            for (space, view) in views.filter(|(it, _)| is_engines(*it) && Some(*it) != spared) {
+                let busy = view.merges().iter().map(|(_, runs)| runs.end).max().unwrap_or(0);
+                due.extend(next_merge(view.runs(), busy).map(|runs| (space, Some(runs))));
+                due.extend(primary.is_flush_due(space, view, flush_bytes).then_some((space, None)));
+            }
+            jobs.extend(
+                due.into_iter().map(|(space, runs)| primary.begin_job(replication, space, runs)),
+            );
+        }
+        jobs
+    }
+
+    /// None once its term is over, or a `Clear` has taken its inputs away.
+    fn primary_of_job(&mut self, job: &Job) -> Option<(&mut Primary, &mut Replication)> {
+        let primary = self.primaries.get_mut(&job.partition).filter(|it| it.term == job.term)?;
+        let is_open = primary.rows(&self.replication).view(job.space).jobs().any(|it| it == job.id);
+        is_open.then_some((primary, &mut self.replication))
+    }
+}
+
+impl Primary {
+    fn is_flush_due(&self, space: Space, view: &View, bytes: usize) -> bool {
+        // It would have to keep every row that is under such a lock.
+        let is_all_locked = || {
+            let mut keys = view.newest().range(&[], None).map(|(key, _)| Key::new(space, key));
+            let (ends, whole) = ([keys.next(), keys.next_back()], Target::space(space));
+            let covers_all = |range: &Target| ends.iter().flatten().all(|key| range.contains(key));
+            self.locks.ranges_over(&whole).any(covers_all)
+        };
+        match view.frozen() {
+            Some(frozen) => frozen.job.is_none(),
+            None => view.bytes() >= bytes && !is_all_locked(),
+        }
+    }
+
+    /// A merge of these runs, or else a flush.
+    fn begin_job(
+        &mut self,
+        node: &mut Replication,
+        space: Space,
+        runs: Option<Range<usize>>,
+    ) -> Job {
+        let (id, is_flush) = (node.new_job(self.partition), runs.is_none());
+        self.cold.get_or_insert_default().jobs.insert(id);
+        let change = runs.map_or(LayerChange::BeginFlush(id), |it| LayerChange::BeginMerge(id, it));
+        let begun = self.change_layers(node, space, &change);
+        Job { partition: self.partition, term: self.term, space, id, is_flush, begun }
+    }
+
+    /// Those of earlier terms, and those that have failed.
+    fn cancel_orphans(&mut self, replication: &mut Replication) {
+        let Some(cold) = &self.cold else { return };
+        let views = self.rows(replication).views();
+        let open = views.flat_map(|(space, view)| view.jobs().map(move |id| (space, id)));
+        for (space, id) in Vec::from_iter(open.filter(|(_, id)| !cold.jobs.contains(id))) {
+            replication.count("cold_job_canceled");
+            self.change_layers(replication, space, &LayerChange::Cancel(id));
+        }
+    }
+
+    fn finish_job(&mut self, replication: &mut Replication, job: &Job, run: Run) {
+        let frozen = self.rows(replication).view(job.space).frozen().filter(|_| job.is_flush);
+        if let Some((frozen, cold)) = frozen.zip(self.cold.as_mut()) {
+            cold.absent
+                .retain(|it| it.space() != job.space || frozen.rows.get(it.bytes()).is_none());
+        }
+        replication.count(if job.is_flush { "cold_rows_flushed" } else { "cold_rows_merged" });
+        self.change_layers(replication, job.space, &LayerChange::Finish(job.id, run));
+    }
+
+    fn change_layers(
+        &mut self,
+        node: &mut Replication,
+        space: Space,
+        change: &LayerChange,
+    ) -> Barrier {
+        let mut batch = Batch::new();
+        batch.change_layers(space, change);
+        let barrier = self.append(node, batch, true);
+        self.note_written([]);
+        barrier
+    }
+}
+
+impl Job {
+    /// It must be open in this view.
+    fn work(&self, view: &View) -> Work {
+        let runs = view.runs();
+        let merged = view.merges().iter().find(|(id, _)| *id == self.id).map(|(_, it)| it.clone());
+        let frozen = view.frozen().filter(|_| self.is_flush);
+        let memory =
+            frozen.map(|it| Memory { rows: it.rows.clone(), tombstones: it.tombstones.clone() });
+        let inputs = merged.unwrap_or(runs.len()..runs.len());
+        let older = runs[..inputs.start].to_vec();
+        let layers = Layers { runs: runs[inputs].to_vec(), memory: Vec::from_iter(memory) };
+        Work::Build { job: self.id, layers, older }
+    }
+}
+
+impl Shared {
+    /// A task.
+    pub async fn run_cold_job(self, job: Job) {
+        self.build_and_finish(&job).await;
+        let state = &mut *self.state();
+        let cold = state.primaries.get_mut(&job.partition).and_then(|it| it.cold.as_mut());
+        cold.map(|cold| cold.jobs.remove(&job.id));
+    }
+
+    async fn build_and_finish(&self, job: &Job) -> Option<()> {
+        self.passed(job.partition, job.begun).await.ok()?;
+        let work = {
+            let state = &mut *self.state();
+            let (primary, replication) = state.primary_of_job(job)?;
+            job.work(primary.rows(replication).view(job.space))
+        };
+        let (work, mut kept) = (FileWork::start(self, job.partition, work), Kept::default());
+        let error = loop {
+            let is_built = work.wait().await;
+            {
+                let state = &mut *self.state();
+                let (primary, replication) = state.primary_of_job(job)?;
+                // A paused pin takes in warms, so the files must not come to have later rows than it has.
+                let is_ready = is_built
+                    && replication.accepts_work(job.partition)
+                    && (!job.is_flush
+                        || primary.paused_pins().next().is_none()
+                            && primary.keep_locked_rows(replication, job.space, &mut kept));
+                match is_ready.then(|| work.take(state)).flatten() {
+                    Some(Ok(Done::Run(run))) => {
+                        let (primary, replication) = state.primary_of_job(job)?;
+                        primary.finish_job(replication, job, run);
+                        return Some(());
+                    }
+                    Some(Ok(_)) => unreachable!("each work has its own result"),
+                    Some(Err(error)) => break error,
+                    None => {}
+                }
+            }
+            if is_built {
+                self.rest(TICK).await;
+            }
+        };
+        tracing::warn!(partition = job.partition.0, %error, "could not write cold rows, and will try again");
+        // It stays open meanwhile, so that no other takes its place at once.
+        self.sleep(GIVE_UP).await;
+        None
+    }
+}

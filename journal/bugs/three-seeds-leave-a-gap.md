@@ -20,3 +20,8 @@ The check first failed in 20 seeds of 87. A replica may have freed records by a 
 
 ## Cost
 One larger write, in a checkpoint that is rare.
+
+## A second cause, which only the check found
+It failed in 8 of the next 6,000 seeds, none of which had got as far as a gap. A replica asks for rows, and names the record at which its log begins. It was sent the archive's records up to that one.
+If it had begun its log again at a later record meanwhile, it still took the rows, and lacked the records between. Now they are sent up to the snapshot's own record, and the replica ignores those that its log has.
+The mutant is `archive-snapshot-reach`.

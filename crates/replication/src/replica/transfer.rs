@@ -350,8 +350,9 @@ impl Transfer {
             Source::Reading(reader) => reader,
             Source::Rewinding(pinned) => {
                 if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
+                    // The receiver may have begun its log again since it asked, at any record up to the rows'.
+                    let backlog = history?.unarchived_through(pinned.0, cx.log.version());
                     let mut reader = SnapshotReader::new(self.snapshot, std::mem::take(pinned));
-                    let backlog = history?.unarchived_through(self.want.base, cx.log.version());
                     reader.backlog = backlog.collect();
                     self.source = Source::Reading(reader);
                 }

@@ -133,7 +133,9 @@ fn store_a_manifest_late(status: u16) {
     let late = late.recv().unwrap();
     let time = lull();
     await_success(&mut check(&bucket, &source, time));
+    let manifests = bucket.names("manifests");
     succeed(&mut bucket.tool("backup", &source, &["--continuous", "--keep", "8days"]));
+    eventually("the volume has ended", || bucket.names("manifests") != manifests);
     bucket.contents.objects.lock().extend([late]);
     succeed(&mut check(&bucket, &source, time));
     assert_no_gap(&bucket, &source);

@@ -166,7 +166,7 @@ fn play(seed: u64) {
             make_gap(&bucket, &source, 499 - gaps.len());
             gaps.push(json!(Moment::now()).as_i64());
         }
-        sleep(Duration::from_millis(dice.random_range(0..9000)));
+        sleep(Duration::from_millis(dice.random_range(0..13_000)));
         let all = reports(&standby);
         if survivors.iter().all(|&it| all[it]["standby"] == all[survivors[0]]["standby"]) {
             let fetched = survivors.iter().map(|&it| all[it]["fetched"]["time"].as_i64()).min();

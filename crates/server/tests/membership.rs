@@ -94,6 +94,16 @@ fn an_idle_reader_does_not_hold_up_a_drain() {
 }
 
 #[test]
+fn a_cluster_is_not_whole_while_its_only_third_machine_is_drained() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    cluster.run(&["drain", "--node", "2"]);
+    let refusal = fail(&mut cluster.command(&["wait", "--timeout", "3"]));
+    assert!(refusal.contains("node-2 is drained, so no partition has an arbiter"), "{refusal}");
+    cluster.run(&["add"]);
+    cluster.wait();
+}
+
+#[test]
 fn a_drain_waits_for_a_client_that_fetches_from_a_cursor() {
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
     let sql = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)";

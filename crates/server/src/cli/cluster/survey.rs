@@ -239,8 +239,22 @@ impl Survey {
             let is_news = |line: &String| !said.iter().any(|said| said.starts_with(line));
             obstacles.extend(Status::problems(&self.answers).into_iter().filter(is_news));
             obstacles.extend(self.copying().into_iter().chain(self.awaited()));
+            obstacles.extend(self.drained_arbiters());
         }
         obstacles
+    }
+
+    /// A drained node has no role. If it is on the third machine, no partition can fail over.
+    fn drained_arbiters(&self) -> Vec<String> {
+        let with_state = |state| self.members.values().filter(move |it| it.state == state);
+        let active = with_state(MemberState::Active).map(|it| &it.profile.machine);
+        let active = BTreeSet::from_iter(active);
+        let needed = with_state(MemberState::Draining)
+            .filter(|it| active.len() < 3 && !active.contains(&it.profile.machine));
+        let obstacle = |Member { profile, .. }: &Member| {
+            format!("{} is drained, so no partition has an arbiter; restart it", profile.name)
+        };
+        needed.map(obstacle).collect()
     }
 
     /// The goal: all that was durable at an earlier survey has been witnessed.

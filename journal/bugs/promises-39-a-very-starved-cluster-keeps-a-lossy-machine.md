@@ -31,7 +31,7 @@ In the plan `three` a lossy node was failed over as slow after 2.4 s, and still 
 own clients, whose transactions a starved cluster does not preempt. That is the likely cause, but the records cannot show it.
 
 Nodes that are only starved are still failed over at times, as some count as healthy for a moment: 91 times in one run of `neighbours`, and about 150 times as a starved cluster started.
-[That no longer goes round in a ring](starved-nodes-fail-each-other-over-in-a-ring.md). Until the new backup has filled, only the new primary has the whole partition, so its loss makes that wait. `tests/known-issues/cases/slow-failures-that-are-met-late.py` shows it.
+[That no longer goes round in a ring](starved-nodes-fail-each-other-over-in-a-ring.md). If the new primary is lost before its new backup has the log, the partition [is handed back](../handing-back.md).
 
 ## Test
 

@@ -14,6 +14,8 @@ mod echoes;
 mod files;
 #[path = "versions/forks.rs"]
 mod forks;
+#[path = "versions/handbacks.rs"]
+mod handbacks;
 #[path = "versions/node.rs"]
 mod node;
 #[path = "versions/raises.rs"]

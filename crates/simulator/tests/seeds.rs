@@ -46,6 +46,7 @@ const RARE_PATHS: &[&str] = &[
     "every copy lost",
     "failover",
     "failover_from_degraded_node",
+    "handed_back",
     "halves_paired",
     "loan_shared",
     "locks_everywhere_given_back",

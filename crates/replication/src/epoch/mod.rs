@@ -131,6 +131,14 @@ impl EpochState {
         epoch.copies().any(|peer| peer == me) && self.permits(epoch.number)
     }
 
+    /// Whether `me` may propose a successor that inherits just what this chosen epoch did, without having
+    /// it. Every commit needs the backup, so one that has no record of the epoch knows that it has had none.
+    pub fn may_hand_back(&self, me: Peer, epoch: &Epoch) -> bool {
+        epoch.backup == Some(me)
+            && self.permits(epoch.number)
+            && self.established.number < epoch.number
+    }
+
     /// Whether `me` may accept another node's proposal, or repeat its acceptance. A restarted node
     /// may not: its disk might be a stale copy, which lacks an earlier promise.
     pub fn may_accept(&self, me: Peer, parent: &Epoch, proposal: &Epoch) -> bool {

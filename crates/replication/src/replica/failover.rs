@@ -9,7 +9,7 @@ use crate::message::Topic;
 use crate::net::health::Health;
 use crate::shard::Local;
 use crate::timeouts::{EXPIRY, HEARTBEAT};
-use crate::{Epoch, EpochNumber, Peer, Time};
+use crate::{Epoch, EpochNumber, Peer, RecordId, Time};
 
 pub(super) struct Proposal {
     parent: Epoch,
@@ -94,7 +94,8 @@ impl Replica {
 
     pub(super) fn consider_failover(&mut self, cx: &mut Context) {
         let lost = self.lost_partner(cx).or_else(|| self.degraded_partner(cx));
-        let lost = lost.filter(|_| self.may_propose(cx));
+        let former = lost.and_then(|_| self.former_replica(cx));
+        let lost = lost.filter(|_| self.may_propose(cx) || former.is_some());
         let successor = lost.and_then(|partner| self.successor_to(cx, partner));
         let Some((partner, arbiter)) = lost.zip(successor) else {
             return self.suspected_at = None;
@@ -110,6 +111,9 @@ impl Replica {
         let defers =
             cx.now - suspected_at < EXPIRY && cx.may_only_seem_silent(partner.node, arbiter.node);
         if fresh && !defers && cx.live(arbiter.node).is_some() {
+            if let Some(former) = former {
+                return self.hand_back(cx, former, partner, arbiter);
+            }
             cx.count("failover");
             if cx.excludes(partner.node) {
                 cx.count("failover_from_degraded_node");
@@ -125,6 +129,46 @@ impl Replica {
         }
     }
 
+    /// For a new backup that cannot take over, since its primary was lost before it sent the log: a
+    /// replica of an earlier epoch that still runs, and has all that this epoch inherited.
+    ///
+    /// The backup has begun a recovery, which waits for the lost node, and goes by the answers to that.
+    /// An outdated answer does no harm, since a node checks its own log before it leads.
+    fn former_replica(&self, cx: &mut Context) -> Option<Peer> {
+        let epoch = cx.route(self.partition);
+        if self.may_propose(cx) || !self.epoch_state.may_hand_back(cx.me, &epoch) {
+            return None;
+        }
+        let me = cx.me.node;
+        self.recovery.as_ref()?.answers().iter().find_map(|(&node, answer)| {
+            let peer = Peer { node, incarnation: answer.incarnation };
+            let last = answer.epoch_state.established;
+            let reaches = |tip: RecordId| match tip.epoch == epoch.inherits.epoch {
+                true => tip >= epoch.inherits,
+                false => (tip.epoch, epoch.inherits) == (last.number, last.inherits),
+            };
+            // One that has restarted since may have another history's disk.
+            let fits = last.copies().any(|it| it == peer)
+                && answer.epoch_state.permits(epoch.number)
+                && answer.complete
+                && answer.tip.is_some_and(reaches)
+                && !epoch.has_copy_on(node)
+                && cx.directory.are_apart(node, me);
+            (fits && cx.live(node) == Some(peer)).then_some(peer)
+        })
+    }
+
+    /// Makes a former replica the primary. No rows have to move, so this takes as long as a failover.
+    fn hand_back(&mut self, cx: &mut Context, primary: Peer, lost: Peer, arbiter: Peer) {
+        cx.count("handed_back");
+        tracing::warn!(partition = %self.partition, "the new primary was lost, failing back");
+        let parent = cx.route(self.partition);
+        let third = Some(arbiter).filter(|it| cx.suits(it.node, &[primary.node, cx.me.node]));
+        let third = third.or_else(|| cx.spare_arbiter(&[primary.node, cx.me.node]));
+        let (number, arbiter) = (parent.number.next(), third.or(Some(lost)));
+        self.submit(cx, Epoch { number, primary, arbiter, ..parent });
+    }
+
     pub(super) fn propose(
         &mut self,
         cx: &mut Context,
@@ -133,13 +177,16 @@ impl Replica {
         arbiter: Option<Peer>,
     ) {
         assert!(self.may_propose(cx));
-        let parent = cx.route(self.partition);
         let inherits = self.history.as_ref().expect("a proposer has a copy").tip();
-        let number = parent.number.next();
-        let epoch = Epoch { number, primary, backup, arbiter, inherits };
+        let number = cx.route(self.partition).number.next();
+        self.submit(cx, Epoch { number, primary, backup, arbiter, inherits });
+    }
+
+    fn submit(&mut self, cx: &mut Context, epoch: Epoch) {
+        let parent = cx.route(self.partition);
         self.promise(cx, epoch);
         self.proposal = Some(Proposal { parent, epoch, made_at: cx.now, repeat_at: cx.now });
-        if primary != cx.me {
+        if epoch.primary != cx.me {
             self.depose(cx);
         }
         self.repeat_proposal(cx);

@@ -37,6 +37,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
+    pub fn answers(&self) -> &BTreeMap<NodeId, DiskState> {
+        &self.answers
+    }
+
     fn start_over(&mut self, now: Time) {
         let (missing, fetching_since) = (std::mem::take(&mut self.missing), self.fetching_since);
         let (requested_until, repeat_at) = (self.requested_until, self.repeat_at);

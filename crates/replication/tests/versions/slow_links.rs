@@ -413,20 +413,6 @@ fn a_machine_that_loses_what_it_receives_is_done_without_in_a_large_quiet_cluste
 }
 
 #[test]
-#[ignore = "a known issue: see slow-failures-that-are-met-late.py"]
-fn a_needless_failover_and_one_failure_leave_a_partition_serving() {
-    let mut cluster = Cluster::of(&[USUAL; 4]);
-    let [primary, backup] = cluster.primary_and_backup();
-    while cluster.processes[backup].node.term(PARTITION).is_none() {
-        cluster.run_without(primary, 1);
-    }
-    cluster.run_without(backup, 1000);
-    let serves = |rank: usize| cluster.processes[rank].node.term(PARTITION).is_some();
-    let is_served = (0..4).filter(|&rank| rank != backup).any(serves);
-    assert!(is_served, "known issue: the partition has waited 5 s for its new primary");
-}
-
-#[test]
 fn nodes_that_are_starved_in_turn_do_not_fail_each_other_over_in_a_ring() {
     let mut cluster = Cluster::of(&[USUAL; 3]);
     let mut failovers_after_a_round = || {

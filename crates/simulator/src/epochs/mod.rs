@@ -100,6 +100,8 @@ pub enum Rule {
     AwaitConsent,
     /// A copy proposes only if it has all that its epoch inherited.
     Covers,
+    /// A backup hands back to a former replica only if it has no record of its epoch.
+    NeverBegun,
     /// An inherited tail is saved only with the epoch's first record.
     FirstRecord,
     /// Whoever hears from the two replicas, the primary or a third node, needs the word of both.

@@ -76,6 +76,7 @@ impl Bounds {
             self.list_leading(state, term, steps);
             if may_propose && term.holds {
                 self.list_proposals(state, term, steps);
+                self.list_handbacks(state, term.epoch, steps);
             }
         }
         if may_propose {
@@ -243,6 +244,23 @@ impl Bounds {
                 let learner = state.peer(node);
                 arbiters(me, learner).for_each(|new| propose(me, Some(learner), new, Some(node)));
             }
+        }
+    }
+
+    /// The backup's knowledge of the others' logs may be outdated, so any with rows may be named.
+    fn list_handbacks(&self, state: &State, parent: Epoch, steps: &mut Vec<Step>) {
+        let Some(me) = parent.backup.filter(|&it| state.may_act(it, &parent)) else { return };
+        let is_allowed = state.disk(me.node).epoch_state.may_hand_back(me, &parent)
+            || !self.keeps(Rule::NeverBegun);
+        if !is_allowed || self.may_lead(state, me, &parent) {
+            return;
+        }
+        let has_rows = |node| state.disk(node).copy.as_ref().is_some_and(|it| it.is_complete());
+        for node in state.nodes().filter(|&node| !parent.has_copy_on(node) && has_rows(node)) {
+            let arbiter = parent.arbiter.filter(|it| it.node != node).or(Some(parent.primary));
+            let (number, primary) = (EpochNumber(parent.number.0 + 1), state.peer(node));
+            let proposal = Epoch { number, primary, arbiter, ..parent };
+            steps.push(Step::Propose { by: me.node, parent, proposal, learner: None });
         }
     }
 

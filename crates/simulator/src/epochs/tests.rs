@@ -150,6 +150,7 @@ fn every_rule_is_needed() {
                     Rule::Fence | Rule::ConsentOnce | Rule::AwaitConsent | Rule::Covers => {
                         sample("")
                     }
+                    Rule::NeverBegun => without("--nodes 3").check(1),
                     Rule::Unchanged | Rule::BothHalves | Rule::OneEpoch => sample(""),
                     Rule::Unanimous => sample("--kinds empty-disk,old-disk"),
                     Rule::Tombstone => without("--writes 0 --kinds old-disk").check(1),

@@ -24,6 +24,14 @@ To refuse the start, as PostgreSQL 15 does, would also stop a subscriber that is
 ## Cost
 None.
 
-## What is left
-A change is not sent if the new filter reads a column that has since been added or given another type, or if its table has since been attached to the root whose name is sent. That table's expiry is paused.
-The case is `tests/known-issues/cases/a-new-filter-cannot-judge-the-backlog.py`.
+## A filter that cannot judge
+That still skipped a change if the new filter read a column that had since been added or given another type, or if its table had since been attached to the root whose name is sent.
+Each was a `continue` in `Successors::stand_ins`. Now there is none: a row is sent, filtered out by what a `SELECT` would read now, or fails the stream with `55000`.
+
+- An added column has its stored default for old rows, so the filter gets that constant.
+- An attached table is sent under its present root's name, with its own columns.
+- After a rewrite the old row's present values are unknown, since a rewrite publishes nothing. A comparison of types would miss `TYPE int USING n + 1`, and one of key spaces would also refuse after a `TRUNCATE`.
+  So the stream looks for a rewrite among the changes of schema ahead of it. It cannot tell which columns that changed, so it also refuses a filter on the others.
+
+The error comes at the first such row, and not at the start, since most consumers have none in their backlog.
+The test is `a_new_filter_reads_the_backlog_as_a_select_would_now_or_fails`.

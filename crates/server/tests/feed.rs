@@ -1349,6 +1349,56 @@ fn a_backlog_is_sent_by_the_filter_and_the_name_of_the_new_publication() {
 }
 
 #[test]
+fn a_new_filter_reads_the_backlog_as_a_select_would_now_or_fails() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let attach = "CREATE TABLE whole (m int, id int) PARTITION BY RANGE (id);
+        ALTER TABLE $t RENAME n TO m; ALTER TABLE whole ATTACH PARTITION $t DEFAULT";
+    let by_root = "whole WHERE (m = 20) WITH (publish_via_partition_root)";
+    let cases = [
+        ("ALTER TABLE $t ADD m int DEFAULT 1", "$t WHERE (m = 1 AND n = 10)", "$t(id=1,n=10)"),
+        ("ALTER TABLE $t ADD m int", "$t WHERE (m IS NULL AND n = 20)", "$t(id=2,n=20)"),
+        ("TRUNCATE $t", "$t WHERE (n = 10)", "$t(id=1,n=10)"),
+        (attach, by_root, "whole(id=2,n=20)"),
+        ("ALTER TABLE $t ADD m serial", "$t WHERE (m = 1)", "55000"),
+        ("ALTER TABLE $t ALTER n TYPE text", "$t WHERE (n = '10')", "55000"),
+        ("ALTER TABLE $t ALTER n TYPE int USING n + 1", "$t WHERE (n = 11)", "55000"),
+    ];
+    for (number, (change, tables, expected)) in cases.into_iter().enumerate() {
+        let name = format!("t{number}");
+        let run = |client: &mut postgres::Client, sql: &str| {
+            client.batch_execute(&sql.replace("$t", &name)).unwrap()
+        };
+        let read = |publication: &str, position| {
+            let mut reader = Reader::connect(&cluster, 0);
+            let mut start = || reader.0.block_on(reader.1.start(&name, publication, position));
+            eventually("the slot is free", || start().is_ok());
+            reader
+        };
+        run(
+            client,
+            "CREATE TABLE $t (id int PRIMARY KEY, n int); CREATE PUBLICATION $t FOR TABLE $t",
+        );
+        create_slot(client, &name);
+        drop(read(&name, 0));
+        run(client, "INSERT INTO $t VALUES (1, 10), (2, 20)");
+        run(client, change);
+        run(client, &format!("CREATE PUBLICATION new_$t FOR TABLE {tables}"));
+        let new = format!("new_{name}");
+        if expected != "55000" {
+            assert_eq!(read(&new, 0).next_text(), expected.replace("$t", &name), "{change}");
+            continue;
+        }
+        assert_eq!(read(&new, 0).next().err().as_deref(), Some("55000"), "{change}");
+        // As the hint says. The rewrite is still ahead of the consumer, but no row from before it is.
+        let backlog = read(&name, 0).next().unwrap();
+        assert_eq!(backlog.changes.len(), 2);
+        run(client, "TRUNCATE $t");
+        assert_eq!(read(&new, backlog.end).next_text(), format!("{name} truncated"));
+    }
+}
+
+#[test]
 fn a_roots_publication_hides_no_operation_that_a_partitions_has() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;

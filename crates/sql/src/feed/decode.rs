@@ -84,6 +84,15 @@ struct Rule {
     has_expiry: bool,
     /// Over the stored row, which must pass them all.
     filters: Vec<Expr>,
+    /// As [`StandIn::doubt`].
+    doubt: Option<SqlError>,
+}
+
+/// How a publication has a table, with the stand-in that it comes from, if any.
+type Source<'a> = (Published<'a>, Option<&'a StandIn>);
+
+fn root_of<'a>((_, stand_in): &Source<'a>) -> Option<&'a (Oid, String, String)> {
+    (*stand_in)?.root.as_ref()
 }
 
 impl Decoder {
@@ -99,22 +108,31 @@ impl Decoder {
             let (mut all, mut others) = (Vec::new(), Vec::new());
             for published in schema.publications_of(table) {
                 match publications.contains(&published.publication.id) {
-                    true => all.push((published, &[][..])),
+                    true => all.push((published, None)),
                     false => others.extend(stand_in(&database, table, &published)?),
                 }
             }
-            for StandIn { publication, member, filters } in &others {
+            for stand_in @ StandIn { publication, member, .. } in &others {
                 let shown_as = schema.table(member.object)?;
-                let other = Published { publication, shown_as, member: Some(member) };
-                let shape =
-                    |it: &Published| (it.shown_as.id, it.shown_as.published_columns(it.member));
-                all.retain(|(it, _)| shape(it) == shape(&other));
-                all.push((other, filters));
+                let other =
+                    (Published { publication, shown_as, member: Some(member) }, Some(stand_in));
+                let shape = |source @ (it, _): &Source| {
+                    let id = root_of(source).map_or(it.shown_as.id, |root| root.0);
+                    (id, it.shown_as.published_columns(it.member))
+                };
+                // One that goes by a higher table stays, whichever of them comes first.
+                all.retain(|it| {
+                    shape(it) == shape(&other) || it.1.is_some() && shape(it).0 != shape(&other).0
+                });
+                all.push(other);
             }
             all.retain(|(it, _)| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table give the name, the
             // columns and the filters.
-            let depth = |(it, _): &(Published, _)| schema.ancestry(it.shown_as).count();
+            let depth = |source: &Source| match root_of(source) {
+                Some(_) => 0,
+                None => schema.ancestry(source.0.shown_as).count(),
+            };
             let Some(least) = all.iter().map(depth).min() else { continue };
             let lower = Vec::from_iter(all.extract_if(.., |it| depth(it) > least));
             let mut sent = Sent::new(&database, table, &all)?;
@@ -198,19 +216,20 @@ impl Decoder {
 }
 
 impl Sent {
-    /// Each publication comes with any filters besides its own.
-    fn new(database: &Database, table: &Table, all: &[(Published, &[Expr])]) -> Result<Sent> {
+    fn new(database: &Database, table: &Table, all: &[Source]) -> Result<Sent> {
         let (schema, shown) = (&database.schema, all[0].0.shown_as);
         let listed = shown.published_columns(all[0].0.member);
         if all.iter().any(|(it, _)| shown.published_columns(it.member) != listed) {
             refuse!("using different column lists for table \"{}\"", shown.name);
         }
         let stored_as = |column: usize| table.find_column(&shown.columns[column].name);
-        let rule = |(it, others): &(Published, &[Expr])| {
+        let rule = |(it, stand_in): &Source| {
+            let others = stand_in.iter().flat_map(|it| &it.filters);
             Ok(Rule {
                 operations: it.publication.operations.clone(),
                 has_expiry: it.publication.has_expiry,
-                filters: filter_over(database, table, it)?.iter().chain(*others).cloned().collect(),
+                filters: filter_over(database, table, it)?.iter().chain(others).cloned().collect(),
+                doubt: stand_in.and_then(|it| it.doubt.clone()),
             })
         };
         // A partitioned table without an identity of its own goes by that of each partition.
@@ -223,10 +242,12 @@ impl Sent {
                 || schema.layout(ty).is_ok_and(|it| layout_as_names(&it) != it);
             FeedColumn { name, ty, is_identity, has_names, type_name: type_name(database, ty) }
         });
+        let own = || (shown.id, schema.namespace_name(shown.namespace).into(), shown.name.clone());
+        let (Oid(id), namespace, name) = root_of(&all[0]).cloned().unwrap_or_else(own);
         let relation = FeedRelation {
-            id: shown.id.0,
-            namespace: schema.namespace_name(shown.namespace).into(),
-            name: shown.name.clone(),
+            id,
+            namespace,
+            name,
             identity: schema.replica_identity(keyed.id).letter().as_bytes()[0],
             columns: columns.collect(),
         };
@@ -252,6 +273,7 @@ impl Sent {
                 .collect(),
             has_expiry: publication.has_expiry && self.rules.iter().any(|it| it.has_expiry),
             filters: Vec::new(),
+            doubt: None,
         });
         let rules = Vec::from_iter(rules.filter(|it| !it.operations.is_empty()));
         self.rules.extend(rules);
@@ -269,7 +291,7 @@ impl Sent {
         key: &[u8],
         row: &[u8],
     ) -> Result<Option<Row>> {
-        let mut values = self.stored.decode_whole(key, row);
+        let (mut values, mut doubt) = (self.stored.decode_whole(key, row), None);
         for rule in &self.rules {
             let passes = || {
                 let context = RefCell::new(Context::default());
@@ -279,14 +301,17 @@ impl Sent {
                 && (rule.has_expiry || !is_expired)
                 && (rule.filters.is_empty() || passes()?)
             {
-                if self.columns.iter().copied().eq(0..values.len()) {
+                if rule.doubt.is_some() {
+                    doubt = rule.doubt.as_ref();
+                    continue;
+                } else if self.columns.iter().copied().eq(0..values.len()) {
                     return Ok(Some(values));
                 }
                 let shown = self.columns.iter().map(|&column| std::mem::take(&mut values[column]));
                 return Ok(Some(shown.collect()));
             }
         }
-        Ok(None)
+        doubt.cloned().map_or(Ok(None), Err)
     }
 
     /// The share that its filter confines it to.

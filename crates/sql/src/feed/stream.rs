@@ -1,5 +1,6 @@
 //! One consumer's stream of messages.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use shardline_fiber::guard;
@@ -15,7 +16,7 @@ use super::switch::{FeedSwitch, Successors};
 use super::{Change, Event, FeedMessage, Stored, lsn};
 use crate::Settings;
 use crate::cache::Database;
-use crate::catalog::{Oid, Operation, Published, Schema, SchemaRows, Table};
+use crate::catalog::{Oid, Operation, Published, RowChange, Schema, SchemaRows, Table};
 
 /// A batch ends after about so many bytes of events.
 const BATCH_BYTES: usize = 16 << 10;
@@ -64,16 +65,19 @@ struct Publications {
     earlier: Followed,
     /// The schema as the stream starts, for as long as those may stand in.
     present: Option<SchemaRows>,
+    /// The changes that lead up to that schema, and that the stream has yet to come to.
+    later: VecDeque<Vec<RowChange>>,
     /// A change of schema from here on ends the part of the earlier ones. Until then they add nothing.
     until: Lsn,
 }
 
 impl Publications {
-    /// Takes the schema at the stream's position, and the present one.
+    /// Takes the schema at the stream's position, the changes since, and the present one.
     fn new(
         names: Vec<String>,
         FeedSwitch { earlier, until }: FeedSwitch,
         then: &Schema,
+        later: impl Iterator<Item = Vec<RowChange>>,
         present: SchemaRows,
     ) -> Result<Self> {
         let now = present.schema(then.database)?;
@@ -85,6 +89,7 @@ impl Publications {
             named: Followed(names.iter().map(find).collect::<Result<_>>()?),
             earlier: Followed(earlier.iter().map(|name| (name.clone(), Oid::default())).collect()),
             present: (!earlier.is_empty()).then_some(present),
+            later: later.filter(|_| !earlier.is_empty()).collect(),
             until,
         })
     }
@@ -94,8 +99,12 @@ impl Publications {
             (self.named.ids_in(&database.schema), self.earlier.ids_in(&database.schema));
         let names = self.named.0.iter().map(|it| it.0.clone()).collect();
         let present = self.present.as_ref().map(|it| it.schema(database.schema.database));
-        let successors =
-            present.transpose()?.map(|it| Successors { database: Database::draft(&it), names });
+        let later = &self.later;
+        let successors = present.transpose()?.map(|it| Successors {
+            database: Database::draft(&it),
+            names,
+            later,
+        });
         let stand_in = |then: &Database, table: &Table, other: &Published| {
             let successors =
                 successors.as_ref().filter(|_| earlier.contains(&other.publication.id));
@@ -129,10 +138,13 @@ impl FeedStart {
         position: Lsn,
     ) -> Result<FeedStart> {
         let start = lsn::timestamp_before(position);
-        let history = History::at(client, catalog, settings.database, start).await?;
+        let (history, later) =
+            History::with_future(client, catalog, settings.database, start).await?;
         let publications = guard(|| {
             let (then, now) = (history.database()?, SchemaRows::of(&catalog.rows));
-            let mut publications = Publications::new(publications, switch, &then.schema, now)?;
+            let later = later.into_iter().map(|(_, changes)| changes);
+            let mut publications =
+                Publications::new(publications, switch, &then.schema, later, now)?;
             publications.decoder(then).map(|_| publications)
         })??;
         let partition_count = client.partition_count() as usize;
@@ -251,6 +263,7 @@ impl FeedStream {
             }
             Event::Schema(changes) => {
                 self.history.redo(changes);
+                self.publications.later.pop_front();
                 if lsn::of_commit(entry.key.0) >= self.publications.until {
                     self.publications.present = None;
                 }

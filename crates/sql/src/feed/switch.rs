@@ -3,16 +3,20 @@
 //! Changes are decoded by the schema of their time, in which the named publications may not yet have had
 //! a table. An earlier one then stands in. It sends the rows and operations that both it and a named one
 //! have, with that one's name and columns, so nothing that is withheld gets out.
+//!
+//! The named one's filter reads an old row as a `SELECT` would read it now. Where that cannot be known,
+//! the stream fails at that row. It never leaves a row out for being unable to judge it.
 
-use shardline_value::{Lsn, Result};
+use std::collections::VecDeque;
+
+use shardline_value::{Lsn, Result, SqlError};
 
 use super::decode::filter_over;
-use crate::bind;
 use crate::cache::Database;
-use crate::catalog::{Member, Publication, Published, Table};
-use crate::job;
+use crate::catalog::{Member, Oid, Publication, Published, RowChange, Table};
 use crate::parse::lexer::Lexer;
 use crate::plan::Expr;
+use crate::{bind, error, job};
 
 #[derive(Default)]
 pub struct FeedSwitch {
@@ -23,9 +27,11 @@ pub struct FeedSwitch {
 }
 
 /// The named publications, as they are when the stream starts.
-pub(super) struct Successors {
+pub(super) struct Successors<'a> {
     pub database: Database,
     pub names: Vec<String>,
+    /// The changes of schema that the stream has yet to come to.
+    pub later: &'a VecDeque<Vec<RowChange>>,
 }
 
 pub(super) struct StandIn {
@@ -34,6 +40,10 @@ pub(super) struct StandIn {
     pub member: Member,
     /// Over the stored row, which must pass them all.
     pub filters: Vec<Expr>,
+    /// The error for a row that passes those, if the named filter cannot judge it.
+    pub doubt: Option<SqlError>,
+    /// The id, namespace and name to send in place of the table's, if it has been attached to that since.
+    pub root: Option<(Oid, String, String)>,
 }
 
 /// A row filter, in a form that does not depend on spaces, comments or the case of names.
@@ -44,7 +54,7 @@ fn filter_of(member: Option<&Member>) -> Vec<u8> {
     job::encode(&(Vec::from_iter(words), bindings, &filter.dependencies, &filter.inlined))
 }
 
-impl Successors {
+impl Successors<'_> {
     /// How an earlier publication is to send a table of an earlier schema, if at all.
     pub fn stand_ins(
         &self,
@@ -59,27 +69,40 @@ impl Successors {
         // A partition that has been dropped or detached since goes by the table that it was part of.
         let kept = then.schema.ancestry(table).filter_map(|it| now.tables.get(&it.id));
         let kept = kept.min_by_key(|&it| named_for(it).next().is_none()).unwrap_or(table);
+        let kept_then = then.schema.table(kept.id)?;
+        let is_rewritten = self.later.iter().flatten().any(|it| it.rewrites(table.id));
         for named in named_for(kept) {
-            let top = if named.publication.is_via_root { named.shown_as.id } else { table.id };
-            let Some(top) = then.schema.ancestry(table).find(|it| it.id == top) else { continue };
+            let shown = named.shown_as;
+            let top = if named.publication.is_via_root { shown.id } else { table.id };
+            let top = then.schema.ancestry(table).find(|it| it.id == top);
+            let namespace = now.namespace_name(shown.namespace);
+            let root = top.is_none().then(|| (shown.id, namespace.into(), shown.name.clone()));
+            let top = top.unwrap_or(table);
             // A column keeps its position in its own table, and has one name in all of a family.
-            let listed = then.schema.tables.get(&named.shown_as.id).unwrap_or(named.shown_as);
+            let own = |at: usize| kept.find_column(&shown.columns[at].name);
             let find =
-                |within: &Table, at: usize| within.find_column(&listed.columns.get(at)?.name);
-            let mut filters = Vec::from_iter(filter_over(then, table, earlier)?);
+                |within: &Table, at| within.find_column(&kept_then.columns.get(own(at)?)?.name);
+            let value_now = |at: usize| match find(table, at) {
+                _ if is_rewritten => None,
+                Some(it) if kept.id == table.id || table.columns[it].ty == shown.columns[at].ty => {
+                    Some(Expr::Column(it))
+                }
+                None if kept.id == table.id => {
+                    Some(Expr::Constant(kept.columns[own(at)?].missing.clone()))
+                }
+                _ => None,
+            };
+            let (mut filters, mut doubt) =
+                (Vec::from_iter(filter_over(then, table, earlier)?), None);
             if let Some(filter) = named.member.and_then(|it| it.filter.as_ref())
                 && filter_of(named.member) != filter_of(earlier.member)
             {
-                let filter = bind::row_filter(&self.database, named.shown_as, filter)?;
-                let stored = |at: usize| {
-                    find(table, at)
-                        .filter(|&it| table.columns[it].ty == named.shown_as.columns[at].ty)
-                };
-                // It cannot judge a row from before one of its columns was added or given another type.
-                if filter.columns().iter().any(|&at| stored(at).is_none()) {
-                    continue;
+                let filter = bind::row_filter(&self.database, shown, filter)?;
+                if filter.columns().iter().all(|&at| value_now(at).is_some()) {
+                    filters.push(filter.with_columns(|at| value_now(at).unwrap_or(Expr::NULL)));
+                } else {
+                    doubt = Some(cannot_judge(named.publication, earlier.publication, table));
                 }
-                filters.push(filter.with_columns(|at| stored(at).map_or(Expr::NULL, Expr::Column)));
             }
             let mut publication = named.publication.clone();
             publication.operations.retain(|it| earlier.publication.operations.contains(it));
@@ -88,8 +111,18 @@ impl Successors {
             let columns = columns.map(|all| all.iter().filter_map(|&at| find(top, at)).collect());
             let member =
                 Member { publication: publication.id, object: top.id, columns, filter: None };
-            all.push(StandIn { publication, member, filters });
+            all.push(StandIn { publication, member, filters, doubt, root });
         }
         Ok(all)
     }
+}
+
+fn cannot_judge(named: &Publication, earlier: &Publication, table: &Table) -> SqlError {
+    let (named, earlier, table) = (&named.name, &earlier.name, &table.name);
+    error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the row filter of publication \"{named}\" cannot judge an earlier change of table \"{table}\""
+    )
+    .with_detail("The table has been rewritten since, or has left a table whose columns have changed.")
+    .with_hint(format!("Read the slot with publication \"{earlier}\" until it has caught up, and then switch."))
 }

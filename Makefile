@@ -100,7 +100,7 @@ check-shares:
 	    --expect-events run_in_share -- --share-threshold 4
 check-archive:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --partitions 2 \
-	    --beside ledger,transfers,functions,sequences,copy --faults kill,add,pause,remove,drain-and-restart \
+	    --beside ledger,transfers,functions,sequences,copy,feed,switches --faults kill,add,pause,remove,drain-and-restart \
 	    --wrong-clock --restores 6 --standby --expect-events split_finished -- --split-size 2MB
 check-two-disks:
 	$(CHECKER) two-disks --dir target/tmp/$@ --circumstances whole,after-failover

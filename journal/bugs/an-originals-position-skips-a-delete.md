@@ -35,7 +35,7 @@ An emitted message in the span refuses a consumer that takes none.
 ## What is left
 A second consumer's position from the original passes if it happens to equal one of this cluster's. Timestamps come in generations of 256 µs, so with one client updating one row in each cluster at once, 277 of 1,500 did.
 The first consumer is refused even then.
-The case is `tests/known-issues/cases/standby/an-originals-commit-passes-for-the-new-clusters.py`.
+That has since been ended by [a gap in the LSNs](../lsns-after-a-restore.md).
 
 No check can tell two equal numbers apart, so the clusters' timestamps must differ. One try had each cluster begin its commits at its own offset, of up to 64 µs, in every generation.
 The case then had no shared position in 4 runs, against 200 of 1,500 without. That was not kept: it changes the stamp of every commit, and has not been through the simulator or run under load.

@@ -62,6 +62,8 @@ pub enum Beside {
     Expiry,
     /// A consumer of the change feed of all the other work.
     Feed,
+    /// That consumer keeps switching to new publications of the same tables.
+    Switches,
     /// Indexes that are built while their table is written.
     Backfill,
     /// Workers that take jobs with `SKIP LOCKED`, beside readers of their queue.
@@ -94,6 +96,7 @@ impl Beside {
             | Beside::Designs
             | Beside::Expiry
             | Beside::Feed
+            | Beside::Switches
             | Beside::Jobs
             | Beside::Batches
             | Beside::Backfill => Vec::new(),

@@ -4,19 +4,21 @@
 //! writes a **milestone**. Between the two, the feed must turn the first contents into the second.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardline_client::feed::{self, Consumer, Event, ServerError, Tuple};
 use tokio::time::{Instant, timeout_at};
 
 use crate::client;
-use crate::history::Outcome;
+use crate::history::{Act, History, Outcome};
 use crate::wire::Connection;
 
 pub const MILESTONES: &str = "milestones";
+const HEIRS_MILESTONE: i64 = -1;
+const HEIRS_PATIENCE: Duration = Duration::from_secs(30);
 /// Those of them that the load has are published.
 const TABLES: &str = "lists counters purses payments notices jars jar_entries ledger_accounts \
     ledger_entries ledger_lines parents children pets leaves bound_leaves crews berths tallies \
@@ -62,6 +64,10 @@ pub struct Visit {
 #[derive(Default)]
 pub(crate) struct Subscriber {
     tables: Mutex<Vec<String>>,
+    /// What follows the name in `CREATE PUBLICATION`.
+    definition: OnceLock<String>,
+    /// It tells the publication that it reads from the earlier ones.
+    suffix: Mutex<String>,
     /// The position that it has acknowledged, and the last milestone that it has received.
     progress: Mutex<(u64, i64)>,
 }
@@ -81,9 +87,9 @@ impl Subscriber {
         }
         let names = tables.join(", ").replace(WIDE.0, &format!("{} ({})", WIDE.0, WIDE.1));
         let options = if ticketless { "WITH (real_time_order = false)" } else { "" };
-        connection.query(&format!(
-            "CREATE PUBLICATION checked FOR TABLE {MILESTONES}, {names} {options}"
-        ))?;
+        let definition =
+            self.definition.get_or_init(|| format!("FOR TABLE {MILESTONES}, {names} {options}"));
+        connection.query(&format!("CREATE PUBLICATION checked {definition}"))?;
         *self.tables.lock().unwrap() = tables;
         block_on(async {
             let mut consumer = connect(address).await?;
@@ -109,6 +115,19 @@ impl Subscriber {
         self.progress.lock().unwrap().1
     }
 
+    /// Its backlog is then from before its publication was made, and must arrive all the same.
+    pub fn switch(&self, connection: &mut Connection) {
+        // A slot that has never been read has no publication to switch from.
+        if self.progress.lock().unwrap().0 == 0 {
+            return;
+        }
+        let (suffix, definition) =
+            (fastrand::u64(..), self.definition.get().expect("it is set up"));
+        if connection.query(&format!("CREATE PUBLICATION checked{suffix} {definition}")).is_ok() {
+            *self.suffix.lock().unwrap() = suffix.to_string();
+        }
+    }
+
     /// Reads the feed through one node for a few seconds.
     pub fn visit(&self, address: &str) -> String {
         let mut visit = Visit { from: self.progress.lock().unwrap().0, ..Visit::default() };
@@ -122,7 +141,8 @@ impl Subscriber {
 
     async fn read(&self, address: &str, visit: &mut Visit) -> Result<()> {
         let mut consumer = connect(address).await?;
-        consumer.start("checked", "checked", visit.from).await?;
+        let publication = format!("checked{}", self.suffix.lock().unwrap());
+        consumer.start("checked", &publication, visit.from).await?;
         loop {
             let (position, odds) = match consumer.next().await? {
                 Event::Keepalive(position) => (position, 3),
@@ -143,6 +163,35 @@ impl Subscriber {
             }
         }
     }
+}
+
+/// Commits a milestone in a promoted cluster, while its original still runs.
+pub(crate) fn mark_heir(connection: &mut Connection) -> Result<()> {
+    connection.query(&format!("INSERT INTO {MILESTONES} VALUES ({HEIRS_MILESTONE})"))?;
+    Ok(())
+}
+
+/// The consumer moves over with the last position that the original gave it, and must be sent that milestone.
+pub(crate) fn check_heir(address: &str, history: &History) -> Result<()> {
+    let visits = history.asides.iter().filter(|aside| matches!(aside.act, Act::Consume));
+    let visits = visits.filter_map(|aside| serde_json::from_str::<Visit>(&aside.answer).ok());
+    let Some(position) = visits.flat_map(|it| it.commits).map(|it| it.end).max() else {
+        return Ok(());
+    };
+    let read = async {
+        let mut consumer = connect(address).await?;
+        consumer.start("checked", "checked", position).await?;
+        loop {
+            if let Event::Transaction(it) = consumer.next().await?
+                && milestone_in(&Vec::from_iter(it.changes.into_iter().map(change)))
+                    == Some(HEIRS_MILESTONE)
+            {
+                return Ok(());
+            }
+        }
+    };
+    let ended = block_on(async { timeout_at(Instant::now() + HEIRS_PATIENCE, read).await });
+    ended.context("the original's position has skipped a commit")?
 }
 
 pub fn milestone_in(changes: &[Change]) -> Option<i64> {

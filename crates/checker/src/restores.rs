@@ -162,7 +162,13 @@ impl Target {
 
     /// It may have some later commits than its promotion has said.
     pub fn check_promoted(&self, history: &History, time: Micros) -> Result<()> {
-        self.check(history, time - PRECISION..Micros::MAX).context("in the standby")
+        self.check(history, time - PRECISION..Micros::MAX).context("in the standby")?;
+        crate::feed::check_heir(&self.address, history).context("in the standby's feed")
+    }
+
+    /// For a run with a consumer of the feed, just after the promotion.
+    pub fn mark_feed(&self) -> Result<()> {
+        crate::feed::mark_heir(&mut Connection::open(&self.address, TIMEOUT)?)
     }
 
     /// Kills and pauses a standby's nodes, and leaves them all running.

@@ -13,6 +13,7 @@ use clap::ValueEnum;
 
 use crate::check::check;
 use crate::cluster::{Cluster, HTTP_OFFSET};
+use crate::editions::Beside;
 use crate::history::History;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::{HIDDEN_HOST, Network, PUBLIC_HOST};
@@ -143,7 +144,9 @@ impl Trial {
                     is_over.store(true, Ordering::Relaxed);
                     ran.and(disturber.map_or(Ok(()), |it| it.join().expect("it does not panic")))
                 })?;
-                standby.as_ref().map(|it| self.restores.promote(it)).transpose()
+                let time = standby.as_ref().map(|it| self.restores.promote(it)).transpose()?;
+                let fed = standby.as_ref().filter(|_| self.load.beside.contains(&Beside::Feed));
+                fed.map_or(Ok(()), |it| it.mark_feed()).map(|()| time)
             })
         });
         // A cluster that did not heal may still be readable, and its history is worth checking.

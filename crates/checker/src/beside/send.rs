@@ -8,7 +8,7 @@ use anyhow::Result;
 use crate::backfill;
 use crate::client::{self};
 use crate::deliveries::{self};
-use crate::editions::{Subject, VISITOR};
+use crate::editions::{Beside, Subject, VISITOR};
 use crate::feed;
 use crate::history::{Act, Aside, Line, Outcome, now};
 use crate::ledger::{self};
@@ -86,7 +86,12 @@ impl Recorder {
             Act::Stamp(stamp) => client::message(connection, &stamp.sql()).map(|_| String::new()),
             Act::AuditPasses => client::message(connection, &passes::audit()),
             Act::Milestone(id) => self.progress.subscriber.milestone(connection, id),
-            Act::Consume => Ok(self.progress.subscriber.visit(&self.nodes[node])),
+            Act::Consume => {
+                if self.has(Beside::Switches) {
+                    self.progress.subscriber.switch(connection);
+                }
+                Ok(self.progress.subscriber.visit(&self.nodes[node]))
+            }
             Act::Backfill(number) => backfill::build(connection, number),
             Act::Churn => client::message(connection, &backfill::churn_sql()),
             Act::Job(step) => step.send(connection),

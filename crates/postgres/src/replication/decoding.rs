@@ -5,7 +5,7 @@
 
 use futures_util::{Stream, stream};
 use shardline_fiber::guard;
-use shardline_sql::{FeedPages, FeedRound, FeedStart, FeedStream};
+use shardline_sql::{FeedPages, FeedRound, FeedStart, FeedStream, Timeline};
 use shardline_transaction::Client;
 use shardline_value::{Context, Lsn, Result, SqlError};
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +20,7 @@ const CHUNKS_AHEAD: usize = 2;
 pub struct Decoding {
     pub start: FeedStart,
     pub context: Context,
+    pub timeline: Timeline,
     pub is_binary: bool,
     pub has_messages: bool,
 }
@@ -66,8 +67,10 @@ impl Decoding {
 
     async fn decode(self, shard: &mpsc::Sender<Request>) -> Result<std::convert::Infallible> {
         let gone = || SqlError::internal("the stream has ended");
-        let (mut feed, mut encoder) =
-            (FeedStream::new(self.start)?, Encoder::new(self.context, self.is_binary));
+        let (mut feed, mut encoder) = (
+            FeedStream::new(self.start)?,
+            Encoder::new(self.context, self.timeline, self.is_binary),
+        );
         feed.takes_messages = self.has_messages;
         let (mut output, mut last_message) = (Output::default(), Lsn::default());
         loop {

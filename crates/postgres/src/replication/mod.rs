@@ -53,8 +53,10 @@ impl Replication {
                     &pipeline.session.backend,
                     &pipeline.session.settings.current,
                 );
-                let position =
-                    wait(&mut watch, async { Ok(backend.current_position(client).await?) }).await?;
+                let position = async {
+                    Ok(backend.timeline().await?.outward(backend.current_position(client).await?))
+                };
+                let position = wait(&mut watch, position).await?;
                 let database =
                     engine.database_name(&catalog, &pipeline.session.settings.current)?;
                 write_record(
@@ -122,6 +124,8 @@ impl Replication {
         let (settings, mut block) =
             (&pipeline.session.settings.current, pipeline.session.frontend.client.begin(None));
         let mut watch = watch(pipeline.link, &pipeline.session.backend, settings);
+        let timeline = async { Ok(pipeline.session.backend.timeline().await?.clone()) };
+        let timeline = wait(&mut watch, timeline).await?;
         let slot =
             wait(&mut watch, pipeline.session.backend.hold_slot(&name, false, settings)).await?;
         // Until it has a position, a slot goes with its lock. So all up to then can be interrupted.
@@ -140,7 +144,7 @@ impl Replication {
             pipeline,
             [
                 ("slot_name", name.into()),
-                ("consistent_point", position.into()),
+                ("consistent_point", timeline.outward(position).into()),
                 ("snapshot_name", exported.into()),
                 ("output_plugin", plugin.into()),
             ],

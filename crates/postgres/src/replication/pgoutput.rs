@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::BufMut;
 use rustc_hash::FxHashMap;
-use shardline_sql::{FeedMessage, FeedRelation, time_of};
+use shardline_sql::{FeedMessage, FeedRelation, Timeline, time_of};
 use shardline_value::{Context, Lsn, Value};
 
 use crate::wire::{Output, string, with_length};
@@ -13,45 +13,47 @@ const FULL_IDENTITY: u8 = b'f';
 
 pub struct Encoder {
     context: Context,
+    timeline: Timeline,
     is_binary: bool,
     /// As the consumer was last told of them.
     described: FxHashMap<u32, Rc<FeedRelation>>,
 }
 
-/// Writes one message in the frame that PostgreSQL calls `XLogData`.
-fn frame(output: &mut Output, lsn: Lsn, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
-    output.copy_data(|body| {
-        let (mut head, fields) =
-            ([b'w'; 26], [lsn.0, lsn.0, time_of(lsn) as u64].map(u64::to_be_bytes));
-        head[1..25].copy_from_slice(fields.as_flattened());
-        head[25] = tag;
-        body.extend_from_slice(&head);
-        write(body);
-    });
-}
-
 impl Encoder {
-    pub fn new(context: Context, is_binary: bool) -> Encoder {
-        Encoder { context, is_binary, described: FxHashMap::default() }
+    pub fn new(context: Context, timeline: Timeline, is_binary: bool) -> Encoder {
+        Encoder { context, timeline, is_binary, described: FxHashMap::default() }
+    }
+
+    /// Writes one message in the frame that PostgreSQL calls `XLogData`.
+    fn frame(&self, output: &mut Output, lsn: Lsn, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+        let shown = self.timeline.outward(lsn).0;
+        output.copy_data(|body| {
+            let (mut head, fields) =
+                ([b'w'; 26], [shown, shown, time_of(lsn) as u64].map(u64::to_be_bytes));
+            head[1..25].copy_from_slice(fields.as_flattened());
+            head[25] = tag;
+            body.extend_from_slice(&head);
+            write(body);
+        });
     }
 
     pub fn write(&mut self, output: &mut Output, lsn: Lsn, message: &FeedMessage) {
         match message {
-            FeedMessage::Begin(commit) => frame(output, lsn, b'B', |body| {
-                body.put_u64(commit.0);
+            FeedMessage::Begin(commit) => self.frame(output, lsn, b'B', |body| {
+                body.put_u64(self.timeline.outward(*commit).0);
                 body.put_i64(time_of(*commit));
                 body.put_u32(transaction_id(*commit));
             }),
-            FeedMessage::Commit(commit) => frame(output, lsn, b'C', |body| {
+            FeedMessage::Commit(commit) => self.frame(output, lsn, b'C', |body| {
                 body.put_u8(0);
-                body.put_u64(commit.0);
-                body.put_u64(lsn.0);
+                body.put_u64(self.timeline.outward(*commit).0);
+                body.put_u64(self.timeline.outward(lsn).0);
                 body.put_i64(time_of(*commit));
             }),
-            FeedMessage::Message { prefix, content } => frame(output, lsn, b'M', |body| {
+            FeedMessage::Message { prefix, content } => self.frame(output, lsn, b'M', |body| {
                 const IS_TRANSACTIONAL: u8 = 1;
                 body.put_u8(IS_TRANSACTIONAL);
-                body.put_u64(lsn.0);
+                body.put_u64(self.timeline.outward(lsn).0);
                 string(body, prefix);
                 with_length(body, 0, |body| body.put_slice(content));
             }),
@@ -61,7 +63,7 @@ impl Encoder {
             }
             FeedMessage::Truncate { relations, restarts_sequences, cascades } => {
                 relations.iter().for_each(|relation| self.describe(output, relation));
-                frame(output, lsn, b'T', |body| {
+                self.frame(output, lsn, b'T', |body| {
                     body.put_u32(relations.len() as u32);
                     body.put_u8(u8::from(*cascades) + 2 * u8::from(*restarts_sequences));
                     relations.iter().for_each(|relation| body.put_u32(relation.id));
@@ -77,12 +79,12 @@ impl Encoder {
         }
         for column in &relation.columns {
             let Some((namespace, name)) = &column.type_name else { continue };
-            frame(output, Lsn::default(), b'Y', |body| {
+            self.frame(output, Lsn::default(), b'Y', |body| {
                 body.put_u32(column.ty.declared_oid());
                 [namespace, name].into_iter().for_each(|it| string(body, it));
             });
         }
-        frame(output, Lsn::default(), b'R', |body| {
+        self.frame(output, Lsn::default(), b'R', |body| {
             body.put_u32(relation.id);
             [&relation.namespace, &relation.name].into_iter().for_each(|it| string(body, it));
             body.put_u8(relation.identity);
@@ -119,7 +121,7 @@ impl Encoder {
                 .all(|(it, (a, b))| !it.is_identity || a.is_identical(b))
         };
         let old = old.filter(|old| is_full || !new.is_some_and(|new| keeps_identity(old, new)));
-        frame(output, lsn, tag, |body| {
+        self.frame(output, lsn, tag, |body| {
             body.put_u32(relation.id);
             old.inspect(|old| self.tuple(body, if is_full { b'O' } else { b'K' }, relation, old));
             new.inspect(|new| self.tuple(body, b'N', relation, new));

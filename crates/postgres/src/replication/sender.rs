@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt};
-use shardline_sql::{FeedStart, HeldSlot};
+use shardline_sql::{FeedStart, HeldSlot, Timeline};
 use shardline_value::{Lsn, Result, SqlError, SqlState, Value};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -32,6 +32,7 @@ const MOST_UNSENT_BYTES: usize = 1 << 20;
 
 struct Sender<'a> {
     link: &'a mut Link,
+    timeline: &'a Timeline,
     /// How much of the output the socket has taken.
     written: usize,
     /// All before this position is in the output or has gone.
@@ -63,6 +64,8 @@ pub async fn stream_changes(
         ("publications", publications.join(", ").into()),
     ])?;
     let start = async {
+        let timeline = backend.timeline().await?;
+        let (asked, wanted) = (wanted, timeline.inward(wanted));
         let mut slot = backend.hold_slot(slot, false, settings).await?;
         Box::pin(slot.check_start(wanted, Some(&publications), settings))
             .await
@@ -74,20 +77,20 @@ pub async fn stream_changes(
         slot.read_since = Some(now);
         // It could only be another cluster's, and reading from there would set the clocks forward.
         if wanted > now {
-            let message = format!("requested starting point {wanted} is ahead of this cluster");
+            let message = format!("requested starting point {asked} is ahead of this cluster");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
         let switch = claimed.switch_to(&publications, now);
         let feed =
             FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
-        Ok((slot, claimed.position.unwrap_or_default(), position, feed))
+        Ok((slot, claimed.position.unwrap_or_default(), position, feed, timeline))
     };
-    let (slot, saved, position, start) =
+    let (slot, saved, position, start, timeline) =
         wait(&mut watch(pipeline.link, backend, settings), start).await?;
     let engine = &pipeline.session.frontend.engine;
     let context = pipeline.session.display_context();
-    let decoding = Decoding { start, context, is_binary, has_messages };
+    let decoding = Decoding { start, context, timeline: timeline.clone(), is_binary, has_messages };
     let batches = decoding.begin(client, pipeline.session.frontend.options.has_feed_threads);
     let batches = batches.then(async |chunk: Result<Chunk>| {
         let mut chunk = chunk?;
@@ -108,6 +111,7 @@ pub async fn stream_changes(
     let (acknowledged, quiet) = (Cell::new(saved), Cell::new([position; 2]));
     let mut sender = Sender {
         link: pipeline.link,
+        timeline,
         written: 0,
         position,
         acknowledged: &acknowledged,
@@ -214,7 +218,7 @@ impl Sender<'_> {
             self.heard_at = Instant::now();
             match frame.decode()? {
                 Message::CopyData([b'r', status @ .., wants_reply]) if status.len() == 32 => {
-                    let flushed = Lsn((&status[8..]).get_u64());
+                    let flushed = self.timeline.inward(Lsn((&status[8..]).get_u64()));
                     self.acknowledged.update(|known| known.max(flushed.min(self.position)));
                     if *wants_reply != 0 {
                         self.keep_alive(false);
@@ -245,7 +249,7 @@ impl Sender<'_> {
         if self.link.output.bytes().len() < MOST_UNSENT_BYTES {
             self.link.output.copy_data(|body| {
                 body.put_u8(b'k');
-                body.put_u64(self.position.0);
+                body.put_u64(self.timeline.outward(self.position).0);
                 body.put_i64(shardline_value::Context::default().clock());
                 body.put_u8(wants_reply.into());
             });

@@ -24,9 +24,8 @@ fn first_id(cluster: &Cluster, slot: &str, position: u64) -> String {
         consumer.start(slot, slot, position).await?;
         loop {
             if let Event::Transaction(it) = consumer.next().await? {
-                return anyhow::Ok(
-                    it.changes[0].new.as_ref().unwrap()[0].as_ref().unwrap().to_string(),
-                );
+                let row = it.changes[0].new.as_ref().or(it.changes[0].old.as_ref());
+                return anyhow::Ok(row.map_or("truncated".into(), |it| it[0].clone().unwrap()));
             }
         }
     };
@@ -40,6 +39,19 @@ fn first_id(cluster: &Cluster, slot: &str, position: u64) -> String {
 
 fn position(cluster: &Cluster) -> u64 {
     ask(&mut cluster.connect(0), "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap()
+}
+
+/// A position of one cluster from a later time than all that the other has committed, and which that has lived past.
+fn later_position(giver: &Cluster, other: &Cluster) -> u64 {
+    let time = |cluster: &Cluster| -> f64 {
+        let sql = "SELECT extract(epoch FROM shardline_lsn_time(pg_current_wal_lsn()))";
+        ask(&mut cluster.connect(0), sql).parse().unwrap()
+    };
+    let committed = time(other);
+    eventually("the giver has passed that", || time(giver) > committed);
+    let (given, given_by) = (position(giver), time(giver));
+    eventually("the other has passed that", || time(other) > given_by);
+    given
 }
 
 #[test]
@@ -69,11 +81,8 @@ fn a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot(
         };
         shardline_archive::block_on(probe).unwrap();
         changes.iter().for_each(|(_, change)| run(&heir, change));
-        let changed = position(&heir);
-        eventually("the original has passed that", || position(&source) > changed);
-        let foreign = position(&source);
-        eventually("the heir has passed that", || position(&heir) > foreign);
-        for (name, _) in changes {
+        let foreign = later_position(&source, &heir);
+        for ((name, _), first) in changes.into_iter().zip(["1", "truncated", "2", "2"]) {
             run(&heir, &format!("INSERT INTO {name} VALUES (3)"));
             let advance = |to: &str| {
                 let call =
@@ -81,11 +90,11 @@ fn a_position_of_the_original_skips_no_kind_of_change_whoever_has_used_the_slot(
                 ask(&mut heir.connect(0), &call)
             };
             assert_eq!(advance("'0/1'"), name);
-            let answer = first_id(&heir, name, foreign);
-            assert!(answer.contains("requested starting point"), "{name}: {answer}");
             let free = "SELECT bool_or(active) FROM pg_replication_slots";
+            let foreign_text = format!("'{:X}/{:X}'", foreign >> 32, foreign as u32);
+            eventually("it moves to the instant", || advance(&foreign_text) == name);
+            assert_eq!(first_id(&heir, name, foreign), first, "{name}");
             eventually("the slot is free", || ask(&mut heir.connect(0), free) == "f");
-            assert_eq!(advance(&format!("'{:X}/{:X}'", foreign >> 32, foreign as u32)), "22023");
             eventually("it skips on purpose", || advance("pg_current_wal_lsn()") == name);
             run(&heir, &format!("INSERT INTO {name} VALUES (4)"));
             let own = ask(&mut heir.connect(0), "SELECT pg_current_wal_lsn()");
@@ -105,16 +114,16 @@ fn a_position_of_an_original_that_ran_on_skips_no_commit() {
     for heir in heirs_of(&source) {
         run(&heir, "INSERT INTO t VALUES (1)");
         let inserted = position(&heir);
-        eventually("the original has passed that", || position(&source) > inserted);
-        let foreign = position(&source);
-        eventually("the heir has passed that", || position(&heir) > foreign);
+        let foreign = later_position(&source, &heir);
         run(&heir, "INSERT INTO u VALUES (2)");
 
         run(&heir, "INSERT INTO t VALUES (3)");
-        for wanted in [foreign << 1, foreign, foreign] {
+        // One is yet to come, and no stream has given the other.
+        for wanted in [foreign << 1, inserted] {
             let answer = first_id(&heir, "t", wanted);
             assert!(answer.contains("requested starting point"), "{answer}");
         }
+        assert_eq!(first_id(&heir, "t", foreign), "1");
         assert_eq!(first_id(&heir, "t", 0), "1");
         assert_eq!(first_id(&heir, "u", foreign), "2");
         assert_eq!(first_id(&heir, "t", inserted), "3");
@@ -129,9 +138,7 @@ fn a_second_consumer_skips_changes_only_by_a_position_of_this_cluster() {
     run(&source, "SELECT pg_create_logical_replication_slot('t', 'pgoutput')");
     for heir in heirs_of(&source) {
         (1..3).for_each(|id| run(&heir, &format!("INSERT INTO t VALUES ({id})")));
-        let inserted = position(&heir);
-        eventually("the original has passed that", || position(&source) > inserted);
-        let foreign = position(&source);
+        let (foreign, inserted) = (later_position(&source, &heir), position(&heir));
         let read = async {
             let mut first =
                 Consumer::connect(&heir.sql_address(0), "shardline", "shardline").await?;
@@ -140,7 +147,7 @@ fn a_second_consumer_skips_changes_only_by_a_position_of_this_cluster() {
             loop {
                 match first.next().await? {
                     Event::Transaction(it) => last = (it.changes[0].lsn, it.end),
-                    Event::Keepalive(idle) if idle > foreign => return Ok((last, idle)),
+                    Event::Keepalive(idle) if idle > inserted => return Ok((last, idle)),
                     _ => {}
                 }
             }
@@ -148,9 +155,41 @@ fn a_second_consumer_skips_changes_only_by_a_position_of_this_cluster() {
         let ((row, end), idle) = shardline_archive::block_on(read).unwrap();
         run(&heir, "INSERT INTO t VALUES (3)");
         for (own, next) in [(0, "1"), (row, "2"), (end, "3"), (idle, "3")] {
-            let answer = first_id(&heir, "t", foreign);
+            assert_eq!(first_id(&heir, "t", foreign), "1");
+            // No stream has given it.
+            let answer = first_id(&heir, "t", end + 2);
             assert!(answer.contains("requested starting point"), "{answer}");
             assert_eq!(first_id(&heir, "t", own), next);
+        }
+    }
+}
+
+/// An original, two heirs and an heir of one of those all go on committing.
+#[test]
+fn no_position_of_a_relative_skips_a_commit() {
+    let source = start(1);
+    run(&source, "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION t FOR TABLE t");
+    run(&source, "SELECT pg_create_logical_replication_slot('t', 'pgoutput')");
+    let ([restored, promoted], grandchild) = (heirs_of(&source), start(1));
+    succeed(&mut archive(&promoted));
+    succeed(&mut tool("restore", &grandchild, "--from", &place(&promoted)));
+    let family = [&source, &promoted, &grandchild, &restored];
+    for (id, cluster) in family.into_iter().enumerate() {
+        run(cluster, &format!("INSERT INTO t VALUES ({id})"));
+        assert_eq!(first_id(cluster, "t", 0), id.to_string());
+        let lag =
+            "SELECT abs(extract(epoch FROM now() - shardline_lsn_time(pg_current_wal_lsn()))) < 60
+            AND confirmed_flush_lsn < pg_current_wal_lsn() FROM pg_replication_slots";
+        assert_eq!(ask(&mut cluster.connect(0), lag), "t");
+    }
+    for (id, cluster) in family.into_iter().enumerate() {
+        for (rank, giver) in family.into_iter().enumerate().filter(|it| it.0 != id) {
+            let foreign = later_position(giver, cluster);
+            run(cluster, &format!("INSERT INTO t VALUES (10 + {rank})"));
+            let answer = first_id(cluster, "t", foreign);
+            let is_ancestor = rank == 0 || (rank, id) == (1, 2);
+            let is_refused = answer.contains("requested starting point") && !is_ancestor;
+            assert!(is_refused || answer == id.to_string(), "{rank} to {id}: {answer}");
         }
     }
 }

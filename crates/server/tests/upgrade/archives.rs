@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use shardline_archive::Moment;
+use shardline_client::feed::{Consumer, Event};
 use shardline_replication::{ClusterVersion, Release};
 
 use crate::harness::{Cluster, PROGRAM, ask, eventually, fail, succeed};
@@ -169,4 +170,40 @@ fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
     switch(&standby, &[1, 2], Path::new(PROGRAM));
     standby.run(&["promote"]);
     assert_at(&standby, Release::default().oldest, "11");
+}
+
+/// The previous release could not read a gap in the LSNs, so the original may give any of these numbers.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn an_unfinalized_heirs_slot_skips_nothing_until_a_consumer_has_acknowledged() {
+    let source = Cluster::start_by(&previous_release(), 1, FLAGS);
+    let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+    for sql in ["CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t", slot] {
+        source.connect(0).batch_execute(sql).unwrap();
+    }
+    succeed(tool(&previous_release(), "backup", &source, &source).arg("--continuous"));
+    let heir = Cluster::start_with(1, FLAGS);
+    succeed(&mut tool(PROGRAM.as_ref(), "restore", &heir, &source));
+    (0..3).for_each(|_| heir.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap());
+    let next_end = |position: u64, acknowledges: bool| {
+        let free = "SELECT active FROM pg_replication_slots";
+        eventually("the slot is free", || ask(&mut heir.connect(0), free) == "f");
+        shardline_archive::block_on(async {
+            let address = heir.sql_address(0);
+            let mut consumer = Consumer::connect(&address, "shardline", "shardline").await?;
+            consumer.start("s", "p", position).await?;
+            loop {
+                if let Event::Transaction(it) = consumer.next().await? {
+                    consumer.acknowledge(if acknowledges { it.end } else { 0 }).await?;
+                    return anyhow::Ok(it.end);
+                }
+            }
+        })
+    };
+    let first = next_end(0, false).unwrap();
+    let refusal = next_end(first, false).unwrap_err().to_string();
+    assert!(refusal.contains("not in this cluster's history"), "{refusal}");
+    assert_eq!(next_end(0, true).unwrap(), first);
+    let second = next_end(first, false).unwrap();
+    assert!(next_end(second, false).unwrap() > second);
 }

@@ -9,6 +9,8 @@
 //! LSNs just before its own, within its [`Span`]. Either way they follow from the timestamp alone, so a
 //! position means the same to every reader.
 
+use std::time::Duration;
+
 use shardline_transaction::Client;
 use shardline_transaction::feed::{Span, Timestamp, Width};
 use shardline_value::{Context, Lsn};
@@ -59,6 +61,11 @@ pub fn timestamp_before(Lsn(position): Lsn) -> Timestamp {
 /// Below the LSN of any row that is yet to be sent from a position, as consumers expect of `restart_lsn`.
 pub fn restart_position(Lsn(position): Lsn) -> Lsn {
     Lsn(position.saturating_sub(Width::MOST.micros() * 2 * BLOCK))
+}
+
+/// How many LSNs a span of time has.
+pub fn count_in(span: Duration) -> u64 {
+    span.as_micros() as u64 * 2 * BLOCK
 }
 
 /// A place in each microsecond's block of rows, which only a transaction of thousands reaches. By it a

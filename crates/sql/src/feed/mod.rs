@@ -19,6 +19,7 @@ mod page;
 mod retention;
 mod stream;
 mod switch;
+mod timeline;
 
 pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
@@ -37,6 +38,7 @@ use serde_bytes::Bytes;
 use shardline_transaction::CommandId;
 pub use stream::{FeedBatch, FeedStart, FeedStream};
 pub use switch::FeedSwitch;
+pub use timeline::Timeline;
 
 use crate::catalog::{Oid, RowChange};
 

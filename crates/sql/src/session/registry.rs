@@ -38,6 +38,8 @@ pub struct Sessions {
     pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
     pub(crate) last_survey: RefCell<Option<Rc<Survey>>>,
+    /// Once it has been read. It is written only as a cluster begins.
+    pub(super) timeline: std::cell::OnceCell<crate::Timeline>,
 }
 
 /// A connection's entry in the registry, until it is dropped.
@@ -120,6 +122,7 @@ impl Sessions {
             roster,
             keeper,
             last_survey: RefCell::default(),
+            timeline: Default::default(),
             engine: engine.clone(),
             logs_lock_waits: Cell::default(),
         });

@@ -26,7 +26,7 @@ use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit, Permissions, Permit, SlotChange};
 use crate::job::{self, Job};
-use crate::{Reply, bail, error};
+use crate::{Reply, Timeline, bail, error};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 pub(super) const SPACE: Space = FIRST_ENGINE_SPACE;
@@ -58,6 +58,8 @@ enum Key<'a> {
     Permits,
     /// Followed by a [`SlotChange`]. Since cluster version 6.
     SlotChanges,
+    /// Since cluster version 6.
+    Timeline,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -119,6 +121,8 @@ pub enum Operation {
     EndPermits(Oid),
     /// As `SwapSlot`, and then `EndPermits` if that succeeds. Since cluster version 6.
     SwapSlotAndEndPermits(String, Box<[Option<Slot>; 2]>, Oid),
+    /// Answered by a list of at most one [`Timeline`]. Since cluster version 6.
+    PeekTimeline,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -135,6 +139,10 @@ pub struct Sync {
 
 /// The rows of a mailbox, each of one transaction.
 pub type Mail = Vec<(Vec<u8>, Vec<Notification>)>;
+
+pub(super) fn timeline_key() -> Vec<u8> {
+    job::encode(&Key::Timeline)
+}
 
 /// Those among a partition's rows, with their keys.
 pub(super) fn slots_in(rows: &shardline_store::Rows) -> impl Iterator<Item = (Vec<u8>, Slot)> {
@@ -217,6 +225,7 @@ impl Operation {
                 }
                 Vec::new()
             }
+            Operation::PeekTimeline => job::encode(&rows.peek::<Timeline>(Key::Timeline).await?),
             Operation::PeekStarts => job::encode(&rows.peek::<(String, Lsn)>(Key::Starts).await?),
             Operation::PeekDelivered => job::encode(&rows.peek_delivered().await?),
             // In this order, a slot that is dropped meanwhile is seen either as itself or as its change.

@@ -23,19 +23,23 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         run.database().schema.access.require_replication(run.current_role())?;
         backend.hold_slot_in(Some(&run.txn), text(0), false, &settings).await
     };
-    let row = |lsn: Lsn| Value::Array([Value::Array([text(0).into(), lsn.into()].into())].into());
+    let timeline = Box::pin(backend.timeline()).await?;
+    let shown = |position: Lsn| Value::from(timeline.outward(position));
+    let row = |it: Lsn| Value::Array([Value::Array([text(0).into(), shown(it)].into())].into());
     Ok(match function {
         Function::CurrentPosition => {
             let position = Box::pin(backend.current_position(&run.txn.client())).await?;
             backend.known_position.set(position);
-            position.into()
+            shown(position)
         }
-        Function::TimeOfPosition => Value::TimestampTz(feed::time_of(text(0).parse()?)),
+        Function::TimeOfPosition => {
+            Value::TimestampTz(feed::time_of(timeline.inward(text(0).parse()?)))
+        }
         Function::EmitMessage => {
             let content =
                 if let Value::Bytes(bytes) = &arguments[2] { bytes } else { text(2).as_bytes() };
             emit_message(run, text(1), content).await?;
-            Box::pin(signed_position(&run.txn.client())).await?.into()
+            shown(Box::pin(signed_position(&run.txn.client())).await?)
         }
         Function::CreateSlot if flag(3) => refuse!("a slot for two-phase transactions"),
         Function::CreateSlot => {
@@ -46,7 +50,7 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         }
         Function::DropSlot => hold().await?.remove().await.map(|()| "".into())?,
         Function::AdvanceSlot => {
-            let (slot, wanted) = (hold().await?, text(1).parse::<Lsn>()?);
+            let (slot, wanted) = (hold().await?, timeline.inward(text(1).parse()?));
             let is_own = wanted > Lsn::default() && wanted == backend.known_position.get();
             if !is_own {
                 Box::pin(slot.check_start(wanted, None, &settings)).await?;
@@ -92,21 +96,24 @@ pub async fn slots(run: &Run) -> Flow<Vec<Record>> {
     let (sessions, database) = (run.backend().and(run.sessions())?, run.database());
     let txn = run.backend()?.is_changing_slots().then_some(&run.txn);
     let all = Slots::new(&sessions, txn).list().await?;
+    let timeline = Box::pin(run.backend()?.timeline()).await?;
+    let shown = |position: Option<Lsn>| Value::from(position.map(|it| timeline.outward(it)));
     let (active, silent) =
         if all.is_empty() { Default::default() } else { sessions.list(None).await };
-    let rows =
-        all.iter().filter_map(|slot| {
-            let held = (Slot::lock(&slot.name), true);
-            let pid = active.iter().find(|(_, it)| it.locks.contains(&held)).map(|(_, it)| it.pid);
-            let (name, _) =
-                database.schema.access.databases.iter().find(|it| *it.1 == slot.database)?;
-            let restart = slot.position.filter(|_| !slot.is_lost).map(feed::restart_position);
-            (pid.is_some() || silent > 0 || !slot.is_transient()).then(|| record! {
-            slot_name: slot.name, plugin: PLUGIN, datoid: slot.database, database: name,
-            temporary: slot.is_temporary, active: pid.is_some(), active_pid: pid,
-            restart_lsn: Value::from(restart), confirmed_flush_lsn: Value::from(slot.position),
-            wal_status: if slot.is_lost { "lost" } else { "reserved" },
+    let rows = all.iter().filter_map(|slot| {
+        let held = (Slot::lock(&slot.name), true);
+        let pid = active.iter().find(|(_, it)| it.locks.contains(&held)).map(|(_, it)| it.pid);
+        let (name, _) =
+            database.schema.access.databases.iter().find(|it| *it.1 == slot.database)?;
+        let restart = slot.position.filter(|_| !slot.is_lost).map(feed::restart_position);
+        (pid.is_some() || silent > 0 || !slot.is_transient()).then(|| {
+            record! {
+                slot_name: slot.name, plugin: PLUGIN, datoid: slot.database, database: name,
+                temporary: slot.is_temporary, active: pid.is_some(), active_pid: pid,
+                restart_lsn: shown(restart), confirmed_flush_lsn: shown(slot.position),
+                wal_status: if slot.is_lost { "lost" } else { "reserved" },
+            }
         })
-        });
+    });
     Ok(rows.collect())
 }

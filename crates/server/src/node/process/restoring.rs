@@ -192,7 +192,8 @@ impl Site {
         let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
         let write = |partition, mut rows: Rows| {
             if plan.purpose == Purpose::Restore {
-                let change = first_change_after_restore(&rows, plan.point.clock);
+                let change =
+                    first_change_after_restore(&rows, plan.point.clock, (plan.cluster, version));
                 let (clock, pauses) =
                     (clock_header(plan.point.clock_by_now()), pause_expiry_after_restore(&rows));
                 rows.apply(&[&clock, change.as_bytes(), pauses.as_bytes()].concat());

@@ -1,24 +1,26 @@
 //! The slots that a restored or promoted cluster has from its original.
 //!
-//! Beyond the restored instant, one LSN means different commits in the two clusters. So the first
-//! consumer of such a slot, whose position is the original's, must not pass over any change from here.
-//! Until a stream sends a change, the slot's holder is no session, and is numbered by the instant.
+//! A consumer's position may come from the original, and must not pass over a change from here. A
+//! [`Timeline`] sees to that for all that the original gives in its next week. It cannot for another cluster
+//! from the same original, or in a cluster that began before version 6. So a start that would pass over
+//! changes is also refused, unless this cluster can have given its position.
 //!
-//! A later consumer may have its position from either cluster. It may pass over changes only if a stream
-//! here can have given it that: it is a message's, or has this cluster's [`FeedSignature`]. The holder is
-//! then a session, and the instant takes the place of its lock's number, which follows from the slot's name.
+//! It can have given none until a stream has sent a change. Till then the slot's holder is no session, and is
+//! numbered by the instant. Afterwards the position must be a message's, or have this cluster's
+//! [`FeedSignature`]. The holder is then a session, and the instant takes the place of its lock's number,
+//! which follows from the slot's name.
 
 use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 use shardline_transaction::feed::Timestamp;
-use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::replication::{ClusterId, ClusterVersion};
 use shardline_transaction::{Client, Node};
 use shardline_value::Lsn;
 
 use super::{HeldSlot, Slot, Slots, pauses};
 use crate::execute::Flow;
-use crate::feed::{FeedSignature, FeedStart, Operation};
+use crate::feed::{FeedSignature, FeedStart, Operation, Timeline};
 use crate::session::Backend;
 use crate::session::queue::Entry;
 use crate::session::rows::{self, SPACE, slots_in};
@@ -49,10 +51,23 @@ impl Slot {
 }
 
 /// What a new cluster applies to a partition's rows, which are as of this reading of its original's clock.
-pub fn first_change_after_restore(rows: &Rows, clock: u64) -> Batch {
+pub fn first_change_after_restore(
+    rows: &Rows,
+    clock: u64,
+    (cluster, version): (ClusterId, ClusterVersion),
+) -> Batch {
     let mut batch = Node::first_change_after_restore();
+    let instant = feed::position_after(Timestamp(clock));
+    // LSNs last for some 30 years, so none are spent where no consumer can come back.
+    if version >= ClusterVersion::RELEASE_0_6 && slots_in(rows).next().is_some() {
+        let key = rows::timeline_key();
+        let stored = rows.get(SPACE, &key).map(job::decode::<Timeline>);
+        let mut timeline = stored.transpose().expect("it is as it was written").unwrap_or_default();
+        timeline.fork(instant, cluster.0);
+        batch.put(SPACE, &key, &job::encode(&timeline));
+    }
     for (key, mut slot) in slots_in(rows).filter(|(_, it)| it.inherited_at().is_none()) {
-        (slot.holder.pid, slot.holder.number) = (NO_PID, feed::position_after(Timestamp(clock)).0);
+        (slot.holder.pid, slot.holder.number) = (NO_PID, instant.0);
         slot.holder.lock = Slot::lock(&slot.name);
         batch.put(SPACE, &key, &job::encode(&slot));
     }
@@ -76,6 +91,19 @@ impl Inheritance {
 }
 
 impl Backend {
+    /// Every LSN that goes to a client, or comes from one, must pass through it.
+    pub async fn timeline(&self) -> Flow<&Timeline> {
+        static UNBROKEN: Timeline = Timeline::UNBROKEN;
+        let sessions = &self.sessions;
+        if sessions.client.cluster_version() < ClusterVersion::RELEASE_0_6 {
+            return Ok(&UNBROKEN);
+        } else if let Some(known) = sessions.timeline.get() {
+            return Ok(known);
+        }
+        let mut stored: Vec<Timeline> = sessions.submit(rows::Operation::PeekTimeline).await?;
+        Ok(sessions.timeline.get_or_init(|| stored.pop().unwrap_or_default()))
+    }
+
     /// After all that has committed so far, and before all that has yet to. A consumer may start from
     /// it, so beside an inherited slot it is signed, unless the clocks stand still.
     pub async fn current_position(&self, client: &Client) -> Flow<Lsn> {
@@ -139,6 +167,8 @@ impl HeldSlot<'_> {
         {
             return Ok(());
         }
+        let timeline = self.backend.timeline().await?;
+        let [wanted, instant] = [wanted, instant].map(|it| timeline.outward(it));
         let error = error!(
             INVALID_PARAMETER_VALUE,
             "requested starting point {wanted} is not in this cluster's history"
@@ -171,11 +201,18 @@ impl HeldSlot<'_> {
         settings: &Settings,
     ) -> Flow<bool> {
         let client = &self.slots.sessions.client;
-        if wanted > feed::position_after(Operation::now(client).await?) {
+        let now = feed::position_after(Operation::now(client).await?);
+        if wanted > now {
             return Ok(true);
         }
-        let is_used = matches!(Inheritance::of(slot), Inheritance::Used(_));
-        if is_used && self.is_own(wanted).await? {
+        let timeline = self.backend.timeline().await?;
+        // With no gap, the original gives the same numbers. So none counts until a consumer has made the
+        // slot its own, by acknowledging a position of this cluster.
+        let may_be_own = slot.used_since().is_some_and(|instant| match timeline.has_forked() {
+            true => timeline.is_beyond_ancestors(wanted, now),
+            false => start > instant,
+        });
+        if may_be_own && self.is_own(wanted).await? {
             return Ok(false);
         }
         let streams = match publications.or(slot.last_read()) {
@@ -191,7 +228,7 @@ impl HeldSlot<'_> {
                 catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not read the schema"))?;
             let switch = slot.switch_to(&names, wanted);
             let stream = FeedStart::new(client, &catalog, settings, (names, switch), start).await?;
-            if feed::sends_before(client, stream, wanted, is_used).await? {
+            if feed::sends_before(client, stream, wanted, may_be_own).await? {
                 return Ok(true);
             }
         }

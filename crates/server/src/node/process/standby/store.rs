@@ -180,7 +180,8 @@ impl Store {
         self.draft.version = version.unwrap_or(self.version());
         self.move_rows_to(*point)?;
         let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
-        let change = |rows: &_| first_change_after_restore(rows, point.clock);
+        let heir = (*cluster, self.draft.version);
+        let change = |rows: &_| first_change_after_restore(rows, point.clock, heir);
         self.draft.finish(&genesis, node, point.clock_by_now(), change);
         self.log.append_sealed(&self.draft.take_writes())?;
         Ok((self.draft.into_replay(), self.log))

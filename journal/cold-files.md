@@ -91,7 +91,8 @@ So pacing halves the tail, and does not remove it. It has not been measured on a
 - **Stocked is not in the directory.** A former replica asks the primary, and keeps its files until it has an answer. That needs no
   new durable state, and silence errs on the safe side.
 - **Nobody records who has a file.** A node asks the last one that had any, then the epoch's nodes, then all members.
-- **A read waits for the whole file,** so filling a backup, repair and reading elsewhere are one mechanism. See below for its cost.
+- **A read waits for the whole file,** so filling a backup, repair and reading elsewhere are one mechanism. A section that is
+  damaged in the fetched copy is taken from the node's own, so two copies with different damage mend each other.
 
 [The model](../crates/simulator/tests/files.rs) has 13 rules, and fails without any one. CI runs its first two bounds.
 
@@ -111,7 +112,7 @@ Three nodes through three epochs did not finish in the time allowed. The model p
 The tests of the code found a third. A learner of an idle partition gets no record while it fetches, so it retired after 30 s and the
 move hung. The primary's notices now keep it.
 
-Twelve mutants of the code are caught by [directed tests](../crates/replication/tests/versions/files.rs). Six of the model's rules have no
+Fourteen mutants of the code are caught by [directed tests](../crates/replication/tests/versions/files.rs). Six of the model's rules have no
 mutant of the code: `HeldInThisEpoch`, `BeginIsCommitted`, `LogIsCurrent`, `JudgedAnew`, `CoversEarlierJobs` and `ClaimIsCommitted`.
 A thousand random storms of faults pass. Seed 166 failed at first, because the test took a deposed primary's files for the current ones
 while its successor restarted.
@@ -125,10 +126,9 @@ while its successor restarted.
 | Splits | A file belongs to one partition | The child needs an open job of its own before its files exist, or they are deleted as unused |
 | Keys | In the log, in the clear | Encrypt the log |
 | Reads elsewhere | A read waits for its whole file, and fails if the disk has no room for it | Ask for the block alone |
-| Repair | Whole files, so it fails if every copy has some damage | Take each section from whichever copy has it sound |
-| A full disk | A file is refused unless the log can still double. The job fails, memory fills, and writes get 53200 or 53100 | Reserve room before a merge begins |
+| A full disk | A file is refused unless the log can still double, and a merge unless all of it fits. The job fails, and memory fills | Refuse new rows with 53100 at 85% of the disk, before that. Test it on a real small disk |
 | Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever | Add files to `Holdings` |
-| Failover | A former replica is taken back only until the new backup is *complete*, and an optional failover does not wait to be stocked | Make both wait for `is_stocked` |
+| Failover | A replica that returns is taken back until the new backup is stocked, but only by the primary that failed over from it | Let the balancer prefer a node that has the files |
 | Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_` | Bytes on disk, and bytes with one copy |
 | Memory | Filters may take a third of the limit, and count as no partition's | Shrink the cache when memory is short (`Cache::set_limit`) |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |

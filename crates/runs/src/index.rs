@@ -5,7 +5,6 @@ use std::ops::Range;
 use shardline_store::{File, varint};
 
 use crate::block::Block;
-use crate::section::Cipher;
 
 pub(crate) struct Index {
     /// Each block's lower bound, end to end. It is above all the keys of the block before.
@@ -54,22 +53,11 @@ impl Index {
         self.block_for(from)..self.count_while(|bound| to.is_none_or(|to| bound < to))
     }
 
+    pub fn blocks(&self) -> usize {
+        self.places.len()
+    }
+
     pub fn bytes_of(&self, blocks: Range<usize>) -> Range<u64> {
         self.offsets[blocks.start]..self.offsets[blocks.end]
     }
-}
-
-/// Whether these are exactly the file's bytes. It is for a copy that has been fetched, and for scrubbing.
-pub fn is_intact(file: &File, bytes: &[u8]) -> bool {
-    if bytes.len() as u64 != file.bytes {
-        return false;
-    }
-    let cipher = Cipher::new(&file.key);
-    let copy = |part: Range<u64>| bytes[part.start as usize..part.end as usize].to_vec();
-    let index = cipher.open(file.index_at, &mut copy(file.index_at..file.filter_at));
-    index.and_then(|encoded| Index::decode(file, encoded)).is_some_and(|index| {
-        let blocks = index.offsets.windows(2).map(|pair| pair[0]..pair[1]);
-        let mut sections = blocks.chain(std::iter::once(file.filter_at..file.bytes));
-        sections.all(|section| cipher.decrypt(section.start, &mut copy(section)).is_some())
-    })
 }

@@ -31,6 +31,7 @@ mod cursor;
 mod disk;
 mod filter;
 mod index;
+mod mend;
 mod merge;
 mod policy;
 mod section;
@@ -39,7 +40,7 @@ mod writer;
 
 pub use cache::Cache;
 pub use disk::{Disk, FileError, MemoryDisk};
-pub use index::is_intact;
+pub use mend::{is_intact, mend};
 pub use merge::{Layers, Memory};
 pub use policy::{Sizes, next_merge};
 pub use work::{Done, Piece, Work};

@@ -175,7 +175,7 @@ proptest! {
             let mut encoded = Vec::new();
             run.encode(&mut encoded);
             prop_assert_eq!(&Run::decode(&encoded).unwrap(), run);
-            prop_assert!(run.files().iter().all(|it| is_intact(it, &space.disk.files[&it.id])));
+            prop_assert!(run.files().iter().all(|it| is_intact(it, space.disk.files[&it.id].clone())));
         }
         space.build(0..space.runs.len(), Vec::new()).unwrap();
         let count = |of: fn(&Run) -> u64| space.runs.iter().map(of).sum::<u64>();
@@ -215,7 +215,7 @@ fn damage_gives_an_error_and_never_another_answer() {
         {
             (space.disk.files, space.cache) = (intact.clone(), Cache::new(usize::MAX));
             space.disk.files.remove(&file.id);
-            assert!(damaged.as_ref().is_none_or(|it| !is_intact(file, it)));
+            assert!(damaged.as_ref().is_none_or(|it| !is_intact(file, it.clone())));
             space.disk.files.extend(damaged.map(|it| (file.id, it)));
             let mut errors = Vec::new();
             for key in (0..40).map(|n| format!("card {n:03}").into_bytes()).chain([vec![]]) {
@@ -330,7 +330,7 @@ fn the_stored_sample_is_still_read() {
         rest = after;
         for file in run.files() {
             let bytes = rest.split_off(..file.bytes as usize).unwrap();
-            assert!(is_intact(file, bytes) && file.id.job == JOB);
+            assert!(is_intact(file, bytes.to_vec()) && file.id.job == JOB);
             assert_eq!(FileId::parse(&format!("3-12c-{:016x}", file.id.tag)), Some(file.id));
             space.disk.files.insert(file.id, bytes.to_vec());
         }

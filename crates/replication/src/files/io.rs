@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use shardline_runs::{Cache, Disk, Done, FileError, MemoryDisk, Sizes, Work, is_intact};
-use shardline_store::{File, FileId, FileKey};
+use shardline_runs::{Cache, Disk, Done, FileError, MemoryDisk, Sizes, Work, is_intact, mend};
+use shardline_store::{File, FileId, FileKey, Run};
 
 use super::WorkId;
 use crate::{NodeId, PartitionId, Replication};
@@ -25,7 +25,7 @@ pub(super) enum Operation {
     Run(WorkId, Arc<Request>),
     /// Reads a part of a file for another node.
     Serve(NodeId, FileId, Range<u64>),
-    /// Checks a file that has been fetched, and then stores it.
+    /// Checks a file that has been fetched, mends it from any copy here, and then stores it.
     Store(File, Vec<u8>),
     Check(File),
     Delete(Vec<FileId>),
@@ -101,9 +101,12 @@ impl FileWork {
         }
     }
 
-    /// Whether it is a merge, which may take minutes.
-    pub fn is_merge(&self) -> bool {
-        matches!(&self.operation, Operation::Run(_, it) if !self.is_read() && !it.work.runs().is_empty())
+    /// For a merge, which may take minutes, about the most that it will write. Otherwise 0.
+    pub fn merged_bytes(&self) -> u64 {
+        match &self.operation {
+            Operation::Run(_, it) if !self.is_read() => it.work.runs().iter().map(Run::bytes).sum(),
+            _ => 0,
+        }
     }
 
     /// Blocks. The disk must be the partition's.
@@ -117,16 +120,17 @@ impl FileWork {
             Operation::Serve(to, file, bytes) => {
                 Outcome::Served(to, file, bytes.start, disk.read(file, bytes).ok())
             }
-            Operation::Store(file, bytes) => {
-                let result = match is_intact(&file, &bytes) {
-                    true => disk.create(file.id, &bytes).map_err(|it| FileError::of_write(&it)),
-                    false => Err(FileError::Unreadable(file.id, "the copy is damaged".into())),
-                };
+            Operation::Store(file, mut bytes) => {
+                let result =
+                    match mend(&file, &mut bytes, |section| disk.read(file.id, section).ok()) {
+                        true => disk.create(file.id, &bytes).map_err(|it| FileError::of_write(&it)),
+                        false => Err(FileError::Unreadable(file.id, "the copy is damaged".into())),
+                    };
                 Outcome::Stored(file, result)
             }
             Operation::Check(file) => {
                 let is_sound =
-                    disk.read(file.id, 0..file.bytes).is_ok_and(|it| is_intact(&file, &it));
+                    disk.read(file.id, 0..file.bytes).is_ok_and(|it| is_intact(&file, it));
                 Outcome::Checked(file, is_sound)
             }
             Operation::Delete(files) => Outcome::Deleted(

@@ -230,6 +230,7 @@ impl Control<'_> {
             (stock.surveyed, stock.lacking, stock.unused) = Default::default();
         }
 
+        replica.iter_mut().for_each(|it| it.lacks_files = !stock.lacking.is_empty());
         if let Some(replica) = replica.filter(|it| it.leader.is_some()) {
             replica.review_stocking(&mut self.cx, stocked_at);
         } else if stock.owes_answer || self.cx.now >= stock.ask_at && !stock.on_disk.is_empty() {

@@ -54,7 +54,7 @@ impl Replica {
     }
 
     /// A degraded partner that is worth a failover though it answers. This is optional, so it waits
-    /// for two complete replicas, and is skipped if the arbiter would be no better.
+    /// for two complete replicas and for this one's files, and is skipped if the arbiter would be no better.
     fn degraded_partner(&self, cx: &Context) -> Option<Peer> {
         let epoch = cx.route(self.partition);
         let partner = epoch.copies().find(|&peer| peer != cx.me && cx.excludes(peer.node))?;
@@ -65,7 +65,7 @@ impl Replica {
             && cx.monitor.is_healthy_path(machine);
         let worthwhile = (are_healthy || cx.monitor.keeps_pace(machine, cx.now))
             && (epoch.primary != cx.me || cx.replicated(self.partition).number == epoch.number);
-        worthwhile.then_some(partner)
+        (worthwhile && !self.lacks_files).then_some(partner)
     }
 
     /// The arbiter, unless it would bring both replicas onto this machine. It is on this machine only

@@ -54,6 +54,8 @@ pub(crate) struct Replica {
     pub leader: Option<primary::Leader>,
     /// Whether it has led since the archive last took all its records.
     pub owes_archive: bool,
+    /// Whether its rows name a file that the node has no sound copy of.
+    pub lacks_files: bool,
     following: Option<follower::Following>,
     proposal: Option<failover::Proposal>,
     absentee: Option<readmission::Absentee>,
@@ -86,6 +88,7 @@ impl Replica {
             redo_point: cx.log.redo_point(),
             leader: None,
             owes_archive: false,
+            lacks_files: false,
             following: None,
             proposal: None,
             absentee: None,

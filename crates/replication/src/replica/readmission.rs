@@ -4,6 +4,9 @@
 //! copied. If the replica that was failed over from returns before the new backup is complete, it
 //! catches up from the log as a learner, and is the backup again. That log is there, since the commit
 //! point stands still meanwhile.
+//!
+//! Files of cold rows take far longer to copy. So while the new backup lacks any, the replica is taken back even
+//! if it needs a snapshot.
 
 use std::time::Duration;
 
@@ -76,9 +79,10 @@ impl Replica {
             let learner = leader.learner.as_ref().filter(|learner| learner.peer == peer);
             !peer.incarnation.shares_log_with(left.incarnation)
                 || learner.is_some_and(|it| it.synced.lsn.0 > 0 && !it.complete)
+                    && leader.is_stocked()
         });
         if has_lost_rows
-            || leader.is_fully_replicated()
+            || leader.is_fully_replicated() && leader.is_stocked()
             || leader.epoch.has_copy_on(left.node)
             || !cx.suits(left.node, &[cx.me.node])
         {

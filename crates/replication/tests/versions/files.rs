@@ -494,6 +494,43 @@ fn a_read_repairs_a_damaged_file_and_fails_only_if_every_copy_is_damaged() {
 }
 
 #[test]
+fn two_copies_that_are_damaged_in_different_blocks_mend_each_other() {
+    let mut site = Site::of(3);
+    site.flush(1);
+    let ([primary, backup], file) = (site.pair(), site.runs()[0].files()[0].clone());
+    site.bytes_of(primary, file.id)[9] ^= 1;
+    site.bytes_of(backup, file.id)[file.index_at as usize - 1] ^= 1;
+    assert_eq!(site.count_on_primary(), Ok(30));
+}
+
+#[test]
+fn a_replica_that_returns_with_its_files_replaces_a_backup_that_lacks_them() {
+    let mut site = Site::of(5);
+    site.flush(2);
+    let pair @ [_, former] = site.pair();
+    site.leave_room_only_on(&pair);
+    site.away = vec![former];
+    site.run(60 * SECOND);
+    assert!(!site.pair().contains(&former));
+    site.away.clear();
+    site.run(3 * SECOND);
+    assert_eq!(site.pair(), pair);
+    assert_eq!(site.cluster.count("file_fetched"), site.named().len() as u64);
+}
+
+#[test]
+fn a_backup_takes_over_from_a_slow_primary_only_once_it_has_the_files() {
+    let (mut site, [primary, _]) = with_unstocked_backup();
+    site.cluster.processes[primary].node.set_cpu_steal(1.0);
+    site.run(20 * SECOND);
+    assert!(site.cluster.processes[primary].node.is_degraded());
+    assert_eq!(site.pair()[0], primary);
+    site.leave_room();
+    site.run(30 * SECOND);
+    assert_ne!(site.pair()[0], primary);
+}
+
+#[test]
 fn scrubbing_repairs_files_that_nobody_reads() {
     let mut site = Site::scrubbing(3, Duration::from_secs(10));
     site.flush(2);

@@ -98,13 +98,14 @@ impl FileWorkers {
         log_bytes: u64,
         deliver: impl FnOnce(FileDone) + Send + 'static,
     ) {
-        let pool = match (work.is_read(), work.is_merge()) {
+        let pool = match (work.is_read(), work.merged_bytes()) {
             (true, _) => &self.reads,
-            (false, false) => &self.writes,
-            (false, true) => &self.merges,
+            (false, 0) => &self.writes,
+            (false, _) => &self.merges,
         };
         let mut disk =
             PartitionFiles::new(self.shared.clone(), work.partition, log_bytes + 2 * SEGMENT_BYTES);
+        disk.to_come = work.merged_bytes();
         pool.spawn_blocking(move || deliver(work.run(&mut disk)));
     }
 }
@@ -114,12 +115,14 @@ struct PartitionFiles {
     directory: PathBuf,
     /// So much of the disk is to stay free.
     reserve: u64,
+    /// What a merge has yet to write. It goes on only while all that fits, so it does not fill the disk in vain.
+    to_come: u64,
 }
 
 impl PartitionFiles {
     fn new(shared: Arc<Shared>, partition: PartitionId, reserve: u64) -> PartitionFiles {
         let directory = shared.log.join(COLD).join(partition.to_string());
-        PartitionFiles { shared, directory, reserve }
+        PartitionFiles { shared, directory, reserve, to_come: 0 }
     }
 
     fn path(&self, file: FileId) -> PathBuf {
@@ -128,8 +131,8 @@ impl PartitionFiles {
 
     fn write(&self, unfinished: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let free = DiskWatch::new(&self.shared.log)?.free_bytes();
-        if free.is_some_and(|free| free < self.reserve.saturating_add(*self.shared.promised.lock()))
-        {
+        let needed = self.reserve.saturating_add(self.to_come + *self.shared.promised.lock());
+        if free.is_some_and(|free| free < needed) {
             return Err(ErrorKind::StorageFull.into());
         }
         fs::create_dir_all(&self.directory)?;
@@ -156,6 +159,7 @@ impl Disk for PartitionFiles {
     fn create(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
         let (path, length) = (self.path(file), bytes.len() as u64);
         let unfinished = path.with_extension(UNFINISHED);
+        self.to_come = self.to_come.saturating_sub(length);
         *self.shared.promised.lock() += length;
         let result = self.write(&unfinished, &path, bytes);
         *self.shared.promised.lock() -= length;
@@ -220,6 +224,8 @@ mod tests {
         let log = tempfile::tempdir().unwrap();
         let error = files_in(log.path(), u64::MAX).create(FILE, &[1]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::StorageFull);
+        let mut merge = PartitionFiles { to_come: u64::MAX / 2, ..files_in(log.path(), 0) };
+        assert_eq!(merge.create(FILE, &[1]).unwrap_err().kind(), ErrorKind::StorageFull);
         assert_eq!(take_inventory(log.path()).unwrap(), Inventory::new());
     }
 }

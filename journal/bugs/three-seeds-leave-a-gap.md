@@ -25,3 +25,7 @@ One larger write, in a checkpoint that is rare.
 It failed in 8 of the next 6,000 seeds, none of which had got as far as a gap. A replica asks for rows, and names the record at which its log begins. It was sent the archive's records up to that one.
 If it had begun its log again at a later record meanwhile, it still took the rows, and lacked the records between. Now they are sent up to the snapshot's own record, and the replica ignores those that its log has.
 The mutant is `archive-snapshot-reach`.
+
+## And a third
+Seed 801000001289 then failed the check, as the only one of 4,000. Beside a slow link, those records went through a relay, while the snapshot's chunks went directly. The last chunk overtook some, and a complete replica takes none.
+Now they take the same way. It is too rare for a mutant that seeds would catch in time.

@@ -64,12 +64,15 @@ impl<'a> Outlet<'a> {
     }
 
     /// Snapshots and a learner's backlog are not latency-critical, and would congest a relay's links too.
+    /// The archive's records take the way of their snapshot, whose last chunk must not overtake them.
     fn is_urgent(&self, to: NodeId, message: &Message) -> bool {
         match message {
             Message::About(partition, Topic::Lead { .. } | Topic::Run { .. }) => {
                 self.route(*partition).has_copy_on(to)
             }
-            Message::About(_, topic) => !matches!(topic, Topic::Chunk(_) | Topic::Files(_)),
+            Message::About(_, topic) => {
+                !matches!(topic, Topic::Backlog(..) | Topic::Chunk(_) | Topic::Files(_))
+            }
             Message::Watermarks(..) => true,
             _ => false,
         }

@@ -131,6 +131,8 @@ fn store_a_manifest_late(status: u16) {
         Some(Fault::Refuse(status))
     });
     let late = late.recv().unwrap();
+    // The next volume repeats the last rounds, so more than those must be at stake.
+    sleep(Duration::from_secs(4));
     let time = lull();
     await_success(&mut check(&bucket, &source, time));
     let manifests = bucket.names("manifests");

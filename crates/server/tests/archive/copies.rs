@@ -117,7 +117,8 @@ fn a_node_that_dies_as_a_promotion_waits_for_a_crossing_is_left_out() {
 
 #[test]
 fn a_random_history_leaves_a_copy_to_promote() {
-    let first = std::env::var("STANDBY_SEED").map_or(0, |it| it.parse().unwrap());
+    // Seed 6 leaves nothing to promote if nodes delete their old copy as they cross.
+    let first = std::env::var("STANDBY_SEED").map_or(6, |it| it.parse().unwrap());
     std::thread::scope(|scope| {
         for seed in first..first + 3 {
             std::thread::Builder::new()

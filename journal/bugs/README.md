@@ -731,6 +731,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [The tombstones of many restarts outlasted a minute](tombstones-outlast-a-minute.md)
 - [A query of several transactions said that nothing was written](a-query-of-several-transactions-says-nothing-was-written.md)
 - [One refused read has others' small reads refused](a-refused-read-refuses-others.md)
+- [A good node waited for good beside an old disk](a-good-node-waits-beside-an-old-disk.md)
 - [A rehearsal that is cut short can stop a good node](a-rehearsal-cut-short-stops-a-good-node.md)
 - [A rehearsal's disk without replicas stops a partition](a-rehearsals-disk-without-replicas-stops-a-partition.md)
 - [A window function fetched every column](a-window-fetches-every-column.md)

@@ -45,6 +45,5 @@ And a single peer's word is enough if the disk has never heard of that peer's ep
 The cost is one write of all the ancestors, at most about 1.5 MB, when a node joins or returns. And two nodes wait if one was emptied under 0.4 and the other is then put back to before that, until the old disk is emptied.
 
 ## What is left
-A disk that missed its rehearsal's start while its node ran 0.4 has no such record. It still passes before `cluster finalize`, if its rehearsal forgot nobody, since at version 4 no peer says which nodes its epochs have.
-The case is `slow-a-latecomer-overwrites-rows-before-finalizing.py`.
-After that it can pass only if in each partition where it is ahead, a real node has restarted with a promise outstanding. That looks exactly like an epoch which that node did not see begin.
+Disowning and partings have since been replaced by [one rule](../rehearsals.md), since they made good nodes wait. Missed epochs are still passed on (`old_disks/missed_epochs.rs`).
+A disk that joined its rehearsal under 0.4 no longer leads beside a later one (`old_disks/legacy.rs`, and the tests in `versions/latecomers.rs`).

@@ -1,4 +1,4 @@
-# Open: a good node waits for good beside an old disk
+# A good node waited for good beside an old disk
 
 Found by the simulator, seeds 8055000424 and 808055000450.
 
@@ -13,7 +13,7 @@ It is taken for [a rehearsal's latecomer](a-disk-that-missed-its-rehearsals-star
 The first guess, `own-nodes-judge`, was wrong.
 
 ## Fix
-None has been tried, so there is no cost. It was found after the rules of recovery had been frozen. Those two rules stay, since their bug overwrote rows.
+The doubts about latecomers are gone. A peer now objects to a disk only if that names a start which the peer never made, and one such peer is not enough. See [the rule](../rehearsals.md).
 
 ## Test
-In `tests/known-issues/cases`: `slow-some-seeds-stall-or-leave-a-gap.py`.
+`no_good_node_waits_beside_an_old_disk` runs the ten seeds. The model of epochs checks in every state that no good disk is denied, and fails without `TwoMustDeny`.

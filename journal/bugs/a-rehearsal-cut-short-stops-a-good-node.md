@@ -11,10 +11,11 @@ It was then sent the rehearsal's epochs, before the others had been asked.
 
 ## Fix
 Wherever a disk is ahead of all that have answered, one of that partition's own nodes must agree too (`Quarantine::corroborate`). An epoch that is only chosen counts.
+[A later rule](../rehearsals.md) has replaced that one: a peer must be as far in every partition, and be cleared itself.
 An earlier attempt, which let only a peer that is as far in every partition vouch, did not mend the seed.
 
 ## Test
-`a_rehearsal_that_was_cut_short_stops_no_good_node` runs the seed, which was seen to fail. The mutant is `own-nodes-judge`.
+`a_rehearsal_that_was_cut_short_stops_no_good_node` runs the seed, which was seen to fail.
 
 Seed 5554000257, of four nodes, was stuck after a short rehearsal too. Two nodes disagreed with the rehearsal's disk, and the third did not. Partition 0 then stayed stalled in the rehearsal's epoch, although that disk was emptied.
 It was no wait for an operator: no disk had a mark, and a simulator that vouched was stuck just the same. The seed fails just before this fix's commit (58b179e5) and passes with it.

@@ -18,11 +18,11 @@ neighbours, stops. A peer that is merely behind, or empty, is told nothing until
 The replicas now log the durable position as the arbiter does. Their logs did not show that their last record was acknowledged, so a rehearsal's disk in the arbiter's place went unnoticed.
 An accepted loss skips a million numbers, which exempts it from the rule.
 
-**What no fix can do.** If the original has committed nothing and begun no epoch since the snapshot, its disks are, byte for byte, old disks of the rehearsal. No acknowledged row is lost then, but the rehearsal's may appear.
+**What no fix can do.** If the original has committed nothing and begun no epoch since the snapshot, its disks are, byte for byte, old disks of the rehearsal. That conclusion was wrong: two old disks may be refused, so [a later rule](../rehearsals.md) refuses both cases.
 
 The partitions then wait until an operator empties the node that has stopped. It cannot do that itself: the disks look the same if it is the other two that are from the rehearsal.
 
-**What is left.** Two disks of one rehearsal vouch for each other, and outvote a third. A rehearsal that begins by accepting a loss, on a snapshot from the original's current epochs, is not noticed.
+**What was left,** until that rule. Two disks of one rehearsal vouch for each other, and outvote a third. A rehearsal that begins by accepting a loss, on a snapshot from the original's current epochs, is not noticed.
 
 ## Test
 

@@ -59,7 +59,7 @@ impl Common {
             monitor: HealthMonitor::default(),
             membership: Membership::default(),
             stale_disk: StaleDiskGuard::new(config, &directory, now),
-            quarantine: directory.cluster().is_some().then(Quarantine::default),
+            quarantine: None,
             loss: AcceptedLoss::default(),
             unlinked: BTreeSet::new(),
             directory,
@@ -122,7 +122,7 @@ impl<L: LocalRef> Context<'_, L> {
 
 impl Context<'_> {
     pub fn outlet(&mut self) -> Outlet<'_> {
-        Outlet::new(self.local, self.quarantine.as_mut().map(|it| it.gate(self.directory)))
+        Outlet::new(self.local, self.quarantine.as_mut())
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
@@ -152,7 +152,7 @@ impl Context<'_> {
         let agrees = digest == self.directory.digest();
         if agrees {
             self.membership.is_acknowledged |= node != self.me.node;
-            self.membership.partings.returning.remove(&node);
+            self.membership.returning.remove(&node);
             self.stale_disk.on_agreement(self.directory, node);
         }
         agrees

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::archive::limit_backlogs;
+use crate::cluster::directory::Delta;
 use crate::cluster::placement_driver::PlacementDriver;
 use crate::cluster::reports::Reports;
 use crate::context::{Common, Context};
@@ -15,6 +16,7 @@ use crate::net::direct;
 use crate::net::packet::encode;
 use crate::net::relay::Relays;
 use crate::net::routing::Routing;
+use crate::old_disks::quarantine::Chosen;
 use crate::replica::transfer::{Transfers, pace_sender};
 use crate::replica::{Replica, Replicas};
 use crate::shard::notices::Notice;
@@ -138,8 +140,14 @@ impl Control<'_> {
             }
             Message::ProbeDisk { stall } => self.on_probe_disk(stall),
             Message::Lossy => self.on_lossy(from.node),
+            // The comparison may be waiting for a member that an operator has since forgotten.
             Message::Delta(delta)
-                if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) => {}
+                if !delta.replicated.is_empty() && self.cx.awaits_comparison(from.node) =>
+            {
+                if self.cx.quarantine.as_ref().is_some_and(|it| it.agrees_with(from.node)) {
+                    self.on_delta(Delta { replicated: Vec::new(), ..delta });
+                }
+            }
             Message::About(_, ref topic)
                 if !matches!(topic, Topic::LossOrdered(_))
                     && self.cx.awaits_comparison(from.node) => {}
@@ -177,18 +185,23 @@ impl Control<'_> {
             }
             Message::Copy(fork) if same_cluster => self.on_copy(from.node, fork),
             Message::Original if same_cluster => self.on_original(),
-            Message::Compare(progress) if same_cluster => self.on_compare(from, &progress),
-            Message::Compared(it) if same_cluster => self.on_compared(from, it, &[]),
-            Message::ComparedFromBehind(it, last) if same_cluster => {
-                self.on_compared(from, it, &last)
+            Message::Compare(progress) if same_cluster => self.on_compare(from, &progress, None),
+            Message::Testify(progress, chosen) if same_cluster => {
+                self.on_compare(from, &progress, Some(&chosen))
             }
-            Message::Ancestors(missed) if same_cluster => {
-                self.cx.on_ancestors(from.node, missed, false)
+            Message::Compared(it) | Message::ComparedFromBehind(it, _) if same_cluster => {
+                self.on_compared(from, it, &Chosen::new(), None)
             }
+            Message::Testified(it, chosen, testimony) if same_cluster => {
+                self.on_compared(from, it, &chosen, Some(testimony))
+            }
+            Message::Ancestors(missed) if same_cluster => self.cx.on_ancestors(from.node, missed),
             Message::Summary { .. }
             | Message::Compare(_)
             | Message::Compared(_)
             | Message::ComparedFromBehind(..)
+            | Message::Testify(..)
+            | Message::Testified(..)
             | Message::Ancestors(_)
             | Message::Copy(_)
             | Message::Rider(_)

@@ -14,7 +14,8 @@ use crate::log::snapshot::Chunk;
 use crate::net::direct::{Half, Rider};
 use crate::net::health::Health;
 use crate::net::relay::PathProbe;
-use crate::old_disks::quarantine::{Comparison, Progresses};
+use crate::old_disks::quarantine::{Chosen, Comparison, Progresses};
+use crate::old_disks::starts::Testimony;
 use crate::{
     Ancestor, ClusterId, DiskState, Epoch, EpochNumber, Incarnation, NodeId, PartitionId, Peer,
     Placement, Recipient, RecordId, ShardId, Time,
@@ -84,12 +85,16 @@ pub(crate) enum Message<'a> {
     Rider(Rider),
     /// Since cluster version 4.
     Half(Half),
-    /// Since cluster version 5, in place of `Compared`. See `old_disks::latecomers`.
+    /// Since cluster version 5, and sent only by release 0.5. It counts as a `Compared`.
     ComparedFromBehind(Comparison, Vec<(PartitionId, Epoch)>),
     /// Since cluster version 5. Follows a part of the directory: earlier epochs that the receiver may have missed.
     Ancestors(Vec<(PartitionId, Ancestor)>),
     /// Since cluster version 5. To the placement driver: a move from this epoch awaits a transaction.
     MoveWaits(PartitionId, EpochNumber),
+    /// Since cluster version 6. The `Compare` of a node that has yet to be cleared.
+    Testify(Progresses, Chosen),
+    /// Since cluster version 6. In reply.
+    Testified(Comparison, Chosen, Testimony),
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

@@ -443,7 +443,8 @@ impl Replication {
 
     pub fn poll_packet(&mut self) -> Option<Packet> {
         // A new member that got a role and crashed before its first fsync would count as a lost disk.
-        if self.local.joined_in > self.local.log.synced() {
+        // So would any node that crashed before it had logged a start which its peers know of.
+        if self.local.joined_in > self.local.log.synced() && !self.awaits_raise() {
             return None;
         }
         let Local { outbox, coalescing, now, .. } = &mut self.local;

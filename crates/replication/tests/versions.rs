@@ -16,6 +16,8 @@ mod files;
 mod forks;
 #[path = "versions/handbacks.rs"]
 mod handbacks;
+#[path = "versions/latecomers.rs"]
+mod latecomers;
 #[path = "versions/node.rs"]
 mod node;
 #[path = "versions/raises.rs"]

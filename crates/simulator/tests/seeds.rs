@@ -227,6 +227,8 @@ fn so_it_is_if_the_third_node_was_away_or_a_copy_of_the_cluster_has_run() {
         "refused after the third was away",
         "cluster_forked",
         "rehearsed disk outvoted",
+        "refused beside an idle original",
+        "disk_denied",
         "foreign_loss_refused",
         "drain called off",
         "refused after a time without a witness",
@@ -316,6 +318,24 @@ fn a_move_does_not_keep_a_node_in_one_turn() {
 #[test]
 fn the_only_witness_is_not_left_with_a_branch_in_doubt() {
     assert_eq!(Campaign::run(5_580_008_219..5_580_008_220, 1, |_| false).failures, []);
+}
+
+/// See `journal/bugs/a-good-node-waits-beside-an-old-disk.md`.
+#[test]
+fn no_good_node_waits_beside_an_old_disk() {
+    let seeds = [
+        8_055_000_424,
+        808_055_000_450,
+        808_055_000_587,
+        8_055_000_765,
+        800_055_000_870,
+        56_045_153,
+        56_046_505,
+        1_056_023_570,
+        1_056_034_605,
+        2_056_026_501,
+    ];
+    assert_eq!(Campaign::run(seeds.into_iter(), 2, |_| false).failures, []);
 }
 
 /// See `journal/bugs/a-rehearsal-cut-short-stops-a-good-node.md`.

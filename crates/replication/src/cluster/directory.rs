@@ -26,7 +26,7 @@ pub(crate) struct Directory {
     /// The members' ids, for sampling without iterating the map.
     ids: Vec<NodeId>,
     replicated: Vec<Epoch>,
-    /// The epochs that those have replaced here, oldest first. `old_disks::partings` adds those of peers.
+    /// The epochs that those have replaced here, oldest first. `old_disks::missed_epochs` adds those of peers.
     pub ancestors: VecDeque<(PartitionId, Ancestor)>,
     /// The epochs with which it was first filled.
     first: Vec<EpochNumber>,
@@ -167,11 +167,13 @@ impl Directory {
         &self.replicated
     }
 
-    /// Keeps the first epoch without a lost node, which is where a rehearsal leaves the real history.
-    /// Its new backup needs a snapshot, so it may be replaced before it is fully replicated.
+    /// Keeps a chosen epoch that may never have been fully replicated. A rehearsal can leave the real
+    /// history at such a one.
     pub fn remember(&mut self, partition: PartitionId, epoch: Epoch) {
         let ancestor = (partition, epoch.into());
-        if epoch != self.replicated[partition.index()] && !self.ancestors.contains(&ancestor) {
+        if epoch != self.replicated[partition.index()]
+            && self.ancestors.iter().rev().all(|it| *it != ancestor)
+        {
             self.add_ancestor(ancestor);
         }
     }

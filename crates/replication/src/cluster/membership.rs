@@ -17,12 +17,11 @@ use crate::log::genesis::founding_epochs;
 use crate::message::Message;
 use crate::net::packet::{Kind, Outbox, encode};
 use crate::old_disks::copies::Forks;
-use crate::old_disks::partings::Partings;
 use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
-    ClusterId, EpochNumber, Hello, Member, MemberState, NodeId, Packet, Peer, Profile, Refusal,
-    Replication, Time, active_machines, roles_needed,
+    ClusterId, EpochNumber, Hello, Incarnation, Member, MemberState, NodeId, Packet, Peer, Profile,
+    Refusal, Replication, Time, active_machines, roles_needed,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -49,7 +48,10 @@ pub(crate) struct Membership {
     /// Whether this process began empty, in a cluster where an earlier one had roles.
     pub has_replaced_log: bool,
     pub forks: Forks,
-    pub partings: Partings,
+    /// The peers that have started from a log, and have not been seen to catch up with the directory.
+    pub returning: BTreeSet<NodeId>,
+    /// The latest on this node's log, oldest first; see [`crate::old_disks::starts`].
+    pub starts: Vec<Incarnation>,
 }
 
 impl Replication {
@@ -169,7 +171,7 @@ impl Control<'_> {
             }
             _ => {}
         }
-        self.compare_at_once(node);
+        self.compare_at_once(&hello);
         self.notify(Notice::Connected(hello.peer()));
         if node != self.cx.me.node {
             self.cx.membership.hellos.insert(node, hello);
@@ -318,8 +320,9 @@ impl Control<'_> {
             let (me, mut named) = (self.cx.me, new.replicated.iter().flat_map(|it| it.1.peers()));
             self.cx.membership.has_replaced_log = named.any(|it| it.node == me.node && it != me);
         }
-        let is_joining =
-            new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node);
+        let is_restarting = self.cx.record_start() && new.cluster.is_none();
+        let is_joining = is_restarting
+            || new.cluster.is_some() && !self.cx.directory.members().contains_key(&self.cx.me.node);
         self.notify(Notice::Merged { new: Arc::new(new), is_joining });
         self.register();
     }
@@ -357,7 +360,7 @@ impl Control<'_> {
         self.cx.membership.items_sent += delta.replicated.len() + delta.members.len();
         if !delta.is_empty() {
             let gaps = theirs.gaps_before(&delta);
-            self.cx.send_with_partings(from, delta, gaps);
+            self.cx.send_with_missed(from, delta, &gaps);
         }
         if wants_summary && self.cx.directory.is_behind(theirs) {
             let summary = self.cx.directory.summary();

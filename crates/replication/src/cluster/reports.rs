@@ -195,11 +195,7 @@ fn bring_up_to_date(cx: &mut Context, node: NodeId, digest: u64) {
     if !cx.agrees_with(node, digest)
         && let Some((delta, gaps)) = cx.directory.delta_since(digest)
     {
-        // A node that has missed a parting has missed the loss of a member too.
-        match delta.members.is_empty() && !cx.membership.partings.returning.contains(&node) {
-            true => cx.send(node, &Message::Delta(delta)),
-            false => cx.send_with_partings(node, delta, gaps),
-        }
+        cx.send_with_missed(node, delta, &gaps);
     }
     cx.send(node, &Message::Digest(cx.directory.digest()));
 }

@@ -12,7 +12,7 @@ pub(crate) mod recovery;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochNumber, NodeId, Peer, Placement, RecordId};
+use crate::{Ancestor, EpochNumber, NodeId, Peer, Placement, RecordId};
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Deserialize, Serialize)]
 pub struct Epoch {
@@ -106,13 +106,16 @@ impl EpochState {
         }
     }
 
-    /// A chosen epoch, then the promised ones that it descends from, which were thus chosen too.
-    pub fn lineage(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
-        std::iter::successors(Some(epoch), |child| {
+    /// The chosen epochs that a later one has replaced. A promise is not among them, since it may have lost to
+    /// a rival of its number. The exception is the first without a lost node, where rehearsals part.
+    pub fn replaced_by(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        let lineage = std::iter::successors(Some(epoch), |child| {
             let is_parent =
                 |it: &&Epoch| it.number == child.inherits.epoch && it.number < child.number;
             self.promises.iter().rfind(is_parent).copied()
-        })
+        });
+        let promised = lineage.skip(1).filter(|&it| Ancestor::from(it).is_parting());
+        promised.chain([self.established])
     }
 
     /// Advances `established` to an epoch, and returns whether that changed anything.

@@ -26,8 +26,8 @@ use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::packet::encode;
 use crate::{
-    Ancestor, ClusterId, ClusterVersion, EpochState, LogQueue, Malformed, PartitionId, RecordId,
-    ShardId, Time, WriteNumber,
+    Ancestor, ClusterId, ClusterVersion, EpochState, Incarnation, LogQueue, Malformed, PartitionId,
+    RecordId, ShardId, Time, WriteNumber,
 };
 
 /// An offset in the log, counted from the first write that the node found there.
@@ -64,6 +64,8 @@ pub(crate) enum Entry<'a> {
     Backlog(PartitionId, #[serde(borrow)] RecordRun<'a>, RecordId),
     /// Since cluster version 4. See [`draft::Draft::note`].
     Note(u64, #[serde(borrow)] &'a serde_bytes::Bytes),
+    /// Since cluster version 6. The node's latest starts on this log, oldest first.
+    Starts(Vec<Incarnation>),
 }
 
 impl Entry<'_> {
@@ -96,6 +98,7 @@ impl Entry<'_> {
             | Entry::EpochState(..)
             | Entry::Fork(_)
             | Entry::Ancestors(_)
+            | Entry::Starts(_)
             | Entry::Note(..) => None,
         }
     }

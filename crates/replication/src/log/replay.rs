@@ -12,7 +12,6 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::cluster::directory::Directory;
-use crate::epoch::recovery::spans_a_lost_node;
 use crate::log::history::History;
 use crate::log::run::RecordRun;
 use crate::log::snapshot::SnapshotReceiver;
@@ -42,6 +41,8 @@ pub struct Replay {
     pub(crate) unlinked: BTreeSet<Incarnation>,
     /// The latest cluster version that each listed incarnation could run at.
     pub(crate) releases: BTreeMap<Incarnation, ClusterVersion>,
+    /// Empty if no write at cluster version 6 or later has listed them.
+    pub(crate) starts: Vec<Incarnation>,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Those of a standby, each with where it was last written.
@@ -58,7 +59,7 @@ pub(crate) struct Recovered {
     pub epoch_state: Option<EpochState>,
     pub history: Option<History>,
     /// See [`Directory::remember`].
-    pub first_without_lost: Vec<Epoch>,
+    pub replaced: Vec<Epoch>,
     receiver: SnapshotReceiver,
     epoch_state_redo: RedoPoint,
     pub snapshots: Snapshots,
@@ -104,6 +105,7 @@ impl Replay {
             first_members: Vec::new(),
             unlinked: BTreeSet::new(),
             releases: BTreeMap::new(),
+            starts: Vec::new(),
             partitions,
             notes: BTreeMap::new(),
             end,
@@ -198,6 +200,10 @@ impl Replay {
                 self.directory.ancestors = ancestors;
                 return Ok(());
             }
+            Entry::Starts(starts) => {
+                self.starts = starts;
+                return Ok(());
+            }
             Entry::Note(key, note) => {
                 match note.is_empty() {
                     true => self.notes.remove(&key),
@@ -239,7 +245,11 @@ impl Recovered {
     fn apply(&mut self, entry: Entry, at: RedoPoint) -> Result<(), Malformed> {
         self.snapshots.note(&entry, at);
         match entry {
-            Entry::Directory(_) | Entry::Fork(_) | Entry::Ancestors(_) | Entry::Note(..) => {}
+            Entry::Directory(_)
+            | Entry::Fork(_)
+            | Entry::Ancestors(_)
+            | Entry::Starts(_)
+            | Entry::Note(..) => {}
             Entry::EpochState(_, epoch_state) => {
                 self.note_chosen(epoch_state.established);
                 (self.epoch_state, self.epoch_state_redo) = (Some(*epoch_state), at);
@@ -274,12 +284,12 @@ impl Recovered {
         history.follow(run).map(drop)
     }
 
-    /// This node may have promised the first epoch without a lost node, and never got its records.
+    /// This node may have promised the epochs before it, and never got their records.
     pub fn note_chosen(&mut self, epoch: Epoch) {
         if let Some(known) = &self.epoch_state
-            && spans_a_lost_node(known.established.number, epoch.number)
+            && known.established.number < epoch.number
         {
-            self.first_without_lost.extend(known.lineage(epoch));
+            self.replaced.extend(known.replaced_by(epoch));
         }
     }
 

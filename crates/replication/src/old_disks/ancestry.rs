@@ -14,7 +14,7 @@ use crate::{Epoch, EpochNumber, Incarnation, Lsn, RecordId};
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub struct Ancestor {
     pub number: EpochNumber,
-    primary: Incarnation,
+    pub(crate) primary: Incarnation,
     inherits: RecordId,
 }
 
@@ -32,16 +32,15 @@ impl From<Epoch> for Ancestor {
 }
 
 impl Ancestor {
+    /// Whether two chosen epochs of a partition must be of different histories.
+    pub fn contradicts(self, other: Ancestor) -> bool {
+        self.number == other.number && self != other
+    }
+
     /// Whether it is the first to go on without a lost node, and with all of that one's records.
     pub(crate) fn is_parting(&self) -> bool {
         let before = self.inherits.epoch;
         spans_a_lost_node(before, self.number) && !spans_a_loss(before, self.number)
-    }
-}
-
-impl From<Ancestor> for Progress {
-    fn from(replicated: Ancestor) -> Progress {
-        Progress { replicated, durable: replicated.inherits }
     }
 }
 
@@ -51,6 +50,10 @@ impl Progress {
         let first = RecordId { epoch: replicated.number, lsn: Lsn(replicated.inherits.lsn.0 + 1) };
         let durable = if replicated.number > EpochNumber(1) { durable.max(first) } else { durable };
         Progress { replicated: replicated.into(), durable }
+    }
+
+    pub(crate) fn latest_epoch(&self) -> EpochNumber {
+        self.replicated.number.max(self.durable.epoch)
     }
 
     /// Whether a log that ends with this record can hold all that is known to be durable.
@@ -64,7 +67,6 @@ impl Progress {
         let Progress { replicated, durable } = *self;
         let must_inherit =
             epoch.number > durable.epoch && !spans_a_loss(durable.epoch, epoch.number);
-        epoch.number == replicated.number && epoch != replicated
-            || must_inherit && !self.is_within(epoch.inherits)
+        epoch.contradicts(replicated) || must_inherit && !self.is_within(epoch.inherits)
     }
 }

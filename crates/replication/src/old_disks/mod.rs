@@ -5,8 +5,8 @@
 //! |---|---|
 //! | Is from when the whole cluster was on this machine | [`stale_disk`] |
 //! | Is one of a whole set of copies, and knows it | [`copies`] |
-//! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`ancestry`] |
-//! | Joined such a history after it had parted | [`latecomers`], and [`partings`] |
+//! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`starts`] and of [`ancestry`], which [`missed_epochs`] completes |
+//! | Is such a snapshot from before release 0.5 | [`legacy`] |
 //! | May be a snapshot from a time without an arbiter | [`unwitnessed`] |
 //! | Has been through a loss of data that was accepted elsewhere | [`accepted_loss`] |
 //!
@@ -17,8 +17,9 @@
 pub(crate) mod accepted_loss;
 pub(crate) mod ancestry;
 pub(crate) mod copies;
-mod latecomers;
-pub(crate) mod partings;
+mod legacy;
+mod missed_epochs;
 pub(crate) mod quarantine;
 pub(crate) mod stale_disk;
+pub(crate) mod starts;
 pub(crate) mod unwitnessed;

@@ -1,14 +1,16 @@
 //! Keeps a disk from another history of the cluster away from the real one.
 //!
-//! A node that starts from a log is in *quarantine* until a fully replicated epoch names it. It
-//! exchanges no epochs or records with a peer until each has checked the other's progress against the
-//! epochs that it remembers; see [`crate::old_disks::ancestry`]. Two that differ stay apart, and a node
-//! stops if it differs from a primary, or from most of its neighbours.
+//! A node that starts from a log is in *quarantine* until a fully replicated epoch names it. Two rules
+//! say with whom it may exchange epochs and records meanwhile.
 //!
-//! A peer that is merely behind fits both histories, and would pass on whichever it heard first. So it
-//! is told nothing until some peer is as far as this node, or all its neighbours agree. So is an empty one.
-//! A rehearsal that was cut short has recovered only some partitions. So wherever this node is ahead of all
-//! that have answered, one of that partition's own nodes must agree too.
+//! - Each of the two has checked the other's progress against the epochs that it remembers; see
+//!   [`crate::old_disks::ancestry`]. Two that differ stay apart, and a node stops if it differs from a
+//!   primary, or from most of its neighbours.
+//! - The peer has every epoch that was on this node's disk, or else this node has been *cleared*. A peer
+//!   that is behind fits both histories, and would pass on whichever it heard first.
+//!
+//! A node is cleared by any cleared peer that has all its epochs. Failing that, its neighbours must all
+//! answer and uphold it; see [`crate::old_disks::starts`]. A cold start waits for them in any case.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,38 +19,52 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::directory::{Delta, Directory};
 use crate::context::Context;
 use crate::control::Control;
-use crate::epoch::recovery::{onlookers, spans_a_lost_node};
+use crate::epoch::recovery::{onlookers, spans_a_loss};
+use crate::log::Entry;
 use crate::message::{Message, Topic};
-use crate::old_disks::latecomers::Doubts;
+use crate::old_disks::legacy::LegacyDisk;
+use crate::old_disks::starts::{Claims, STARTS_REMEMBERED, Stance, Testimony, upholds};
 use crate::shard::Local;
 use crate::timeouts::HEARTBEAT;
 use crate::{
-    ClusterVersion, Epoch, EpochNumber, Incarnation, Member, NodeId, PartitionId, Peer, Progress,
-    Replication, Time,
+    Ancestor, ClusterVersion, EpochNumber, Hello, Incarnation, Member, NodeId, PartitionId, Peer,
+    Progress, Replication, Time,
 };
 
-/// Of each partition in which a node has a role or that has gone on without a lost node, of the
+/// Other machines that are asked, so that two good ones are heard even if one more is a rehearsal's.
+const LEAST_MACHINES: usize = 3;
+
+/// Of each partition in which a node has a role or that has been through an accepted loss, of the
 /// system partition, and in a reply of those in the question. Since cluster version 3.
 pub(crate) type Progresses = BTreeMap<PartitionId, Progress>;
 
-#[derive(Default)]
+/// Since cluster version 6. The epochs that a node knows to be chosen, and not yet fully replicated.
+pub(crate) type Chosen = BTreeMap<PartitionId, Ancestor>;
+
 pub(crate) struct Quarantine {
-    /// The peers that have answered, and whether each has this node's history.
-    agrees: BTreeMap<NodeId, bool>,
-    /// Those that have asked to join, and so had no history to compare.
+    claims: Claims,
+    legacy: Option<LegacyDisk>,
+    answers: BTreeMap<NodeId, Answer>,
+    /// The peers that have yet to join, and so have no history to compare.
     empty: BTreeSet<NodeId>,
-    doubts: Doubts,
-    /// For each partition of which a peer that agrees has spoken, whether one was as far as this node.
-    is_matched: BTreeMap<PartitionId, bool>,
-    /// For each of the others, the nodes of which one must agree, if none has.
-    judges: BTreeSet<NodeId>,
-    has_voucher: bool,
-    is_corroborated: bool,
+    is_cleared: bool,
+    /// Whether an outsider objects, or has yet to answer. Recoveries do not wait for it, so two disks of a
+    /// rehearsal that drained or forgot it could otherwise go on together.
+    is_contested: bool,
     is_outvoted: bool,
-    has_met_primary: bool,
+    has_complained: bool,
+    review_at: Time,
     /// Whom to ask, and when each was last asked.
     wanted: BTreeSet<NodeId>,
     asked_at: BTreeMap<NodeId, Time>,
+}
+
+struct Answer {
+    from: Incarnation,
+    stance: Stance,
+    is_serving: bool,
+    /// The nodes of the epochs that the peer lacks.
+    named: BTreeSet<NodeId>,
 }
 
 /// Since cluster version 3. The answer to a node that has sent its progress.
@@ -57,131 +73,184 @@ pub(crate) struct Comparison {
     to: Incarnation,
     /// Whether that progress fits the epochs that the sender remembers.
     fits: bool,
-    /// With partings, whether another message of them follows.
     is_serving: bool,
     progress: Progresses,
 }
 
 impl Comparison {
-    /// See `old_disks::partings`. It answers no incarnation, so earlier releases ignore it.
-    pub fn of_partings(progress: Progresses, has_more: bool) -> Comparison {
-        Comparison { to: Incarnation(0), fits: false, is_serving: has_more, progress }
+    /// As much of a [`Testimony`] as a peer gives at cluster version 5. It denies nothing.
+    fn testimony(&self) -> Testimony {
+        let listed = (0..).map_while(|it| self.progress.get(&PartitionId(it)));
+        let epochs = listed.map(Progress::latest_epoch).collect();
+        Testimony { epochs, is_cleared: self.is_serving, ..Testimony::default() }
     }
-
-    fn has_partings(&self) -> bool {
-        self.to == Incarnation(0)
-    }
-}
-
-/// Decides which messages may leave a node in quarantine.
-pub(crate) struct Gate<'a> {
-    quarantine: &'a mut Quarantine,
-    directory: &'a Directory,
-}
-
-/// The other members that the recoveries of this node's partitions would hear from.
-fn neighbours(local: &Local, directory: &Directory) -> BTreeSet<NodeId> {
-    let (me, system) = (local.me.node, local.route(PartitionId::SYSTEM));
-    let own = local.routes.iter().filter(|epoch| epoch.nodes().any(|node| node == me));
-    let named = own.chain([&system]).flat_map(|&epoch| {
-        epoch.nodes().chain(onlookers(epoch, directory.active(), local.config.onlookers))
-    });
-    named.filter(|&node| node != me && directory.state_of(node).is_present()).collect()
 }
 
 impl Quarantine {
-    pub fn gate<'a>(&'a mut self, directory: &'a Directory) -> Gate<'a> {
-        Gate { quarantine: self, directory }
-    }
-
-    fn is_disowned(&self) -> bool {
-        !self.is_corroborated && self.doubts.are_conclusive()
+    /// None for a node that has no cluster yet.
+    pub fn new(local: &Local, directory: &Directory) -> Option<Quarantine> {
+        directory.cluster()?;
+        let listed = |it: &Member| (it.profile.id(), it.is_present().then_some(it.incarnation));
+        let members = directory.members().values().map(listed).collect();
+        Some(Quarantine {
+            claims: Claims { epochs: local.routes.clone(), members },
+            legacy: LegacyDisk::new(local, directory),
+            answers: BTreeMap::new(),
+            empty: BTreeSet::new(),
+            is_cleared: false,
+            is_contested: false,
+            is_outvoted: false,
+            has_complained: false,
+            review_at: Time::default(),
+            wanted: BTreeSet::new(),
+            asked_at: BTreeMap::new(),
+        })
     }
 
     /// Whether this node must pass for dead, or a running cluster would give it roles that it cannot play.
     pub fn must_hide(&self) -> bool {
-        self.has_met_primary && self.is_disowned()
+        !self.is_cleared
+            && self.answers.values().any(|it| it.is_serving && it.stance.is_objection())
     }
 
-    /// Takes note of how far a peer that agrees has got.
-    fn corroborate(&mut self, local: &Local, directory: &Directory, theirs: &Progresses) {
-        for (&partition, theirs) in theirs {
-            let own = local.routes.get(partition.index());
-            *self.is_matched.entry(partition).or_default() |=
-                own.is_none_or(|own| own.number <= theirs.replicated.number);
-        }
-        self.judges.clear();
-        for (&partition, _) in self.is_matched.iter().filter(|(_, is_matched)| !**is_matched) {
-            let epochs = [local.route(partition), directory.replicated()[partition.index()]];
-            let mut nodes = Vec::from_iter(epochs.iter().flat_map(Epoch::nodes));
-            nodes.retain(|&it| it != local.me.node && directory.state_of(it).is_present());
-            if nodes.iter().all(|it| self.agrees.get(it) != Some(&true)) {
-                self.judges.extend(nodes);
-            }
-        }
-        self.is_corroborated |= self.has_voucher && self.judges.is_empty() && !self.doubts.remain();
+    pub fn agrees_with(&self, peer: NodeId) -> bool {
+        self.stance_of(peer).is_some_and(|it| it != Stance::Differs)
     }
 
+    fn stance_of(&self, peer: NodeId) -> Option<Stance> {
+        self.answers.get(&peer).map(|it| it.stance)
+    }
+
+    /// Whether nothing may be exchanged with a peer yet. If so, it will be asked.
     fn awaits(&mut self, peer: NodeId) -> bool {
-        let awaits = self.agrees.get(&peer) != Some(&true) || self.is_disowned();
-        self.wanted.extend(awaits.then_some(peer));
-        awaits
+        let is_open = match self.stance_of(peer) {
+            Some(Stance::Level) => self.is_cleared || !self.is_contested,
+            Some(Stance::Behind | Stance::Denies) => self.is_cleared,
+            Some(Stance::Differs) | None => false,
+        };
+        self.wanted.extend((!is_open).then_some(peer));
+        !is_open
     }
-}
 
-impl Gate<'_> {
-    /// Whether a message may not be sent yet. Like a lost one, it is sent again later.
-    pub fn withholds(&mut self, local: &Local, to: NodeId, message: &Message) -> bool {
-        if to == local.me.node {
-            return false;
-        }
-        let Gate { quarantine, directory } = self;
-        let excused = match message {
-            Message::About(_, Topic::LossOrdered(_)) => return false,
+    /// Whether a message to a peer may not be sent yet. Like a lost one, it is sent again later.
+    pub fn withholds(&mut self, to: NodeId, message: &Message) -> bool {
+        match message {
+            Message::About(_, Topic::LossOrdered(_)) => false,
             Message::Delta(Delta { cluster: Some(_), .. }) => {
-                quarantine.empty.insert(to);
-                quarantine.empty.clone()
+                self.answers.remove(&to);
+                self.empty.insert(to);
+                !self.is_cleared
             }
-            Message::Compared(it) if !it.has_partings() => return false,
-            Message::Compared(_) | Message::Ancestors(_) if quarantine.empty.contains(&to) => {
-                quarantine.empty.clone()
-            }
-            Message::Compared(_)
-            | Message::Ancestors(_)
+            Message::Ancestors(_) if self.empty.contains(&to) => !self.is_cleared,
+            Message::Ancestors(_)
             | Message::Delta(_)
             | Message::About(..)
-            | Message::Watermarks(..) => {
-                if quarantine.awaits(to) {
-                    return true;
-                }
-                BTreeSet::new()
-            }
-            _ => return false,
-        };
-        if quarantine.is_corroborated {
-            return false;
+            | Message::Watermarks(..) => self.awaits(to),
+            _ => false,
         }
-        let mut needed = neighbours(local, directory);
-        needed.extend(
-            quarantine
-                .doubts
-                .unheard()
-                .filter(|&it| directory.members().get(&it).is_some_and(Member::is_present)),
-        );
-        let mut needed = &needed - &excused;
-        needed.retain(|&node| quarantine.awaits(node));
-        if quarantine.has_voucher && !needed.is_empty() {
-            // Those that were behind may have caught up.
-            quarantine.wanted.extend(quarantine.agrees.keys().chain(&quarantine.judges));
-        }
-        !needed.is_empty()
     }
 }
 
 impl Context<'_> {
-    /// Whether a peer has yet to agree. If so, it will be asked.
+    /// Whether nothing may be exchanged with a peer yet. If so, it will be asked.
     pub fn awaits_comparison(&mut self, node: NodeId) -> bool {
         node != self.me.node && self.quarantine.as_mut().is_some_and(|it| it.awaits(node))
+    }
+
+    /// Adds this start to those of the log, and returns whether it was new there.
+    pub fn record_start(&mut self) -> bool {
+        let starts = &mut self.membership.starts;
+        let is_new = !starts.contains(&self.local.me.incarnation);
+        if is_new {
+            starts.push(self.local.me.incarnation);
+            starts.drain(..starts.len().saturating_sub(STARTS_REMEMBERED));
+            self.log_starts();
+        }
+        is_new
+    }
+
+    pub fn log_starts(&mut self) {
+        if self.version() >= ClusterVersion::RELEASE_0_6 {
+            self.local.log.append(&Entry::Starts(self.membership.starts.clone()));
+        }
+    }
+
+    /// The other members that the recoveries of this node's partitions would hear from.
+    fn neighbours(&self) -> BTreeSet<NodeId> {
+        let (me, system) = (self.me.node, self.route(PartitionId::SYSTEM));
+        let own = self.routes.iter().filter(|epoch| epoch.nodes().any(|node| node == me));
+        let named = own.chain([&system]).flat_map(|&epoch| {
+            epoch.nodes().chain(onlookers(epoch, self.directory.active(), self.config.onlookers))
+        });
+        named.filter(|&node| node != me && self.directory.state_of(node).is_present()).collect()
+    }
+
+    /// The peers that must answer before this node is cleared, and those of them that are *outsiders*:
+    /// drained, forgotten or unknown nodes. An outsider may be switched off, so it counts only while it runs.
+    fn referees(&mut self) -> (BTreeSet<NodeId>, BTreeSet<NodeId>) {
+        let Some(quarantine) = self.quarantine.as_ref() else { return Default::default() };
+        let (me, now, members) = (self.me.node, self.now, self.directory.members());
+        let is_present = |it: &NodeId| members.get(it).is_some_and(Member::is_present);
+
+        let greeted = self.membership.hellos.iter().filter(|it| it.1.cluster.is_some());
+        let mut outsiders = BTreeSet::from_iter(greeted.map(|it| *it.0));
+        if quarantine.answers.values().any(|it| it.stance.is_objection()) {
+            outsiders.extend(members.keys());
+        }
+        outsiders.retain(|it| *it != me && !members.get(it).is_some_and(Member::is_active));
+        outsiders.retain(|&node| {
+            self.detector.watch(node, now);
+            // A member that has objected may have stopped for being outvoted.
+            is_present(&node) && quarantine.stance_of(node).is_some_and(Stance::is_objection)
+                || !self.detector.is_silent(node, now)
+        });
+
+        let mut all = &self.neighbours() | &outsiders;
+        let mut machines = BTreeSet::from([&self.local.config.profile.machine]);
+        let apart =
+            self.directory.active().filter(|it| machines.insert(&members[it].profile.machine));
+        all.extend(apart.take(LEAST_MACHINES));
+        all.extend(
+            quarantine.answers.values().flat_map(|it| &it.named).filter(|it| is_present(it)),
+        );
+        all.retain(|it| {
+            *it != me && !quarantine.empty.contains(it) && !self.loss.ordered.contains(it)
+        });
+        outsiders.retain(|it| all.contains(it));
+        (all, outsiders)
+    }
+
+    /// Clears this node if its referees uphold it, and otherwise asks them again.
+    fn review_quarantine(&mut self) {
+        if self.quarantine.as_ref().is_none_or(|it| it.is_cleared) {
+            return;
+        }
+        let (all, outsiders) = self.referees();
+        let Some(quarantine) = self.quarantine.as_mut() else { return };
+        let stances = Vec::from_iter(all.iter().filter_map(|node| {
+            let greeted = self.membership.hellos.get(node).map(|it| &it.profile);
+            let profile = greeted.or(self.directory.members().get(node).map(|it| &it.profile))?;
+            Some((&profile.machine, quarantine.stance_of(*node)?))
+        }));
+        let is_upheld = upholds(&&self.local.config.profile.machine, &stances);
+        let have_all_answered = stances.len() == all.len();
+        quarantine.is_cleared = is_upheld && have_all_answered;
+        quarantine.is_contested = outsiders
+            .iter()
+            .any(|&it| quarantine.stance_of(it).is_none_or(|it| it.is_objection() && !is_upheld));
+        if !quarantine.is_cleared {
+            quarantine.wanted.extend(all);
+        }
+        if have_all_answered
+            && !is_upheld
+            && !std::mem::replace(&mut quarantine.has_complained, true)
+        {
+            self.local.count("disk_denied");
+            tracing::error!(
+                "this node's peers know nothing of its epochs, so it stays apart. Either its disk is \
+                 from a copy of the cluster that has run by itself, or two of theirs are old"
+            );
+        }
     }
 }
 
@@ -199,132 +268,164 @@ impl Control<'_> {
         Progress::new(self.cx.replicated(partition), durable.unwrap_or_default())
     }
 
-    fn progress(&self, asked: &Progresses) -> Progresses {
-        let others = self.cx.partitions().filter(|&it| {
-            asked.contains_key(&it) || spans_a_lost_node(EpochNumber(0), self.cx.route(it).number)
-        });
+    fn progress(&self, is_wanted: impl Fn(PartitionId) -> bool) -> Progresses {
+        let others = self
+            .cx
+            .partitions()
+            .filter(|&it| is_wanted(it) || spans_a_loss(EpochNumber(0), self.cx.route(it).number));
         let partitions =
             self.summaries.replicas.keys().copied().chain([PartitionId::SYSTEM]).chain(others);
         partitions.map(|partition| (partition, self.progress_of(partition))).collect()
     }
 
-    fn fits(&mut self, theirs: &Progresses) -> bool {
+    fn chosen(&self) -> Chosen {
+        let routes = self.cx.partitions().map(|it| (it, self.cx.route(it)));
+        let later = routes.filter(|&(id, epoch)| epoch.number > self.cx.replicated(id).number);
+        later.map(|(id, epoch)| (id, epoch.into())).collect()
+    }
+
+    fn fits(&mut self, theirs: &Progresses, their_chosen: &Chosen) -> bool {
         if self.meets_foreign_loss(theirs.iter().map(|(&id, it)| (id, it.replicated.number))) {
             return false;
         }
         // An epoch has records, which win a recovery, before it is fully replicated.
-        let chosen = (0..).map(PartitionId).zip(self.cx.routes.iter().map(|&epoch| epoch.into()));
-        let is_ruled_out = self.cx.directory.ancestry().chain(chosen).any(|(partition, epoch)| {
-            theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
-        });
+        let is_ruled_out =
+            self.cx.directory.ancestry().chain(self.chosen()).any(|(partition, epoch)| {
+                theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
+                    || their_chosen.get(&partition).is_some_and(|it| it.contradicts(epoch))
+            });
         // The peer is not told of the partitions in which this node has no role.
         let mut known = theirs.iter().filter(|(id, _)| id.index() < self.cx.routes.len());
         !is_ruled_out && !known.any(|(&id, it)| self.progress_of(id).rules_out(it.replicated))
     }
 
     pub fn ask_for_comparisons(&mut self) {
-        let Some(Quarantine { wanted, asked_at, .. }) = &mut self.cx.quarantine else { return };
-        let (mut due, now) = (std::mem::take(wanted), self.cx.local.now);
+        let now = self.cx.now;
+        if let Some(quarantine) = self.cx.quarantine.as_mut().filter(|it| it.review_at <= now) {
+            quarantine.review_at = now + HEARTBEAT;
+            self.cx.review_quarantine();
+        }
+        let Some(Quarantine { wanted, asked_at, is_cleared, .. }) = &mut self.cx.quarantine else {
+            return;
+        };
+        let (mut due, is_cleared) = (std::mem::take(wanted), *is_cleared);
         due.retain(|node| asked_at.get(node).is_none_or(|&at| now - at >= HEARTBEAT));
         asked_at.extend(due.iter().map(|&node| (node, now)));
         for node in due {
-            self.cx.send(node, &Message::Compare(self.progress(&Progresses::new())));
+            // A testimony grows with the cluster, and a cleared node needs none.
+            let question = if is_cleared {
+                Message::Compare(self.progress(|_| false))
+            } else if self.cx.version() < ClusterVersion::RELEASE_0_6 {
+                Message::Compare(self.progress(|_| true))
+            } else {
+                Message::Testify(self.progress(|_| false), self.chosen())
+            };
+            self.cx.send(node, &question);
+        }
+    }
+
+    /// A peer that has restarted may have another disk.
+    fn forget_earlier_answer(&mut self, peer: Peer) {
+        let Some(Quarantine { answers, empty, .. }) = &mut self.cx.quarantine else { return };
+        empty.remove(&peer.node);
+        if answers.get(&peer.node).is_some_and(|it| it.from != peer.incarnation) {
+            answers.remove(&peer.node);
         }
     }
 
     /// What was sent before a connection may be lost.
-    pub fn compare_at_once(&mut self, node: NodeId) {
-        if self.cx.awaits_comparison(node)
+    pub fn compare_at_once(&mut self, hello: &Hello) {
+        let peer = hello.peer();
+        self.forget_earlier_answer(peer);
+        if self.cx.awaits_comparison(peer.node)
             && let Some(quarantine) = &mut self.cx.quarantine
         {
-            quarantine.asked_at.remove(&node);
+            // It asks only one member at a time for the directory, so the others would not find out.
+            quarantine.empty.extend(hello.cluster.is_none().then_some(peer.node));
+            quarantine.asked_at.remove(&peer.node);
+            quarantine.review_at = Time::default();
         }
     }
 
-    pub fn on_compare(&mut self, from: Peer, theirs: &Progresses) {
+    /// A peer that sends its chosen epochs wants a testimony.
+    pub fn on_compare(&mut self, from: Peer, theirs: &Progresses, chosen: Option<&Chosen>) {
+        self.forget_earlier_answer(from);
         let is_serving = self.all_summaries().any(|replica| replica.leads);
-        let (to, fits, progress) = (from.incarnation, self.fits(theirs), self.progress(theirs));
+        let fits = self.fits(theirs, chosen.unwrap_or(&Chosen::new()));
+        let progress = self.progress(|it| theirs.contains_key(&it));
         if self.cx.directory.state_of(from.node).is_present() {
             self.cx.pass_on_loss_order(from.node, PartitionId::SYSTEM);
         }
-        self.cx.membership.partings.returning.insert(from.node);
-        let last = self.last_epochs_before(theirs);
-        let comparison = Comparison { to, fits, is_serving, progress };
-        let reply = match last.is_empty() || self.cx.version() < ClusterVersion::RELEASE_0_5 {
-            true => Message::Compared(comparison),
-            false => Message::ComparedFromBehind(comparison, last),
+        self.cx.membership.returning.insert(from.node);
+        let comparison = Comparison { to: from.incarnation, fits, is_serving, progress };
+        let reply = match chosen {
+            Some(_) => Message::Testified(comparison, self.chosen(), self.testimony()),
+            None => Message::Compared(comparison),
         };
         self.cx.send(from.node, &reply);
     }
 
-    /// Whether a peer has got far enough to vouch for this node's history. A rehearsal without some
-    /// nodes recovers only some partitions, and a peer that has no role in those is as far in the rest.
-    fn is_as_far(&self, theirs: &Progresses) -> bool {
-        let is_lost = |node| self.cx.directory.state_of(node).is_lost();
-        let may_be_partial = self.cx.routes.iter().any(|epoch| epoch.nodes().any(is_lost));
-        let is_level = theirs.iter().any(|(partition, theirs)| {
-            let own = self.cx.directory.replicated().get(partition.index());
-            own.is_none_or(|own| own.number <= theirs.replicated.number)
-        });
-        let has_missed_one = theirs.iter().any(|(partition, theirs)| {
-            let (own, theirs) = (self.cx.routes.get(partition.index()), theirs.replicated.number);
-            own.is_some_and(|own| {
-                spans_a_lost_node(theirs, own.number) || may_be_partial && theirs < own.number
-            })
-        });
-        is_level && !has_missed_one
+    fn testimony(&self) -> Testimony {
+        Testimony {
+            epochs: self.cx.routes.iter().map(|it| it.number).collect(),
+            starts: self.cx.membership.starts.clone(),
+            has_role: self.cx.routes.iter().any(|it| it.names_log_of(self.cx.me)),
+            is_cleared: self.cx.quarantine.as_ref().is_none_or(|it| it.is_cleared),
+        }
     }
 
     pub fn on_compared(
         &mut self,
         sender: Peer,
-        comparison: Comparison,
-        last: &[(PartitionId, Epoch)],
+        reply: Comparison,
+        chosen: &Chosen,
+        testimony: Option<Testimony>,
     ) {
-        if comparison.has_partings() {
-            let partings = comparison.progress.into_iter().map(|(id, it)| (id, it.replicated));
-            return self.cx.on_ancestors(sender.node, partings.collect(), comparison.is_serving);
-        }
-        let Comparison { to, fits, is_serving, progress } = comparison;
-        let agrees = fits && self.fits(&progress);
-        if agrees && self.lacks_order_for_own_promise(&progress) {
+        if reply.to != self.cx.me.incarnation {
             return;
         }
-        let from = sender.node;
-        let is_unsure = self.cx.quarantine.as_ref().is_some_and(|it| !it.is_corroborated);
-        let testimony = (agrees && is_unsure).then(|| self.testimony(from, &progress, last));
-        if agrees && is_serving {
+        let (from, is_serving) = (sender.node, reply.is_serving);
+        let agrees = reply.fits && self.fits(&reply.progress, chosen);
+        if agrees && self.lacks_order_for_own_promise(&reply.progress) {
+            return;
+        }
+        let Some(quarantine) = self.cx.quarantine.as_mut() else { return };
+        let testimony = testimony.unwrap_or_else(|| reply.testimony());
+        let legacy = quarantine.legacy.as_ref().filter(|_| !quarantine.is_cleared);
+        let may_not_lead =
+            legacy.is_some_and(|it| it.is_ahead_of_later(&quarantine.claims, &reply.progress));
+        let stance = match quarantine.claims.stance_of(from, &testimony) {
+            _ if !agrees => Stance::Differs,
+            _ if may_not_lead => Stance::Differs,
+            stance => stance,
+        };
+        let named = quarantine.claims.beyond(&testimony).flat_map(|it| it.nodes()).collect();
+        let answer = Answer { from: sender.incarnation, stance, is_serving, named };
+        let earlier = quarantine.answers.insert(from, answer).map(|it| it.stance);
+        quarantine.empty.remove(&from);
+        quarantine.is_cleared |= stance == Stance::Level && testimony.is_cleared;
+        quarantine.has_complained |= !agrees;
+        self.cx.review_quarantine();
+        if !agrees {
+            self.on_dissent(from, is_serving, earlier != Some(stance));
+        } else if is_serving && !self.cx.awaits_comparison(from) {
             self.reinstate(sender);
         }
-        let is_as_far = self.is_as_far(&progress);
-        let (cx, neighbours) = (&self.cx, neighbours(&self.cx, self.cx.directory));
-        let peer = cx.directory.members().get(&from).map(|member| member.profile.name.clone());
-        let is_meant = to == cx.me.incarnation;
-        let Some(quarantine) = self.cx.quarantine.as_mut().filter(|_| is_meant) else { return };
-        if quarantine.agrees.insert(from, agrees) != Some(false) && !agrees {
+    }
+
+    fn on_dissent(&mut self, from: NodeId, is_serving: bool, is_new: bool) {
+        if is_new {
             tracing::error!(
-                peer,
+                peer = self.cx.directory.members().get(&from).map(|it| &it.profile.name),
                 "this node and a peer have different histories, so one of their disks is from a \
                  copy of the cluster that has run by itself. They stay apart"
             );
         }
-        let dissenters = quarantine.agrees.values().filter(|&&agrees| !agrees).count();
-        quarantine.has_voucher |= agrees && is_as_far;
-        quarantine.has_met_primary |= is_serving;
-        let was_disowned = quarantine.is_disowned();
-        if let Some(testimony) = testimony {
-            quarantine.doubts.add(testimony);
-            quarantine.corroborate(self.cx.local, self.cx.directory, &progress);
-        }
-        if quarantine.is_disowned() && !was_disowned {
-            tracing::warn!(
-                "this node's peers know nothing of its epochs, so it waits for one that does. If its disk \
-                 is from a copy of the cluster that has run by itself, empty it"
-            );
-        }
-        if !agrees {
-            quarantine.is_outvoted |= is_serving || 2 * dissenters > neighbours.len().max(1) + 1;
-            quarantine.wanted.extend(neighbours.iter().filter(|&&node| node != from));
-        }
+        let neighbours = self.cx.neighbours();
+        let Some(quarantine) = self.cx.quarantine.as_mut() else { return };
+        let dissenters = quarantine.answers.values().filter(|it| it.stance == Stance::Differs);
+        quarantine.is_outvoted |=
+            is_serving || 2 * dissenters.count() > neighbours.len().max(1) + 1;
+        quarantine.wanted.extend(neighbours.iter().filter(|&&node| node != from));
     }
 }

@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use crate::cluster::directory::Delta;
 use crate::control::Control;
-use crate::epoch::recovery::spans_a_lost_node;
 use crate::replica::Replica;
+use crate::shard::summaries::ReplicaSummary;
 use crate::timeouts::{FAILOVER, LATE};
 use crate::{
-    ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Event, NodeId, PartitionId, Peer,
-    Time,
+    ClusterId, ClusterVersion, Epoch, EpochNumber, Event, NodeId, PartitionId, Peer, Time,
 };
 
 #[derive(Clone)]
 pub(crate) enum Notice {
     Chosen(PartitionId, Epoch),
-    /// What was new to the directory, and whether that is the first and does not list this node.
+    /// What was new to the directory, and whether this node must send nothing until that is fsynced.
     Merged {
         new: Arc<Delta>,
         is_joining: bool,
@@ -171,10 +170,9 @@ impl Control<'_> {
             return;
         }
         tracing::debug!(%partition, ?epoch, "epoch chosen");
-        if spans_a_lost_node(known.number, epoch.number) {
-            let state =
-                self.summary_of(partition).map_or(EpochState::new(known), |it| it.epoch_state);
-            state.lineage(epoch).for_each(|it| self.cx.directory.remember(partition, it));
+        if let Some(ReplicaSummary { epoch_state, .. }) = self.summary_of(partition) {
+            let replaced = epoch_state.replaced_by(epoch).chain([known]);
+            replaced.for_each(|it| self.cx.directory.remember(partition, it));
         }
         self.cx.routes[partition.index()] = epoch;
         let is_named = epoch.nodes().any(|node| node == self.cx.me.node);

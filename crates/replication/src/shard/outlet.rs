@@ -6,7 +6,7 @@ use crate::cluster::directory::Delta;
 use crate::log::run::RecordRun;
 use crate::message::{Message, Topic};
 use crate::net::packet::{Kind, encode};
-use crate::old_disks::quarantine::Gate;
+use crate::old_disks::quarantine::Quarantine;
 use crate::shard::Local;
 use crate::{EpochNumber, NodeId, PartitionId};
 
@@ -15,12 +15,12 @@ const LARGE_PACKET_BYTES: usize = 1600;
 
 pub(crate) struct Outlet<'a> {
     local: &'a mut Local,
-    gate: Option<Gate<'a>>,
+    gate: Option<&'a mut Quarantine>,
 }
 
 impl<'a> Outlet<'a> {
     /// A node that is in quarantine must pass its gate.
-    pub fn new(local: &'a mut Local, gate: Option<Gate<'a>>) -> Outlet<'a> {
+    pub fn new(local: &'a mut Local, gate: Option<&'a mut Quarantine>) -> Outlet<'a> {
         Outlet { local, gate }
     }
 
@@ -30,7 +30,7 @@ impl<'a> Outlet<'a> {
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
-        if self.gate.as_mut().is_some_and(|gate| gate.withholds(self.local, to, message)) {
+        if to != self.me.node && self.gate.as_mut().is_some_and(|it| it.withholds(to, message)) {
             return;
         }
         match self.faster_relay(to).filter(|_| self.is_urgent(to, message)) {

@@ -9,6 +9,7 @@ use crate::files::stock::Stocks;
 use crate::log::Log;
 use crate::log::history::History;
 use crate::log::replay::Recovered;
+use crate::old_disks::quarantine::Quarantine;
 use crate::old_disks::unwitnessed::Unwitnessed;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
@@ -31,7 +32,8 @@ impl Replay {
         now: Time,
     ) -> Vec<Replication> {
         let (has_just_forked, unlinked) = (self.has_just_forked, self.unlinked);
-        let (first_members, releases) = (self.first_members, self.releases);
+        let (first_members, releases, mut starts) =
+            (self.first_members, self.releases, self.starts);
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = self;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         // Earlier releases did not record where a log was used.
@@ -60,9 +62,9 @@ impl Replay {
             let directory = &mut node.common.directory;
             let Some(&replicated) = directory.replicated().get(partition.index()) else { continue };
             recovered.note_chosen(replicated);
-            let (redo_point, Recovered { epoch_state, history, first_without_lost, .. }) =
+            let (redo_point, Recovered { epoch_state, history, replaced, .. }) =
                 (recovered.redo_point(), recovered);
-            first_without_lost.into_iter().for_each(|it| directory.remember(partition, it));
+            replaced.into_iter().for_each(|it| directory.remember(partition, it));
             let mut epoch_state = epoch_state.unwrap_or(EpochState::new(replicated));
             epoch_state.advance_to(replicated);
             for (local, _) in &mut parts {
@@ -86,6 +88,14 @@ impl Replay {
             let replica = node.summaries.replicas.get(partition);
             replica.is_some_and(|it| !it.epoch_state.established.peers().any(is_unaware))
         });
+
+        let local = &parts[0].0;
+        node.common.quarantine = Quarantine::new(local, &node.common.directory);
+        if starts.is_empty() {
+            // Before cluster version 6, only the directory's entries tell of them.
+            starts.extend(releases.keys().filter(|it| it.shares_log_with(local.me.incarnation)));
+        }
+        node.common.membership.starts = starts;
 
         let shared = Arc::new(Shared::new(node, dealer));
         let mut shards = Vec::from_iter(parts.into_iter().map(|(local, replicas)| {

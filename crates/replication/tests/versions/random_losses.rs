@@ -38,8 +38,12 @@ enum Twist {
     OthersRestart,
     /// The rehearsal has one more node for a time, while the latecomer joins.
     Grown,
-    /// The latecomer joins with the previous release, if the cluster began at that, and is given no ancestors.
+    /// The latecomer joins with the previous release, if the cluster began at that.
     PreviousRelease,
+    /// The real cluster has not run since the snapshots.
+    Idle,
+    /// Two of the rehearsal's disks are put in.
+    TwoDisks,
 }
 
 impl Site {
@@ -341,6 +345,114 @@ fn meet(site: &mut Site, rehearse: fn(&mut Site) -> (usize, Log)) {
     assert_eq!(site.write(b"later"), PARTITIONS.len());
 }
 
+/// Restarts, emptied disks, drains, new nodes and writes, until the power fails. Returns the disks, and
+/// the nodes that were forgotten or drained.
+fn rehearse_at_random(copy: &mut Site, lost: &[usize]) -> (BTreeMap<usize, Log>, Vec<usize>) {
+    let mut outsiders = lost.to_vec();
+    let mut kept = Vec::from_iter(copy.ranks().into_iter().filter(|it| !lost.contains(it)));
+    copy.seeds = kept.clone();
+    kept.iter().for_each(|&rank| copy.start(rank));
+    let state = copy.rng.choice([MemberState::Lost, MemberState::LostWithData]).unwrap();
+    lost.iter().for_each(|&rank| copy.forget(rank, state));
+    for _ in 0..copy.rng.u32(1..8) {
+        copy.pause();
+        (0..50).for_each(|_| _ = copy.write(b"rehearsed"));
+        copy.pause();
+        let rank = copy.rng.choice(kept.clone()).unwrap();
+        match copy.rng.u32(..8) {
+            0 => kept.iter().for_each(|&rank| copy.start(rank)),
+            1 => copy.start(rank),
+            2 => {
+                copy.run(STEPS);
+                copy.stop(rank);
+                copy.stopped.insert(rank, Log::new());
+                copy.log_bits += 1 << Incarnation::START_BITS;
+                copy.start(rank);
+            }
+            3 => {
+                copy.forget(rank, MemberState::Draining);
+                outsiders.push(rank);
+            }
+            4 if copy.ranks().len() < 6 => {
+                kept.push(copy.ranks().len());
+                copy.start(copy.ranks().len());
+            }
+            _ => {}
+        }
+    }
+    (copy.stop_all(), outsiders)
+}
+
+/// One or two disks of a rehearsal are put in, and later the real ones are put back.
+fn meet_disks(site: &mut Site) {
+    let (is_idle, mut ranks) = (site.twists.contains(&Twist::Idle), site.ranks());
+    let mut copy = Site::new(site.seed);
+    for site in [&mut *site, &mut copy] {
+        site.cluster.finalize(0).unwrap();
+        site.write(b"real");
+        site.run(STEPS / 5);
+    }
+    site.rng.shuffle(&mut ranks);
+    let (strays, good) = ranks.split_at(1 + usize::from(site.twists.contains(&Twist::TwoDisks)));
+    // One good disk that has seen no commit since the snapshots is just like an old one.
+    if good.len() <= usize::from(is_idle) {
+        return;
+    }
+    // So is a good one that the rehearsal forgot like a rehearsal's that the real cluster forgot.
+    let forgets = good.len() > 1 && site.rng.u32(..3) == 0;
+    let lost = &good[..if forgets { site.rng.usize(1..=good.len()) } else { 0 }];
+    copy.stop_all();
+    copy.cluster.starts += 1000;
+    let (mut rehearsed, outsiders) = rehearse_at_random(&mut copy, lost);
+    if !is_idle {
+        (0..site.rng.u32(..3)).for_each(|_| site.restart_all());
+        assert_eq!(site.write(b"real"), PARTITIONS.len());
+        site.run(STEPS / 5);
+    }
+    for added in ranks.len()..copy.ranks().len() {
+        site.cluster.start_alone(added, RELEASE);
+        site.stop(added);
+    }
+    let stopping = if is_idle || site.rng.bool() { &ranks } else { strays };
+    stopping.iter().for_each(|&rank| site.stop(rank));
+    let real = Vec::from_iter(
+        strays.iter().map(|&it| site.stopped.insert(it, rehearsed.remove(&it).unwrap()).unwrap()),
+    );
+    let mut order = stopping.to_vec();
+    site.rng.shuffle(&mut order);
+    // Those may be switched off, so nobody can wait for them.
+    order.sort_by_key(|rank| strays.contains(rank) || !outsiders.contains(rank));
+    site.served.clear();
+    for rank in order {
+        site.start(rank);
+        site.pause();
+    }
+    site.run(STEPS);
+    assert!(site.served.iter().all(|it| it.as_deref() == Some(b"real")), "{:?}", site.served);
+    assert!(good.len() == 1 || site.outvoted.iter().all(|it| strays.contains(it)));
+
+    // If the rehearsal got nowhere, they were just old disks. Then so would the real ones be by now.
+    let is_admitted = |&rank: &usize| {
+        let me = site.cluster.processes[rank].node.me();
+        let routes = good
+            .iter()
+            .flat_map(|&it| PARTITIONS.map(|id| site.cluster.processes[it].node.route(id)));
+        routes.flat_map(|it| it.copies()).any(|it| it == me)
+    };
+    if strays.len() > 1 && site.outvoted.is_empty() && strays.iter().any(is_admitted) {
+        return;
+    }
+    site.stop_all();
+    site.stopped.extend(strays.iter().copied().zip(real));
+    ranks.iter().for_each(|&rank| site.start(rank));
+    for added in ranks.len()..site.ranks().len() {
+        site.forget(added, MemberState::Lost)
+    }
+    site.run(STEPS);
+    assert_eq!(site.served, [Some(b"real".to_vec())].into());
+    assert_eq!(site.write(b"later"), PARTITIONS.len());
+}
+
 /// Nodes stop, start, join and return empty while the orders are given.
 fn lose(site: &mut Site) {
     site.write(b"real");
@@ -519,7 +631,7 @@ fn a_latecomers_disk_does_no_harm_beside_nodes_that_restart() {
 }
 
 #[test]
-fn a_latecomers_disk_without_ancestors_does_no_harm_beside_nodes_that_restart() {
+fn a_latecomers_disk_of_the_previous_release_does_no_harm_beside_nodes_that_restart() {
     const TWISTS: &[Twist] = &[Twist::OthersRestart, Twist::PreviousRelease];
     play(|site| meet_latecomer::<true>(site.with(TWISTS)), 250..350);
 }
@@ -540,8 +652,7 @@ fn a_latecomers_disk_overwrites_nothing_before_finalizing() {
 }
 
 #[test]
-#[ignore = "at cluster version 4 no peer says which nodes its epochs have"]
-fn a_disk_without_ancestors_overwrites_nothing_before_finalizing() {
+fn a_latecomers_disk_of_the_previous_release_overwrites_nothing_before_finalizing() {
     play(|site| meet_latecomer::<false>(site.with(&[Twist::PreviousRelease])), 0..20);
 }
 
@@ -563,6 +674,21 @@ fn nodes_that_join_during_an_accepted_loss_keep_running() {
 #[test]
 fn no_rehearsal_does_harm() {
     play(meet_rehearsal, 0..2000);
+}
+
+#[test]
+fn no_rehearsal_does_harm_to_an_idle_original() {
+    play(|site| meet_disks(site.with(&[Twist::Idle])), 0..400);
+}
+
+#[test]
+fn no_rehearsal_does_harm_with_two_disks() {
+    play(|site| meet_disks(site.with(&[Twist::TwoDisks])), 0..400);
+}
+
+#[test]
+fn no_rehearsal_does_harm_with_two_disks_to_an_idle_original() {
+    play(|site| meet_disks(site.with(&[Twist::Idle, Twist::TwoDisks])), 0..400);
 }
 
 #[test]

@@ -217,3 +217,32 @@ fn checkpoints_keep_the_epoch_that_gives_a_rehearsal_away() {
     cluster.run(Duration::from_secs(5));
     assert_eq!(cluster.outvoted(), [stray]);
 }
+
+#[test]
+fn a_node_sends_nothing_until_its_start_is_on_its_disk() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    cluster.start(0, RELEASE).unwrap();
+    cluster.processes[0].node.is_disk_full = true;
+    let me = cluster.processes[0].node.me();
+    assert!((0..100).flat_map(|_| cluster.take_turns()).all(|(from, _)| from != me));
+}
+
+/// Two nodes miss the primary's last epoch, and then start over and over without it.
+#[test]
+fn nodes_that_lag_deny_no_start_that_a_checkpoint_has_trimmed_away() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    let [primary, _] = cluster.primary_and_backup();
+    let before = cluster.epoch_at(primary);
+    let shards = &mut cluster.processes[primary].node.shards;
+    shards.iter_mut().for_each(|it| it.replication.renew_epoch(PARTITION));
+    while cluster.epoch_at(primary) == before {
+        cluster.step();
+    }
+    cluster.run_without(primary, 2);
+    for _ in 0..100 {
+        cluster.start_from(cluster.logs());
+        cluster.run_without(primary, 100);
+    }
+    assert!((0..3).all(|rank| (cluster.epoch_at(rank) > before) == (rank == primary)));
+    cluster.settle();
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Config, CopyState, Incarnation, Marks, MemberState, PartitionId};
+use shardline_replication::{Config, CopyState, Marks, MemberState, PartitionId};
 use shardline_store::Batch;
 
 use super::{Cluster, USUAL};
@@ -257,75 +257,4 @@ fn either_replica_waits_for_a_partner_that_has_announced_its_end() {
         assert!(node.should_end_last());
         assert_eq!(node.last_marks().unwitnessed.len(), 4);
     }
-}
-
-impl Cluster {
-    fn of_previous_release(partitions: u32) -> Cluster {
-        let mut cluster = Cluster::default();
-        (0..4).for_each(|rank| cluster.start(rank, 4).unwrap());
-        cluster.processes[0].node.bootstrap(partitions).unwrap();
-        cluster.settle();
-        cluster
-    }
-
-    fn upgraded(partitions: u32) -> Cluster {
-        let mut cluster = Cluster::of_previous_release(partitions);
-        (0..4).for_each(|rank| cluster.start(rank, 5).unwrap());
-        cluster.settle();
-        cluster.finalize(0).unwrap();
-        cluster.settle();
-        cluster
-    }
-
-    /// It joined a rehearsal under the previous release, and so has no ancestors.
-    fn put_in_latecomers_disk(&mut self, stray: usize) {
-        let mut rehearsal = Cluster::of_previous_release(self.processes[0].node.partition_count());
-        rehearsal.starts += 100;
-        for _ in 0..20 {
-            (0..4).for_each(|rank| rehearsal.start_alone(rank, 4));
-            rehearsal.settle();
-        }
-        rehearsal.processes[stray].log.clear();
-        rehearsal.starts += 1 << Incarnation::START_BITS;
-        rehearsal.start(stray, 4).unwrap();
-        rehearsal.settle();
-        (self.processes[stray].log, self.starts) =
-            (rehearsal.processes.remove(stray).log, rehearsal.starts);
-    }
-}
-
-#[test]
-fn a_disk_is_disowned_by_a_primary_that_has_tried_to_replace_its_arbiter() {
-    let mut cluster = Cluster::upgraded(1);
-    let [_, backup] = cluster.primary_and_backup();
-    let arbiter = cluster.processes[backup].node.route(PartitionId(0)).arbiter;
-    let stray = cluster.processes.iter().position(|it| Some(it.node.me()) == arbiter).unwrap();
-    cluster.run_without(stray, 60);
-    cluster.run_without_all(&[stray, backup], 1000);
-    cluster.start(backup, 5).unwrap();
-    cluster.run_without(stray, 140);
-    cluster.put_in_latecomers_disk(stray);
-    cluster.start(stray, 5).unwrap();
-    cluster.run(Duration::from_secs(10));
-
-    cluster.processes[stray].log.clear();
-    cluster.starts += 1 << Incarnation::START_BITS;
-    cluster.start(stray, 5).unwrap();
-    cluster.settle();
-}
-
-#[test]
-fn a_disowned_disk_leaves_no_partition_without_a_witness() {
-    let mut cluster = Cluster::upgraded(4);
-    cluster.run_without(3, 400);
-    cluster.put_in_latecomers_disk(3);
-    cluster.start(3, 5).unwrap();
-    cluster.run(Duration::from_secs(40));
-    assert!(!cluster.processes[3].node.is_from_another_history(), "it would have stopped");
-    assert!((0..3).all(|rank| cluster.marks(rank) == Marks::default()));
-    (0..3).for_each(|rank| cluster.start_alone(rank, 5));
-    cluster.processes[3].log.clear();
-    cluster.starts += 1 << Incarnation::START_BITS;
-    cluster.start(3, 5).unwrap();
-    cluster.settle();
 }

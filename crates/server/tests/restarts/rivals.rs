@@ -83,19 +83,43 @@ fn a_copy_of_a_whole_cluster_becomes_another_cluster() {
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), "100");
 }
 
+/// Within the same directory, and opened once, so that the node cannot tell.
+fn put_back_snapshot(snapshot: &Path, log: &Path) {
+    fs::read_dir(log).unwrap().for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+    copy(&snapshot.join("."), log);
+    shardline_wal::Log::open(log, shardline_wal::Route::PageCache, |_| {}).unwrap();
+}
+
+#[test]
+fn a_rehearsals_rows_are_not_served_though_the_original_has_not_run_since() {
+    let cluster = cluster_with_table(3);
+    let log = |node| cluster.node_dir(node).join("log");
+    let snapshot = |node| cluster.dir().join(format!("real-{node}"));
+    cluster.connect(0).batch_execute("INSERT INTO t SELECT generate_series(1, 100)").unwrap();
+    cluster.wait();
+    cluster.run(&["stop"]);
+    (0..3).for_each(|node| copy(&log(node), &snapshot(node)));
+    cluster.run(&["start"]);
+    cluster.connect(0).batch_execute("DELETE FROM t").unwrap();
+    cluster.wait();
+    cluster.run(&["stop"]);
+
+    (0..2).for_each(|node| put_back_snapshot(&snapshot(node), &log(node)));
+    [2, 0, 1].into_iter().for_each(|node| cluster.restart(node));
+    eventually("it stays apart", || cluster.messages(2).contains("know nothing of its epochs"));
+    cluster.run(&["stop", "--node", "2"]);
+    fs::remove_dir_all(log(2)).unwrap();
+    cluster.restart(2);
+    cluster.wait();
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "100");
+}
+
 #[test]
 fn a_disk_snapshot_from_a_rehearsal_is_refused() {
     let cluster = cluster_with_table(3);
     let log = |node| cluster.node_dir(node).join("log");
     let snapshot = |name: &str, node| cluster.dir().join(format!("{name}-{node}"));
-    // Within the same directory, and opened once, so that the node cannot tell.
-    let put_back = |name, node| {
-        fs::read_dir(log(node))
-            .unwrap()
-            .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
-        copy(&snapshot(name, node).join("."), &log(node));
-        shardline_wal::Log::open(&log(node), shardline_wal::Route::PageCache, |_| {}).unwrap();
-    };
+    let put_back = |name, node| put_back_snapshot(&snapshot(name, node), &log(node));
     cluster.run(&["stop"]);
     (0..3).for_each(|node| copy(&log(node), &snapshot("before", node)));
     for verb in ["start", "wait", "stop"].repeat(10) {

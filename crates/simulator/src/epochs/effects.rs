@@ -34,6 +34,7 @@ impl Bounds {
             Step::StrikeTwo(faults) => self.strike_two(&mut state, faults),
             Step::Strike(node, fault) => self.strike(&mut state, node, fault),
             Step::Absence(step) => self.take_absence(&mut state, step),
+            Step::Rehearsal(step) => state.take_rehearsal(step),
             Step::Mended => mend(&mut state),
         }
         (0..state.terms.len()).for_each(|index| self.settle(&mut state, index));

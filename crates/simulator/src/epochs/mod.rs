@@ -11,6 +11,7 @@
 //! Left out: transactions, checkpoints, and an operator who accepts the loss of rows.
 
 mod effects;
+mod rehearsal;
 mod state;
 mod steps;
 #[cfg(test)]
@@ -67,6 +68,9 @@ pub struct Bounds {
     /// from that time.
     #[arg(long, requires = "overlapping", conflicts_with_all = ["kinds", "few_machines"])]
     pub unwitnessed: bool,
+    /// Let a copy of all the disks run by itself, and put so many of its disks into the original.
+    #[arg(long, default_value_t = 0, conflicts_with = "kinds")]
+    pub rehearsed: u8,
     /// Hand over without first draining the log, to show that draining only saves time.
     #[arg(long)]
     pub hasty: bool,
@@ -150,6 +154,12 @@ pub enum Rule {
     RevertWaits,
     /// A restarted replica whose epoch's other nodes are all lost may have an old disk.
     LastDiskWaits,
+    /// A disk stays apart from a peer whose progress its epochs contradict.
+    Ancestry,
+    /// It also does if its peers never made the starts that it names.
+    Denial,
+    /// But one such peer may have an old disk.
+    TwoMustDeny,
 }
 
 impl Bounds {
@@ -236,6 +246,15 @@ impl Model for Bounds {
                 "no disk seems to be from another history",
                 |bounds, state| bounds.overlapping || !state.differs_from(state),
             ),
+            Property::<Bounds>::always("no good disk is denied", |bounds, state| {
+                let applies = bounds.without.is_none_or(|it| it == Rule::TwoMustDeny)
+                    && bounds.kinds.contains(&Fault::OldDisk);
+                !applies || bounds.overlapping || bounds.no_disk_is_denied(state)
+            }),
+            Property::<Bounds>::always(
+                "a rehearsal's disk stays apart",
+                Bounds::rehearsal_stays_apart,
+            ),
             Property::<Bounds>::always(
                 "the disks still hold every saved record",
                 |bounds, state| {
@@ -272,9 +291,11 @@ impl Chooser<Bounds> for Tastes {
         let weight = |step: &Step| match step {
             Step::Propose { .. } => weights[0],
             Step::Convene { .. } => weights[1],
-            Step::Snapshot(_) | Step::Strike(..) | Step::StrikeTwo(_) | Step::Absence(_) => {
-                weights[2]
-            }
+            Step::Snapshot(_)
+            | Step::Strike(..)
+            | Step::StrikeTwo(_)
+            | Step::Absence(_)
+            | Step::Rehearsal(_) => weights[2],
             Step::In(.., Act::Writes | Act::Strays) => weights[3],
             Step::FetchRows { .. } => weights[4],
             Step::In(.., Act::LearnsOfSettling) | Step::DropCopy(_) | Step::Mended => weights[5],

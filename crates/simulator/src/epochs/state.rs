@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use shardline_store::Rows;
 use shardline_transaction::replication::{
-    DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, Progress,
-    RecordId,
+    DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, RecordId,
 };
 
+use super::rehearsal::Other;
 use super::unwitnessed::Mark;
 
 pub type NodeSet = u8;
@@ -69,6 +69,8 @@ impl Hash for Log {
 pub struct Disk {
     /// Tells apart the logs that one node has begun.
     pub log: u8,
+    /// A bit for each of its node's starts that it has logged.
+    pub starts: u64,
     pub epoch_state: EpochState,
     /// What its directory says.
     pub replicated: Epoch,
@@ -81,6 +83,7 @@ impl Disk {
     pub fn empty(first: Epoch) -> Disk {
         Disk {
             log: 0,
+            starts: 0,
             epoch_state: EpochState::new(first),
             replicated: first,
             copy: None,
@@ -165,6 +168,7 @@ pub struct State {
     pub unmended: Option<NodeId>,
     /// The third node, while the others have no witness.
     pub away: Option<NodeId>,
+    pub other: Other,
     pub proposals: u8,
     pub writes: u8,
     pub strays: u8,
@@ -184,7 +188,7 @@ impl State {
         let log = Log::new(inherits, Some(Rows::default()));
         let node = |rank: u8| {
             let copy = epoch.has_copy_on(NodeId(rank.into())).then(|| log.clone());
-            let disk = Arc::new(Disk { copy, ..Disk::empty(epoch) });
+            let disk = Arc::new(Disk { copy, starts: 1, ..Disk::empty(epoch) });
             Node {
                 incarnation: Incarnation(0),
                 lost: false,
@@ -212,6 +216,7 @@ impl State {
             snapshots: BTreeMap::new(),
             unmended: None,
             away: None,
+            other: Other::Absent,
             proposals: 0,
             writes: 0,
             strays: 0,
@@ -280,7 +285,7 @@ impl State {
         }
     }
 
-    fn stamper(&self, number: EpochNumber) -> &Epoch {
+    pub fn stamper(&self, number: EpochNumber) -> &Epoch {
         let term = self.terms.iter().find(|term| term.stamped && term.epoch.number == number);
         &term.expect("some epoch has stamped each record").epoch
     }
@@ -298,8 +303,7 @@ impl State {
 
     /// Whether some disk rules out an epoch that was fully replicated in another state.
     pub fn differs_from(&self, other: &State) -> bool {
-        self.nodes().map(|node| self.answer(node)).any(|answer| {
-            let progress = Progress::new(answer.replicated, answer.epoch_state.witnessed);
+        self.nodes().map(|node| self.progress(node)).any(|progress| {
             other.terms.iter().any(|term| term.replicated && progress.rules_out(term.epoch.into()))
         })
     }
@@ -388,6 +392,8 @@ impl State {
         let log = Incarnation(u64::from(self.disk(node).log) << Incarnation::START_BITS);
         let incarnation = &mut self.node_mut(node).incarnation;
         *incarnation = Incarnation(incarnation.0 + 1).on_log_of(log);
+        let start = incarnation.on_log_of(Incarnation(0)).0;
+        Arc::make_mut(&mut self.node_mut(node).disk).starts |= 1 << start;
         self.node_mut(node).route = None;
         self.node_mut(node).is_sealed = false;
         self.outdate_answers(node);

@@ -8,6 +8,7 @@ use shardline_transaction::replication::{
     Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
 };
 
+use super::rehearsal::Rehearsal;
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
 use super::unwitnessed::Absence;
 use super::{Bounds, Fault, Rule};
@@ -38,6 +39,7 @@ pub enum Step {
     /// As when `cluster wait` succeeds.
     Mended,
     Absence(Absence),
+    Rehearsal(Rehearsal),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,7 +95,9 @@ impl Bounds {
                 steps.push(Step::DropCopy(node));
             }
         }
-        if self.unwitnessed {
+        if self.rehearsed > 0 {
+            self.list_rehearsal(state, steps);
+        } else if self.unwitnessed {
             self.list_absence(state, steps);
         } else if self.two_disks && state.faults == 0 {
             self.list_double_faults(state, steps);
@@ -172,7 +176,9 @@ impl Bounds {
 
     /// Only some bounds have this step, since it multiplies the states.
     fn may_witness(&self, state: &State, term: &Term, node: NodeId) -> bool {
-        (self.two_disks || term.epoch.copies().any(|it| state.node(it.node).is_reverted))
+        (self.two_disks
+            || self.rehearsed > 0
+            || term.epoch.copies().any(|it| state.node(it.node).is_reverted))
             && term.has_begun()
             && term.epoch.arbiter.is_some_and(|arbiter| arbiter.node == node)
             && state.disk(node).epoch_state.witnessed < term.on_both_disks()

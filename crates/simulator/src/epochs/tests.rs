@@ -10,6 +10,8 @@ const TWO_PUT_BACK: &str =
 const UNWITNESSED: &str = "--nodes 3 --proposals 1 --faults 2 --overlapping --unwitnessed";
 /// The first epoch has no arbiter.
 const DRAINED: &str = "--nodes 3 --roles 2 --proposals 1 --faults 2 --overlapping --unwitnessed";
+const ONE_REHEARSED: &str = "--nodes 3 --proposals 1 --writes 1 --rehearsed 1";
+const TWO_REHEARSED: &str = "--nodes 3 --proposals 1 --writes 1 --rehearsed 2";
 const LAST_DISK: &str = "--nodes 3 --roles 2 --few-machines --proposals 0 --writes 3 --faults 2 \
                          --kinds loss,old-disk --overlapping --one-old-disk";
 
@@ -131,6 +133,21 @@ fn a_backup_that_is_put_back_with_its_memory_loses_nothing() {
 }
 
 #[test]
+fn a_rehearsals_disk_stays_apart_though_the_original_was_idle() {
+    holds_in_every_state(ONE_REHEARSED);
+}
+
+#[test]
+fn so_do_two_unless_the_last_good_disk_has_witnessed_nothing_since() {
+    holds_in_every_state(TWO_REHEARSED);
+    for (nodes, disks) in [(3, 1), (3, 2), (4, 2)] {
+        let flags = format!("--nodes {nodes} --proposals 4 --writes 2 --rehearsed {disks}");
+        let finding = bounds(&flags).sample(1, 200_000);
+        assert!(finding.counterexample.is_none(), "{finding}");
+    }
+}
+
+#[test]
 fn long_histories_keep_the_promises_too() {
     let all = "--kinds restart,empty-disk,old-disk,loss --few-machines";
     let flags = format!("--nodes 5 --proposals 6 --writes 2 --strays 2 --faults 3 {all}");
@@ -174,6 +191,11 @@ fn every_rule_is_needed() {
                     Rule::SealNeedsArbiter | Rule::AwaitThird => without(DRAINED).check(1),
                     Rule::RevertWaits => without("--nodes 3 --proposals 1 --kinds revert").check(1),
                     Rule::LastDiskWaits => without(LAST_DISK).check(1),
+                    Rule::Ancestry => sample(TWO_REHEARSED),
+                    Rule::Denial => sample(ONE_REHEARSED),
+                    Rule::TwoMustDeny => {
+                        sample("--nodes 3 --writes 0 --kinds old-disk,restart --faults 2")
+                    }
                     Rule::PutBackForgets => sample(TWO_PUT_BACK),
                     Rule::Onlookers => sample("--writes 0 --two-disks --overlapping"),
                     Rule::Relearn => without("--writes 0 --kinds empty-disk --faults 2").check(1),

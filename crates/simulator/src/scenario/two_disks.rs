@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use shardline_transaction::PartitionId;
-use shardline_transaction::replication::{MemberState, Status};
+use shardline_transaction::replication::{ClusterVersion, MemberState, Status};
 use strum::VariantArray;
 
 use super::directed::{Cast, WAIT};
@@ -79,6 +79,9 @@ impl Scenario {
             0 => return self.rehearse_on_copies().await,
             1 => return self.drain_all_but_one().await,
             2 if self.rng.chance(0.7) => return self.snapshot_without_witness().await,
+            3 if self.has_version_6() && self.rng.chance(0.3) => {
+                return self.rehearse_beside_idle().await;
+            }
             _ => {}
         }
         self.sign_everywhere().await?;
@@ -179,6 +182,42 @@ impl Scenario {
         self.heal().await
     }
 
+    /// The original has not run since the snapshots, and one or two of its disks are replaced by the
+    /// rehearsal's. Two good ones are left.
+    async fn rehearse_beside_idle(&self) -> Result<(), Violation> {
+        let hosts = self.hosts_but(&[]);
+        let mut strays = vec![self.any_host()];
+        if hosts.len() > 3 && self.rng.chance(0.5) {
+            strays.push(self.rng.pick(&self.hosts_but(&strays)));
+        }
+        self.workload.closed.set(true);
+        self.wait_out(PATIENCE, unfinished_business).await?;
+        self.cut_all_power();
+        self.copy_disks();
+        let put_back = |host| {
+            let original = self.old_disks.borrow()[&host].last().cloned();
+            self.replace_disk(host, original.expect("all were copied"));
+        };
+        let ledger = self.world().ledger.take();
+        self.rehearse(1 + self.rng.below(3)).await?;
+        self.hosts_but(&strays).into_iter().for_each(put_back);
+        strays.iter().for_each(|host| self.world().hosts[host.0].disk.contents.is_rehearsed = true);
+        for host in hosts.iter().map(|_| self.rng.pick(&hosts)).chain(hosts.clone()) {
+            self.world().start(host);
+            self.sleep_between(millis(1), seconds(1)).await;
+        }
+        self.sleep(seconds(2)).await;
+        let mut copies = self.world().statuses().into_iter().flat_map(|status| status.copies);
+        if let Some(copy) = copies.find(|copy| copy.durable.is_some()) {
+            return Err(Wrong(format!("a rehearsal's disk was let in: {copy:?}")));
+        }
+        self.count("refused beside an idle original");
+        strays.iter().copied().for_each(put_back);
+        self.world().ledger = ledger;
+        strays.iter().for_each(|&host| self.world().start(host));
+        self.heal().await
+    }
+
     /// Snapshots of whole disks cannot tell that they are copies. The original goes on after they are
     /// taken, and in a later outage one of its disks is replaced by the rehearsal's.
     async fn rehearse_on_snapshots(&self) -> Result<(), Violation> {
@@ -267,6 +306,10 @@ impl Scenario {
         }
         self.count("drain called off");
         self.heal().await
+    }
+
+    fn has_version_6(&self) -> bool {
+        self.world().statuses().iter().all(|it| it.version >= ClusterVersion::RELEASE_0_6)
     }
 
     async fn sign_everywhere(&self) -> Result<Vec<(PartitionId, TxnId)>, Violation> {

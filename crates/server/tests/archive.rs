@@ -120,6 +120,23 @@ fn a_restore_does_not_expire_the_rows_that_it_was_made_for() {
 }
 
 #[test]
+fn a_promotion_pauses_the_expiry_of_published_tables_only() {
+    let (source, standby) = standby::with_cards(1);
+    let tables = "CREATE TABLE private (at date) WITH (ttl_expiration_expression = 'at');
+        CREATE TABLE sent (at date PRIMARY KEY) WITH (ttl_expiration_expression = 'at');
+        CREATE PUBLICATION p FOR TABLE sent; SELECT shardline_resume_expiry('sent')";
+    run(&source, tables);
+    standby::catch_up(&standby);
+    standby.run(&["promote"]);
+    run(&standby, "INSERT INTO private VALUES ('2020-01-01'); INSERT INTO sent TABLE private");
+    let client = &mut standby.connect(0);
+    eventually("the other table's row has expired", || ask(client, "TABLE private").is_empty());
+    let why = "SELECT max(error) FROM shardline_expiry WHERE table_name = 'sent'";
+    eventually("it is paused", || ask(client, why).contains("is paused"));
+    assert_eq!(ask(client, "TABLE sent"), "2020-01-01");
+}
+
+#[test]
 fn a_wrong_delete_is_undone_with_the_schema_roles_and_sequences() {
     let (source, target) = (start(3), Cluster::start_with(2, &["--partitions", "5"]));
     run(&source, CARDS);

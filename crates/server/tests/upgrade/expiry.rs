@@ -64,6 +64,10 @@ fn published_and_paused_tables_wait_for_a_resume_after_finalizing() {
             "ALTER PUBLICATION p DROP TABLE gone",
             "ALTER TABLE t DROP tax",
             "SELECT shardline_pause_expiry('held'), shardline_resume_expiry('t')",
+            // This leaves a pause of a cause that is no longer written.
+            "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+            "INSERT INTO t VALUES (1, '2020-01-01')",
+            "SELECT pg_drop_replication_slot('s')",
         ];
         run(&mut cluster.connect(0), &before);
         ["stop", "start"].into_iter().for_each(|verb| drop(cluster.run(&[verb])));

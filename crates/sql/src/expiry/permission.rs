@@ -91,7 +91,7 @@ impl Permissions {
                 "it was restored or paused by hand, or an earlier release paused it".into()
             }
             (_, Some(permit)) if permit.digest != self.digest(client, schema, table) => {
-                "the table, its publications or the database's slots have changed since its owner allowed expiry".into()
+                "the table, its publications or the database's slots have changed, or the cluster was restored or promoted, since its owner allowed expiry".into()
             }
             (None, _) => return None,
         };

@@ -23,6 +23,10 @@ pub const SCHEMA: [&str; 6] = [
     "CREATE TRIGGER lapse AFTER DELETE ON passes FOR EACH ROW EXECUTE FUNCTION lapse()",
 ];
 
+/// Once the feed's slot exists. No fault may end this permission.
+pub const RESUME: &str =
+    "SELECT shardline_resume_expiry('passes'), shardline_resume_expiry('stubs')";
+
 /// For each pass: its id, its stamps whether kept or lapsed, how often it has lapsed, how often that
 /// was too early, whether it is there, and whether its stub is.
 pub fn audit() -> String {

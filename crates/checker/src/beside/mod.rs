@@ -202,6 +202,9 @@ impl Recorder {
         let stamp = self.has(Beside::Expiry).then_some(Act::Stamp(Stamp::FIRST));
         if self.has(Beside::Feed) {
             self.progress.subscriber.set_up(connection, &self.nodes[0], self.load.ticketless)?;
+            if self.has(Beside::Expiry) {
+                connection.query(passes::RESUME)?;
+            }
         }
         for act in editions.chain(stamp).chain(self.has(Beside::Feed).then_some(Act::Milestone(0)))
         {

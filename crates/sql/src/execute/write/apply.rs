@@ -12,7 +12,7 @@ use crate::cache::Relation;
 use crate::catalog::{ForeignKey, Index, Oid};
 use crate::execute::event::Cause;
 use crate::execute::remote::access::{Access, Answer, Place, ROWS_AN_ACCESS, Spot, Verb};
-use crate::execute::{Flow, Frame, Row, Run, breathe};
+use crate::execute::{Flow, Frame, ITEM_STEPS, Row, Run, breathe};
 use crate::plan::{Credit, Due, RowEffect};
 
 /// Why rows are written.
@@ -77,16 +77,18 @@ impl Run {
         };
         for listed in &plan.effects {
             let effect = &listed.what;
+            // A big batch may have no change that an effect is about, so looking counts as work.
+            let all = changes.iter().inspect(|_| shardline_fiber::step(ITEM_STEPS));
             let is_concerned = match mode {
                 WriteMode::Backfill(object) => is_filled_by(relation, effect, object),
-                _ => changes.iter().any(|it| listed.is_for(it.kind())),
+                _ => all.clone().any(|it| listed.is_for(it.kind())),
             };
             if !is_concerned {
                 continue;
             } else if effect.follows_edits() {
                 self.carry_out(&mut pending, changes, credit).await?;
             }
-            let due = changes.iter().enumerate().filter(|it| is_backfill || it.1.calls_for(listed));
+            let due = all.enumerate().filter(|it| is_backfill || it.1.calls_for(listed));
             let old_rows = due.clone().filter_map(|(at, it)| Some((at, it.old?)));
             let new_rows = due.clone().filter_map(|(at, it)| Some((at, it.new?)));
             match effect {

@@ -7,7 +7,7 @@ use shardline_transaction::Mode;
 use shardline_value::Value;
 
 use super::Change;
-use super::emit::Target;
+use super::emit::{Target, emit};
 use crate::cache::Relation;
 use crate::catalog::{ForeignKey, Index, Oid};
 use crate::execute::event::Cause;
@@ -188,7 +188,7 @@ impl Run {
             let bytes = &mut pending.bytes;
             bytes.clear();
             if let Some(Target { place, space, key, value }) =
-                self.emit_target((pending.relation, effect), row, None, bytes)
+                emit(&self.map, (pending.relation, effect), row, None, bytes)
             {
                 if let RowEffect::Row = effect {
                     self.check_size(bytes.len())?;

@@ -7,7 +7,7 @@ use shardline_store::Space;
 use shardline_transaction::{Claim, PartitionId, RowHandle};
 use smallvec::SmallVec;
 
-use super::emit::Target;
+use super::emit::{Target, emit};
 use crate::cache::{Columns, Relation};
 use crate::execute::remote::access::Place;
 use crate::execute::remote::edits::{Edit, Edits};
@@ -69,7 +69,7 @@ impl Run {
                 | RowEffect::Children(_)
                 | RowEffect::Exclusion { .. } => return Ok(false),
             };
-            let Some(target) = self.emit_target((relation, effect), row, Some(home), bytes) else {
+            let Some(target) = emit(&self.map, (relation, effect), row, Some(home), bytes) else {
                 continue;
             };
             if edit == Edit::Insert || !is_held(target.space, &bytes[target.key.clone()]) {

@@ -227,13 +227,16 @@ impl Context<'_> {
         }
         let (all, outsiders) = self.referees();
         let Some(quarantine) = self.quarantine.as_mut() else { return };
-        let stances = Vec::from_iter(all.iter().filter_map(|node| {
+        // Every outsider is asked, so support must count from beyond the neighbours too.
+        let answers = quarantine.answers.iter();
+        let counted = answers.filter(|(node, it)| all.contains(node) || it.stance == Stance::Level);
+        let stances = Vec::from_iter(counted.filter_map(|(node, answer)| {
             let greeted = self.membership.hellos.get(node).map(|it| &it.profile);
             let profile = greeted.or(self.directory.members().get(node).map(|it| &it.profile))?;
-            Some((&profile.machine, quarantine.stance_of(*node)?))
+            Some((&profile.machine, answer.stance))
         }));
         let is_upheld = upholds(&&self.local.config.profile.machine, &stances);
-        let have_all_answered = stances.len() == all.len();
+        let have_all_answered = all.iter().all(|it| quarantine.answers.contains_key(it));
         quarantine.is_cleared = is_upheld && have_all_answered;
         quarantine.is_contested = outsiders
             .iter()

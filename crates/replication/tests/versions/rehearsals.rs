@@ -246,3 +246,28 @@ fn nodes_that_lag_deny_no_start_that_a_checkpoint_has_trimmed_away() {
     assert!((0..3).all(|rank| (cluster.epoch_at(rank) > before) == (rank == primary)));
     cluster.settle();
 }
+
+/// They deny every other disk, as the originals of a rehearsal that forgot them would.
+#[test]
+fn forgotten_nodes_that_return_in_an_outage_are_outnumbered() {
+    let (mut cluster, mut gone) = (Cluster::default(), Vec::new());
+    let start = |cluster: &mut Cluster, rank| {
+        cluster.start_with(rank, RELEASE, |config| Config { onlookers: 1, ..config });
+    };
+    (0..11).for_each(|rank| cluster.start(rank, RELEASE).unwrap());
+    cluster.processes[0].node.bootstrap(11).unwrap();
+    cluster.settle();
+    for rank in 6..11 {
+        let id = cluster.processes[rank].node.me().node;
+        gone.push(rank);
+        cluster.processes[0].node.set_member_state(id, MemberState::Lost).unwrap();
+        cluster.run_without_all(&gone, 2000);
+    }
+    (0..11).for_each(|rank| start(&mut cluster, rank));
+    for (from, to) in gone.iter().flat_map(|&from| (0..6).map(move |to| (from, to))) {
+        let hello = cluster.processes[from].node.hello();
+        cluster.processes[to].node.on_hello(hello).unwrap();
+    }
+    cluster.run(Duration::from_secs(20));
+    cluster.settle();
+}

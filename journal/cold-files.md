@@ -112,6 +112,15 @@ Three nodes through three epochs did not finish in the time allowed. The model p
 The tests of the code found a third. A learner of an idle partition gets no record while it fetches, so it retired after 30 s and the
 move hung. The primary's notices now keep it.
 
+The simulator's cold seeds found two more, both stalls:
+
+1. Fetches went by strict priority, with the smallest job first and the stock last. Steady flushes then starved the merges and the
+   stock, and about one seed in 75 never became whole. Now the stock has every other turn, and jobs and partitions go round.
+2. Jobs waited for a learner only once it had caught up, which a slow one never did. A wait of 1 s was too short as well. Now every
+   job waits up to 10 s for a learner.
+
+Those seeds also damage files. Whenever the cluster says that it is whole, they check both replicas' disks for every file.
+
 Fourteen mutants of the code are caught by [directed tests](../crates/replication/tests/versions/files.rs). Six of the model's rules have no
 mutant of the code: `HeldInThisEpoch`, `BeginIsCommitted`, `LogIsCurrent`, `JudgedAnew`, `CoversEarlierJobs` and `ClaimIsCommitted`.
 A thousand random storms of faults pass. Seed 166 failed at first, because the test took a deposed primary's files for the current ones
@@ -127,8 +136,9 @@ while its successor restarted.
 | Keys | In the log, in the clear | Encrypt the log |
 | Reads elsewhere | A read waits for its whole file, and fails if the disk has no room for it | Ask for the block alone |
 | A full disk | A file is refused unless the log can still double, and a merge unless all of it fits. The job fails, and memory fills | Refuse new rows with 53100 at 85% of the disk, before that. Test it on a real small disk |
-| Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever | Add files to `Holdings` |
+| Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever, and delays each flush by 10 s | Add files to `Holdings` |
 | Failover | A replica that returns is taken back until the new backup is stocked, but only by the primary that failed over from it | Let the balancer prefer a node that has the files |
+| An accepted loss | The surviving replica may lack files that no node has. Their rows give 58030, and the cluster is never whole until their tables are emptied or dropped. Seed 1602000000152 is stuck for this reason | Decide what accepting the loss of a file means. Dropping it alone would bring back the rows that it hid, and leave indexes wrong |
 | Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_` | Bytes on disk, and bytes with one copy |
 | Memory | Filters may take a third of the limit, and count as no partition's | Shrink the cache when memory is short (`Cache::set_limit`) |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |

@@ -18,6 +18,7 @@ mod by_address;
 mod catalog;
 mod certificates;
 mod clients;
+mod cold_files;
 mod console;
 mod cores;
 mod databases;

@@ -749,7 +749,13 @@ impl Node {
         state.primaries.values().map(|primary| primary.activity(state.now())).collect()
     }
 
-    /// How often each notable thing has happened here: commits, conflicts, failovers, rare paths.
+    /// The runs of files that a primary here has.
+    pub fn runs(&self, partition: crate::PartitionId) -> Vec<shardline_store::Run> {
+        let replication = &self.shared.state().replication;
+        let rows = replication.term(partition).and(replication.rows(partition));
+        rows.into_iter().flat_map(|rows| rows.runs().cloned()).collect()
+    }
+
     /// The slot and the size of each reply that live gateways have saved in a primary here.
     pub fn kept_replies(&self, partition: crate::PartitionId) -> Vec<(u32, u64)> {
         let replication = &self.shared.state().replication;
@@ -759,6 +765,7 @@ impl Node {
         })
     }
 
+    /// How often each notable thing has happened here: commits, conflicts, failovers, rare paths.
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         self.shared.state().replication.counts()
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shardline_runs::FileError;
-use shardline_store::{File, FileId, Rows, Run};
+use shardline_store::{File, FileId, JobId, Rows, Run};
 
 use super::io::Operation;
 use super::stock::Stock;
@@ -25,24 +25,15 @@ const MOST_CHUNKS: u64 = 4;
 /// Whatever the other node's chunks are.
 const MOST_PART_BYTES: u64 = 1 << 20;
 
-/// Why a file is wanted. The first goes first.
-#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+/// A node fetches so many at once, since each is kept in memory. Reads may take twice as many.
+const MOST_FETCHES: usize = 4;
+
+/// Why a file is wanted. Reads go first. The others take turns, or steady flushes would starve them.
+#[derive(Clone, Copy, PartialEq)]
 enum Need {
     Read,
-    /// By a job with this many bytes, so that a flush does not wait for a merge.
-    Job(u64),
+    Job(JobId),
     Stock,
-}
-
-impl Need {
-    /// It starts only if the node has fewer fetches than this, since each keeps its file in memory.
-    fn limit(self) -> usize {
-        match self {
-            Need::Read => 8,
-            Need::Job(_) => 4,
-            Need::Stock => 2,
-        }
-    }
 }
 
 /// One partition's. It fetches one file at a time.
@@ -53,6 +44,9 @@ pub(super) struct Fetching {
     urgent: VecDeque<File>,
     failures: BTreeMap<FileId, Failure>,
     last_source: Option<NodeId>,
+    /// When the last fetch began, and whether it was for the stock.
+    last_turn: (Time, bool),
+    last_job: Option<JobId>,
     /// The file that was scrubbed last, and when. The check may still be under way.
     scrubbed: Option<(FileId, Time)>,
     is_scrubbing: bool,
@@ -132,12 +126,18 @@ impl Stock {
         let first_of =
             |need, files| Some((need, <[File]>::iter(files).find(|it| is_due(need, it))?));
         let urgent = self.fetching.urgent.iter().find(|it| is_due(Need::Read, it));
-        let offered =
-            || self.offers.iter().filter_map(|it| first_of(Need::Job(it.bytes()), it.files()));
-        urgent
-            .map(|file| (Need::Read, file))
-            .or_else(|| offered().min_by_key(|it| it.0))
-            .or_else(|| first_of(Need::Stock, &self.lacking))
+        let for_stock = || first_of(Need::Stock, &self.lacking);
+        let for_job = || {
+            let of_offer =
+                |offer| first_of(Need::Job(Run::files(offer).first()?.id.job), offer.files());
+            // Downwards, so that new jobs cannot keep the turn from coming round.
+            let turn = |job: JobId| (Some(job) < self.fetching.last_job, job);
+            self.offers.iter().filter_map(of_offer).max_by_key(|it| turn(it.1.id.job))
+        };
+        urgent.map(|file| (Need::Read, file)).or_else(|| match self.fetching.last_turn.1 {
+            true => for_job().or_else(for_stock),
+            false => for_stock().or_else(for_job),
+        })
     }
 
     /// Checks one file after another, so that all are checked once in the configured period.
@@ -164,20 +164,27 @@ impl Stock {
 }
 
 impl Control<'_> {
-    /// Starts the most pressing ones of the whole node. Any shard may, and the partition's own goes on.
+    /// Starts those whose turn it is on the whole node. Any shard may, and the partition's own goes on.
     pub(super) fn start_fetches(&mut self) {
         loop {
             let stocks = || self.stocks.0.iter().filter(|it| it.0.index() < self.cx.routes.len());
             let under_way = stocks().filter(|it| it.1.fetching.current.is_some()).count();
             let idle = stocks().filter(|it| it.1.fetching.current.is_none());
             let wanted = idle.filter_map(|(&id, it)| Some((id, it.next_wanted(self.cx.now)?)));
-            let Some((partition, (need, file))) = wanted.min_by_key(|it| it.1.0) else { return };
-            if under_way >= need.limit() {
+            let turn = |id, need| (need != Need::Read, self.stocks.0[&id].fetching.last_turn.0);
+            let Some((partition, (need, file))) = wanted.min_by_key(|it| turn(it.0, it.1.0)) else {
+                return;
+            };
+            if under_way >= if need == Need::Read { 2 * MOST_FETCHES } else { MOST_FETCHES } {
                 return;
             }
             let (file, me) = (file.clone(), self.cx.me.node);
             let stock = self.stocks.of(partition);
             stock.fetching.urgent.retain(|it| it.id != file.id);
+            stock.fetching.last_turn = (self.cx.now, need == Need::Stock);
+            if let Need::Job(job) = need {
+                stock.fetching.last_job = Some(job);
+            }
             let likely =
                 stock.fetching.last_source.into_iter().chain(self.cx.route(partition).nodes());
             let mut sources = VecDeque::from_iter(stock.has_any_copy(file.id).then_some(me));

@@ -59,6 +59,7 @@ enum Stage {
         job: JobId,
         run: Run,
         new_files: Run,
+        since: Time,
     },
     Done(Result<Done, FileError>),
 }
@@ -203,7 +204,7 @@ impl Control<'_> {
             (Ok(Done::Run(run)), &Work::Build { job, .. }) => {
                 let is_new = |file: &&File| created.iter().any(|it| it.0 == file.id);
                 let new_files = Run::new(run.files().iter().filter(is_new).cloned().collect());
-                open.stage = Stage::Offered { job, run, new_files };
+                open.stage = Stage::Offered { job, run, new_files, since: now };
                 let leader = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut());
                 leader.into_iter().for_each(|it| it.hasten_notices());
             }
@@ -225,8 +226,9 @@ impl Control<'_> {
 
     /// Returns whether the build can be taken. If it never can, its result becomes an error.
     fn judge_offer(&mut self, id: WorkId) -> bool {
-        let Some(Open { partition, term, stage: Stage::Offered { job, new_files, .. }, .. }) =
-            self.cx.files.open.get(&id)
+        let Some(Open {
+            partition, term, stage: Stage::Offered { job, new_files, since, .. }, ..
+        }) = self.cx.files.open.get(&id)
         else {
             return false;
         };
@@ -238,7 +240,7 @@ impl Control<'_> {
             leader.filter(|_| is_open),
             new_files.files().iter().find(|it| !stock.holds(it)),
         ) {
-            (Some(leader), None) => return leader.may_finish(new_files),
+            (Some(leader), None) => return leader.may_finish(new_files, self.cx.now - *since),
             (Some(_), Some(file)) => {
                 FileError::Unreadable(file.id, "it was written wrongly".into())
             }

@@ -5,6 +5,8 @@
 //! may still be on its way. So the follower's word counts only from the LSN at which the primary took it on.
 //! It must be committed too, or a power cut could bring back a file that the follower never had.
 
+use std::time::Duration;
+
 use shardline_store::{FileId, Rows, Run};
 
 use super::primary::Follower;
@@ -15,7 +17,7 @@ use crate::files::{FileTopic, Holding, Notice, Opaque};
 use crate::log::history::History;
 use crate::message::Topic;
 use crate::shard::Local;
-use crate::timeouts::{FAILOVER, HEARTBEAT};
+use crate::timeouts::{FAILOVER, GRACE, HEARTBEAT};
 use crate::{Lsn, PartitionId, Peer, Time};
 
 /// A primary's, for one epoch.
@@ -32,8 +34,6 @@ pub(super) struct FollowerFiles {
     /// No job that finishes after this LSN has gone without it.
     awaited_from: Option<Lsn>,
     stocked_at: Option<Lsn>,
-    /// Whether it has ever lacked nothing. Until then, jobs do not wait for a learner.
-    has_caught_up: bool,
     offered: Vec<FileId>,
     notified_at: Option<Time>,
 }
@@ -70,9 +70,10 @@ impl Leader {
             || self.learner.as_ref().is_some_and(|it| it.files.stocked_at.is_some())
     }
 
-    /// Whether a job with these new files may finish in this turn.
-    pub fn may_finish(&self, new_files: &Run) -> bool {
-        let learner = self.learner.iter().filter(|it| it.files.has_caught_up);
+    /// Whether a job may finish in this turn, whose new files were built so long ago. A learner that no job
+    /// waited for might never catch up. But one that is stuck must not stop the flushes for good.
+    pub fn may_finish(&self, new_files: &Run, age: Duration) -> bool {
+        let learner = self.learner.iter().filter(|it| it.complete && age < GRACE);
         self.is_fully_replicated()
             && self.backup.iter().chain(learner).all(|it| it.holds(new_files))
     }
@@ -127,7 +128,7 @@ impl Replica {
         let covers = |at: &Lsn| files.awaited_from.is_some_and(|from| from <= *at);
         files.stocked_at =
             holding.stocked_at.and(files.stocked_at.or(holding.stocked_at.filter(covers)));
-        files.has_caught_up |= holding.stocked_at.is_some();
+
         files.offered = holding.offered;
         if holding.awaits_commit && history.applied() == history.commit_point().lsn {
             history.apply_pending(None, &[]);

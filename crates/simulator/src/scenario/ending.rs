@@ -190,6 +190,8 @@ impl Scenario {
             Some(format!("with no tables left there is still {copy:?}"))
         };
         self.wait_out(PATIENCE, leftovers).await?;
+        // A retired replica is kept for half a minute.
+        self.wait_out(PATIENCE + seconds(30), World::stray_file).await?;
         let world = self.world();
         let limit = MAX_IDLE_LOG_BYTES + 2 * world.parameters.checkpoint_bytes as usize;
         let log_bytes = |host: HostId| world.hosts[host.0].disk.contents.needed_bytes();

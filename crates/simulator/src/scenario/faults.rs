@@ -267,6 +267,12 @@ impl Scenario {
             return;
         }
         for &host in victims {
+            let is_cold = self.world().parameters.cold_rows.is_some();
+            if is_cold && self.rng.chance(0.3) && self.world().damage_files(host) {
+                tracing::info!("{host}: files damaged");
+                self.count("files damaged");
+                continue;
+            }
             let old = self.old_disks.borrow().get(&host).and_then(|copies| {
                 let age = self.rng.pick(&[1, 3, copies.len()]).min(copies.len());
                 self.rng.pick_any(&copies[copies.len() - age..])

@@ -210,6 +210,7 @@ impl Scenario {
         };
         let (whole, operator) = (pin!(self.wait_out(patience, shortcomings)), pin!(operator));
         futures::future::select(whole, operator).await.factor_first().0?;
+        self.world().check_files().map_err(Violation::Wrong)?;
         self.world().hosts.iter_mut().for_each(|host| host.disk.is_spoilt = false);
         self.redundant.set(self.world().machines_without(&[]) > 1 && !self.draining_to_one.get());
         Ok(())

@@ -114,6 +114,8 @@ pub struct World {
     pub ledger: Option<Ledger>,
     pub breach: Option<String>,
     directory: FxHashMap<NodeId, HostId>,
+    /// What each file that has been damaged on some disk should hold.
+    undamaged: FxHashMap<shardline_store::FileId, Vec<u8>>,
     traps: trap::Traps,
     parked: Vec<network::Flight>,
     links_dialed: u64,
@@ -137,6 +139,7 @@ impl World {
             ledger: None,
             breach: None,
             directory: FxHashMap::default(),
+            undamaged: FxHashMap::default(),
             traps: trap::Traps::default(),
             parked: Vec::new(),
             links_dialed: 0,

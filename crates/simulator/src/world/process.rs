@@ -118,6 +118,7 @@ impl World {
         config.is_put_back = host.disk.contents.is_put_back;
         config.marks = host.disk.contents.marks.clone();
         config.files = host.disk.contents.files.inventory();
+        config.scrub_period = Duration::from_secs(10);
         config.hot_conflicts = self.parameters.crowd;
         config.polls_per_turn = self.parameters.polls_per_turn;
         (config.aggregation_threshold, config.aggregators) =

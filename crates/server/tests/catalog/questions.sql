@@ -139,6 +139,9 @@ SELECT trigger_name, event_manipulation, action_timing FROM information_schema.t
 \dft app.*
 SELECT * FROM pg_publication_tables WHERE pubname <> 'everything' ORDER BY 1, 2, 3;
 SELECT count(*) FROM pg_publication_tables;
+-- A parallel pg_restore goes by these, to make a publication before it adds the members.
+SELECT pubname, classid::regclass::text, deptype, count(*) FROM pg_depend JOIN pg_publication p ON p.oid = refobjid
+    WHERE refclassid = 'pg_publication'::regclass GROUP BY 1, 2, 3 ORDER BY 1, 2;
 \dRp
 \dRp+ some_rows
 \d app.journal

@@ -19,6 +19,8 @@ pub(super) const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
 pub(super) const PG_PROC: Oid = Oid(1255);
 const PG_PUBLICATION: Oid = Oid(6104);
+const PG_PUBLICATION_NAMESPACE: Oid = Oid(6237);
+const PG_PUBLICATION_REL: Oid = Oid(6106);
 const PG_REWRITE: Oid = Oid(2618);
 const PG_TRIGGER: Oid = Oid(2620);
 const PG_TYPE: Oid = Oid(1247);
@@ -35,6 +37,10 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(schema.triggers.keys().map(|&id| (id, PG_TRIGGER)));
     classes.extend(schema.casts.keys().map(|&id| (id, PG_CAST)));
     classes.extend(schema.feed.publications.keys().map(|&id| (id, PG_PUBLICATION)));
+    for (&id, member) in &schema.feed.members {
+        let is_table = schema.tables.contains_key(&member.object);
+        classes.insert(id, if is_table { PG_PUBLICATION_REL } else { PG_PUBLICATION_NAMESPACE });
+    }
     classes.extend(schema.types.keys().map(|&id| (id, PG_TYPE)));
     classes.extend(schema.all_extensions().map(|(id, ..)| (id, PG_EXTENSION)));
     classes.extend(domain_checks(schema).map(|(_, check)| (check.id, PG_CONSTRAINT)));

@@ -538,6 +538,7 @@ fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
         client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
         await_sweeps(client);
         assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{slot}");
+        assert!(!why_paused(client, "t").contains("is paused"), "only the slot holds it");
         let drop = format!("SELECT pg_drop_replication_slot('{slot}')");
         eventually("the slot is free", || client.batch_execute(&drop).is_ok());
         client.batch_execute("SELECT shardline_resume_expiry('t')").unwrap();
@@ -566,6 +567,7 @@ fn expiry_waits_after(published: &str, change: &str) {
     client.batch_execute("ALTER TABLE t SET (ttl_expiration_expression = 'at')").unwrap();
     await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1", "{change}");
+    assert!(!why_paused(client, "t").contains("is paused"), "only the slot holds it: {change}");
     let advance = "SELECT pg_replication_slot_advance('p', pg_current_wal_lsn())";
     eventually("the slot is free", || client.batch_execute(advance).is_ok());
     client.batch_execute(resume).unwrap();
@@ -669,6 +671,7 @@ fn a_trigger_of_expiry_waits_for_a_table_that_has_left_its_publication() {
     for expected in ["1", "0"] {
         await_sweeps(client);
         assert_eq!(ask(client, "SELECT count(*) FROM log"), expected);
+        assert!(!why_paused(client, "t").contains("is paused"), "only the slot holds it");
         client
             .batch_execute("SELECT pg_replication_slot_advance('p', pg_current_wal_lsn()), shardline_resume_expiry('log')")
             .unwrap();
@@ -724,6 +727,7 @@ fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
     await_sweeps(client);
     assert_eq!(ask(client, "SELECT count(*) FROM u"), "0");
     assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+    assert!(!why_paused(client, "t").contains("is paused"), "only the slot holds it");
     let big = "INSERT INTO big SELECT random() || repeat('x', 10000) FROM generate_series(1, 30)";
     client.batch_execute(big).unwrap();
 }

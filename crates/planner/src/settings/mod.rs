@@ -41,8 +41,9 @@ pub const RESTRICTED: [&str; 3] =
 pub const RESTORING: &str = "shardline.restoring";
 /// While it is on, deletes are published as those of row expiry are.
 pub const AS_EXPIRY: &str = "shardline.as_expiry";
-/// No parameter has this name, so no client can set it.
+/// No parameter has these names, so no client can set them.
 const SWEEP: &str = "is_sweep";
+const PAUSED_TABLES: &str = "paused_tables";
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Settings {
@@ -238,6 +239,19 @@ impl Settings {
 
     pub fn is_verified_by_sweep(&self, table: Oid) -> bool {
         self.at_login.get(SWEEP).is_some_and(|it| it.parse() == Ok(table.0))
+    }
+
+    /// For a sweep: the unpublished tables that were paused as it began.
+    pub fn note_paused(&mut self, tables: impl Iterator<Item = Oid>) {
+        self.state_fact(
+            PAUSED_TABLES,
+            &Vec::from_iter(tables.map(|it| it.0.to_string())).join(","),
+        );
+    }
+
+    pub fn was_paused(&self, table: Oid) -> bool {
+        let mut tables = self.at_login.get(PAUSED_TABLES).into_iter().flat_map(|it| it.split(','));
+        tables.any(|it| it.parse() == Ok(table.0))
     }
 
     /// Who has logged in, which no statement changes.

@@ -369,6 +369,43 @@ fn a_pause_covers_later_partitions_and_each_is_resumed_by_itself() {
 }
 
 #[test]
+fn a_partition_keeps_its_parents_pause_when_it_is_detached() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    for step in [
+        "DROP TABLE t; CREATE TABLE whole (at date) PARTITION BY RANGE (at)",
+        "SELECT shardline_pause_expiry('whole')",
+        "CREATE TABLE t PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at')",
+        WRITE,
+        "ALTER TABLE whole DETACH PARTITION t",
+    ] {
+        client.batch_execute(step).unwrap();
+    }
+    assert_paused(&mut client, "paused by hand");
+}
+
+#[test]
+fn a_trigger_of_expiry_deletes_nothing_from_a_paused_table() {
+    let (_cluster, mut client) = expiring_cluster(2);
+    let schema = "DROP TABLE t; CREATE TABLE t (at date);
+        CREATE TABLE orders (at date) WITH (ttl_expiration_expression = 'at');
+        CREATE FUNCTION clear() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN NULL; END';
+        CREATE TRIGGER clear AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION clear();
+        SELECT shardline_pause_expiry('t')";
+    for step in [schema, WRITE, "INSERT INTO orders TABLE t"] {
+        client.batch_execute(step).unwrap();
+    }
+    let counts = "SELECT (SELECT count(*) FROM t) + (SELECT count(*) FROM orders)";
+    await_sweeps(&mut client);
+    assert_eq!(ask(&mut client, counts), "2");
+    eventually("the view says why", || {
+        why_paused(&mut client, "orders").contains("\"t\" is paused")
+    });
+    client.batch_execute(RESUME).unwrap();
+    await_sweeps(&mut client);
+    assert_eq!(ask(&mut client, counts), "0");
+}
+
+#[test]
 fn an_owner_deletes_as_expiry_and_an_archive_keeps_the_rows() {
     const ON: &str = "SET LOCAL shardline.as_expiry = true";
     let cluster = Cluster::start_with(3, &["--partitions", "6"]);
@@ -381,6 +418,8 @@ fn an_owner_deletes_as_expiry_and_an_archive_keeps_the_rows() {
     ["archive", "mirror"].into_iter().for_each(|name| create_slot(client, name));
     for (steps, outcome) in [
         ("SET LOCAL shardline.as_expiry = maybe; DELETE FROM t", "22023"),
+        ("SET LOCAL shardline.as_expired = on; DELETE FROM t", "42602"),
+        ("SELECT set_config('Shardline.expiry', 'on', true); DELETE FROM t", "42602"),
         (&format!("{ON}; SET LOCAL ROLE clerk; DELETE FROM t WHERE id = 5"), "42501"),
         (&format!("{ON}; TRUNCATE t CASCADE"), "0A000"),
         (

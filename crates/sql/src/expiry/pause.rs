@@ -128,9 +128,18 @@ pub async fn end_permits(run: &Run, schema: &mut Schema) -> Flow<()> {
             Pause::requested(schema, |it| it.expiry.is_some() && !had_expiry(it.id)).tables,
         );
     }
-    let Some(sessions) = run.engine.sessions().filter(|_| !tables.is_empty()) else {
-        return Ok(());
-    };
+    let Some(sessions) = run.engine.sessions() else { return Ok(()) };
+    let slots = Slots::new(&sessions, Some(&run.txn));
+    // A partition that is detached keeps the pause that it had through its parent.
+    for id in schema.tables.unshared_with(&before.tables) {
+        if let (Some(old), Some(new)) = (before.tables.get(&id), schema.tables.get(&id))
+            && old.partition_of.is_some()
+            && new.partition_of.is_none()
+            && slots.pauses().await?.iter().any(|it| it.covers(before, old))
+        {
+            tables.insert(id);
+        }
+    }
     let pause = Pause { database: schema.database, cause: PauseCause::Requested, tables };
-    Slots::new(&sessions, Some(&run.txn)).edit_pauses(vec![PauseEdit::Add(pause)]).await
+    slots.edit_pauses(vec![PauseEdit::Add(pause)]).await
 }

@@ -26,7 +26,7 @@ use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::{Slot, Slots};
-use crate::settings::AS_EXPIRY;
+use crate::settings::{AS_EXPIRY, RESTORING};
 use crate::{Sessions, SqlEngine, bail, error, job};
 
 /// Since cluster version 6.
@@ -60,10 +60,17 @@ pub fn has_permits(client: &Client) -> bool {
     client.cluster_version() >= ClusterVersion::RELEASE_0_6
 }
 
-/// For a parameter that is being set. A node of 0.5 would ignore this one, and publish plain deletes.
+/// For a parameter that is being set. If [`AS_EXPIRY`] were ignored, an archive would be sent plain
+/// deletes. So it is refused while a node of 0.5 may run, and so is a misspelt name.
 pub fn check_as_expiry(client: &Client, parameter: &str) -> Result<()> {
-    if parameter.eq_ignore_ascii_case(AS_EXPIRY) && !has_permits(client) {
+    let is = |name: &str| parameter.eq_ignore_ascii_case(name);
+    let is_ours =
+        parameter.split_once('.').is_some_and(|it| it.0.eq_ignore_ascii_case("shardline"));
+    if is(AS_EXPIRY) && !has_permits(client) {
         return Err(needs_finalizing(AS_EXPIRY));
+    } else if is_ours && !is(AS_EXPIRY) && !is(RESTORING) {
+        return Err(error!(INVALID_NAME, "invalid configuration parameter name \"{parameter}\"")
+            .with_detail("\"shardline\" is a reserved prefix."));
     }
     Ok(())
 }
@@ -101,6 +108,14 @@ impl Permissions {
             "expiry of table \"{}\" is paused: {reason}; {condition}, call shardline_resume_expiry",
             table.name
         ))
+    }
+
+    pub fn paused_unpublished<'a>(&'a self, schema: &'a Schema) -> impl Iterator<Item = Oid> + 'a {
+        let paused = schema.tables.values().filter(|table| {
+            self.pauses.iter().any(|it| it.covers(schema, table))
+                && !schema.has_been_published(table)
+        });
+        paused.map(|it| it.id)
     }
 
     fn digest(&self, client: &Client, schema: &Schema, table: &Table) -> u128 {

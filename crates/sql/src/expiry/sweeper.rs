@@ -237,7 +237,13 @@ async fn find_delivered(
             expiring.slowest = slot.name.clone();
         }
         let is_reached = |id| reached.iter().any(|it| it.id == id);
-        let may_come_back = schema.triggers.values().any(|it| is_reached(it.relation))
+        let has_triggers = schema.triggers.values().any(|it| is_reached(it.relation));
+        // A trigger may delete from any table.
+        if has_triggers && !permissions.pauses.is_empty() {
+            Rc::make_mut(&mut expiring.settings)
+                .note_paused(permissions.paused_unpublished(schema));
+        }
+        let may_come_back = has_triggers
             || reached.iter().any(|it| schema.cascade_targets(it).any(|id| id == table.id));
         if expiring.delivered.is_some() && !may_come_back {
             Rc::make_mut(&mut expiring.settings).mark_as_sweep(Some(table.id));

@@ -53,9 +53,7 @@ impl RowPlan {
             let kinds = Vec::from_iter(published.iter().flat_map(|&it| kinds_of(it)).copied());
             effects.push(Due::on(&kinds, RowEffect::Publish));
         }
-        if schema.has_been_published(table) {
-            effects.push(Due::on(&[Delete], RowEffect::Delivery));
-        }
+        effects.push(Due::on(&[Delete], RowEffect::Delivery));
         effects.extend(children_effects(schema, table));
 
         let in_place = effects.iter().filter(|it| it.is_for(Update)).map(|it| &it.what);

@@ -127,7 +127,7 @@ pub enum RowEffect {
     Parent { key: usize, lookup: Option<ParentKey>, is_near: bool },
     /// Puts the change in the outbox of the change feed.
     Publish,
-    /// Keeps expiry from deleting a row whose last change a replication slot still needs.
+    /// Keeps expiry from deleting a paused table's row, or one whose last change a slot still needs.
     Delivery,
     /// Queues the action of a foreign key that refers to the old row.
     Children(Box<ForeignKey>),

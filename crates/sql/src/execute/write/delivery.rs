@@ -1,5 +1,5 @@
-//! Keeps expiry from deleting a published row without its owner's permission, or before every slot
-//! has acknowledged the row's last change.
+//! Keeps expiry from deleting a row of a paused table, or a published row before every slot has
+//! acknowledged its last change.
 //!
 //! Which rows its cascades and triggers delete is known only as they run. Those are locked by then,
 //! so every change of them is in an outbox, or has been trimmed from it.
@@ -50,6 +50,11 @@ impl Run {
         changes: &[Change<'_>],
     ) -> Flow<()> {
         let table = &relation.table;
+        if !self.database().schema.has_been_published(table)
+            && !self.settings().was_paused(table.id)
+        {
+            return Ok(());
+        }
         let mut deleted = BTreeMap::<PartitionId, BTreeSet<ByteBuf>>::new();
         for old in changes.iter().filter(|it| it.new.is_none()).filter_map(|it| it.old) {
             let Spot { place, key, .. } = Spot::of_row(self, relation, old);

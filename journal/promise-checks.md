@@ -939,3 +939,44 @@ Of the seeds, 149,000 were ordinary, hot or crowded ones from an offset of 56 mi
 | 404055000604, 109055000909 | A partition stays stalled. The first has the faults of [the wait for an operator](bugs/two-seeds-wait-for-an-operator.md), and the second is not traced. |
 | 56032904, 2056032488 | A client waits 0.60 s for a kill, and 1.05 s beside a lossy machine. |
 | 2056032999, 2056042310 | A needless failover among slow machines. |
+
+# Release 0.6
+
+## The permission to expire, and the fixes of records and loops
+
+Tried on real processes at 37d3c739 and 7aea7cb1, with PostgreSQL 15 as the subscriber and the reference.
+
+**No published row expired without a standing permission.**
+
+| Tried | Result |
+|---|---|
+| 67 histories of DDL, publications, savepoints, cascades, triggers and rights | The first two bugs below |
+| A backup, `--as-of`, `--table`, a promotion and six ways to load a `pg_dump`, with rows that were due | The rows stayed, but for a promotion's unpublished tables, as the manual says. The third bug |
+| A subscription through 0.5, a mixed cluster, 0.5 again and finalizing. Then six sweeps of 100,000 rows or more, each cut by a kill and a write that no slot was sent | None of 920,000 rows was lost. A last permission outlasted two restarts, and the backlog expired |
+| A real refresh, a reconnection, and a slot that was lost, resumed and dropped | As the manual says |
+| `shardline.as_expiry`, set and used in about 20 ways, on up to 100,000 rows | The fourth bug |
+| 20 reproductions of earlier bugs in expiry and clocks | 19 pass. One needs `libfaketime`, and was not run |
+| 172 loops, cursors, records and polymorphic calls, against 0.5 and PostgreSQL | The fifth bug, and ten new refusals |
+| Draws by a plain role beside six kinds of DDL and a kill, against 0.5 | No new kind of error |
+
+Five bugs were fixed, each with a test that failed before.
+
+1. A sweep's trigger deleted from a table that was restored or paused by hand, unless that was published. A sweep that has triggers now notes the paused tables as it begins, so other deletes need no call to partition 0.
+2. `DETACH PARTITION` ended a pause that the partition had through its parent.
+3. `pg_depend` lacked the members of publications. So `pg_restore --jobs` could add a table before its publication was made, which failed and left it unpublished.
+4. A misspelt `shardline.as_expiry` passed for a custom parameter, and the deletes reached the archive. `SET` and `set_config` now refuse other names with that prefix.
+5. `(t::record).x` read the first of two columns named `x`.
+
+These were left.
+
+- `pg_restore --data-only` pauses nothing, since it is a plain `COPY`. The manual now says so.
+- Resuming one partition ends its parent's pause for unpublished partitions that are made later. The stored form has no exceptions, and the manual promises nothing for those.
+- A parent's owner can resume a partition of another owner. It can drop that partition too.
+- The ten refusals are of three kinds, all in [the manual](../docs/sql.md#what-is-refused): a write under a loop that locks in a correlated subquery; a record of other columns in an arm of `AND`, `CASE` or `coalesce` that is not needed;
+  and a polymorphic `OUT` parameter over an array of a domain with a precision. 0.5 answered those ten rightly.
+- `(coalesce(t, t)).x` and the like read the first `x`. PostgreSQL cannot find any field of such a value.
+
+### The tests that were changed
+
+The deleted tests of the causes of a pause have cases in `feed::permission`, but for the pauses that ended by themselves.
+Four tests of the wait for a slot would also have passed if a pause had kept their rows. They now check that none did.

@@ -19,6 +19,7 @@ mod catalog;
 mod certificates;
 mod clients;
 mod cold_files;
+mod cold_rows;
 mod console;
 mod cores;
 mod databases;

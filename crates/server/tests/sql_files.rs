@@ -1,5 +1,5 @@
-//! Each file in `sql/` gets the same answers on PostgreSQL, on one node and on three, and with
-//! no write compiled or deferred.
+//! Each file in `sql/` gets the same answers on PostgreSQL, on one node and on three, with no write
+//! compiled or deferred, and with nearly every row in a file.
 //!
 //! To add a case, write it into a file there and let PostgreSQL fill in the result:
 //! `cargo run -p shardline-oracle -- record crates/server/tests/sql/FILE.slt`.
@@ -16,11 +16,12 @@ use shardline_oracle::{Reference, logic_test};
 /// Runs a file, and returns its failures.
 type Check = fn(&Path) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 4] = [
+const CHECKS: [(&str, Check); 5] = [
     ("on_postgresql", on_postgresql),
     ("on_one_node", on_one_node),
     ("on_three_nodes", on_three_nodes),
     ("with_general_writes", with_general_writes),
+    ("with_cold_rows", with_cold_rows),
 ];
 
 fn on_postgresql(file: &Path) -> Vec<String> {
@@ -45,6 +46,11 @@ fn on_three_nodes(file: &Path) -> Vec<String> {
 
 fn with_general_writes(file: &Path) -> Vec<String> {
     let cluster = Cluster::with_general_writes(1, 3);
+    logic_test::run(file, || cluster.connect(0)).unwrap()
+}
+
+fn with_cold_rows(file: &Path) -> Vec<String> {
+    let cluster = Cluster::start_with(1, &["--partitions", "3", "--", "--cold-rows", "tiny"]);
     logic_test::run(file, || cluster.connect(0)).unwrap()
 }
 

@@ -4,7 +4,7 @@
 use std::num::NonZero;
 
 use shardline_simulator::{
-    ARCHIVED_SEEDS, Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
+    ARCHIVED_SEEDS, COLD_SEEDS, Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
     FIRST_FEED_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED,
     FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED,
     PIPELINED_SEEDS, RAISED_SEEDS, SHARDED_SEEDS, crowd_at_a_stranded_primary, report_orphaned,
@@ -212,6 +212,31 @@ fn an_archive_restores_whole_transactions_with_all_that_they_read() {
 fn seeds_that_once_left_a_gap_in_the_archive_leave_none() {
     for seed in [800_055_000_922, 801_055_000_753, 808_055_000_513] {
         run_theme(seed, 1, &[]);
+    }
+}
+
+#[test]
+fn every_promise_holds_with_nearly_every_row_in_a_file() {
+    let paths = [
+        "cold_job_canceled",
+        "cold_read_repeated",
+        "cold_row_absent",
+        "cold_row_warmed",
+        "cold_rows_merged",
+        "cold_scan",
+        "files damaged",
+        "locked_rows_kept",
+    ];
+    run_theme(COLD_SEEDS, 150, &paths);
+    for first in [
+        FIRST_HOT_SEED,
+        FIRST_LAST_AGENT_SEED,
+        FIRST_CUT_SEED,
+        FIRST_FEED_SEED,
+        FIRST_SHARE_SEED,
+        SHARDED_SEEDS,
+    ] {
+        run_theme(COLD_SEEDS + first, 20, &["cold_row_warmed"]);
     }
 }
 

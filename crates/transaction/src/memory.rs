@@ -36,6 +36,8 @@ pub(crate) struct Memory {
     is_short: bool,
     /// How far the node is below its limit.
     room: usize,
+    /// How many bytes of rows would bring the whole node to its limit.
+    pub row_capacity: u64,
     disk: DiskRoom,
     /// By how much rows have grown here since it, or a backup, has been at its limit.
     growth_while_short: usize,
@@ -52,6 +54,7 @@ impl Default for Memory {
         Memory {
             is_short,
             room: usize::MAX,
+            row_capacity: u64::MAX,
             disk: DiskRoom::UNLIMITED,
             growth_while_short,
             short_backups,

@@ -661,7 +661,9 @@ impl Node {
 
     /// How many bytes of rows would bring the whole node to its memory limit.
     pub fn set_row_capacity(&self, bytes: u64) {
-        self.shared.state().replication.set_row_capacity(bytes);
+        let state = &mut *self.shared.state();
+        state.memory.row_capacity = bytes;
+        state.replication.set_row_capacity(bytes);
     }
 
     /// What loss the cluster would survive. Only the placement driver's node knows.

@@ -9,14 +9,13 @@
 
 use std::ops::Range;
 
-use shardline_replication::runs::{Done, Layers, Memory, Sizes, Work, next_merge};
+use shardline_replication::runs::{Done, Layers, Memory, Work, next_merge};
 use shardline_replication::{Barrier, EpochNumber, PartitionId, Replication};
 use shardline_store::{Batch, JobId, LayerChange, Run, Space, View};
 
 use super::keep::Kept;
+use super::policy::choose_flushes;
 use super::reads::FileWork;
-use crate::ids::Key;
-use crate::locks::Target;
 use crate::participant::primary::Primary;
 use crate::split::copy::is_engines;
 use crate::state::{Shared, State};
@@ -38,48 +37,32 @@ impl State {
         self.replication.has_cold_rows() || self.primaries.values().any(|it| it.cold.is_some())
     }
 
-    /// Whether it flushes every row at the next tick. Tests ask for that by setting tiny files.
-    #[inline]
-    pub fn flushes_eagerly(&self) -> bool {
-        self.replication
-            .config()
-            .cold_rows
-            .is_some_and(|it| it.file_bytes < Sizes::REAL.block_bytes)
-    }
-
     pub fn begin_cold_jobs(&mut self) -> Vec<Job> {
-        let sizes =
-            self.replication.config().cold_rows.filter(|_| self.replication.has_cold_rows());
-        let Some(sizes) = sizes else { return Vec::new() };
-        let flush_bytes = if self.flushes_eagerly() { 1 } else { sizes.file_bytes / 2 };
-        let (is_archived, spared) = (self.archive_setting().is_some(), self.engine.schema_space());
-        let (replication, mut jobs) = (&mut self.replication, Vec::new());
+        // The archive would not copy the files.
+        if !self.replication.has_cold_rows() || self.archive_setting().is_some() {
+            return Vec::new();
+        }
+        let (mut merges, mut trees) = (Vec::new(), Vec::new());
+        let (replication, spared) = (&mut self.replication, self.engine.schema_space());
         for primary in self.primaries.values_mut() {
-            let here = primary.partition;
-            let is_ready = replication.accepts_work(here)
-                && primary.is_mapped(replication)
-                && !primary.awaits_repair;
-            // Neither the archive nor a split would copy the files.
-            if !is_ready
-                || is_archived
-                || replication.is_archived(here)
-                || primary.splitter().is_some()
-            {
+            if !primary.may_begin_jobs(replication) {
                 continue;
             }
             primary.cancel_orphans(replication);
-            let views = primary.rows(replication).views();
-            let mut due = Vec::new();
+            let (partition, views) = (primary.partition, primary.rows(replication).views());
             for (space, view) in views.filter(|(it, _)| is_engines(*it) && Some(*it) != spared) {
                 let busy = view.merges().iter().map(|(_, runs)| runs.end).max().unwrap_or(0);
-                due.extend(next_merge(view.runs(), busy).map(|runs| (space, Some(runs))));
-                due.extend(primary.is_flush_due(space, view, flush_bytes).then_some((space, None)));
+                merges.extend(next_merge(view.runs(), busy).map(|it| (partition, space, Some(it))));
+                trees.push(primary.candidate(space, view));
             }
-            jobs.extend(
-                due.into_iter().map(|(space, runs)| primary.begin_job(replication, space, runs)),
-            );
         }
-        jobs
+        let flushes = choose_flushes(trees, self.hot_bytes_allowed());
+        let due = merges.into_iter().chain(flushes.map(|it| (it.partition, it.space, None)));
+        let begin = |(partition, space, runs)| {
+            let primary = self.primaries.get_mut(&partition).expect("it was just seen");
+            primary.begin_job(&mut self.replication, space, runs)
+        };
+        due.map(begin).collect()
     }
 
     /// None once its term is over, or a `Clear` has taken its inputs away.
@@ -91,18 +74,13 @@ impl State {
 }
 
 impl Primary {
-    fn is_flush_due(&self, space: Space, view: &View, bytes: usize) -> bool {
-        // It would have to keep every row that is under such a lock.
-        let is_all_locked = || {
-            let mut keys = view.newest().range(&[], None).map(|(key, _)| Key::new(space, key));
-            let (ends, whole) = ([keys.next(), keys.next_back()], Target::space(space));
-            let covers_all = |range: &Target| ends.iter().flatten().all(|key| range.contains(key));
-            self.locks.ranges_over(&whole).any(covers_all)
-        };
-        match view.frozen() {
-            Some(frozen) => frozen.job.is_none(),
-            None => view.bytes() >= bytes && !is_all_locked(),
-        }
+    fn may_begin_jobs(&self, replication: &Replication) -> bool {
+        replication.accepts_work(self.partition)
+            && self.is_mapped(replication)
+            && !self.awaits_repair
+            // Neither the archive nor a split would copy the files.
+            && !replication.is_archived(self.partition)
+            && self.splitter().is_none()
     }
 
     /// A merge of these runs, or else a flush.

@@ -15,6 +15,7 @@
 
 mod jobs;
 mod keep;
+mod policy;
 pub mod reads;
 mod warm;
 

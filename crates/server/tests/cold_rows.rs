@@ -1,0 +1,58 @@
+//! Real nodes whose rows are in files. `sql_files` runs all its SQL on such rows too.
+
+use postgres::error::SqlState;
+
+use crate::harness::payments::Payments;
+use crate::harness::{Cluster, ask, eventually, fail, succeed};
+
+fn count(cluster: &Cluster, node: u16, event: &str) -> u64 {
+    let metrics = cluster.metrics(node);
+    let line = metrics.lines().find(|line| line.contains(event));
+    line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+#[test]
+fn payments_on_cold_rows_survive_a_failover_and_a_restart_and_cannot_be_made_twice() {
+    let cluster = Cluster::start_with(3, &["--partitions", "3", "--", "--cold-rows", "tiny"]);
+    Payments::create_tables(&cluster);
+    let payments = Payments::start(&cluster, &[0, 1]);
+    cluster.kill(2);
+    payments.await_more();
+    cluster.restart(2);
+    let record = payments.finish();
+    cluster.wait();
+    assert!((0..3).any(|node| count(&cluster, node, "cold_row_warmed") > 0));
+    (0..3).for_each(|node| cluster.kill(node));
+    succeed(&mut cluster.start_command());
+
+    record.check(&cluster, 2);
+    let mut client = cluster.connect(2);
+    for id in record.acknowledged.iter().step_by(20) {
+        let error = client.execute("INSERT INTO ledger VALUES ($1)", &[id]).unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
+    }
+    let mut archive = cluster.command(&["archive", "--to"]);
+    let refusal = fail(archive.arg(cluster.dir().join("archive")));
+    assert!(refusal.contains("cold rows cannot be archived"), "{refusal}");
+}
+
+#[test]
+fn a_table_grows_to_twice_the_memory_limit() {
+    let flags = ["--partitions", "4", "--", "--cold-rows", "real", "--memory-limit", "256MiB"];
+    let cluster = Cluster::start_with(1, &flags);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int, note text)").unwrap();
+    for first in (0..256_000).step_by(2000) {
+        let rows = format!("generate_series({first}, {first} + 1999) i");
+        let insert = format!("INSERT INTO t SELECT i, -i, repeat(md5(i::text), 66) FROM {rows}");
+        // A load may outrun the flushes for a moment.
+        eventually("there is room", || match client.batch_execute(&insert) {
+            Err(error) if error.code() == Some(&SqlState::OUT_OF_MEMORY) => false,
+            result => result.map(|()| true).unwrap(),
+        });
+    }
+    client.batch_execute("CREATE INDEX ON t (n)").unwrap();
+    assert_eq!(ask(client, "SELECT sum(length(note)) FROM t"), (256_000 * 66 * 32).to_string());
+    assert_eq!(ask(client, "SELECT id FROM t WHERE n = -77"), "77");
+    assert_eq!(ask(client, "SELECT max(id) FROM t WHERE id < 1000"), "999");
+}

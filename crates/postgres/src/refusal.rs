@@ -80,6 +80,9 @@ fn aborted(abort: Abort) -> SqlError {
             "the transaction has over a million changes of published tables",
         )
         .with_hint("Make them in batches, or set real_time_order = true on some publication."),
+        Abort::TooManyColdRows => SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail("The transaction has locked more cold rows than fit in memory.")
+            .with_hint("Work in smaller batches, or read them in a READ ONLY transaction."),
         Abort::Unreadable(partition) => {
             SqlError::new(SqlState::IO_ERROR, "could not read a file of cold rows")
                 .with_detail(format!(

@@ -2,8 +2,7 @@
 
 use postgres::error::SqlState;
 
-use crate::harness::payments::Payments;
-use crate::harness::{Cluster, ask, eventually, fail, succeed};
+use crate::harness::{Cluster, Payments, ask, eventually, fail, shardline, succeed};
 
 fn count(cluster: &Cluster, node: u16, event: &str) -> u64 {
     let metrics = cluster.metrics(node);
@@ -31,7 +30,8 @@ fn payments_on_cold_rows_survive_a_failover_and_a_restart_and_cannot_be_made_twi
         let error = client.execute("INSERT INTO ledger VALUES ($1)", &[id]).unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
     }
-    let mut archive = cluster.command(&["archive", "--to"]);
+    let mut archive = shardline();
+    archive.args(["backup", &cluster.sql_address(0), "--continuous", "--to"]);
     let refusal = fail(archive.arg(cluster.dir().join("archive")));
     assert!(refusal.contains("cold rows cannot be archived"), "{refusal}");
 }
@@ -55,4 +55,10 @@ fn a_table_grows_to_twice_the_memory_limit() {
     assert_eq!(ask(client, "SELECT sum(length(note)) FROM t"), (256_000 * 66 * 32).to_string());
     assert_eq!(ask(client, "SELECT id FROM t WHERE n = -77"), "77");
     assert_eq!(ask(client, "SELECT max(id) FROM t WHERE id < 1000"), "999");
+
+    // Each row that is fetched under a lock must stay in memory.
+    client.batch_execute("BEGIN; UPDATE t SET note = '' WHERE id = 0").unwrap();
+    let error =
+        client.batch_execute("SELECT sum(length(note)) FROM t WHERE n BETWEEN -150000 AND 0");
+    assert_eq!(error.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
 }

@@ -111,6 +111,8 @@ pub enum Abort {
     WroteOnSnapshot,
     /// It needs a file of cold rows of which no copy can be read. Since cluster version 6.
     Unreadable(PartitionId),
+    /// It has locked more cold rows than memory has room for. Since cluster version 6.
+    TooManyColdRows,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -45,7 +45,7 @@ impl State {
         let (mut merges, mut trees) = (Vec::new(), Vec::new());
         let (replication, spared) = (&mut self.replication, self.engine.schema_space());
         for primary in self.primaries.values_mut() {
-            if !primary.may_begin_jobs(replication) {
+            if !primary.may_run_jobs(replication) {
                 continue;
             }
             primary.cancel_orphans(replication);
@@ -74,7 +74,7 @@ impl State {
 }
 
 impl Primary {
-    fn may_begin_jobs(&self, replication: &Replication) -> bool {
+    fn may_run_jobs(&self, replication: &Replication) -> bool {
         replication.accepts_work(self.partition)
             && self.is_mapped(replication)
             && !self.awaits_repair
@@ -171,7 +171,7 @@ impl Shared {
                 let (primary, replication) = state.primary_of_job(job)?;
                 // A paused pin takes in warms, so the files must not come to have later rows than it has.
                 let is_ready = is_built
-                    && replication.accepts_work(job.partition)
+                    && primary.may_run_jobs(replication)
                     && (!job.is_flush
                         || primary.paused_pins().next().is_none()
                             && primary.keep_locked_rows(replication, job.space, &mut kept));

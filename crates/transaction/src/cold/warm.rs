@@ -9,6 +9,8 @@ use crate::{Abort, Txn};
 
 /// A key is asked for again only within its transaction, or when that is sent again.
 const MOST_KNOWN_ABSENT: usize = 4096;
+/// A branch may have this much even on a full node, whose rows must be read before they can be deleted.
+const ALWAYS_WARMED_BYTES: usize = 256 << 10;
 
 impl Primary {
     /// Whether memory alone tells what is committed for a key, be that a row or none.
@@ -70,6 +72,13 @@ impl Primary {
 }
 
 impl Txn {
+    /// Its locks keep what it has warmed in memory, so it may have no more than the room that is left.
+    fn check_room_to_warm(&self) -> Result<(), Abort> {
+        let warmed = self.with_branch(|branch| branch.lock_weight.warmed)?;
+        let room = self.shared.state().memory_room_for(self.partition());
+        if warmed > room.max(ALWAYS_WARMED_BYTES) { Err(Abort::TooManyColdRows) } else { Ok(()) }
+    }
+
     /// At a primary. Returns whether it has had to wait. The key is then resident for the rest of this
     /// turn, and for as long as the branch has it locked.
     pub(crate) async fn warm(&self, key: &Key) -> Result<bool, Abort> {
@@ -77,8 +86,13 @@ impl Txn {
         while let Some(runs) =
             self.with_primary(|it, node| it.runs_to_read(node, key).map(<[Run]>::to_vec))?
         {
+            self.check_room_to_warm()?;
             let row = Box::pin(self.read_runs(&runs, key)).await?;
-            self.with_primary(|primary, node| primary.take_in(node, key, &runs, row))?;
+            self.with_primary(|primary, node| {
+                primary.branch(self.attempt).lock_weight.warmed +=
+                    row.as_ref().map_or(0, |row| key.bytes().len() + row.len());
+                primary.take_in(node, key, &runs, row)
+            })?;
             has_waited = true;
         }
         Ok(has_waited)

@@ -161,6 +161,7 @@ impl Shared {
                 Abort::Canceled => "abort_by_cancel",
                 Abort::Overdue => "abort_by_deadline",
                 Abort::TooManyEvents => "abort_by_event_count",
+                Abort::TooManyColdRows => "abort_by_cold_row_count",
                 Abort::Unreadable(_) => "abort_by_unreadable_file",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
@@ -181,6 +182,7 @@ impl Shared {
             | Abort::LockTimeout
             | Abort::Overdue
             | Abort::TooManyEvents
+            | Abort::TooManyColdRows
             | Abort::Unreadable(_)
             | Abort::WroteOnSnapshot => {
                 return Err(Failure::Aborted(why));

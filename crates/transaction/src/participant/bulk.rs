@@ -79,6 +79,8 @@ pub(crate) struct LockWeight {
     all: usize,
     /// The length of the long keys that it has asked to lock.
     pub(super) long_keys: usize,
+    /// The size of the cold rows that it has brought into memory, where its locks keep them.
+    pub warmed: usize,
     /// That of the locks taken since they outgrew the limit.
     excess: FxHashMap<Space, usize>,
     /// Whether it has also asked for more ranges at once than a turn takes.

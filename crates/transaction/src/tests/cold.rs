@@ -246,3 +246,27 @@ fn a_partition_with_files_is_not_archived() {
     let client = cluster.client(cluster.primary_of(*here));
     assert!(client.has_cold_rows() && client.pin_for_archive(*here).is_none());
 }
+
+#[test]
+fn a_full_node_warms_only_a_few_rows_for_each_transaction() {
+    let (cluster, here) = &mut cooled(1);
+    for key in 0..40 {
+        let fill =
+            cluster.job(async move |txn| put(txn, &[key], &[key; 10_000]).await.map(|()| vec![]));
+        cluster.transact(*here, fill);
+    }
+    until_cold(cluster, *here);
+    cluster.nodes[cluster.primary_of(*here)].set_memory_room(0);
+    for (keys, outcome) in
+        [(0..30, Err(Failure::Aborted(Abort::TooManyColdRows))), (30..40, Ok(vec![]))]
+    {
+        let read = cluster.job(async move |txn| {
+            for key in keys.clone() {
+                txn.get(SPACE, &[key], Mode::Shared).await?;
+            }
+            Ok(Vec::new())
+        });
+        let read = cluster.submit(*here, read);
+        assert_eq!(cluster.wait(millis(1000), read), outcome);
+    }
+}

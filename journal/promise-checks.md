@@ -465,7 +465,7 @@ The rig has two new acts, which no plan plays. Two tests became weaker, each wit
 | `a_column_that_a_table_has_or_lacks_…` (61e68b0d) | **Weaker than as first written** in 85b8f09f. It no longer asks that a block outlast another table's column of the same name, since [that fix was undone](bugs/schema-a-functions-own-error-fails-a-block.md#a-column-that-exists-already). The known issue's case is back, unchanged. |
 | The scenario `two_disks` (9f9ed325) | As strict. It commits once more before the cut, which redraws its later random numbers. Its faults, checks and limits are the same, and [so is what it catches](bugs/a-scenario-cuts-the-power-before-an-outcome-is-durable.md#review). |
 | `slow-a-change-of-many-partitions-holds-a-node` (last in db1fae26) | Stricter. It keeps the old statement and the 0.5 s, and now counts errors, failovers and an unanswered question. Its load is larger, its timeout 60 s for 30, and its memory 4 GiB for 1; the old one judged neither. But it is expected to fail, so it would not tell if the smaller loads came to fail again. |
-| `a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block` (15408d4e) | Removed with [its fix, which was undone](bugs/a-role-without-rights-holds-up-a-drain.md#what-is-left). The known issue's case is back, unchanged. |
+| `a_role_without_rights_is_not_waited_for_as_long_as_an_idle_block` (15408d4e) | Removed with [its fix, which was undone](bugs/a-role-without-rights-holds-up-a-drain.md). The known issue's case is back, unchanged. |
 | `protocol/timeout_by_function.txt` (da9e333f) | Stricter: it expects PostgreSQL's two rows again. |
 | The helpers of `sessions.rs`, `backup/restorable.rs` and `engine/node.rs` | As strict. Their earlier callers do and demand the same. |
 | The known-issue cases that were removed or narrowed | Their versions of ee58cf27 were run on db1fae26: 18 pass, one of them by a fix that was then undone, and four cursors are refused with 0A000. `slow-a-machine-loses-what-it-receives` [was checked apart](bugs/a-machine-that-loses-what-it-receives-is-kept.md#review). |

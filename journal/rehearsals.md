@@ -44,6 +44,8 @@ The first version passed the 2,000 older rehearsals at once. It failed 20 of 1,2
 | The simulator, 1 of 3,000 seeds: two emptied nodes kept asking different members for the directory, and each of those waited for the other one | A greeting shows that a node is empty |
 | The rehearsal had got nowhere, and the test then put back two real disks that had become old | The test's fault: it asked for service after two old disks |
 
+After those fixes, 2,500 seeds from each of 0, 5, 5.5, 200 and 400 billion passed. The mutant `replicas-witness` now survives 2,700 seeds, probably since denials cover their rehearsals, so it names a directed test.
+
 A rule that no log below version 5 may be ahead of a later one would stall a raise, where the nodes write the new version one by one. A second try, which looked for a peer that serves, missed an outage.
 So `legacy.rs` asks whether the old disk has heard of the primary of the epoch that it claims to follow.
 

@@ -4,17 +4,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use shardline_admission::Admission;
 use shardline_sql::{Roster, Sessions, SqlEngine};
 use shardline_transaction::Client;
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
-use crate::admission::{Admission, RowQueues};
 use crate::metrics::Metrics;
 use crate::session::statements::SharedStatements;
 use crate::tls::Tls;
-
-/// How many of its clients' transactions a shard works on at once. The rest wait their turn.
-const RUNNING_MAX: usize = 256;
 
 /// What an operator chooses about client connections.
 #[derive(Clone)]
@@ -47,8 +45,7 @@ pub struct Frontend {
     pub client: Client,
     pub engine: SqlEngine,
     pub options: Options,
-    pub admission: Rc<Admission>,
-    pub row_queues: RowQueues,
+    pub admission: RefCell<Admission>,
     pub sessions: Rc<Sessions>,
     pub statements: SharedStatements,
     pub metrics: RefCell<Metrics>,
@@ -62,8 +59,7 @@ impl Frontend {
             }),
             client,
             engine,
-            admission: Rc::new(Admission::new(RUNNING_MAX)),
-            row_queues: RowQueues::default(),
+            admission: RefCell::new(Admission::new(Instant::now().into_std())),
             statements: Default::default(),
             options,
             metrics: RefCell::default(),
@@ -73,8 +69,8 @@ impl Frontend {
     pub fn metrics(&self) -> Metrics {
         Metrics {
             connections: self.sessions.count() as u64,
-            running: self.admission.running(),
-            waiting: self.admission.waiting(),
+            running: self.admission.borrow().running(),
+            waiting: self.admission.borrow().waiting(),
             ..self.metrics.borrow().clone()
         }
     }

@@ -14,7 +14,6 @@
 //! The futures of the rarer paths are boxed. That keeps a connection's own small, and a node with
 //! thousands of them touches fewer cache lines for each payment.
 
-mod admission;
 mod alarm;
 mod answers;
 mod batch;

@@ -3,11 +3,11 @@
 //! 40001 is permission to run the transaction again, so it is given only for one that is known not
 //! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
 
+use shardline_admission::WAIT_MAX;
 use shardline_sql::{ProcedurePart, Reply};
 use shardline_transaction::{Abort, Failure, OutcomeId};
 use shardline_value::{SqlError, SqlState};
 
-use crate::admission::WAIT_MAX;
 use crate::watch::Interruption;
 
 const RETRY: &str = "Nothing was written. Run the transaction again from its start.";

@@ -1,14 +1,14 @@
 //! Where a node listens, and how.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::fd::{AsRawFd, RawFd};
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shardline_admission::LOBBY_SIZE;
 use shardline_client::wire::send_without_pacing;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -21,9 +21,6 @@ pub const HIGHEST_SQL: u16 = u16::MAX - HTTP_OFFSET;
 
 /// A whole cluster may dial one node at once. The kernel lowers this to its own limit.
 pub const BACKLOG: usize = 8192;
-/// Room for all the clients of a node that has died.
-const LOBBY_SIZE: usize = 16_384;
-const ACCEPTS_IN_A_ROW: usize = 16;
 
 /// Listens without blocking. A process that was just killed keeps its ports for a moment, so a
 /// port in use is tried again before it counts as taken.
@@ -146,7 +143,7 @@ impl Strangers {
         async { _ = closed.await }
     }
 
-    async fn make_room(&mut self) {
+    pub async fn make_room(&mut self) {
         while self.callers.len() >= self.most {
             // Those who have just come get a turn, or a flood would close them unheard.
             tokio::task::yield_now().await;
@@ -166,68 +163,6 @@ impl Strangers {
             counts.get(from) == most && now - *since >= self.grace
         });
         due.take(1 + self.most / 64).count() > 0
-    }
-}
-
-/// The clients that wait to become [`Strangers`]. Their addresses take turns. In the kernel's queue,
-/// a flood from one would be ahead of all the others.
-#[derive(Default)]
-pub struct Lobby {
-    /// The address whose turn is next comes first. No queue is empty.
-    queues: VecDeque<(IpAddr, VecDeque<TcpStream>)>,
-    count: usize,
-}
-
-impl Lobby {
-    pub fn waiting(&self) -> usize {
-        self.count
-    }
-
-    /// The next client, once there is room for it and its turn has come.
-    pub async fn next(
-        &mut self,
-        listener: &tokio::net::TcpListener,
-        strangers: &mut Strangers,
-        turn: impl Future<Output = ()>,
-    ) -> (TcpStream, IpAddr) {
-        if self.count == 0 {
-            self.push(accept(listener, Callers::Clients).await);
-        }
-        let mut room = pin!(async {
-            turn.await;
-            strangers.make_room().await;
-        });
-        loop {
-            tokio::select! {
-                biased;
-                () = &mut room => return self.pop().expect("somebody waits"),
-                client = accept(listener, Callers::Clients) => self.push(client),
-            }
-            if self.count.is_multiple_of(ACCEPTS_IN_A_ROW) {
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    fn push(&mut self, (socket, from): (TcpStream, SocketAddr)) {
-        match self.queues.iter_mut().find(|(address, _)| *address == from.ip()) {
-            Some((_, queue)) => queue.push_back(socket),
-            None => self.queues.push_back((from.ip(), VecDeque::from([socket]))),
-        }
-        if self.count < LOBBY_SIZE {
-            self.count += 1;
-        } else if let Some((_, longest)) = self.queues.iter_mut().max_by_key(|it| it.1.len()) {
-            longest.pop_back();
-            self.queues.retain(|(_, queue)| !queue.is_empty());
-        }
-    }
-
-    fn pop(&mut self) -> Option<(TcpStream, IpAddr)> {
-        let (from, mut queue) = self.queues.pop_front()?;
-        let socket = queue.pop_front()?;
-        self.queues.extend((!queue.is_empty()).then_some((from, queue)));
-        self.count -= 1;
-        Some((socket, from))
     }
 }
 

@@ -167,9 +167,14 @@ impl Dispatch<'_, '_> {
         let coordinator =
             if is_whole { route(session, script, limit) } else { Coordinator::Gateway };
         // A block that holds locks never waits here, since others may be waiting for it.
-        let mut pass = Pass::new(frontend, coordinator.first_row(), !session.transaction.has_run);
-        if !pass.try_enter() {
-            watch.over(Box::pin(pass.enter())).await.map_err(refusal::interrupted)??;
+        let (row, needs_node_slot) = (coordinator.first_row(), !session.transaction.has_run);
+        let delay = frontend.client.network_delay();
+        let mut pass = Pass::new(&frontend.admission, delay, row, needs_node_slot);
+        if !pass.try_enter()
+            && !watch.over(Box::pin(pass.enter())).await.map_err(refusal::interrupted)?
+        {
+            frontend.metrics.borrow_mut().shed += 1;
+            return Err(refusal::overloaded());
         }
 
         if coordinator != Coordinator::Gateway {

@@ -1,0 +1,14 @@
+//! When a node lets its clients' work start: [`Admission`] for transactions, and [`Logins`] for logins.
+//!
+//! Nothing here does I/O, sleeps or reads a clock. The caller passes the time in, and is told when to
+//! ask again. So the server and the scale simulator run the same rules.
+
+mod lobby;
+mod logins;
+mod queue;
+mod transactions;
+
+pub use lobby::LOBBY_SIZE;
+pub use logins::Logins;
+pub use queue::{PERIOD_MAX, PERIOD_MIN, ROW_SLOTS, WAIT_MAX};
+pub use transactions::{Admission, Pass, Verdict};

@@ -1,6 +1,6 @@
 //! A deterministic simulation of large clusters under SQL load.
 //!
-//! It runs the server's own SQL engine, transactions and replication on the workloads of
+//! It runs the server's own admission, SQL engine, transactions and replication on the workloads of
 //! `shardline bench`. Machines are simulated, with costs and delays that were fitted to runs on real
 //! ones, so it shows latency, queueing and collapse as well as wrong answers.
 //!
@@ -9,12 +9,13 @@
 //! - `cluster`: runs the machines in step, on several threads.
 //! - `operator`: bootstraps a cluster, loads a workload and checks its invariants.
 //! - `fault`, `experiment`, `report`: what fails when, one run, and its figures.
-//! - `calibration`, `scenario`, `seeds`: the runs that are checked.
+//! - `calibration`, `scenario`, `collapse`, `seeds`: the runs that are checked.
 //!
-//! It leaves out the PostgreSQL protocol and its admission queues, sockets and files.
+//! It leaves out the PostgreSQL protocol, TLS, sockets and files.
 
 mod calibration;
 mod cluster;
+mod collapse;
 mod experiment;
 mod fault;
 mod hardware;
@@ -25,9 +26,10 @@ mod scenario;
 mod seeds;
 
 pub use calibration::MEASUREMENTS;
-pub use experiment::Experiment;
+pub use collapse::Collapse;
+pub use experiment::{Experiment, Surge};
 pub use fault::{Fault, FaultKind, Target};
-pub use hardware::Steal;
+pub use hardware::{Costs, Steal};
 pub use report::{Latencies, Report};
 pub use scenario::Scenario;
 pub use seeds::{FIRST_SHARDED_SEED, run_fault_seed};

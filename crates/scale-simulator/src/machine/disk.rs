@@ -22,7 +22,7 @@ pub struct Disk {
     /// How many of those the fsync in progress covers.
     syncing: usize,
     /// Numbers the fsyncs, so that one cut short by a crash never reports.
-    fsyncs: u64,
+    pub fsyncs: u64,
 }
 
 impl Disk {

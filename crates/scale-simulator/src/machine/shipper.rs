@@ -67,7 +67,12 @@ impl Machine {
         if bytes > 0 {
             let stored = bytes / ARCHIVE_COMPRESSION;
             let packets = stored.div_ceil(PACKET_BYTES);
-            self.network.tunnel.run(self.now, cost::TUNNEL * packets, self.steal, &mut self.rng);
+            self.network.tunnel.run(
+                self.now,
+                self.costs.tunnel() * packets,
+                self.steal,
+                &mut self.rng,
+            );
             self.usage.packets_sent += u64::from(packets);
             self.usage.bytes_sent += u64::from(stored);
             *self.usage.events.entry("bytes_archived").or_default() += u64::from(stored);

@@ -76,7 +76,7 @@ These are those of `ddbd910`, run at `8be6453`, with one seed each. Nothing like
 ## What it leaves out
 
 - The size of a statement. A job costs the same however many rows it reads, apart from the turns in which it yields, so reports and index builds are too cheap.
-- The PostgreSQL protocol, and with it the gateways' admission queues. They use Tokio's clock.
+- The PostgreSQL protocol and TLS. Admission and logins [came later](simulated-collapses.md).
 - Steal that changes during a run, and hosts that stop a machine for hundreds of milliseconds, as the real ones did.
 - Bandwidth, TCP's congestion control and its fast retransmission: every lost packet waits for a timeout of 200 ms.
 - Riders are 10,000 a node instead of 190,000, to save memory.

@@ -24,7 +24,8 @@ None came near the patient clients' rate, so none was kept. The two cures that h
 The last row gains most, but a client may send its last statement and hang up, and must then have it run.
 
 ## Cause
-Not established. The likeliest is the work for tries whose clients have left, whose locks the resent ones then wait for. The simulator's gateways have no admission queues of their own, and its links drop nothing.
+Not established. The likeliest is the work for tries whose clients have left, whose locks the resent ones then wait for. The simulator's gateways had no admission queues in these runs, and its links drop nothing.
+[Later trials](../overload-trials.md) found three other causes, and the rate also fell with nothing canceled.
 
 ## Test
 `tests/known-issues/cases/overload/impatient-clients-lower-a-large-clusters-rate.py` runs the first two rows, and is expected to fail.

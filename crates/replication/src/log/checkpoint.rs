@@ -1,9 +1,9 @@
 //! Incremental checkpoints, which bound the log by writing the node's state into it again, a chunk
 //! at a time.
 //!
-//! There are no checkpoint files, and so no I/O burst for commits to queue behind: each chunk is
-//! part of an ordinary group commit. Snapshots are taken at the commit point, which is never rolled
-//! back.
+//! There are no checkpoint files: each chunk is part of an ordinary group commit. Other writes set the
+//! pace, and [a budget](super::budget) bounds what a commit can wait behind. Snapshots are taken at the
+//! commit point, which is never rolled back.
 //!
 //! The directory and each replica have their own *redo point*, from which the log fully describes
 //! them. The one with the oldest is checkpointed, and the log is trimmed up to the next. So the log
@@ -24,7 +24,13 @@ use crate::{PartitionId, Replication, Time, WriteNumber};
 /// The most that one turn adds. The turns that follow pay the rest of the debt.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
 const CATCH_UP_GAP: Duration = Duration::from_micros(500);
-const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// How many times its usual pace a checkpoint goes at most, once the log is far past its limit.
+const MOST_HASTE: f64 = 3.0;
+pub(super) fn variant() -> u8 {
+    static VARIANT: std::sync::OnceLock<u8> = std::sync::OnceLock::new();
+    *VARIANT
+        .get_or_init(|| std::env::var("VARIANT").ok().and_then(|it| it.parse().ok()).unwrap_or(2))
+}
 const LEAST_BYTES_BETWEEN: u64 = 4 << 20;
 /// About what each takes in the log.
 const ANCESTOR_BYTES: u64 = 16;
@@ -51,7 +57,8 @@ pub(crate) struct Checkpointer {
     wrote_at_bytes: u64,
     /// What earlier turns owed, and have yet to write.
     debt: u64,
-    /// Its bytes in each write that may not be fsynced yet.
+    /// Whether the log is past its limit, so that a quiet node does not wait for more writes.
+    is_late: bool,
     unsynced: Vec<(WriteNumber, u64)>,
     /// The node's other bytes when they had last grown much, and where the log ended then. What has been
     /// checkpointed since would free nothing if it were checkpointed again.
@@ -90,11 +97,16 @@ impl Checkpointer {
         row_bytes[cx.shard.index()] = own;
         let rows: u64 = row_bytes.iter().sum();
         let between = (cx.config.checkpoint_bytes + rows).min(self.room_beside(rows));
-        self.pace = (own + 1) as f64 / (rows.min(between) + 1) as f64;
+
         let (limit, mut end) = (rows + between, next.bytes);
         let (mut count, mut overdue) = (0, 0);
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
-            end += bytes;
+            // The other shards checkpoint their shares meanwhile.
+            end += if variant() < 2 {
+                *bytes
+            } else {
+                (*bytes as f64 * (rows + 1) as f64 / (own + 1) as f64) as u64
+            };
             if end - redo_point.bytes > limit {
                 count = rank + 1;
             }
@@ -103,6 +115,14 @@ impl Checkpointer {
                 overdue += bytes;
             }
         }
+        let length = subjects.first().map_or(0, |oldest| next.bytes - oldest.0.bytes);
+        let excess = length.saturating_sub(limit + LEAST_BYTES_BETWEEN);
+        let haste = if variant() < 2 {
+            1.0
+        } else {
+            MOST_HASTE.min(1.0 + 2.0 * excess as f64 / between as f64)
+        };
+        self.pace = haste * (own + 1) as f64 / (rows.min(between) + 1) as f64;
         if self.is_idle() {
             (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
         }
@@ -115,7 +135,10 @@ impl Checkpointer {
             overdue = subjects[..count].iter().map(|&(.., bytes)| bytes).sum();
             cx.tick_soon();
         }
-        self.debt = self.debt.max(overdue);
+        self.is_late = overdue > 0;
+        if variant() < 2 {
+            self.debt = self.debt.max(overdue);
+        }
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
             false => RebuildPressure::of(replicas, transfers, own, overdue > 0),
@@ -178,32 +201,39 @@ impl Checkpointer {
         // the writes; faster only on a disk that is nearly full. An idle node goes by time.
         let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
         let debt = self.debt + (written as f64 * self.pace) as u64;
-        if cx.now < self.wrote_at + 2 * TICK && debt < piece {
+        let most = MAX_CHUNKS_PER_TURN * 4 * piece;
+        let is_free = variant() == 2 && self.is_late && (cx.log_is_full || cx.log.is_quiet(cx.now));
+        let wanted = if is_free { most } else { debt.min(most) };
+        if cx.now < self.wrote_at + 2 * TICK && wanted < piece {
             return self.wrote_at + 2 * TICK;
         }
-        // What is queued for the disk is in memory too.
-        self.unsynced.retain(|&(write, _)| write > cx.log.synced());
-        if self.unsynced.iter().map(|&(_, bytes)| bytes).sum::<u64>() > MAX_UNSYNCED_BYTES {
-            return cx.now + TICK;
-        }
-        let owed = debt.clamp(piece / 2, MAX_CHUNKS_PER_TURN * 4 * piece);
-        // It gives way to a slow fsync, unless it is behind. Writers then wait for the disk with it.
-        if debt > LEAST_BYTES_BETWEEN
-            || cx.log.stall(cx.now) < 4 * TICK
-            || cx.now - self.wrote_at > 4 * TICK
-        {
-            while cx.log.own_bytes() - start < owed && self.step(cx, replicas, log_directory) {}
-            let bytes = cx.log.own_bytes() - start;
-            cx.count_by("checkpoint_bytes", bytes);
-            cx.log.count_as_checkpoint(bytes);
-            self.unsynced.push((cx.log.horizon(), bytes));
-            (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
-            self.debt = debt.saturating_sub(bytes);
-            if self.debt >= piece && !self.is_idle() {
-                return cx.now + CATCH_UP_GAP;
+        if variant() == 0 {
+            self.unsynced.retain(|&(write, _)| write > cx.log.synced());
+            if self.unsynced.iter().map(|&(_, bytes)| bytes).sum::<u64>() > 32 << 20 {
+                return cx.now + TICK;
+            }
+            if !(debt > LEAST_BYTES_BETWEEN
+                || cx.log.stall(cx.now) < 4 * TICK
+                || cx.now - self.wrote_at > 4 * TICK)
+            {
+                return cx.now + 2 * TICK;
             }
         }
-        cx.now + 2 * TICK
+        let granted = cx.log.reserve_background(wanted.max(piece / 2), cx.now);
+        if granted == 0 {
+            return cx.now + CATCH_UP_GAP;
+        }
+        while cx.log.own_bytes() - start < granted && self.step(cx, replicas, log_directory) {}
+        let bytes = cx.log.own_bytes() - start;
+        cx.count_by("checkpoint_bytes", bytes);
+        cx.log.count_as_checkpoint(granted, bytes);
+        if variant() == 0 {
+            self.unsynced.push((cx.log.horizon(), bytes));
+        }
+        (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
+        self.debt = debt.saturating_sub(bytes);
+        let has_more = (is_free || self.debt >= piece) && !self.is_idle();
+        cx.now + if has_more { CATCH_UP_GAP } else { 2 * TICK }
     }
 
     /// Logs the next chunk, and returns false if there is none for now.
@@ -226,7 +256,7 @@ impl Checkpointer {
             cx.log.append(&Entry::Chunk(*partition, chunk));
             if let Some(replica) = replicas.get_mut(partition).filter(|_| last) {
                 cx.count("checkpoint");
-                if self.debt > LEAST_BYTES_BETWEEN || cx.log_is_full {
+                if self.is_late || self.debt > LEAST_BYTES_BETWEEN {
                     // The log is trimmed at a tick.
                     cx.tick_soon();
                 }

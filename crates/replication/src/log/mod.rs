@@ -2,6 +2,7 @@
 //! it too. A write is the cluster version, in two bytes, and then entries.
 
 pub(crate) mod backlog;
+mod budget;
 pub(crate) mod checkpoint;
 pub(crate) mod draft;
 pub(crate) mod genesis;
@@ -120,6 +121,8 @@ pub(crate) struct Log {
     version: ClusterVersion,
     /// The next write, or nothing if none is wanted yet.
     buffer: Vec<u8>,
+    /// How much of it is a checkpoint's.
+    background_bytes: u64,
     /// Whether the buffer has records that go to no other disk.
     pub is_only_copy: bool,
     submitted_bytes: u64,
@@ -139,6 +142,7 @@ impl Log {
             shard,
             version,
             buffer: Vec::new(),
+            background_bytes: 0,
             is_only_copy: false,
             submitted_bytes: 0,
             needed: RedoPoint::default(),
@@ -230,10 +234,29 @@ impl Log {
         RedoPoint { bytes: end.bytes + self.buffer.len() as u64, ..end }
     }
 
+    fn buffered_foreground_bytes(&self) -> u64 {
+        (self.buffer.len() as u64)
+            .saturating_sub(self.background_bytes + size_of::<ClusterVersion>() as u64)
+    }
+
+    /// Whether the node has lately logged nothing but checkpoints.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        self.buffered_foreground_bytes() == 0 && self.queue.lock().budget.is_quiet(now)
+    }
+
+    /// How many of these bytes a checkpoint may append now. It must then [count](Log::count_as_checkpoint) them.
+    pub fn reserve_background(&mut self, wanted: u64, now: Time) -> u64 {
+        self.queue.lock().budget.reserve(wanted, self.buffered_foreground_bytes(), now)
+    }
+
     /// Counts what was just appended as a checkpoint's. The next fsync's padding is not counted at all,
     /// or a checkpoint's own padding would keep it going for ever.
-    pub fn count_as_checkpoint(&mut self, bytes: u64) {
+    pub fn count_as_checkpoint(&mut self, reserved: u64, bytes: u64) {
+        // Logging the directory may have queued a part of them already.
+        let buffered = bytes.min(self.buffer.len() as u64 - self.background_bytes);
+        self.background_bytes += buffered;
         let mut queue = self.queue.lock();
+        queue.budget.settle(reserved, buffered);
         queue.checkpoint_bytes += bytes;
         queue.padding_is_exempt = true;
     }
@@ -288,6 +311,9 @@ impl Log {
         }
         self.issued.0 += 1;
         self.probe_wanted = false;
+        let foreground = self.buffered_foreground_bytes();
+        let background = std::mem::take(&mut self.background_bytes);
+        queue.budget.on_queued(budget::Bytes { foreground, background }, now);
         self.submitted_bytes += self.buffer.len() as u64;
         let next = Vec::with_capacity((2 * self.buffer.len()).clamp(1000, 64 << 10));
         let bytes = std::mem::replace(&mut self.buffer, next);

@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::log::RedoPoint;
+use crate::log::budget::Budget;
 use crate::{ClusterVersion, LogWrite, ShardId, Time, WriteNumber};
 
 /// Each group commit is padded to a whole block of the disk, which wastes about this much.
@@ -22,6 +23,7 @@ pub(super) struct Queue {
     pub needed: Vec<RedoPoint>,
     kept: RedoPoint,
     pub checkpoint_bytes: u64,
+    pub budget: Budget,
     /// Whether the next fsync may be for a checkpoint's sake alone.
     pub padding_is_exempt: bool,
     /// Since when another node on this machine has waited for the disk. Cleared by the next fsync.
@@ -109,5 +111,6 @@ impl Queue {
             self.end.bytes += PADDING_BYTES;
         }
         self.unsynced.drain(..count);
+        self.budget.on_synced(count);
     }
 }

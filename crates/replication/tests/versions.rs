@@ -2,6 +2,8 @@
 
 #[path = "versions/accepted_losses.rs"]
 mod accepted_losses;
+#[path = "versions/background.rs"]
+mod background;
 #[path = "versions/backlogs.rs"]
 mod backlogs;
 #[path = "versions/clocks.rs"]

@@ -58,7 +58,7 @@ A backup whose log is full also repeats its acknowledgement. By reasoning, two f
 | Records for a new backup or a learner | 16 MiB and a quarter of the shard's rows | Their partitions' writers wait |
 | Records for a lost partner | 4 MiB, or half of the partition | It is rebuilt from rows |
 | Records on their way to a follower | 2 MiB for a partition | They stay in the tail |
-| Checkpoints that await the disk | 32 MiB for a shard | The checkpoint pauses |
+| Checkpoints that await the disk | [128 KiB for a node, and twice its other unsynced bytes](../background-bytes.md) | The checkpoint pauses |
 | Records for the archive | A 16th of the memory limit | Bulk writers wait, and at last there is a gap |
 | Events of the feed | Three times `--max-feed-bytes`, which is at most a 24th of the disk | Slots are lost, or writers wait |
 | Open transactions' writes | A tenth of the free memory, or a 32nd of the limit | 53200 |

@@ -43,7 +43,7 @@ impl Budget {
     pub fn reserve(&mut self, wanted: u64, buffered: u64, now: Time) -> u64 {
         let least = if buffered == 0 && self.is_quiet(now) { QUIET_BYTES } else { BUSY_BYTES };
         let allowed = least + BYTES_PER_FOREGROUND_BYTE * (self.unsynced.foreground + buffered);
-        let allowed = if super::checkpoint::variant() == 0 { u64::MAX } else { allowed };
+
         let granted = wanted.min(allowed.saturating_sub(self.unsynced.background));
         self.unsynced.background += granted;
         granted

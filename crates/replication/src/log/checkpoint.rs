@@ -19,18 +19,14 @@ use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
 use crate::shard::summaries::Summaries;
 use crate::timeouts::TICK;
-use crate::{PartitionId, Replication, Time, WriteNumber};
+use crate::{PartitionId, Replication, Time};
 
 /// The most that one turn adds. The turns that follow pay the rest of the debt.
 const MAX_CHUNKS_PER_TURN: u64 = 16;
 const CATCH_UP_GAP: Duration = Duration::from_micros(500);
 /// How many times its usual pace a checkpoint goes at most, once the log is far past its limit.
 const MOST_HASTE: f64 = 3.0;
-pub(super) fn variant() -> u8 {
-    static VARIANT: std::sync::OnceLock<u8> = std::sync::OnceLock::new();
-    *VARIANT
-        .get_or_init(|| std::env::var("VARIANT").ok().and_then(|it| it.parse().ok()).unwrap_or(2))
-}
+
 const LEAST_BYTES_BETWEEN: u64 = 4 << 20;
 /// About what each takes in the log.
 const ANCESTOR_BYTES: u64 = 16;
@@ -59,7 +55,7 @@ pub(crate) struct Checkpointer {
     debt: u64,
     /// Whether the log is past its limit, so that a quiet node does not wait for more writes.
     is_late: bool,
-    unsynced: Vec<(WriteNumber, u64)>,
+
     /// The node's other bytes when they had last grown much, and where the log ended then. What has been
     /// checkpointed since would free nothing if it were checkpointed again.
     last_growth: (u64, RedoPoint),
@@ -97,31 +93,22 @@ impl Checkpointer {
         row_bytes[cx.shard.index()] = own;
         let rows: u64 = row_bytes.iter().sum();
         let between = (cx.config.checkpoint_bytes + rows).min(self.room_beside(rows));
-
         let (limit, mut end) = (rows + between, next.bytes);
         let (mut count, mut overdue) = (0, 0);
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
             // The other shards checkpoint their shares meanwhile.
-            end += if variant() < 2 {
-                *bytes
-            } else {
-                (*bytes as f64 * (rows + 1) as f64 / (own + 1) as f64) as u64
-            };
+            end += (*bytes as f64 * (rows + 1) as f64 / (own + 1) as f64) as u64;
             if end - redo_point.bytes > limit {
                 count = rank + 1;
             }
-            // A burst has taken the log past its limit, so these do not wait for more writes.
+            // A burst has taken the log past its limit.
             if next.bytes - redo_point.bytes > limit + LEAST_BYTES_BETWEEN {
                 overdue += bytes;
             }
         }
         let length = subjects.first().map_or(0, |oldest| next.bytes - oldest.0.bytes);
         let excess = length.saturating_sub(limit + LEAST_BYTES_BETWEEN);
-        let haste = if variant() < 2 {
-            1.0
-        } else {
-            MOST_HASTE.min(1.0 + 2.0 * excess as f64 / between as f64)
-        };
+        let haste = MOST_HASTE.min(1.0 + 2.0 * excess as f64 / between as f64);
         self.pace = haste * (own + 1) as f64 / (rows.min(between) + 1) as f64;
         if self.is_idle() {
             (self.wrote_at_bytes, self.debt) = (cx.log.foreground_bytes(), 0);
@@ -136,12 +123,9 @@ impl Checkpointer {
             cx.tick_soon();
         }
         self.is_late = overdue > 0;
-        if variant() < 2 {
-            self.debt = self.debt.max(overdue);
-        }
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
-            false => RebuildPressure::of(replicas, transfers, own, overdue > 0),
+            false => RebuildPressure::of(replicas, transfers, own, self.is_late),
         };
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);
@@ -198,27 +182,16 @@ impl Checkpointer {
         }
         let (start, piece) = (cx.log.own_bytes(), slice_bytes(cx) as u64);
         // Paced one for one with other log bytes, so it keeps up with any load and at most doubles
-        // the writes; faster only on a disk that is nearly full. An idle node goes by time.
+        // the writes; faster only once the log is too long. An idle node goes by time.
         let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
         let debt = self.debt + (written as f64 * self.pace) as u64;
         let most = MAX_CHUNKS_PER_TURN * 4 * piece;
-        let is_free = variant() == 2 && self.is_late && (cx.log_is_full || cx.log.is_quiet(cx.now));
+        let is_free = self.is_late && (cx.log_is_full || cx.log.is_quiet(cx.now));
         let wanted = if is_free { most } else { debt.min(most) };
         if cx.now < self.wrote_at + 2 * TICK && wanted < piece {
             return self.wrote_at + 2 * TICK;
         }
-        if variant() == 0 {
-            self.unsynced.retain(|&(write, _)| write > cx.log.synced());
-            if self.unsynced.iter().map(|&(_, bytes)| bytes).sum::<u64>() > 32 << 20 {
-                return cx.now + TICK;
-            }
-            if !(debt > LEAST_BYTES_BETWEEN
-                || cx.log.stall(cx.now) < 4 * TICK
-                || cx.now - self.wrote_at > 4 * TICK)
-            {
-                return cx.now + 2 * TICK;
-            }
-        }
+
         let granted = cx.log.reserve_background(wanted.max(piece / 2), cx.now);
         if granted == 0 {
             return cx.now + CATCH_UP_GAP;
@@ -227,9 +200,7 @@ impl Checkpointer {
         let bytes = cx.log.own_bytes() - start;
         cx.count_by("checkpoint_bytes", bytes);
         cx.log.count_as_checkpoint(granted, bytes);
-        if variant() == 0 {
-            self.unsynced.push((cx.log.horizon(), bytes));
-        }
+
         (self.wrote_at, self.wrote_at_bytes) = (cx.now, cx.log.foreground_bytes());
         self.debt = debt.saturating_sub(bytes);
         let has_more = (is_free || self.debt >= piece) && !self.is_idle();

@@ -45,7 +45,7 @@ fn a_late_checkpoint_adds_little_to_each_commit_and_still_shortens_the_log() {
 fn checkpoints_do_not_pile_up_behind_a_slow_fsync() {
     let mut cluster = Cluster::behind_with_checkpoints();
     // It hears of no more fsyncs.
-cluster.processes[0].node.is_disk_full = true;
+    cluster.processes[0].node.is_disk_full = true;
     let ahead = cluster.checkpointed_beside_commits(49);
     let commits = 49 * 4 * 150;
     assert!((1..=MOST_AHEAD + 2 * commits).contains(&ahead), "{ahead} bytes were queued");

@@ -28,17 +28,20 @@ The figures are commits in the last second, for seeds 0, 1 and 2. CPU times are 
 | Scenario | Nodes | Offered | Limit | Today | With the prototype's rules 1 to 3 | CPU, s |
 |---|--:|--:|--:|---|---|--:|
 | `convoy` | 12 | 12,000 | 11,400 | 1,867; 2,035; 2,262 | 11,841; 12,229; 12,014 | 50 to 58 |
-| `swamped-tunnel` | 72 | 4,000 | 2,909 | 929; 10; 38 | 1,983 for seed 0; see below | 37, without the drain |
+| `swamped-tunnel` | 72 | 4,000 | 2,909 | 929; 10; 38 | Seed 0: 1,983, or 3,948 with longer gaps | 81; 37 without the drain |
 | `swamped-after-loss` | 72 | 4,000 | 2,909 | 0; 2; 0 | 5,699; 3,944; 4,731 | 70 to 92 |
 | `login-storm` | 9 | 14,000 | 12,833 | 0; 0; 0 | 14,152; 14,085; 14,287 | 27 to 63 |
 
-The prototype is [the first trials' patch](patches/overload-trials.patch), with gaps capped at 0.25 ms a node. It shows that three of the limits can be met, but its runs did not check the books.
+The prototype is [the first trials' patch](patches/overload-trials.patch), with gaps capped at 0.25 ms a node. It shows that the limits can be met, but its runs did not check the books.
 The controls keep the fault, and have a quarter of the load, or a surge to three quarters of the capacity.
+They pass on seeds 0, 1 and 2, in 9 to 52 s of CPU. Of those on 72 nodes, `swamped-tunnel` ran on seed 0 only, and `swamped-after-loss` on 0 and 1.
+The books were right in every control, and in every collapse that was drained.
 
 **The convoy** has lock waits, probes and reconnections that grow while the rate falls by about a quarter each second. Turns alone cure it, and so do gaps alone (seed 1).
 So passing it does not show that turns work: run it once more with the gaps taken out.
 
 **The swamped tunnel** has 0.8 to 1.3 s of packets queued at the hot row's node, and 15 ms at the median one. The prototype misses this limit too: with its gap at the cap, 71 peers fill a tunnel that takes 132 µs a packet. So a cap by the number of nodes alone is too low for a slow network.
+With three times the cap, as for three times the cost, it serves all. Today's three figures are of runs without the drain. Seed 0 was run again with it, a few commits later: it served 734, and its books were right.
 With a zone's loss the longest queue is 243, 743 and 84 ms, and logins then fill most tunnels. So that scenario mixes causes. Gaps alone cure it (seed 1).
 
 **The storm** has 25,000 reconnections a second, and every tunnel full. It needs the rule for logins: with the other two rules, all three seeds still commit nothing. It collapses without the zone's loss too.

@@ -49,9 +49,19 @@ After those fixes, 2,500 seeds from each of 0, 5, 5.5, 200 and 400 billion passe
 A rule that no log below version 5 may be ahead of a later one would stall a raise, where the nodes write the new version one by one. A second try, which looked for a peer that serves, missed an outage.
 So `legacy.rs` asks whether the old disk has heard of the primary of the epoch that it claims to follow.
 
+## What an independent test found
+
+| Found | Fix |
+|---|---|
+| A rehearsal had drained a good node, so only its directory named that node's start. The real node's entry replaced that after three restarts, which left one denial. Real processes then served the rehearsal's row | The log keeps a disk's listings until it is cleared. Refusing the real entries would also refuse new addresses. Logging the denials would miss an entry that came before its node's answer |
+| A disk that had drained or forgotten the good nodes was cleared before their connections opened, though they were running. With one such disk the row was overwritten in 5 of 5 runs, and with two in 1 of 5. The tests had delivered every greeting at once | Every member that has left is asked, and gets 2 s. Meanwhile the disk recovers nothing, even alone |
+| Before finalizing, a disk led if it had joined its rehearsal under 0.4 and the rehearsal had then gone on to 0.5. The doubts had kept that one apart | At version 5, a peer denies any disk that has never heard of its epoch's primary |
+
+The model has neither gossip nor connections, so it could not show the first two. The simulator's rehearsal now drains a node and restarts the original.
+
 ## Cost
 
-A restarted node is silent for one fsync. Its first answers carry an epoch number for each partition, and up to 256 starts. Nothing is added to a commit. None of this was timed.
+A restarted node is silent for one fsync. Its first answers carry an epoch number for each partition, and up to 256 starts. Nothing is added to a commit. A cold start takes 2 s if a member has ever left and does not answer. None of this was timed.
 
 Two old disks now keep a third from passing on its epochs in every partition, unless two other nodes have them too. The same holds for two forgotten nodes that return in an outage with their disks.
 

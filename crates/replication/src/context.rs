@@ -163,14 +163,15 @@ impl Context<'_> {
         if !new.members.is_empty() || !new.replicated.is_empty() && !self.stale_disk.has_witness {
             self.stale_disk.review(self.directory);
         }
-        for (_, epoch) in
-            new.replicated.iter().filter(|it| it.1.peers().any(|it| it == self.local.me))
-        {
+        let me = self.me;
+        for (_, epoch) in new.replicated.iter().filter(|it| it.1.peers().any(|it| it == me)) {
+            self.clear_disk();
             *self.quarantine = None;
             // A node may never compare directories with one on another machine.
             epoch.nodes().for_each(|node| self.stale_disk.on_agreement(self.directory, node));
         }
         if !new.is_empty() {
+            self.keep_listings();
             self.log.append(&Entry::Directory(new.clone()));
         }
         new

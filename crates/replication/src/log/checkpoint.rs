@@ -276,6 +276,7 @@ pub(crate) fn log_directory(cx: &mut Context) {
     cx.local.log.append(&Entry::Directory(cx.directory.whole()));
     cx.local.log.append(&Entry::Ancestors(cx.directory.ancestors.clone()));
     cx.log_starts();
+    cx.log_listings();
     // A replay that starts here would skip any later change that got ahead of it.
     cx.must_submit = true;
 }

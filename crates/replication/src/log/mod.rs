@@ -26,6 +26,7 @@ use crate::log::history::History;
 use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::packet::encode;
+use crate::old_disks::starts::Listings;
 use crate::{
     Ancestor, ClusterId, ClusterVersion, EpochState, Incarnation, LogQueue, Malformed, PartitionId,
     RecordId, ShardId, Time, WriteNumber,
@@ -67,6 +68,8 @@ pub(crate) enum Entry<'a> {
     Note(u64, #[serde(borrow)] &'a serde_bytes::Bytes),
     /// Since cluster version 6. The node's latest starts on this log, oldest first.
     Starts(Vec<Incarnation>),
+    /// Since cluster version 6. Empty once the node has been cleared.
+    Listings(Listings),
 }
 
 impl Entry<'_> {
@@ -100,6 +103,7 @@ impl Entry<'_> {
             | Entry::Fork(_)
             | Entry::Ancestors(_)
             | Entry::Starts(_)
+            | Entry::Listings(_)
             | Entry::Note(..) => None,
         }
     }

@@ -16,6 +16,7 @@ use crate::log::history::History;
 use crate::log::run::RecordRun;
 use crate::log::snapshot::SnapshotReceiver;
 use crate::log::{Entry, RedoPoint};
+use crate::old_disks::starts::Listings;
 use crate::{
     ClusterId, ClusterVersion, Epoch, EpochState, Incarnation, Malformed, Member, PartitionId, Peer,
 };
@@ -43,6 +44,7 @@ pub struct Replay {
     pub(crate) releases: BTreeMap<Incarnation, ClusterVersion>,
     /// Empty if no write at cluster version 6 or later has listed them.
     pub(crate) starts: Vec<Incarnation>,
+    pub(crate) listings: Listings,
     /// None for a partition of another share.
     pub(crate) partitions: BTreeMap<PartitionId, Option<Recovered>>,
     /// Those of a standby, each with where it was last written.
@@ -106,6 +108,7 @@ impl Replay {
             unlinked: BTreeSet::new(),
             releases: BTreeMap::new(),
             starts: Vec::new(),
+            listings: Listings::new(),
             partitions,
             notes: BTreeMap::new(),
             end,
@@ -204,6 +207,10 @@ impl Replay {
                 self.starts = starts;
                 return Ok(());
             }
+            Entry::Listings(listings) => {
+                self.listings = listings;
+                return Ok(());
+            }
             Entry::Note(key, note) => {
                 match note.is_empty() {
                     true => self.notes.remove(&key),
@@ -249,6 +256,7 @@ impl Recovered {
             | Entry::Fork(_)
             | Entry::Ancestors(_)
             | Entry::Starts(_)
+            | Entry::Listings(_)
             | Entry::Note(..) => {}
             Entry::EpochState(_, epoch_state) => {
                 self.note_chosen(epoch_state.established);

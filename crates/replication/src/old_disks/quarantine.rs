@@ -23,9 +23,9 @@ use crate::epoch::recovery::{onlookers, spans_a_loss};
 use crate::log::Entry;
 use crate::message::{Message, Topic};
 use crate::old_disks::legacy::LegacyDisk;
-use crate::old_disks::starts::{Claims, STARTS_REMEMBERED, Stance, Testimony, upholds};
+use crate::old_disks::starts::{Claims, Listings, STARTS_REMEMBERED, Stance, Testimony, upholds};
 use crate::shard::Local;
-use crate::timeouts::HEARTBEAT;
+use crate::timeouts::{EXPIRY, HEARTBEAT};
 use crate::{
     Ancestor, ClusterVersion, EpochNumber, Hello, Incarnation, Member, NodeId, PartitionId, Peer,
     Progress, Replication, Time,
@@ -43,6 +43,7 @@ pub(crate) type Chosen = BTreeMap<PartitionId, Ancestor>;
 
 pub(crate) struct Quarantine {
     claims: Claims,
+    are_listings_logged: bool,
     legacy: Option<LegacyDisk>,
     answers: BTreeMap<NodeId, Answer>,
     /// The peers that have yet to join, and so have no history to compare.
@@ -54,6 +55,8 @@ pub(crate) struct Quarantine {
     is_outvoted: bool,
     has_complained: bool,
     review_at: Time,
+    /// Since when this node has been able to send, which it is not until its start is fsynced.
+    asks_since: Option<Time>,
     /// Whom to ask, and when each was last asked.
     wanted: BTreeSet<NodeId>,
     asked_at: BTreeMap<NodeId, Time>,
@@ -88,12 +91,11 @@ impl Comparison {
 
 impl Quarantine {
     /// None for a node that has no cluster yet.
-    pub fn new(local: &Local, directory: &Directory) -> Option<Quarantine> {
+    pub fn new(local: &Local, directory: &Directory, listings: Listings) -> Option<Quarantine> {
         directory.cluster()?;
-        let listed = |it: &Member| (it.profile.id(), it.is_present().then_some(it.incarnation));
-        let members = directory.members().values().map(listed).collect();
         Some(Quarantine {
-            claims: Claims { epochs: local.routes.clone(), members },
+            claims: Claims::new(local.routes.clone(), directory, listings),
+            are_listings_logged: false,
             legacy: LegacyDisk::new(local, directory),
             answers: BTreeMap::new(),
             empty: BTreeSet::new(),
@@ -102,6 +104,7 @@ impl Quarantine {
             is_outvoted: false,
             has_complained: false,
             review_at: Time::default(),
+            asks_since: None,
             wanted: BTreeSet::new(),
             asked_at: BTreeMap::new(),
         })
@@ -111,6 +114,11 @@ impl Quarantine {
     pub fn must_hide(&self) -> bool {
         !self.is_cleared
             && self.answers.values().any(|it| it.is_serving && it.stance.is_objection())
+    }
+
+    /// Whether this node may recover no partition, even alone, since an outsider may have the real one.
+    pub fn must_wait(&self) -> bool {
+        !self.is_cleared && self.is_contested
     }
 
     pub fn agrees_with(&self, peer: NodeId) -> bool {
@@ -175,6 +183,32 @@ impl Context<'_> {
         }
     }
 
+    /// Must come before a change of the directory is logged, since that may replace a listing.
+    pub fn keep_listings(&mut self) {
+        if self.quarantine.as_ref().is_some_and(|it| !it.are_listings_logged) {
+            self.log_listings();
+        }
+    }
+
+    pub fn log_listings(&mut self) {
+        if self.version() >= ClusterVersion::RELEASE_0_6
+            && let Some(quarantine) = self.quarantine.as_mut()
+        {
+            quarantine.are_listings_logged = true;
+            let kept = (!quarantine.is_cleared).then(|| quarantine.claims.members.clone());
+            self.local.log.append(&Entry::Listings(kept.unwrap_or_default()));
+            // Another shard's entry could otherwise get ahead of it.
+            self.must_submit = true;
+        }
+    }
+
+    /// Lets this node pass on its epochs.
+    pub fn clear_disk(&mut self) {
+        if self.quarantine.as_mut().is_some_and(|it| !std::mem::replace(&mut it.is_cleared, true)) {
+            self.log_listings();
+        }
+    }
+
     /// The other members that the recoveries of this node's partitions would hear from.
     fn neighbours(&self) -> BTreeSet<NodeId> {
         let (me, system) = (self.me.node, self.route(PartitionId::SYSTEM));
@@ -187,6 +221,7 @@ impl Context<'_> {
 
     /// The peers that must answer before this node is cleared, and those of them that are *outsiders*:
     /// drained, forgotten or unknown nodes. An outsider may be switched off, so it counts only while it runs.
+    /// Each is first given time to connect, since it may be the only good node that this disk knows of.
     fn referees(&mut self) -> (BTreeSet<NodeId>, BTreeSet<NodeId>) {
         let Some(quarantine) = self.quarantine.as_ref() else { return Default::default() };
         let (me, now, members) = (self.me.node, self.now, self.directory.members());
@@ -194,14 +229,14 @@ impl Context<'_> {
 
         let greeted = self.membership.hellos.iter().filter(|it| it.1.cluster.is_some());
         let mut outsiders = BTreeSet::from_iter(greeted.map(|it| *it.0));
-        if quarantine.answers.values().any(|it| it.stance.is_objection()) {
-            outsiders.extend(members.keys());
-        }
+        outsiders.extend(members.keys());
+        let is_early = quarantine.asks_since.is_none_or(|at| now - at < EXPIRY);
         outsiders.retain(|it| *it != me && !members.get(it).is_some_and(Member::is_active));
         outsiders.retain(|&node| {
             self.detector.watch(node, now);
             // A member that has objected may have stopped for being outvoted.
             is_present(&node) && quarantine.stance_of(node).is_some_and(Stance::is_objection)
+                || is_early
                 || !self.detector.is_silent(node, now)
         });
 
@@ -222,8 +257,9 @@ impl Context<'_> {
 
     /// Clears this node if its referees uphold it, and otherwise asks them again.
     fn review_quarantine(&mut self) {
-        if self.quarantine.as_ref().is_none_or(|it| it.is_cleared) {
-            return;
+        let Some(quarantine) = self.quarantine.as_mut().filter(|it| !it.is_cleared) else { return };
+        if self.local.joined_in <= self.local.log.synced() {
+            quarantine.asks_since.get_or_insert(self.local.now);
         }
         let (all, outsiders) = self.referees();
         let Some(quarantine) = self.quarantine.as_mut() else { return };
@@ -237,17 +273,14 @@ impl Context<'_> {
         }));
         let is_upheld = upholds(&&self.local.config.profile.machine, &stances);
         let have_all_answered = all.iter().all(|it| quarantine.answers.contains_key(it));
-        quarantine.is_cleared = is_upheld && have_all_answered;
         quarantine.is_contested = outsiders
             .iter()
             .any(|&it| quarantine.stance_of(it).is_none_or(|it| it.is_objection() && !is_upheld));
-        if !quarantine.is_cleared {
-            quarantine.wanted.extend(all);
+        if is_upheld && have_all_answered {
+            return self.clear_disk();
         }
-        if have_all_answered
-            && !is_upheld
-            && !std::mem::replace(&mut quarantine.has_complained, true)
-        {
+        quarantine.wanted.extend(all);
+        if have_all_answered && !std::mem::replace(&mut quarantine.has_complained, true) {
             self.local.count("disk_denied");
             tracing::error!(
                 "this node's peers know nothing of its epochs, so it stays apart. Either its disk is \
@@ -395,19 +428,19 @@ impl Control<'_> {
         let Some(quarantine) = self.cx.quarantine.as_mut() else { return };
         let testimony = testimony.unwrap_or_else(|| reply.testimony());
         let legacy = quarantine.legacy.as_ref().filter(|_| !quarantine.is_cleared);
-        let may_not_lead =
-            legacy.is_some_and(|it| it.is_ahead_of_later(&quarantine.claims, &reply.progress));
-        let stance = match quarantine.claims.stance_of(from, &testimony) {
-            _ if !agrees => Stance::Differs,
-            _ if may_not_lead => Stance::Differs,
-            stance => stance,
+        let objection = legacy.and_then(|it| it.objection(&quarantine.claims, &reply.progress));
+        let stance = match agrees {
+            true => objection.unwrap_or_else(|| quarantine.claims.stance_of(from, &testimony)),
+            false => Stance::Differs,
         };
         let named = quarantine.claims.beyond(&testimony).flat_map(|it| it.nodes()).collect();
         let answer = Answer { from: sender.incarnation, stance, is_serving, named };
         let earlier = quarantine.answers.insert(from, answer).map(|it| it.stance);
         quarantine.empty.remove(&from);
-        quarantine.is_cleared |= stance == Stance::Level && testimony.is_cleared;
         quarantine.has_complained |= !agrees;
+        if stance == Stance::Level && testimony.is_cleared {
+            self.cx.clear_disk();
+        }
         self.cx.review_quarantine();
         if !agrees {
             self.on_dissent(from, is_serving, earlier != Some(stance));

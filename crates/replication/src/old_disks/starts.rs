@@ -15,17 +15,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::directory::Directory;
 use crate::{Epoch, EpochNumber, Incarnation, NodeId};
 
 /// A disk that is ahead of a node names one of its last few starts, unless that node is in a crash loop.
 pub(crate) const STARTS_REMEMBERED: usize = 256;
 
+/// Of one member, by a disk that is started again and again before it is cleared.
+const LISTINGS_KEPT: usize = 8;
+
+/// The starts that a disk has listed for each member, oldest first. None says that the member has left.
+///
+/// A peer's own entry soon replaces the one in the directory. So the listings stay on the log until the disk
+/// is cleared, or a rehearsal's would be let in after a few restarts.
+pub type Listings = BTreeMap<NodeId, Vec<Option<Incarnation>>>;
+
 /// What a disk said when its node started.
 pub struct Claims {
     /// The latest of each partition.
     pub epochs: Vec<Epoch>,
-    /// The start that is listed for each member, or None if it has left.
-    pub members: BTreeMap<NodeId, Option<Incarnation>>,
+    pub members: Listings,
 }
 
 /// Since cluster version 6. What a peer knows, for a node to hold its [`Claims`] against.
@@ -61,6 +70,19 @@ impl Stance {
 }
 
 impl Claims {
+    /// Adds a directory's listings to those that its log has kept.
+    pub(crate) fn new(epochs: Vec<Epoch>, directory: &Directory, mut members: Listings) -> Claims {
+        for (&node, member) in directory.members() {
+            let listing = member.is_present().then_some(member.incarnation);
+            let listed = members.entry(node).or_default();
+            if !listed.contains(&listing) {
+                listed.truncate(LISTINGS_KEPT - 1);
+                listed.push(listing);
+            }
+        }
+        Claims { epochs, members }
+    }
+
     /// The epochs that a peer lacks.
     pub fn beyond(&self, peer: &Testimony) -> impl Iterator<Item = Epoch> {
         let epochs = self.epochs.iter().enumerate();
@@ -72,13 +94,13 @@ impl Claims {
         if self.beyond(peer).next().is_none() {
             return Stance::Level;
         }
-        let listed = self.members.get(&node).copied();
+        let listed = self.members.get(&node).map(Vec::as_slice).unwrap_or_default();
         let named = self.beyond(peer).flat_map(|it| it.peers()).filter(|it| it.node == node);
-        let mut claimed = named.map(|it| it.incarnation).chain(listed.flatten());
+        let mut claimed = named.map(|it| it.incarnation).chain(listed.iter().flatten().copied());
         // An emptied disk cannot speak for the starts on its node's earlier log.
         let would_know =
             |start| peer.has_role || peer.starts.iter().any(|it| it.shares_log_with(start));
-        let has_left = listed == Some(None) && peer.has_role;
+        let has_left = listed.contains(&None) && peer.has_role;
         match has_left || claimed.any(|it| !peer.starts.contains(&it) && would_know(it)) {
             true => Stance::Denies,
             false => Stance::Behind,

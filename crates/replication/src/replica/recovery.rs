@@ -10,6 +10,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::message::Topic;
+use crate::old_disks::quarantine::Quarantine;
 use crate::timeouts::{EXPIRY, FAILOVER, HEARTBEAT};
 use crate::{
     DiskState, Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome, Time,
@@ -218,6 +219,7 @@ impl Replica {
                 recovery.missing = nodes;
             }
             _ if needless || cx.stale_disk.is_in_doubt(cx.now) => {}
+            _ if cx.quarantine.as_ref().is_some_and(Quarantine::must_wait) => {}
             RecoveryOutcome::NoGoodCopy => cx.count("no_good_replica"),
             RecoveryOutcome::Lead { leader, .. } if leader != cx.me.node => {
                 cx.tell(leader, self.partition, Topic::StartRecovery);

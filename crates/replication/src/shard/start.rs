@@ -32,8 +32,8 @@ impl Replay {
         now: Time,
     ) -> Vec<Replication> {
         let (has_just_forked, unlinked) = (self.has_just_forked, self.unlinked);
-        let (first_members, releases, mut starts) =
-            (self.first_members, self.releases, self.starts);
+        let (first_members, releases, mut starts, listings) =
+            (self.first_members, self.releases, self.starts, self.listings);
         let Replay { version, directory, directory_redo, mut votes, partitions, end, .. } = self;
         let version = directory.cluster().and(version).unwrap_or(config.profile.release.oldest);
         // Earlier releases did not record where a log was used.
@@ -90,7 +90,7 @@ impl Replay {
         });
 
         let local = &parts[0].0;
-        node.common.quarantine = Quarantine::new(local, &node.common.directory);
+        node.common.quarantine = Quarantine::new(local, &node.common.directory, listings);
         if starts.is_empty() {
             // Before cluster version 6, only the directory's entries tell of them.
             starts.extend(releases.keys().filter(|it| it.shares_log_with(local.me.incarnation)));

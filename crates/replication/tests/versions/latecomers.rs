@@ -27,7 +27,7 @@ impl Cluster {
         cluster
     }
 
-    fn put_in_latecomers_disk(&mut self, stray: usize) {
+    fn rehearsal_joined_late_by(&self, stray: usize) -> Cluster {
         let mut rehearsal = Cluster::of_release_4(self.processes[0].node.partition_count());
         rehearsal.starts += 100;
         for _ in 0..20 {
@@ -38,8 +38,26 @@ impl Cluster {
         rehearsal.starts += 1 << Incarnation::START_BITS;
         rehearsal.start(stray, 4).unwrap();
         rehearsal.settle();
+        rehearsal
+    }
+
+    fn put_in_disk_of(&mut self, mut rehearsal: Cluster, stray: usize) {
         (self.processes[stray].log, self.starts) =
             (rehearsal.processes.remove(stray).log, rehearsal.starts);
+    }
+
+    fn put_in_latecomers_disk(&mut self, stray: usize) {
+        self.put_in_disk_of(self.rehearsal_joined_late_by(stray), stray);
+    }
+
+    fn outlast_in_an_outage(&mut self, stray: usize) {
+        (0..4).for_each(|rank| self.start_alone(rank, 6));
+        (0..4).for_each(|rank| self.start(rank, 6).unwrap());
+        self.run(Duration::from_secs(10));
+        let mut good = (0..4).filter(|&rank| rank != stray);
+        assert!(good.all(|rank| self.processes[rank].node.route(PartitionId(0)).number.0 < 20));
+        self.empty_and_start(stray);
+        self.settle();
     }
 
     fn empty_and_start(&mut self, rank: usize) {
@@ -85,10 +103,16 @@ fn a_latecomer_leaves_no_partition_without_a_witness() {
 fn a_latecomer_leads_nobody_in_an_outage() {
     let mut cluster = Cluster::upgraded(4);
     cluster.put_in_latecomers_disk(3);
-    (0..4).for_each(|rank| cluster.start_alone(rank, 6));
-    (0..4).for_each(|rank| cluster.start(rank, 6).unwrap());
-    cluster.run(Duration::from_secs(10));
-    assert!((0..3).all(|rank| cluster.processes[rank].node.route(PartitionId(0)).number.0 < 20));
-    cluster.empty_and_start(3);
-    cluster.settle();
+    cluster.outlast_in_an_outage(3);
+}
+
+/// The rehearsal went on to release 5, so nothing on the disk shows that it joined under release 4.
+#[test]
+fn nor_does_one_whose_rehearsal_was_upgraded() {
+    let mut cluster = Cluster::upgraded(4);
+    let mut rehearsal = cluster.rehearsal_joined_late_by(3);
+    (0..4).for_each(|rank| rehearsal.start(rank, 5).unwrap());
+    rehearsal.settle();
+    cluster.put_in_disk_of(rehearsal, 3);
+    cluster.outlast_in_an_outage(3);
 }

@@ -44,6 +44,8 @@ enum Twist {
     Idle,
     /// Two of the rehearsal's disks are put in.
     TwoDisks,
+    /// Every node is restarted over and over while the cluster waits.
+    Impatient,
 }
 
 impl Site {
@@ -423,9 +425,15 @@ fn meet_disks(site: &mut Site) {
     // Those may be switched off, so nobody can wait for them.
     order.sort_by_key(|rank| strays.contains(rank) || !outsiders.contains(rank));
     site.served.clear();
-    for rank in order {
+    for &rank in &order {
         site.start(rank);
         site.pause();
+    }
+    for _ in 0..if site.twists.contains(&Twist::Impatient) { 6 } else { 0 } {
+        for &rank in &order {
+            site.start(rank);
+            site.run(STEPS / 20);
+        }
     }
     site.run(STEPS);
     assert!(site.served.iter().all(|it| it.as_deref() == Some(b"real")), "{:?}", site.served);
@@ -689,6 +697,16 @@ fn no_rehearsal_does_harm_with_two_disks() {
 #[test]
 fn no_rehearsal_does_harm_with_two_disks_to_an_idle_original() {
     play(|site| meet_disks(site.with(&[Twist::Idle, Twist::TwoDisks])), 0..400);
+}
+
+#[test]
+fn no_rehearsal_does_harm_to_an_idle_original_that_is_restarted_while_it_waits() {
+    play(|site| meet_disks(site.with(&[Twist::Idle, Twist::Impatient])), 0..100);
+}
+
+#[test]
+fn nor_do_two_of_its_disks() {
+    play(|site| meet_disks(site.with(&[Twist::Idle, Twist::TwoDisks, Twist::Impatient])), 0..100);
 }
 
 #[test]

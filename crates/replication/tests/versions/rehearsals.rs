@@ -271,3 +271,56 @@ fn forgotten_nodes_that_return_in_an_outage_are_outnumbered() {
     cluster.run(Duration::from_secs(20));
     cluster.settle();
 }
+
+/// The rehearsal's epochs do not name the drained node. Only its directory does, and the real node's entry soon replaces that.
+#[test]
+fn restarts_do_not_make_a_disk_forget_the_starts_that_give_it_away() {
+    let mut cluster = Cluster::of(&[RELEASE; 3]);
+    cluster.write(b"real", 1);
+    let mut logs = cluster.logs();
+    cluster.restart_all(1);
+    let drained = cluster.processes[0].node.me().node;
+    cluster.processes[0].node.set_member_state(drained, MemberState::Draining).unwrap();
+    cluster.settle();
+    cluster.write(b"rehearsed", 1);
+    logs[2] = cluster.logs().swap_remove(2);
+    for _ in 0..40 {
+        cluster.start_from(logs);
+        cluster.run(Duration::from_secs(1));
+        assert!(cluster.processes.iter().all(|it| it.node.term(PARTITION).is_none()));
+        logs = cluster.logs();
+    }
+}
+
+/// The good nodes run, but no connection to them is open in the first second.
+#[test]
+fn disks_that_have_done_without_the_good_nodes_give_them_time_to_answer() {
+    for (nodes, state) in
+        [(4, MemberState::Draining), (4, MemberState::Lost), (3, MemberState::Lost)]
+    {
+        let mut cluster = Cluster::of(&vec![RELEASE; nodes]);
+        cluster.write(b"real", 1);
+        let mut logs = cluster.logs();
+        cluster.restart_all(1);
+        for rank in 0..2 {
+            let node = cluster.processes[rank].node.me().node;
+            cluster.processes[2].node.set_member_state(node, state).unwrap();
+            let away = if state.is_lost() { &[0, 1][..=rank] } else { &[] };
+            cluster.run_without_all(away, 4000);
+        }
+        assert!(cluster.processes[2..].iter().any(|it| it.node.term(PARTITION).is_some()));
+        logs.splice(2.., cluster.logs().split_off(2));
+
+        cluster.start_from(logs);
+        cluster.run_without_all(&[0, 1], 200);
+        for (from, to) in (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to))) {
+            if from != to {
+                let hello = cluster.processes[from].node.hello();
+                cluster.processes[to].node.on_hello(hello).unwrap();
+            }
+        }
+        cluster.run(Duration::from_secs(10));
+        let is_served = cluster.processes.iter().any(|it| it.node.term(PARTITION).is_some());
+        assert!(!is_served, "{state:?} of {nodes}");
+    }
+}

@@ -81,7 +81,7 @@ impl Bounds {
         let listed = own.nodes().filter(|_| self.rehearsed > 1);
         let claims = Claims {
             epochs: vec![own.disk(node).epoch_state.established],
-            members: listed.map(|it| (it, Some(own.node(it).incarnation))).collect(),
+            members: listed.map(|it| (it, vec![Some(own.node(it).incarnation)])).collect(),
         };
         let stances = own.nodes().filter(|&peer| peer != node).map(|peer| {
             let theirs = world_of(peer);

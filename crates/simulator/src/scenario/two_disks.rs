@@ -200,11 +200,20 @@ impl Scenario {
         };
         let ledger = self.world().ledger.take();
         self.rehearse(1 + self.rng.below(3)).await?;
+        let drained = self.rng.chance(0.5).then(|| self.rng.pick(&self.hosts_but(&strays)));
+        if let Some(host) = drained {
+            self.rehearse_drain(host).await?;
+        }
         self.hosts_but(&strays).into_iter().for_each(put_back);
         strays.iter().for_each(|host| self.world().hosts[host.0].disk.contents.is_rehearsed = true);
-        for host in hosts.iter().map(|_| self.rng.pick(&hosts)).chain(hosts.clone()) {
-            self.world().start(host);
-            self.sleep_between(millis(1), seconds(1)).await;
+        // Nobody waits long for a drained node. Its restarts make its entry replace the rehearsal's.
+        for _ in 0..if drained.is_some() { 8 } else { 1 } {
+            self.cut_all_power();
+            let first = drained.into_iter().chain(hosts.iter().map(|_| self.rng.pick(&hosts)));
+            for host in first.chain(hosts.clone()) {
+                self.world().start(host);
+                self.sleep_between(millis(1), seconds(1)).await;
+            }
         }
         self.sleep(seconds(2)).await;
         let mut copies = self.world().statuses().into_iter().flat_map(|status| status.copies);
@@ -272,6 +281,17 @@ impl Scenario {
             self.until_whole(PATIENCE).await?;
             self.cut_all_power();
         }
+        Ok(())
+    }
+
+    async fn rehearse_drain(&self, host: HostId) -> Result<(), Violation> {
+        self.hosts_but(&[]).into_iter().for_each(|host| self.world().start(host));
+        self.until_whole(PATIENCE).await?;
+        let id = self.world().hosts[host.0].id;
+        self.world().command(host, |node| node.set_member_state(id, MemberState::Draining));
+        self.sleep(seconds(2)).await;
+        self.until_whole(PATIENCE).await?;
+        self.cut_all_power();
         Ok(())
     }
 

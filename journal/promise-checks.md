@@ -980,3 +980,24 @@ These were left.
 
 The deleted tests of the causes of a pause have cases in `feed::permission`, but for the pauses that ended by themselves.
 Four tests of the wait for a slot would also have passed if a pause had kept their rows. They now check that none did.
+
+## 0.6: old disks and the hand-back, at ddf86fc2
+
+Three ways to serve a rehearsal's disk were found and [fixed](rehearsals.md#what-an-independent-test-found), each with a test that failed before. Two were seen on real processes. Release 0.5 had withstood the third.
+
+| Tried | Result |
+|---|---|
+| 22 older cases about disks | 21 pass. The other cannot run, since its harness lacks a function. |
+| The manual's rolling upgrade of three nodes under writes, with pauses, an old disk in a power cut before and after finalizing, a step back to 0.5, a removal and a new node | None of 10,797 acknowledged rows was lost. `cluster wait` failed only while a node was drained. |
+| 3,000 random runs that cut off or restart a new primary within 10 ms, with lost packets, an old disk and mixed versions | 1,026 had a hand-back. None lost a commit, served a stale read or ended without a primary. |
+| 300 random runs with one machine gone while others restart, under the old rule and the new | Each left as many partitions waiting under both. |
+
+Not tried: a hand-back beside a reverted VM, a rehearsal beside splits or a promotion, and a real cluster of 0.4.
+By reading, what a node stores for the rule is bounded: 256 starts, 8 listings of each member, and 65,536 epochs.
+
+### The tests that were changed
+
+Those of db117109, 2397ebd8 and cea3e810 are as strict as before, but for what only the deleted gates did.
+
+Since version 6, the "previous release" of the random latecomers is 0.5, which passes on ancestors. So they no longer try a disk that has none, and
+the one that e1820db0 stopped ignoring would pass without its fix. Only the four tests in `versions/latecomers.rs` try such a disk now, and none of them has two machines.

@@ -35,3 +35,8 @@ Each was a `continue` in `Successors::stand_ins`. Now there is none: a row is se
 
 The error comes at the first such row, and not at the start, since most consumers have none in their backlog.
 The test is `a_new_filter_reads_the_backlog_as_a_select_would_now_or_fails`.
+
+## A level that is newer than the backlog
+Every root that a table had been attached to since counted as the highest. So a new level in the middle of a tree beat the old root: the rows went by its name and its filter, and those of the root's filter were skipped.
+Of two new roots the first publication gave the name, and both gave rows. Stand-ins are now ranked by the present tree.
+The test is `a_backlog_goes_by_the_highest_table_that_the_new_publications_have_now`.

@@ -1403,6 +1403,46 @@ fn a_new_filter_reads_the_backlog_as_a_select_would_now_or_fails() {
 }
 
 #[test]
+fn a_backlog_goes_by_the_highest_table_that_the_new_publications_have_now() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let run = |client: &mut postgres::Client, sql: &str| client.batch_execute(sql).unwrap();
+    run(
+        client,
+        "CREATE TABLE old (id int) PARTITION BY RANGE (id); CREATE TABLE t PARTITION OF old DEFAULT;
+        CREATE PUBLICATION first FOR TABLE t",
+    );
+    let cases =
+        [("old, middle", "old(id=1)"), ("middle, top", "top(id=3)"), ("top, old", "top(id=3)")];
+    let read = |slot: &str, publications: &str| {
+        let mut reader = Reader::connect(&cluster, 0);
+        let mut start = || reader.0.block_on(reader.1.start(slot, publications, 0));
+        eventually("the slot is free", || start().is_ok());
+        reader
+    };
+    for number in 0..cases.len() {
+        create_slot(client, &format!("s{number}"));
+        drop(read(&format!("s{number}"), "first"));
+    }
+    run(client, "INSERT INTO t VALUES (1), (2), (3)");
+    run(
+        client,
+        "CREATE TABLE top (id int) PARTITION BY RANGE (id); ALTER TABLE top ATTACH PARTITION old DEFAULT;
+        ALTER TABLE old DETACH PARTITION t;
+        CREATE TABLE middle PARTITION OF old DEFAULT PARTITION BY RANGE (id);
+        ALTER TABLE middle ATTACH PARTITION t DEFAULT",
+    );
+    for (id, name) in (1..).zip(["old", "middle", "top"]) {
+        let table = format!("{name} WHERE (id = {id}) WITH (publish_via_partition_root)");
+        run(client, &format!("CREATE PUBLICATION {name} FOR TABLE {table}"));
+    }
+    for (number, (publications, expected)) in cases.into_iter().enumerate() {
+        let sent = read(&format!("s{number}"), publications).next_text();
+        assert_eq!(sent, expected, "{publications}");
+    }
+}
+
+#[test]
 fn a_roots_publication_hides_no_operation_that_a_partitions_has() {
     let (cluster, mut client) = expiring_cluster(1);
     let client = &mut client;

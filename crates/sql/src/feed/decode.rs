@@ -95,6 +95,11 @@ fn root_of<'a>((_, stand_in): &Source<'a>) -> Option<&'a (Oid, String, String)> 
     (*stand_in)?.root.as_ref()
 }
 
+/// The table that it sends the rows as.
+fn sent_as(source: &Source) -> Oid {
+    root_of(source).map_or(source.0.shown_as.id, |root| root.0)
+}
+
 impl Decoder {
     /// A publication that does not exist in this version of the schema has no tables. Any other
     /// may send a table as `stand_in` says.
@@ -117,8 +122,7 @@ impl Decoder {
                 let other =
                     (Published { publication, shown_as, member: Some(member) }, Some(stand_in));
                 let shape = |source @ (it, _): &Source| {
-                    let id = root_of(source).map_or(it.shown_as.id, |root| root.0);
-                    (id, it.shown_as.published_columns(it.member))
+                    (sent_as(source), it.shown_as.published_columns(it.member))
                 };
                 // One that goes by a higher table stays, whichever of them comes first.
                 all.retain(|it| {
@@ -128,10 +132,12 @@ impl Decoder {
             }
             all.retain(|(it, _)| it.publication.is_via_root || table.partitioning.is_none());
             // As in PostgreSQL, the publications that go by the highest table give the name, the
-            // columns and the filters.
-            let depth = |source: &Source| match root_of(source) {
-                Some(_) => 0,
-                None => schema.ancestry(source.0.shown_as).count(),
+            // columns and the filters. Stand-ins are ranked by today's tree, which may have other levels.
+            let targets = Vec::from_iter(all.iter().map(sent_as));
+            let depth = |source: &Source| match source.1 {
+                Some(it) if it.above.iter().any(|id| targets.contains(id)) => usize::MAX,
+                Some(StandIn { root: Some(_), .. }) => 0,
+                _ => schema.ancestry(source.0.shown_as).count(),
             };
             let Some(least) = all.iter().map(depth).min() else { continue };
             let lower = Vec::from_iter(all.extract_if(.., |it| depth(it) > least));

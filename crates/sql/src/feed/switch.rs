@@ -44,6 +44,8 @@ pub(super) struct StandIn {
     pub doubt: Option<SqlError>,
     /// The id, namespace and name to send in place of the table's, if it has been attached to that since.
     pub root: Option<(Oid, String, String)>,
+    /// The tables that are now above the one that it goes by.
+    pub above: Vec<Oid>,
 }
 
 /// A row filter, in a form that does not depend on spaces, comments or the case of names.
@@ -111,7 +113,8 @@ impl Successors<'_> {
             let columns = columns.map(|all| all.iter().filter_map(|&at| find(top, at)).collect());
             let member =
                 Member { publication: publication.id, object: top.id, columns, filter: None };
-            all.push(StandIn { publication, member, filters, doubt, root });
+            let above = now.ancestry(shown).skip(1).map(|it| it.id).collect();
+            all.push(StandIn { publication, member, filters, doubt, root, above });
         }
         Ok(all)
     }

@@ -133,7 +133,23 @@ impl Schema {
         publication: &'a Publication,
         table: &'a Table,
     ) -> Option<Published<'a>> {
-        let member = |object| self.member_of(publication.id, object).map(|(_, member)| member);
+        self.published_among(&self.members_with(table), publication, table)
+    }
+
+    /// The entries of all publications for a table, for those above it, and for their namespaces.
+    fn members_with(&self, table: &Table) -> Vec<&Member> {
+        let has = |object| self.ancestry(table).any(|it| [it.id, it.namespace].contains(&object));
+        self.feed.members.values().filter(|it| has(it.object)).collect()
+    }
+
+    fn published_among<'a>(
+        &'a self,
+        members: &[&'a Member],
+        publication: &'a Publication,
+        table: &'a Table,
+    ) -> Option<Published<'a>> {
+        let own = || members.iter().copied().filter(|it| it.publication == publication.id);
+        let member = |object| own().find(|it| it.object == object);
         let is_whole = |it: &Table| publication.has_all_tables || member(it.namespace).is_some();
         let listed = self.ancestry(table).filter(|it| is_whole(it) || member(it.id).is_some());
         let top = listed.last().filter(|_| self.is_publishable(table))?;
@@ -143,7 +159,8 @@ impl Schema {
     }
 
     pub fn publications_of<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = Published<'a>> {
-        self.feed.publications.values().filter_map(|it| self.published_by(it, table))
+        let (members, all) = (self.members_with(table), self.feed.publications.values());
+        all.filter_map(move |it| self.published_among(&members, it, table))
     }
 
     pub fn is_published(&self, table: &Table) -> bool {

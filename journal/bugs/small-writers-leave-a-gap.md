@@ -52,3 +52,16 @@ And its quick growth passed for that of statements: an update of 5 MB got `53200
 
 The tests are `an_outage_leaves_no_gap_while_the_records_have_room`, `an_outage_costs_records_only_once_they_have_no_room`, `what_an_outage_has_left_slows_no_writer` and `a_backup_that_is_short_of_memory_keeps_the_records_for_a_slow_store`.
 The cost is that large statements have less memory late in an outage.
+
+## The larger backlog left too little for the rest
+Both were measured on nodes of 400 MB, beside payments and 5 MB/s of updates.
+
+**The store's return.** An outage held a node with 110 MB of rows at up to 373 MB, and writes are refused from 375. Shipping then took about 25 MB more, and 57 payments were refused, which release 0.5 served.
+Now an outage keeps over a sixteenth only while an eighth of the memory is left. The peak fell from 388 to 372 MB, and none was refused.
+The cost is that a node in its last eighth drops what a slow store had let it keep, if that store then fails. The test is `an_outage_leaves_memory_for_shipping_and_for_writes`.
+
+**A restart.** The log still has the records that were dropped. A replay kept half of the memory for them, less a third of the rows, whatever the node really used. So a full node reached 516 MB, and 417 with release 0.5, by the luck of its checkpoints.
+In a container that can kill it at every start. A replay now also goes by resident memory, with a running node's rule.
+That alone left peaks of up to 425 of 400 MiB in the test, in one run of four. The first guess, free pages that the allocator keeps, was only a part of it: a timeline showed that the node takes 50 MiB more after the replay, and 10 with no archive. So a replay leaves that free too.
+Its queue of the log, which could take 64 MB, now shrinks with the limit. The test is `a_nearly_full_node_restarts_within_its_memory_during_an_outage`.
+The cost is that a restart can drop records that a node within some 50 MB of having no room still had.

@@ -3,6 +3,8 @@
 //! Writers that outrun the store wait for it: bulk ones first, and at last all. Records are dropped only if the
 //! store is away and the node has no more room for them. The shipper finds that out from their ids.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
@@ -52,6 +54,36 @@ impl Congestion {
 fn room_for_backlogs(usual: u64, memory_room: Option<u64>) -> u64 {
     let most = memory_room.unwrap_or(u64::MAX).clamp(usual / 2, usual.saturating_mul(4));
     most.saturating_add(most / 2)
+}
+
+/// What the threads of a replay may keep for the archive. The log still has the records that were dropped
+/// before the restart, and a node that kept them all could pass its memory limit at every start.
+pub struct ReplayRoom {
+    usual: u64,
+    memory_room: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+    /// The bytes of all their backlogs, and of all their rows.
+    totals: [AtomicU64; 2],
+}
+
+impl ReplayRoom {
+    /// `usual` is a sixteenth of the node's memory, and `memory_room` says how much is left of that memory.
+    pub fn new(usual: u64, memory_room: impl Fn() -> Option<u64> + Send + Sync + 'static) -> Self {
+        ReplayRoom { usual, memory_room: Box::new(memory_room), totals: Default::default() }
+    }
+
+    /// Takes one thread's part of the totals, as it was and as it is.
+    ///
+    /// A replay cannot tell an outage from a slow store, so it allows what a running node would for the latter.
+    pub(crate) fn fits(&self, before: [u64; 2], now: [u64; 2]) -> bool {
+        let [backlogs, rows] = [0, 1].map(|at| {
+            let change = now[at].wrapping_sub(before[at]);
+            self.totals[at].fetch_add(change, Relaxed).wrapping_add(change)
+        });
+        let has_memory =
+            |left| left >= self.usual || backlogs <= room_for_backlogs(self.usual, Some(left));
+        backlogs + rows / 3 <= 8 * self.usual
+            && (backlogs == 0 || (self.memory_room)().is_none_or(has_memory))
+    }
 }
 
 /// What decides whether a shard drops records.
@@ -336,7 +368,12 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     };
     cx.backlogs.is_behind = !is_away && owed * u64::from(cx.shard_count) > usual / 8;
     // A gap in the archive is better than payments that are refused for long.
-    let limit = if cx.memory_is_short { usual / 8 } else { room.max(usual) };
+    // Writes are refused in the last sixteenth of the memory, and shipping takes about another once the store is back.
+    let limit = match cx.backlogs.memory_room {
+        _ if cx.memory_is_short => usual / 8,
+        Some(left) if left / 2 < usual => usual,
+        _ => room,
+    };
     if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
         return;
     }

@@ -4,7 +4,6 @@ mod full;
 mod joins;
 mod together;
 
-use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
@@ -36,10 +35,7 @@ fn nest(template: &str, core: &str, depth: usize) -> String {
 
 /// A line of `/proc/*/status`, in mebibytes.
 fn memory(cluster: &Cluster, node: u16, name: &str) -> u64 {
-    let pid = fs::read_to_string(cluster.node_dir(node).join("pid")).unwrap();
-    let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    cluster.memory_mib(node, name)
 }
 
 #[test]

@@ -8,9 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
 
+use crate::archive::ReplayRoom;
 use crate::cluster::directory::Directory;
 use crate::log::history::History;
 use crate::log::run::RecordRun;
@@ -51,9 +50,10 @@ pub struct Replay {
     pub(crate) notes: BTreeMap<u64, (RedoPoint, Vec<u8>)>,
     /// Where the next write starts.
     pub(crate) end: RedoPoint,
-    /// How much more all the shares may keep for the archive, and what this one has taken of that.
-    backlog_room: Arc<AtomicI64>,
-    backlog_bytes: i64,
+    /// What all the shares may keep for the archive.
+    room: Option<Arc<ReplayRoom>>,
+    /// The bytes of its backlogs and of its rows, as it last told that.
+    tallied: [u64; 2],
 }
 
 #[derive(Default)]
@@ -112,14 +112,14 @@ impl Replay {
             partitions,
             notes: BTreeMap::new(),
             end,
-            backlog_room: Arc::new(i64::MAX.into()),
-            backlog_bytes: 0,
+            room: None,
+            tallied: [0; 2],
         }
     }
 
-    /// The shares that are given this keep no more bytes for the archive, together, less a third of their rows'.
-    pub fn with_backlog_room(self, backlog_room: Arc<AtomicI64>) -> Replay {
-        Replay { backlog_room, ..self }
+    /// The shares that are given the same room divide it among them.
+    pub fn with_backlog_room(self, room: Arc<ReplayRoom>) -> Replay {
+        Replay { room: Some(room), ..self }
     }
 
     /// If the archive has long been away, the log has more for it than the memory has room for.
@@ -127,14 +127,12 @@ impl Replay {
         let is_draft = self.is_draft();
         let histories = self.partitions.values_mut().flatten().filter_map(|it| it.history.as_mut());
         let (rows, mut backlogs): (Vec<_>, Vec<_>) =
-            histories.map(|it| (it.bytes() as i64, &mut it.backlog)).unzip();
-        let for_rows = rows.iter().sum::<i64>() / 3;
+            histories.map(|it| (it.bytes(), &mut it.backlog)).unzip();
         backlogs.sort_by_key(|it| it.bytes());
         loop {
-            let growth = backlogs.iter().map(|it| it.bytes() as i64).sum::<i64>() + for_rows
-                - self.backlog_bytes;
-            self.backlog_bytes += growth;
-            let fits = self.backlog_room.fetch_sub(growth, Relaxed) >= growth && !is_draft;
+            let now = [backlogs.iter().map(|it| it.bytes()).sum(), rows.iter().sum()];
+            let before = std::mem::replace(&mut self.tallied, now);
+            let fits = self.room.as_ref().is_none_or(|it| it.fits(before, now)) && !is_draft;
             let Some(largest) = backlogs.pop().filter(|it| !fits && it.bytes() > 0) else { return };
             *largest = Default::default();
         }

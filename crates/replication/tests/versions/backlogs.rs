@@ -15,6 +15,11 @@ fn with_long_backlog() -> Cluster {
 
 /// The shipper has just begun a round.
 fn with_long_backlog_on(releases: &[u16]) -> Cluster {
+    with_backlog(releases, 100)
+}
+
+/// Each record has 40 kB.
+fn with_backlog(releases: &[u16], records: u32) -> Cluster {
     let mut cluster = Cluster::of(releases);
     // The calls below go to the first shard.
     cluster.shards = Some(1);
@@ -25,7 +30,7 @@ fn with_long_backlog_on(releases: &[u16]) -> Cluster {
     let leads = |it: &super::Process| it.node.pin_durable(PartitionId(1)).is_some();
     let primary = cluster.processes.iter().position(leads).unwrap();
     cluster.processes[primary].node.begin_archiving(PartitionId(1));
-    for _ in 0..100 {
+    for _ in 0..records {
         let mut batch = Batch::new();
         batch.put(Space(100), &[0], &[0; 40_000]);
         cluster.processes[primary].node.append(PartitionId(1), batch);
@@ -82,6 +87,16 @@ fn an_outage_costs_records_only_once_they_have_no_room() {
     for (memory_room, dropped) in [(100 * LIMIT, 0), (3 * LIMIT, 0), (2 * LIMIT, 1)] {
         cluster.processes[0].node.set_archive_outage(true, memory_room);
         cluster.run(Duration::from_secs(70));
+        assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
+    }
+}
+
+#[test]
+fn an_outage_leaves_memory_for_shipping_and_for_writes() {
+    let mut cluster = with_backlog(&[4], 40);
+    for (memory_room, dropped) in [(2 * LIMIT, 0), (3 * LIMIT / 2, 1)] {
+        cluster.processes[0].node.set_archive_outage(true, memory_room);
+        cluster.run(Duration::from_secs(1));
         assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
     }
 }

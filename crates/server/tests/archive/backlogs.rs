@@ -51,6 +51,32 @@ fn a_long_backlog_outlives_moves_and_a_power_cut() {
     assert_no_gap(&source);
 }
 
+/// The log has far more records than the node kept, since no checkpoint has trimmed it.
+#[test]
+fn a_nearly_full_node_restarts_within_its_memory_during_an_outage() {
+    let flags = ["--memory-limit", "400MiB", "--checkpoint-bytes", "4GiB", "--no-splits"];
+    let source = Cluster::start_with(1, &[&["--partitions", "4", "--"], &flags[..]].concat());
+    run(&source, "CREATE TABLE t (n serial PRIMARY KEY, padding text)");
+    while source.memory_mib(0, "VmRSS") < 330 {
+        run(
+            &source,
+            "INSERT INTO t (padding) SELECT repeat('x', 2000) FROM generate_series(1, 500)",
+        );
+    }
+    succeed(&mut archive(&source));
+    std::fs::rename(place(&source), source.dir().join("away")).unwrap();
+    eventually("it is away", || gauge(&source, 0, "lag_seconds") > Some(3));
+    for round in 100..220 {
+        run(&source, &format!("UPDATE t SET padding = repeat('{round}', 666) WHERE n <= 500"));
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    source.kill(0);
+    source.restart(0);
+    source.wait();
+    let peak = source.memory_mib(0, "VmHWM");
+    assert!(peak <= 400, "{peak} MiB");
+}
+
 /// It writes a fifth of the memory.
 #[test]
 fn an_outage_leaves_no_gap_while_the_records_have_room() {

@@ -167,6 +167,14 @@ impl Cluster {
         kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), signal).unwrap();
     }
 
+    /// Takes the name of a line of the kernel's status of the process, such as `VmHWM`.
+    pub fn memory_mib(&self, node: u16, name: &str) -> u64 {
+        let pid = fs::read_to_string(self.node_dir(node).join("pid")).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    }
+
     pub fn dir(&self) -> &Path {
         self.dir.path()
     }

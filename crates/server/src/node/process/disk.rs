@@ -47,12 +47,12 @@ pub fn recover(
     directory: &Path,
     route: Route,
     config: &Config,
-    sharers: u32,
+    (sharers, memory_limit): (u32, u64),
     finish: impl FnOnce((Replay, Log)) -> Result<(Replay, Log)>,
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } =
-        replay::open(directory, route, sharers, 8 * config.backlog_bytes);
+        replay::open(directory, route, sharers, config, memory_limit);
     let damage = match log {
         Ok(log) => {
             // An older log is raised.

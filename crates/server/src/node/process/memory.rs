@@ -40,6 +40,8 @@ const WORKING_BYTES: u64 = 16 << 20;
 const RESERVE: u64 = 16;
 /// A node with less room than this, and than a quarter of its limit, keeps no stock of free memory.
 const TIGHT_BYTES: u64 = 256 << 20;
+/// What the shards and the archive's shipper take once the log has been replayed.
+const START_BYTES: u64 = 48 << 20;
 /// By up to so many times their size, new rows make a node grow, with their trees and their records.
 const GROWTH_BY_ROWS: u64 = 3;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
@@ -55,7 +57,7 @@ pub struct MemoryWatch {
     rows: Cell<u64>,
     backlog: Cell<u64>,
     short: Cell<bool>,
-    is_tight: Cell<bool>,
+    is_tight: Cell<Option<bool>>,
     heap: Cell<Heap>,
     last: Cell<Sighting>,
 }
@@ -138,10 +140,32 @@ pub fn default_limit() -> u64 {
     available().map_or(u64::MAX, |bytes| bytes / 5 * 4)
 }
 
+/// Measures what a starting node will have left of its limit, before it has a [`MemoryWatch`].
+/// Like that, it stops the allocator from keeping free pages near the limit.
+pub fn room_below(limit: u64) -> impl Fn() -> Option<u64> + Send + Sync {
+    let process = ThisProcess::open();
+    move || {
+        let resident = process.resident()?;
+        if is_tight(resident, limit) {
+            allocator::keep_free_pages(false);
+        }
+        Some(limit.saturating_sub(resident + START_BYTES.min(limit / 8)))
+    }
+}
+
+fn is_tight(resident: u64, limit: u64) -> bool {
+    resident > limit - TIGHT_BYTES.min(limit / 4)
+}
+
+impl ThisProcess {
+    fn open() -> ThisProcess {
+        ThisProcess { statm: File::open("/proc/self/statm").ok() }
+    }
+}
+
 impl MemoryWatch {
     pub fn new(limit: u64, shards: usize) -> MemoryWatch {
-        let statm = File::open("/proc/self/statm").ok();
-        let gauge = Gauge::of(ThisProcess { statm });
+        let gauge = Gauge::of(ThisProcess::open());
         MemoryWatch {
             limit,
             gauge,
@@ -149,7 +173,7 @@ impl MemoryWatch {
             rows: Cell::new(0),
             backlog: Cell::new(0),
             short: Cell::new(false),
-            is_tight: Cell::new(false),
+            is_tight: Cell::new(None),
             heap: Cell::default(),
             affords_huge_pages: limit >= (shards as u64 - 1).max(1) * LIMIT_FOR_HUGE_PAGES,
             last: Cell::default(),
@@ -224,8 +248,8 @@ impl MemoryWatch {
 
     /// Free pages count as resident, and would use up the room between one threshold and the next.
     fn keep_no_stock_if_tight(&self, resident: u64) {
-        let is_tight = resident > self.limit - TIGHT_BYTES.min(self.limit / 4);
-        if self.is_tight.replace(is_tight) != is_tight {
+        let is_tight = is_tight(resident, self.limit);
+        if self.is_tight.replace(Some(is_tight)) != Some(is_tight) {
             allocator::keep_free_pages(!is_tight);
         }
         if self.is_short() && resident < LARGE {

@@ -109,7 +109,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     };
     let (route, sharers) = (args.log_route(), args.nodes_on_disk);
     let (mut others, log) =
-        disk::recover(&directory.log(), route, &config, sharers, finish, start)?;
+        disk::recover(&directory.log(), route, &config, (sharers, memory_limit), finish, start)?;
 
     let first = others.remove(0);
     let (queue, count) = (first.log_queue(), usize::from(cores.get()));

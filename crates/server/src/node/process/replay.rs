@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
-use shardline_replication::{ClusterVersion, Malformed, Replay};
+use shardline_replication::{ClusterVersion, Config, Malformed, Replay, ReplayRoom};
 use shardline_wal::{Error, Log, Route};
 
 use super::memory;
@@ -16,7 +16,9 @@ use crate::tuning::huge_pages;
 const MOST_THREADS: usize = 8;
 const BUNDLE_BYTES: usize = 1 << 20;
 /// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
-const BUNDLES_QUEUED: usize = 64;
+const BUNDLES_QUEUED: u64 = 64;
+/// They take no more than this part of the memory, which the rows may nearly fill.
+const QUEUED_OF_MEMORY: u64 = 64;
 
 #[derive(Default)]
 struct Bundle {
@@ -34,13 +36,21 @@ pub struct Opened {
 }
 
 /// `sharers` is the number of nodes on the machine, which are likely to be starting too.
-pub fn open(directory: &Path, route: Route, sharers: u32, backlog_bytes: u64) -> Opened {
-    let backlog_room = Arc::new(std::sync::atomic::AtomicI64::new(backlog_bytes as i64));
+pub fn open(
+    directory: &Path,
+    route: Route,
+    sharers: u32,
+    config: &Config,
+    memory_limit: u64,
+) -> Opened {
+    let backlog_room =
+        Arc::new(ReplayRoom::new(config.backlog_bytes, memory::room_below(memory_limit)));
+    let queued = (memory_limit / QUEUED_OF_MEMORY / BUNDLE_BYTES as u64).clamp(2, BUNDLES_QUEUED);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     thread::scope(|scope| {
         let start = |share| {
-            let (queue, bundles) = sync_channel(BUNDLES_QUEUED);
+            let (queue, bundles) = sync_channel(queued as usize);
             let share = Replay::share(share, shares).with_backlog_room(backlog_room.clone());
             (queue, scope.spawn(move || replay(share, &bundles)))
         };

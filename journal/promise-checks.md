@@ -1001,3 +1001,26 @@ Those of db117109, 2397ebd8 and cea3e810 are as strict as before, but for what o
 
 Since version 6, the "previous release" of the random latecomers is 0.5, which passes on ancestors. So they no longer try a disk that has none, and
 the one that e1820db0 stopped ignoring would pass without its fix. Only the four tests in `versions/latecomers.rs` try such a disk now, and none of them has two machines.
+
+## The feed, the archive and the standby
+
+Someone who wrote none of those changes tried them on real processes, at c9ede5dc and ddf86fc2.
+
+| Tried | Result |
+|---|---|
+| A PostgreSQL 15 subscriber that has read beyond the instant, moved to a promoted standby and then to a restore of that, with a table sync and a kill | It got every new commit. A sibling and the original refused its position |
+| Each function, view and command that gives or takes an LSN, after one gap and after two | All agree |
+| Expiry in a restored cluster whose subscriber is away, also in one that 0.5 restored and that was then upgraded | The rows waited, and then went. On the latter the error's hint was needed, and worked |
+| 90 switches of publications, after added columns, rewrites, renames and changes of the tree, against a `SELECT` | The first two bugs |
+| Payments and bulk updates on nearly full nodes through an outage, a restart and the store's return, against 0.5 | No payment was lost. The last two bugs |
+| Ten histories of standbys of three and five: kills as nodes switch or go back to a kept copy, two promotions at once, and a reload during a crossing | All nodes of each promoted cluster had the same rows, from beyond the gap if enough of them could load those. One waited out its timeout for nodes that loaded at 1 kB/s, as the manual says |
+
+1. [A new level in a partition tree](bugs/a-switch-of-publications-skips-the-backlog.md#a-level-that-is-newer-than-the-backlog) made a switch skip rows, and send others under the wrong name.
+2. A change of publications was cubic in their number, and took two to three times as long as in 0.5. With 100 over 100 tables it took 210 ms in a debug build, and now 12. That was measured, and has no test.
+3. [The store's return](bugs/small-writers-leave-a-gap.md#the-larger-backlog-left-too-little-for-the-rest) had payments refused that 0.5 served.
+4. A restart during an outage took a full node to 1.3 times its memory limit.
+
+### The tests that were changed
+
+None is weaker than its rule. The tests of inherited slots now demand the first change where they demanded a refusal, and still try positions that no stream gave.
+The outage tests write five times as much, and assert what they did. The test of a late manifest has more at stake. A promotion that had to name a node must now leave it out, and has the same rows.

@@ -420,9 +420,10 @@ impl<'a> Editor<'a> {
     /// Raises an error, or only mentions it if `IF EXISTS` or `IF NOT EXISTS` excuses it.
     fn object(&self, error: SqlError, is_excused: bool) -> Result<()> {
         let is_duplicate = error.message.ends_with("already exists");
-        let is_missing = ["does not exist", "is not an identity column"]
-            .iter()
-            .any(|end| error.message.ends_with(end));
+        let is_missing =
+            ["does not exist", "is not an identity column", "is not a stored generated column"]
+                .iter()
+                .any(|end| error.message.ends_with(end));
         if !is_excused || !(is_duplicate || is_missing) {
             return Err(error);
         }

@@ -618,6 +618,11 @@ fn storm(seed: u64) {
     }
     site.leave_room();
     site.settle();
+    // Otherwise the checks above were skipped for a term that was lost, and not for one that was restarting.
+    assert!(
+        site.term().is_some_and(|it| it.1 >= latest_term),
+        "seed {seed}: an older term has won"
+    );
     if let Some(Job { work, term: (rank, _), .. }) = job {
         site.cluster.processes[rank]
             .node

@@ -1024,3 +1024,30 @@ Someone who wrote none of those changes tried them on real processes, at c9ede5d
 
 None is weaker than its rule. The tests of inherited slots now demand the first change where they demanded a refusal, and still try positions that no stream gave.
 The outage tests write five times as much, and assert what they did. The test of a late manifest has more at stake. A promotion that had to name a node must now leave it out, and has the same rows.
+
+## 0.6: writes, cursors and the checkpoints' budget
+
+Debug builds from just before 60933d8a, and with the budget of 7c76e610, on real processes and a crowded host. PostgreSQL 15 was the reference.
+
+**No row, index entry, check or event of the feed was wrong or missing, and no log grew without bound.**
+
+| Tried | Result |
+|---|---|
+| 21,500 statements on 104 random published tables: 27 forms of write, as text, prepared and in functions, with generated and enum columns, partitions, row filters and a later `ALTER` | The 8,620 events equal PostgreSQL's, order aside. Two differences, below |
+| Twelve clients that clash on keys and parents, beside 112 index builds and new checks, 7 kills and 7 pauses | The 39,956 events replay to the tables. None of 5,222 acknowledged calls was lost, and no refused one was stored |
+| 81 directed statements: DDL between compiled writes, a replica's role, rows near the limit, keys that refer to their own row | The same as 0.5 |
+| 4,863 statements on 60,000 rows: scans in both directions with limits, locks, own writes, savepoints and snapshots | The same as PostgreSQL |
+| Six bulk statements of 100,000 to 200,000 rows | Peak memory was 4 to 15% below 0.5's. Time was not compared, since the builds differ |
+| Bulk updates of 64 MB of rows beside payments, for 36 s, on 4 or 8 shards a node: one hot row, a rebuild, and disks of 300 or 400 MB whose fsyncs take 20 or 60 ms | No node's directory passed 285 MB. Before the budget it was 258 MB in the same case |
+
+- `DROP EXPRESSION IF EXISTS` failed on a column that has none. That is fixed.
+- A new row that both repeats a key and fails in an index's expression gets the expression's error. PostgreSQL gives that of the older index. It was left.
+- **On the disk of 300 MB with fsyncs of 60 ms, a payment waited 9.6 s,** and 9.0 s before the budget. One waited 8.0 s beside a rebuild, with fsyncs of 20 ms. These were not traced.
+
+### The tests that were changed
+
+The storm of `versions/files.rs` skips a primary whose term is older than the latest. That is right: a deposed primary names files that its successor has merged away.
+A file that is lost meanwhile is still missed at the successor's first check. But a storm whose latest term never returned would have skipped every later check, so it now fails.
+Its last check counts rows against the runs that the primary names, so it would not notice a whole run that is no longer named.
+
+The two tests of `versions/background.rs` are new. They have one node, no bulk writer during the measurement and no small disk, so they guard the wait and not the log's bound. `room.rs` and `rebuilds.rs` guard that.

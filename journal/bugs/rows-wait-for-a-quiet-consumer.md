@@ -26,5 +26,10 @@ To move the slot itself would be simpler, but a consumer may refuse a slot that 
 ## Cost
 A small write every 2 s for each such slot. It needs cluster version 5.
 
+## A second fix that was undone
+A switch of publications ends [the owner's permission](../expiry-permission.md), so the note was allowed to count after one too.
+But a stream of the new publications is quiet while the old ones still have a backlog. After a resume, a row expired that had been neither sent nor acknowledged.
+The note takes 2 s, so an older test showed this only under load. `a_quiet_stream_lets_no_row_of_its_slots_earlier_publication_expire` waits for it.
+
 ## What is left
-Nothing. Since 0.6 a switch of publications ends [the owner's permission](../expiry-permission.md), so the note counts after one too. The test now begins with a switch.
+After a switch, rows wait until the consumer acknowledges a position from after its stream began. One that acknowledges only changes does so at the next published write.

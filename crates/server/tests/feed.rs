@@ -709,6 +709,26 @@ fn expiry_waits_for_a_slots_earlier_publication_until_it_has_caught_up() {
 }
 
 #[test]
+fn a_quiet_stream_lets_no_row_of_its_slots_earlier_publication_expire() {
+    let (cluster, mut client) = expiring_cluster(1);
+    let client = &mut client;
+    client.batch_execute("CREATE PUBLICATION q").unwrap();
+    create_slot(client, "p");
+    drop(Reader::of(&cluster, 0, "p", 0));
+    client.batch_execute("INSERT INTO t VALUES (now())").unwrap();
+    let mut reader = Reader::connect(&cluster, 0);
+    eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "q", 0)).is_ok());
+    resume(client, "t");
+    // A stream with nothing to send is noted as quiet after 2 s.
+    std::thread::sleep(Duration::from_secs(5));
+    await_sweeps(client);
+    drop(reader);
+    let sent = Reader::of(&cluster, 0, "p", 0).next().unwrap();
+    assert!(sent.changes[0].new.is_some(), "the insert was never acknowledged");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
 fn a_slot_whose_publication_is_dropped_holds_up_only_that_ones_tables() {
     let cluster =
         Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
@@ -1487,12 +1507,12 @@ fn a_row_expires_though_its_consumer_acknowledges_nothing_after_it() {
         .batch_execute("ALTER PUBLICATION p SET (publish = 'insert'); CREATE PUBLICATION q")
         .unwrap();
     create_slot(client, "p");
-    // It has switched publications since its last change.
+    // A switch of publications holds nothing up once a later change is acknowledged.
     let mut earlier = Reader::connect(&cluster, 0);
     earlier.0.block_on(earlier.1.start("p", "q", 0)).unwrap();
     drop(earlier);
-    client.batch_execute("INSERT INTO t VALUES ('2020-01-01')").unwrap();
     let mut reader = Reader::of(&cluster, 0, "p", 0);
+    client.batch_execute("INSERT INTO t VALUES ('2020-01-01')").unwrap();
     resume(client, "t");
     let end = reader.next().unwrap().end;
     eventually("the first has expired", || {

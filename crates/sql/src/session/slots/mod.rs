@@ -68,9 +68,12 @@ impl Slot {
         self.holder == other.holder && self.publications == other.publications
     }
 
-    /// Its stream has had nothing to send up to `end`.
+    /// Its stream has had nothing to send up to `end`. That says nothing of earlier publications,
+    /// whose changes a consumer can still read from the acknowledged position.
     pub(super) fn pass_quiet(&mut self, end: Lsn) {
-        self.position = self.position.map(|it| it.max(end));
+        if self.last_read() == self.publications.as_deref() {
+            self.position = self.position.map(|it| it.max(end));
+        }
     }
 
     /// Those that it was last read with. `None` if it has never been read.

@@ -345,8 +345,10 @@ impl Trees {
 
     #[cold]
     fn change_layers(&mut self, space: Space, bytes: &[u8]) {
-        let change = LayerChange::decode(bytes).expect("a change of layers is as it was written");
-        self.edit(space, |it| it.change(change));
+        // Like any malformed change, it is refused by `is_valid`, and does nothing here.
+        if let Some(change) = LayerChange::decode(bytes) {
+            self.edit(space, |it| it.change(change));
+        }
     }
 
     #[inline]

@@ -778,3 +778,4 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A record with other columns read as NULL, and an assignment changed two fields](a-record-of-another-shape-reads-as-null.md)
 - [A woken node ended a session, and answered that there was none](a-woken-node-denies-a-termination.md)
 - [Locking cursors, loops' time zones and arrays of domains still gave other answers](remainders-that-gave-other-answers.md)
+- [Two moves restarted one report](two-moves-restart-one-report.md)

@@ -23,6 +23,9 @@ const CHEAP_SPECULATIONS: u32 = 6;
 /// The limit on all its deadlocks, since an older one may wait for it without being in the cycle.
 const MOST_CHEAP_RETRIES: u32 = 16;
 
+/// A transaction that has run for this long is worth a move's wait.
+const LONG_RUN: Duration = FAILOVER.checked_div(4).unwrap();
+
 /// How an attempt stood when it lost a deadlock.
 struct Defeat {
     has_speculated: bool,
@@ -66,6 +69,8 @@ pub(crate) struct Retries {
     cheap_retries: u32,
     stale: u32,
     age: Age,
+    /// Whether a move has cost it a long run.
+    is_displaced: bool,
     losing_since: Option<Time>,
     /// The partition that it last lost, if that came back.
     regained: Option<PartitionId>,
@@ -89,11 +94,20 @@ impl Retries {
             cheap_retries: CHEAP_RETRIES,
             stale: 0,
             age,
+            is_displaced: false,
             losing_since: None,
             regained: None,
             casualties: Casualties::default(),
             position: 0,
         }
+    }
+
+    /// Of a whole transaction's next attempt. A move yields only to those that are older than it, and
+    /// many moves may be waiting. So one that a move has displaced counts as older than all of them.
+    #[inline]
+    pub fn next_age(&self) -> Age {
+        let head_start = if self.is_displaced { GIVE_UP.as_micros() as u64 } else { 0 };
+        Age { micros: self.age.micros.saturating_sub(head_start), ..self.age }
     }
 
     pub fn has_been_stale(&self) -> bool {
@@ -243,6 +257,14 @@ impl Shared {
             Abort::Diverged => retries.hot_rows = HotRows::Lock,
             Abort::Lost(partition) => {
                 let participant = attempt.as_ref().and_then(|it| it.participants.get(&partition));
+                if let Some(primary) = participant.and_then(|it| it.sent_to) {
+                    let state = self.state();
+                    let spent =
+                        Duration::from_micros(state.age_clock().saturating_sub(retries.age.micros));
+                    // A failure holds up many short ones for that long, and they keep their order.
+                    retries.is_displaced |=
+                        spent > LONG_RUN && !state.replication.is_suspect(primary.node);
+                }
                 let had_work =
                     participant.filter(|it| it.is_awaited() || it.registration.is_some());
                 if let Some(primary) = had_work.and_then(|it| it.sent_to) {

@@ -185,3 +185,28 @@ Added at b2cc592a.
 | 118 | A busy primary changes cores with no error, and only a brief wait. | architecture | (The tests of `replication`.) The rig's load is too light to cause it |
 | 119 | A prepared statement keeps the time zone and `DateStyle` of its preparation. A text that is parsed again goes by the schema, role and settings of then. | sql | (The server's tests); by hand |
 | 120 | Every promise holds with over 32 nodes, where questions are paced and a new primary tells its callers. | B, R | All verdicts (`zones --nodes 36`) |
+
+## New in release 0.6
+
+Added at e2a41aa5. The numbers go on from those of [the last verdicts](promise-verdicts.md). Rows 173 and 174 replace 115.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 172 | Every route of a write applies the same checks and effects, in PostgreSQL's order. | architecture | + constraints, triggers, ledger, copy, savepoints; (`pairs::`) |
+| 173 | A table that is or was published expires rows only while its owner's permission stands, and only rows that every slot has acknowledged. ▲ A subscriber that skips a commit or is restored can still lack them. | operations | + expiry with feed, for the rows' fate; (`feed::permission`); by hand |
+| 174 | The permission outlasts restarts and failovers. Each listed change ends it, and so do a restore and a promotion. None is given before finalizing. | operations | (The server's tests); by hand |
+| 175 | Only the owner deletes from a published table under `shardline.as_expiry`. Those deletes are published as expiry's, and `TRUNCATE` is refused. | operations | (The server's tests); by hand |
+| 176 | A consumer that switches publications gets the backlog that both have, or `55000` if the table was rewritten since. | operations | + switches, which changes no filter; (the server's tests) |
+| 177 | After a restore or a promotion, a consumer goes on from its position and skips no commit of the new cluster, or gets `22023`. | archive, standby | (The server's tests) |
+| 178 | Failovers, moves, splits and restarts leave no gap in the archive, and no replica drops changes while the store takes them. In an outage of the store a node keeps up to 3/8 of its memory limit. | archive | `--restores`, with a store that is well; (the simulator) |
+| 179 | S3 credentials in a file are read for each request. | archive | (The tests of `archive`) |
+| 180 | At a gap, each node of a standby loads by itself and keeps its old copy. `promote` takes the latest copy that is whole on the nodes that answer. | standby | `--standby --standby-faults`, which makes no gap; (the server's tests) |
+| 181 | Beside two good disks, a rehearsal's disk is always noticed once the cluster is finalized. ▲ Beside one, only if that knows of a commit since the snapshot. | operations, P4 | `two-disks` (after-rehearsal); (the simulator) |
+| 182 | A good node does not wait for good beside one old disk. Beside two it stays apart. | operations | `old-disk-in-outage`, `two-disks` |
+| 183 | `cluster wait` fails while a drained node is the only third machine, and names it. | operations | (The server's tests); by hand |
+| 184 | If a new primary is lost before its backup has a record of its epoch, the former replica takes the partition back. ▲ Not if that has restarted or lacks the last records. | architecture | `kill-two`, `storm`, for safety alone; (the simulator) |
+| 185 | Old rows are served only in the listed cases that are beyond one backup. ▲ P allows only the loss of the last second. | D | `two-disks`, and the faults of disks |
+| 186 | 0.5 is upgraded node by node, while it serves, and earlier releases all at once. | operations | `--next-binary`, the plan `upgrade`; (the tests of upgrades) |
+| 187 | A record, loop or cursor whose answer could differ from PostgreSQL's is refused. | sql | (The SQL files); by hand |
+
+Cold rows are off and undocumented, so nothing is promised of them yet. Every row above and before should hold with `-- --cold-rows tiny`.

@@ -23,7 +23,7 @@ pub const SCHEMA: [&str; 6] = [
     "CREATE TRIGGER lapse AFTER DELETE ON passes FOR EACH ROW EXECUTE FUNCTION lapse()",
 ];
 
-/// Once the feed's slot exists. No fault may end this permission.
+/// Once the feed's slot exists, and after a switch of publications. No fault may end this permission.
 pub const RESUME: &str =
     "SELECT shardline_resume_expiry('passes'), shardline_resume_expiry('stubs')";
 

@@ -21,6 +21,17 @@ use crate::wire::{Connection, Failure};
 use super::{BETWEEN_TURNS_MS, WITHIN_REPORTS_MS};
 
 impl Recorder {
+    /// A switch of publications pauses expiry. So beside expiry the consumer takes turns at
+    /// switching and resuming, and only resumes once the load has ended.
+    fn switch_or_resume(&self, connection: &mut Connection) {
+        if self.has(Beside::Expiry) && (self.is_stopping() || fastrand::bool()) {
+            // A fault may refuse it. Then a later turn resumes.
+            let _ = connection.query(passes::RESUME);
+        } else {
+            self.progress.subscriber.switch(connection);
+        }
+    }
+
     pub(crate) fn send(
         &self,
         connection: &mut Connection,
@@ -88,7 +99,7 @@ impl Recorder {
             Act::Milestone(id) => self.progress.subscriber.milestone(connection, id),
             Act::Consume => {
                 if self.has(Beside::Switches) {
-                    self.progress.subscriber.switch(connection);
+                    self.switch_or_resume(connection);
                 }
                 Ok(self.progress.subscriber.visit(&self.nodes[node]))
             }

@@ -135,6 +135,8 @@ while its successor restarted.
 | Restores, standbys | The same | Fetch files before the log names them. Rule 2 deletes any file that arrives earlier, once an epoch has begun |
 | Splits | A file belongs to one partition | The child needs an open job of its own before its files exist, or they are deleted as unused |
 | Keys | In the log, in the clear | Encrypt the log |
+| Damage | A restarted node counts its files as held without reading them, even if it found its log damaged. The scrub takes a week. So `cluster wait` can succeed with one sound copy, and [a read got 58030](promise-checks.md#the-promises-under-faults) | Check every file before it counts, at least after a damaged log |
+| Many small files | With `tiny`, a node fetched about 50 files a second on a crowded host, and [was not whole in 90 s](promise-checks.md#the-promises-under-faults) | Fetch and fsync small files in batches. Try `real` under the checker |
 | Reads elsewhere | A read waits for its whole file, and fails if the disk has no room for it | Ask for the block alone |
 | A full disk | A file is refused unless the log can still double, and a merge unless all of it fits. The job fails, and memory fills | Refuse new rows with 53100 at 85% of the disk, before that. Test it on a real small disk |
 | Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever, and delays each flush by 10 s | Add files to `Holdings` |

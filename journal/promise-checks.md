@@ -1051,3 +1051,34 @@ A file that is lost meanwhile is still missed at the successor's first check. Bu
 Its last check counts rows against the runs that the primary names, so it would not notice a whole run that is no longer named.
 
 The two tests of `versions/background.rs` are new. They have one node, no bulk writer during the measurement and no small disk, so they guard the wait and not the log's bound. `room.rs` and `rebuilds.rs` guard that.
+
+## The promises under faults
+
+Real processes were recorded against [the list](promise-list.md#new-in-release-06), on 32 cores at a load of 80 to 320. So no wait was judged. ddf86fc2 was an optimised build, and the others had debug assertions.
+
+**No record has a lost commit or a wrong answer. Three runs failed: both with cold rows, and one through a fault of the checker.**
+
+| Run | At | Seed | Acknowledged | Result |
+|---|---|--:|--:|---|
+| Constraints, triggers, ledger, copy and savepoints, through seven faults | ddf86fc2 | 60601 | 15,638 | Held |
+| Feed, switches and expiry | ddf86fc2 | 60602 | 13,824 | **Failed:** no row expired |
+| The same, with the checker mended | 42b8b388 | 60602 | 14,614 | Held, and 181 rows expired |
+| The archive, with splits, a wrong clock, four restores, and a standby that is killed, promoted and carries on | ddf86fc2 | 60603 | 24,602 | Held |
+| 0.5 beside this release | ddf86fc2 | 60604 | 13,411 | Held |
+| All 30 faults, once each | e2a41aa5 | 60605 | 54,395 | Held |
+| Split counters, changes of schema and jobs, through a storm and a first disk | ddf86fc2 | 60606 | 12,497 | Held |
+| `two-disks`: eight circumstances, with six pairs of losses each | e2a41aa5, 42b8b388 | 60609, 60611 | | Every row was current or refused |
+| The rig's `three`, with power cuts | ddf86fc2 | 60608 | 48,718 | Held |
+| The rig's `upgrade`, from 0.5 through finalizing | e2a41aa5 | 60612 | 157,733 | Held; three waits are unsure |
+| `--cold-rows tiny`: a kill, a pause, a cut and an empty disk | e2a41aa5 | 60607 | 19,038 | **Failed:** not whole in 90 s. The answers were right |
+| `--cold-rows tiny` on 12 partitions: an outage, an old disk, flipped bits and two kills | e2a41aa5 | 60610 | 9,990 | **Failed** likewise, with waits of 22 s and one 58030. The answers were right |
+| The first run's work with rights, cancels and bystanders, through an empty and an old disk | 42b8b388 | 60613 | 11,260 | Held |
+| By hand: `cluster wait` beside a drained third node (183) | e2a41aa5 | | | Held |
+
+- **The checker** never resumed expiry after a switch of publications, which pauses it as the manual says. No target combines the two. With both, it now takes turns at switching and resuming.
+  Its verdict is unchanged, and without switches it still resumes only once. Whoever ran these checks wrote that change, and nobody else has read it.
+- **Cold rows refill slowly.** The emptied node fetched about 50 files a second, and deleted more than half as many, since the load kept replacing them. Its peers had 7,000 each. It made steady progress.
+- **Damaged cold files count as a copy.** The node with flipped bits set its log aside and kept its files. `cluster wait` succeeded 18 s later, and the node was still finding damaged files two minutes after that.
+  One read got 58030, for "no node has a sound copy", though only one disk was damaged. Why no peer gave that file was not traced. All rows were read at the close.
+
+Not run: slow machines, zones, TLS, full disks, S3 and gaps in the archive, more than seven nodes, and `--cold-rows real`. Promises 174, 175, 179 and 187 were not tried here, and 176 to 178, 180, 181 and 184 only in part.

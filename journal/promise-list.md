@@ -197,7 +197,7 @@ Added at e2a41aa5. The numbers go on from those of [the last verdicts](promise-v
 | 174 | The permission outlasts restarts and failovers. Each listed change ends it, and so do a restore and a promotion. None is given before finalizing. | operations | (The server's tests); by hand |
 | 175 | Only the owner deletes from a published table under `shardline.as_expiry`. Those deletes are published as expiry's, and `TRUNCATE` is refused. | operations | (The server's tests); by hand |
 | 176 | A consumer that switches publications gets the backlog that both have, or `55000` if the table was rewritten since. | operations | + switches, which changes no filter; (the server's tests) |
-| 177 | After a restore or a promotion, a consumer goes on from its position and skips no commit of the new cluster, or gets `22023`. | archive, standby | (The server's tests) |
+| 177 | After a restore or a promotion, a consumer goes on from its position and skips no commit of the new cluster, or gets `22023`. | archive, standby | `--standby` with feed, for a promotion; (the server's tests) |
 | 178 | Failovers, moves, splits and restarts leave no gap in the archive, and no replica drops changes while the store takes them. In an outage of the store a node keeps up to 3/8 of its memory limit. | archive | `--restores`, with a store that is well; (the simulator) |
 | 179 | S3 credentials in a file are read for each request. | archive | (The tests of `archive`) |
 | 180 | At a gap, each node of a standby loads by itself and keeps its old copy. `promote` takes the latest copy that is whole on the nodes that answer. | standby | `--standby --standby-faults`, which makes no gap; (the server's tests) |
@@ -209,4 +209,4 @@ Added at e2a41aa5. The numbers go on from those of [the last verdicts](promise-v
 | 186 | 0.5 is upgraded node by node, while it serves, and earlier releases all at once. | operations | `--next-binary`, the plan `upgrade`; (the tests of upgrades) |
 | 187 | A record, loop or cursor whose answer could differ from PostgreSQL's is refused. | sql | (The SQL files); by hand |
 
-Cold rows are off and undocumented, so nothing is promised of them yet. Every row above and before should hold with `-- --cold-rows tiny`.
+Cold rows are off and must not be used, so nothing is promised of them yet.

@@ -1054,7 +1054,7 @@ The two tests of `versions/background.rs` are new. They have one node, no bulk w
 
 ## The promises under faults
 
-Real processes were recorded against [the list](promise-list.md#new-in-release-06), on 32 cores at a load of 80 to 320. So no wait was judged. ddf86fc2 was an optimised build, and the others had debug assertions.
+Real processes were recorded against [the list](promise-list.md#new-in-release-06), on 32 cores at a load of 35 to 320. So waits count for little. ddf86fc2 was an optimised build, and the others had debug assertions.
 
 **No record has a lost commit or a wrong answer. Three runs failed: both with cold rows, and one through a fault of the checker.**
 
@@ -1073,6 +1073,10 @@ Real processes were recorded against [the list](promise-list.md#new-in-release-0
 | `--cold-rows tiny`: a kill, a pause, a cut and an empty disk | e2a41aa5 | 60607 | 19,038 | **Failed:** not whole in 90 s. The answers were right |
 | `--cold-rows tiny` on 12 partitions: an outage, an old disk, flipped bits and two kills | e2a41aa5 | 60610 | 9,990 | **Failed** likewise, with waits of 22 s and one 58030. The answers were right |
 | The first run's work with rights, cancels and bystanders, through an empty and an old disk | 42b8b388 | 60613 | 11,260 | Held |
+| The rig's `outages` | 42b8b388 | 60614 | 157,225 | Held |
+| The archive, two restores and a standby, with frequent checkpoints | 47b0e201 | 60615 | 12,288 | Held |
+| `two-disks`: whole, in an outage and after a rehearsal | 47b0e201 | 60616 | | Every row was current or refused |
+| Writes, switches and expiry, through old disks and `forget` | 47b0e201 | 60617 | 8,348 | Held |
 | By hand: `cluster wait` beside a drained third node (183) | e2a41aa5 | | | Held |
 
 - **The checker** never resumed expiry after a switch of publications, which pauses it as the manual says. No target combines the two. With both, it now takes turns at switching and resuming.
@@ -1081,4 +1085,4 @@ Real processes were recorded against [the list](promise-list.md#new-in-release-0
 - **Damaged cold files count as a copy.** The node with flipped bits set its log aside and kept its files. `cluster wait` succeeded 18 s later, and the node was still finding damaged files two minutes after that.
   One read got 58030, for "no node has a sound copy", though only one disk was damaged. Why no peer gave that file was not traced. All rows were read at the close.
 
-Not run: slow machines, zones, TLS, full disks, S3 and gaps in the archive, more than seven nodes, and `--cold-rows real`. Promises 174, 175, 179 and 187 were not tried here, and 176 to 178, 180, 181 and 184 only in part.
+Nothing was run after 47b0e201. Not run: zones, TLS, full disks, S3 and gaps in the archive, more than seven nodes, and `--cold-rows real`. Promises 174, 175, 179 and 187 were not tried here, and 176 to 178, 180, 181 and 184 only in part.

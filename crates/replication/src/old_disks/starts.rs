@@ -28,6 +28,7 @@ const LISTINGS_KEPT: usize = 8;
 ///
 /// A peer's own entry soon replaces the one in the directory. So the listings stay on the log until the disk
 /// is cleared, or a rehearsal's would be let in after a few restarts.
+/// Since cluster version 6.
 pub type Listings = BTreeMap<NodeId, Vec<Option<Incarnation>>>;
 
 /// What a disk said when its node started.

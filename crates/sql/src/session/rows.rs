@@ -11,7 +11,7 @@ use std::rc::Rc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_store::{Batch, Space};
-use shardline_transaction::replication::{ClusterVersion, NodeId};
+use shardline_transaction::replication::NodeId;
 use shardline_transaction::{
     Abort, Catalog, FIRST_ENGINE_SPACE, Failure, Mode, PartitionId, PartitionMap, Txn,
 };
@@ -403,9 +403,6 @@ impl Rows<'_> {
 
     /// A snapshot's position cannot be signed, so it is kept until every inherited slot has passed it.
     async fn note_start(&self, name: &str, start: Lsn) -> Flow<()> {
-        if self.0.cluster_version() < ClusterVersion::RELEASE_0_5 {
-            return Ok(());
-        }
         let slots = self.peek::<Slot>(Key::Slots).await?;
         for (name, start) in self.peek::<(String, Lsn)>(Key::Starts).await? {
             let key = job::encode(&(Key::Starts, name));

@@ -1,7 +1,6 @@
 //! The views and functions of replication slots. Unlike in PostgreSQL, the functions are transactional.
 
 use shardline_transaction::Client;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Value};
 
 use super::ReplicationFunction as Function;
@@ -65,11 +64,10 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
     })
 }
 
-/// A consumer of an inherited slot may start from it. Since cluster version 5, to sign it passes no commit.
+/// A consumer of an inherited slot may start from it. To sign it passes no commit.
 async fn signed_position(client: &Client) -> Flow<Lsn> {
-    let may_sign = client.cluster_version() >= ClusterVersion::RELEASE_0_5;
     let position = feed::position_after(Operation::now(client).await?);
-    Ok(if may_sign { FeedSignature::of(client).round_down(position) } else { position })
+    Ok(FeedSignature::of(client).round_down(position))
 }
 
 async fn emit_message(run: &Run, prefix: &str, content: &[u8]) -> Flow<()> {

@@ -185,11 +185,7 @@ impl HeldSlot<'_> {
 
     async fn is_own(&self, position: Lsn) -> Flow<bool> {
         let client = &self.slots.sessions.client;
-        let starts: Vec<(String, Lsn)> =
-            match client.cluster_version() >= ClusterVersion::RELEASE_0_5 {
-                true => self.slots.run(rows::Operation::PeekStarts).await?,
-                false => Vec::new(),
-            };
+        let starts: Vec<(String, Lsn)> = self.slots.run(rows::Operation::PeekStarts).await?;
         Ok(FeedSignature::of(client).is_on(position) || starts.iter().any(|it| it.1 == position))
     }
 

@@ -69,3 +69,8 @@ These are estimates from the profiles. Together with [the earlier list](what-a-s
 | A new page is not zeroed | 490 | It needs unsafe code. Callgrind counts `rep stosb` by the byte, and all of `memset` has 0.3% of a real node's user time |
 | A claim is given the row that its caller has read | 300 | The bounds would rest on the engine's word that the row is still the committed one |
 | A run is encoded once for the log and the wire | 250 to 450 | A follower that lags needs the present path too |
+
+## A packet's first buffer
+In 0.6 a `production` tap allocated 13,660 to 13,760 bytes from run to run, against a ceiling of 13,700. The futures of a request had each grown by a few dozen bytes.
+The largest avoidable part was elsewhere: each of its 2.8 messages can begin a packet of 2,000 bytes, though together they take 500. A packet now begins with 1,024.
+That tap now allocates about 12,920 bytes, and `pay` makes 0.3 more allocations, since a larger packet grows once more. It was not timed.

@@ -295,7 +295,8 @@ impl Outbox {
 
     #[inline(never)]
     fn begin_packet(&mut self, to: NodeId) -> &mut Vec<u8> {
-        let mut bytes = Vec::with_capacity(2000);
+        // Most packets are far smaller, and a larger one shares its growth among many frames.
+        let mut bytes = Vec::with_capacity(1024);
         bytes.extend([0; HEADER_BYTES]);
         if to == self.me {
             self.own = bytes;

@@ -25,6 +25,17 @@ The third row is within the second's noise, and writes more in the first minute,
 The second sends 128 KiB with every fsync until it has caught up, which a disk with a quota of bytes would answer with a stall. The third goes at the pace of other writes, or up to
 three times that as the log passes its limit. It goes flat out only when nothing else has been written for 10 ms, or writers already wait for room. No disk with a quota was tried.
 
+## Three minutes, at 91a6e4b3
+The same load ran for 180 s, three times, on another machine whose host was busy at first. None failed a payment, and the books were right.
+
+| The CPUs' wait for their host, s | p50 | p99 | p99.9 | Seconds with a p99 over 10 ms, and over 50 |
+|--:|--:|--:|--:|---|
+| 827 | 2,572 | 7,832 | 8,225 | 177 and 175 |
+| 231 | 3.5 | 1,286 | 1,425 | 95 and 32 |
+| 2.1 | 2.5 | 5.3 | 87 | 3 and 1 |
+
+The first two probably lacked the CPU for that rate, but 0.5 did not run beside them. The third had one stall, which is not traced. So 5 and 10 ms over three minutes is **not met**.
+
 ## What was not built
 - **A budget from measured fsync times.** A shared disk's fsyncs vary more by themselves than 128 KiB changes them, so it would have sat at its floor.
 - **Files of their own** for checkpoints. [The reasons against them](checkpoints-in-the-log.md) still hold, but they have not been measured.

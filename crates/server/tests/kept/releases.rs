@@ -244,3 +244,28 @@ fn each_releases_continuous_archive_is_restored() {
 fn each_releases_standby_is_promoted() {
     check_each_continuous(Kept::promote);
 }
+
+/// `cluster stop` finds a node by that lock.
+#[test]
+fn a_node_holds_its_directory_while_a_restore_restarts_it() {
+    use rustix::process::{Flock, FlockType, fcntl_getlk};
+
+    let cluster = Cluster::start(1);
+    let files = cluster.dir().join("continuous");
+    unpack("continuous-5", "continuous", &files);
+    let pid = fs::File::open(cluster.node_dir(0).join("pid")).unwrap();
+    let mut restore = shardline();
+    restore.args(["restore", &cluster.sql_address(0), "--from"]).arg(files.join("archive"));
+    restore.arg("--key-file").arg(files.join("key"));
+    let mut times_free = 0;
+    std::thread::scope(|scope| {
+        let restoring = scope.spawn(|| succeed(&mut restore));
+        while !restoring.is_finished() {
+            let holder = fcntl_getlk(&pid, &Flock::from(FlockType::WriteLock)).unwrap();
+            times_free += u32::from(holder.is_none());
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    });
+    assert!(cluster.messages(0).contains("starting again"));
+    assert_eq!(times_free, 0);
+}

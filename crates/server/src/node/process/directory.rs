@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use shardline_replication::NodeId;
 
@@ -54,6 +54,8 @@ impl Directory {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
+        // The lock must outlast the `exec` of a node that restarts itself, or `cluster stop` would miss it.
+        fcntl_setfd(&pid, FdFlags::empty())?;
         super::full_disk::make_room_to_start(&path.join(LOG));
         pid.set_len(0)?;
         pid.write_all(format!("{}\n", std::process::id()).as_bytes())

@@ -34,7 +34,7 @@ Commits in each second, in thousands. Every row is one run of one seed.
 
 In the last row the hot row's thread is at 97%, so that is its capacity. All changes apply only beyond 32 nodes, and none adds a message.
 
-- **Coalescing** ([`coalescing.rs`](../crates/replication/src/net/coalescing.rs)). A node whose median pong is over 8 ms late sends only once in a third of that delay, and at least every 15 ms.
+- **Coalescing** (since replaced by [gaps](link-gaps.md)). A node whose median pong is over 8 ms late sends only once in a third of that delay, and at least every 15 ms.
   A transaction then takes 3.5 packets, for 7 in a healthy cluster and 16 in the collapse. So a queue now raises the node's capacity.
 - **Questions.** Gateways and prepared branches ask a node that they still hear after half of the time that they have waited, up to 1 s. An unprepared branch that held others up asked every 40 ms, as did a canceled request; both now back off.
 - **Windows.** A place in a window lapsed after about 70 ms, so a window limited nothing once the queue was longer. It now lasts for three times the last reply's delay as well.

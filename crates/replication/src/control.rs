@@ -11,7 +11,6 @@ use crate::files::stock::Stocks;
 use crate::log::checkpoint::Checkpointer;
 use crate::message::{Message, Topic};
 use crate::net::aggregation::{Aggregation, Inbound};
-use crate::net::coalescing;
 use crate::net::direct;
 use crate::net::packet::encode;
 use crate::net::relay::Relays;
@@ -320,7 +319,6 @@ impl Control<'_> {
             self.cx.send(node, &Message::Ping { sent: now, health: self.cx.monitor.health() });
             self.cx.consider_path_probe(node);
         }
-        coalescing::tick(&mut self.cx);
         let beat = HEARTBEAT.as_micros() as u64;
         let hurried = busy || self.cx.detector.is_decision_near(now);
         // Shards that ticked together would all stand still, in a queue for the node's lock.

@@ -129,6 +129,11 @@ impl Message<'_> {
         Some((PartitionId(partition), EpochNumber(epoch), ShardId(shard), RecordRun::decode(rest)?))
     }
 
+    /// Whether an encoded message is a [`Topic::Run`] or its acknowledgement.
+    pub fn ships_log(encoded: &[u8]) -> bool {
+        encoded.first() == Some(&Message::WATERMARKS) || Message::decode_run(encoded).is_some()
+    }
+
     /// Which shard an encoded message is for, by its first few bytes.
     pub fn recipient(encoded: &[u8]) -> Recipient {
         let recipient = match encoded {

@@ -378,16 +378,10 @@ impl Replication {
         };
         let chunk_at = self.checkpointer.turn(&mut self.local, &mut self.replicas, &log_directory);
         let batch_at = self.aggregation.turn(&mut self.local);
-        let send_at = self.local.coalescing.held_until(self.local.now).unwrap_or(Time::NEVER);
         if more_rows {
             self.local.now
         } else {
-            self.local
-                .next_tick()
-                .min(self.transfers.due_at())
-                .min(chunk_at)
-                .min(batch_at)
-                .min(send_at)
+            self.local.next_tick().min(self.transfers.due_at()).min(chunk_at).min(batch_at)
         }
     }
 
@@ -447,11 +441,9 @@ impl Replication {
         if self.local.joined_in > self.local.log.synced() && !self.awaits_raise() {
             return None;
         }
-        let Local { outbox, coalescing, now, .. } = &mut self.local;
-        if !outbox.has_packet() || coalescing.held_until(*now).is_some() {
+        if !self.local.outbox.has_packet() {
             return None;
         }
-        coalescing.on_sent(*now);
         let sent = self.local.packet_time();
         self.local.outbox.poll_packet(sent)
     }

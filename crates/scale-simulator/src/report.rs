@@ -196,6 +196,8 @@ impl Report {
         }
         let (median, max, machine) = self.spread(|usage| 1000.0 * usage.tunnel_queue.as_secs_f64());
         writeln!(f, "{:<22}{median:>10.0}{max:>10.0}  n{machine}", "tunnel's queue, ms")?;
+        let (median, max, machine) = self.spread(|usage| 1000.0 * usage.gap.as_secs_f64());
+        writeln!(f, "{:<22}{median:>10.1}{max:>10.1}  n{machine}", "longest gap, ms")?;
         let mut machines = Vec::from_iter(self.usage.iter().enumerate());
         machines.sort_by_key(|(_, usage)| Reverse(usage.node_cpu.max(usage.tunnel_cpu)));
         for (id, usage) in machines.into_iter().take(4) {

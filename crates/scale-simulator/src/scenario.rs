@@ -31,7 +31,7 @@ pub enum Scenario {
     Growth,
     /// Of three zones, two are cut apart. Then one is lost, then a machine, and both return
     Zones,
-    /// A zone is lost under twice the load that the rest can take without coalescing their packets
+    /// A zone is lost under twice the load that the rest can take without gaps on their links
     Overload,
 }
 

@@ -1,11 +1,27 @@
 //! Trouble on the network, and growth, may cost only so much.
 //! `shardline-scale-simulator scenario NAME` shows why one fails.
 
-use shardline_scale_simulator::Scenario;
+use shardline_scale_simulator::{Collapse, Scenario};
 
 fn assert_within_limits(scenario: Scenario) {
     let (_, missed) = scenario.run(0).unwrap();
     assert!(missed.is_empty(), "{missed:#?}");
+}
+
+fn assert_holds(collapse: Collapse) {
+    let (report, missed) = collapse.run(0, false).unwrap();
+    assert_eq!(report.violations, [""; 0]);
+    assert_eq!(missed, [""; 0]);
+}
+
+#[test]
+fn a_hot_rows_node_is_not_sent_more_packets_than_its_network_can_take() {
+    assert_holds(Collapse::SwampedTunnel);
+}
+
+#[test]
+fn nor_is_it_after_the_loss_of_a_zone() {
+    assert_holds(Collapse::SwampedAfterLoss);
 }
 
 #[test]

@@ -306,11 +306,6 @@ impl FailureDetector {
         self.links.get(&node).map_or(Duration::ZERO, |link| link.rtt)
     }
 
-    /// The same for all that have answered.
-    pub fn rtts(&self) -> impl Iterator<Item = (NodeId, Duration)> {
-        self.links.iter().filter_map(|(&node, link)| link.pong.map(|_| (node, link.rtt)))
-    }
-
     pub fn was_last_pong_late(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.rtt > LATE + self.cpu_allowance)
     }

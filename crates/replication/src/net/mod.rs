@@ -2,7 +2,6 @@
 //! Only `direct` affects safety.
 
 pub(crate) mod aggregation;
-pub(crate) mod coalescing;
 pub(crate) mod direct;
 pub(crate) mod echo;
 pub(crate) mod failure_detector;

@@ -119,6 +119,14 @@ impl Frame<'_> {
     }
 }
 
+impl Packet {
+    /// Whether it has log records, or acknowledgements of some.
+    pub fn ships_log(&self) -> bool {
+        let mut frames = frames(&self.bytes).flatten();
+        frames.any(|it| it.kind == Kind::Replication && Message::ships_log(it.body))
+    }
+}
+
 /// Gives each frame, with the packet's header, to the shards that it is for.
 pub(crate) fn split(
     packet: &[u8],

@@ -32,7 +32,6 @@ use crate::cluster::directory::Directory;
 use crate::files::requests::Requests;
 use crate::log::Log;
 use crate::message::Message;
-use crate::net::coalescing::Coalescing;
 use crate::net::direct::Direct;
 use crate::net::packet::Outbox;
 use crate::net::relay::Relays;
@@ -65,7 +64,6 @@ pub(crate) struct Local {
     /// The primary whose term it is ending, so as to hand it to another shard.
     pub outgoing: Option<PartitionId>,
     pub outbox: Outbox,
-    pub coalescing: Coalescing,
     pub direct: Direct,
     /// A copy of the node's. It changes only under the lock, and is then copied back.
     pub relays: Relays,
@@ -121,7 +119,6 @@ impl Local {
             joined_in: WriteNumber::default(),
             vacated: Vec::new(),
             outgoing: None,
-            coalescing: Coalescing::default(),
             direct: Direct::default(),
             load: 0,
             memory_is_short: false,

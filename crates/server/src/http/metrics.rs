@@ -117,7 +117,7 @@ impl Snapshot {
         Shards { count, sql, expiry, feed, status, lock_wait, events }: Shards,
     ) -> Snapshot {
         let (disk, memory) = (server.common.disk.progress(), &server.memory);
-        let peers = server.peers.traffic();
+        let (peers, pacing) = (server.peers.traffic(), &server.peers.network.pacing);
         let read = |number: &AtomicU64| number.load(Ordering::Relaxed);
         let row_bytes = status.copies.iter().map(|copy| copy.bytes).sum();
         let nodes = status.members.iter().filter(|member| member.is_present()).count() as u64;
@@ -140,6 +140,9 @@ impl Snapshot {
             (Counter, "peer_packets_received_total", "Packets from nodes", peers.packets_received),
             (Counter, "peer_sent_bytes_total", "Bytes sent to nodes", peers.bytes_sent),
             (Counter, "peer_received_bytes_total", "Bytes from nodes", peers.bytes_received),
+            (Gauge, "peer_standing_queue_microseconds", "Delay in the network that all packets from nodes share", pacing.standing_queue().as_micros() as u64),
+            (Gauge, "peer_gap_microseconds", "Least time between writes on each link to a node, as this node asks", pacing.gap().as_micros() as u64),
+            (Counter, "peer_writes_held_total", "Times that packets waited for a link's gap", peers.writes_held),
             (Counter, "log_fsyncs_total", "Group commits", read(&disk.syncs)),
             (Counter, "log_written_bytes_total", "Bytes appended", read(&disk.bytes_written)),
             (Gauge, "log_bytes", "How much log a restart would read", read(&disk.log_bytes)),

@@ -3,6 +3,7 @@
 
 use std::io;
 
+use shardline_pacing::Stamp;
 use shardline_replication::Hello;
 
 const MAGIC: &[u8; 9] = b"shardline";
@@ -23,6 +24,8 @@ pub enum Kind {
     Heard = 2,
     /// The sender writes no more on this connection, but is not going away.
     Goodbye = 3,
+    /// Ends a write, and holds a [`Stamp`]. It goes only to a release that has cluster version 6.
+    Stamp = 4,
 }
 
 pub fn preamble() -> Vec<u8> {
@@ -56,6 +59,7 @@ pub fn parse_header([length @ .., kind]: [u8; HEADER_BYTES]) -> io::Result<(Kind
         1 => (Kind::Hello, MAX_GREETING_BYTES),
         2 => (Kind::Heard, 0),
         3 => (Kind::Goodbye, 0),
+        4 => (Kind::Stamp, Stamp::BYTES),
         _ => return Err(invalid("a frame of unknown kind")),
     };
     let length = u32::from_le_bytes(length) as usize;
@@ -71,6 +75,10 @@ pub fn encode_hello(hello: &Hello) -> Vec<u8> {
 
 pub fn decode_hello(body: &[u8]) -> io::Result<Hello> {
     postcard::from_bytes(body).map_err(|_| invalid("a malformed hello"))
+}
+
+pub fn decode_stamp(body: &[u8]) -> io::Result<Stamp> {
+    body.try_into().map(Stamp::decode).map_err(|_| invalid("a malformed stamp"))
 }
 
 pub fn invalid(error: impl ToString) -> io::Error {

@@ -6,14 +6,18 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::{swap, take};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use shardline_replication::Peer;
+use shardline_pacing::{Lane, Path, Stamp};
+use shardline_replication::{ClusterVersion, Hello, Packet, Peer};
 
 use super::frame::{self, Kind, Splitter};
+use super::pacing::Pacing;
 use super::wire::Wire;
 use super::{Receiver, Traffic};
 
@@ -33,6 +37,9 @@ pub struct Link {
     pub dialled: bool,
     pub opened: Instant,
     wire: Wire,
+    pacing: Arc<Pacing>,
+    /// An older release would close the link for a stamp.
+    takes_stamps: bool,
     state: Mutex<State>,
 }
 
@@ -55,6 +62,7 @@ struct Sending {
     /// What has left the outbox, and how much of it is written. A thread takes it while it writes.
     current: Option<(Vec<u8>, usize)>,
     flushed_at: Option<Instant>,
+    lane: Lane,
     is_flush_wanted: bool,
     /// Whether the socket has had an event since the last write began.
     may_have_room: bool,
@@ -66,12 +74,30 @@ struct Sending {
 struct Receiving {
     /// A thread takes it while it reads.
     splitter: Option<Splitter>,
+    path: Path,
     is_readable: bool,
     has_hung_up: bool,
     /// Another process has the peer's name, and would seem to have failed if this one were heard.
     is_ignored: bool,
     /// A hello or a goodbye, and all that has come since. The link's task handles them in order.
     held: Option<VecDeque<(Kind, Vec<u8>)>>,
+}
+
+/// What keeps frames from being written now.
+pub enum Hold {
+    /// The caller's own spacing.
+    Spacing,
+    /// The link's gap, which ends then.
+    Gap(Instant),
+}
+
+/// One thread's means to read links.
+pub struct Reader<'a> {
+    pub buffer: &'a mut [u8],
+    pub receiver: &'a dyn Receiver,
+    pub traffic: &'a mut Traffic,
+    /// When the thread last found nothing more to read. What it reads now has come since.
+    pub drained_at: Instant,
 }
 
 /// What a link's task is to do next.
@@ -82,7 +108,13 @@ pub enum Step {
 
 impl Link {
     /// `outbox` is what to send first.
-    pub fn new(wire: Wire, peer: Peer, dialled: bool, outbox: Vec<u8>) -> Link {
+    pub fn new(
+        wire: Wire,
+        hello: &Hello,
+        dialled: bool,
+        outbox: Vec<u8>,
+        pacing: Arc<Pacing>,
+    ) -> Link {
         let now = Instant::now();
         let state = State {
             used: now,
@@ -94,7 +126,9 @@ impl Link {
             failure: None,
             task: Waker::noop().clone(),
         };
-        Link { peer, dialled, opened: now, wire, state: Mutex::new(state) }
+        let takes_stamps = hello.profile.release.latest >= ClusterVersion::RELEASE_0_6;
+        let (peer, state) = (hello.peer(), Mutex::new(state));
+        Link { peer, dialled, opened: now, wire, pacing, takes_stamps, state }
     }
 
     pub fn send(&self, now: Instant, kind: Kind, body: &[u8]) {
@@ -104,43 +138,47 @@ impl Link {
 
     /// Adds a frame to the next flush. Returns false if it comes after the goodbye.
     pub fn queue(&self, now: Instant, kind: Kind, body: &[u8]) -> bool {
-        let state = &mut *self.state.lock();
-        match kind {
-            _ if state.sending.said_goodbye => return false,
-            Kind::Packet | Kind::Hello => {
-                state.used = now;
-                state.awaiting_answer_since.get_or_insert(now);
-            }
-            Kind::Goodbye => state.sending.said_goodbye = true,
-            Kind::Heard => {}
-        }
-        state.owing_answer_since = None;
-        let limit = if state.is_silent(now) { SILENT_BACKLOG_BYTES } else { BACKLOG_BYTES };
-        let Sending { outbox, current, .. } = &mut state.sending;
-        if outbox.len() + current.as_ref().map_or(0, |(bytes, done)| bytes.len() - done) > limit {
-            state.fail(io::Error::other("it does not read what is sent to it"));
-        } else {
-            frame::append(outbox, kind, body);
-        }
-        true
+        self.state.lock().queue(now, kind, body)
     }
 
+    /// The same for a packet, which may have to wait for the link's gap.
+    pub fn queue_packet(&self, now: Instant, packet: &Packet) -> bool {
+        let (state, bytes) = (&mut *self.state.lock(), &packet.bytes);
+        state.sending.lane.on_packet(self.pacing.gap(), bytes.len(), || packet.ships_log());
+        state.queue(now, Kind::Packet, bytes)
+    }
+
+    /// Whatever the gap.
     pub fn flush(&self, now: Instant) {
-        self.flush_spaced(now, Duration::ZERO);
+        let mut state = self.state.lock();
+        if state.sending.may_flush() {
+            self.stamp_and_write(&mut state, now);
+        }
     }
 
-    /// Flushes, unless the last flush was less than `spacing` ago. Returns false if frames wait for that.
-    pub fn flush_spaced(&self, now: Instant, spacing: Duration) -> bool {
+    /// Flushes, unless the last flush was less than `spacing` or the link's gap ago.
+    pub fn flush_paced(&self, now: Instant, spacing: Duration) -> Option<Hold> {
         let mut state = self.state.lock();
-        let Sending { outbox, flushed_at, is_blocked, .. } = &mut state.sending;
-        if outbox.is_empty() || *is_blocked {
-            return true;
+        let Sending { flushed_at, lane, .. } = &state.sending;
+        if !state.sending.may_flush() {
+            return None;
+        } else if let Some(due) = lane.held_until(self.pacing.gap(), self.pacing.time(now)) {
+            return Some(Hold::Gap(self.pacing.instant(due)));
         } else if flushed_at.is_some_and(|last| now - last < spacing) {
-            return false;
+            return Some(Hold::Spacing);
         }
+        self.stamp_and_write(&mut state, now);
+        None
+    }
+
+    fn stamp_and_write(&self, state: &mut MutexGuard<State>, now: Instant) {
+        let Sending { outbox, flushed_at, lane, said_goodbye, .. } = &mut state.sending;
         *flushed_at = Some(now);
-        self.write(&mut state);
-        true
+        let stamp = lane.on_write(self.pacing.gap(), self.pacing.time(now));
+        if let Some(stamp) = stamp.filter(|_| self.takes_stamps && !*said_goodbye) {
+            frame::append(outbox, Kind::Stamp, &stamp.encode());
+        }
+        self.write(state);
     }
 
     fn write(&self, state: &mut MutexGuard<State>) {
@@ -174,13 +212,7 @@ impl Link {
 
     /// For an event of its socket: writes what had no room, and reads about one `buffer`.
     /// Returns false if more is left to read.
-    pub fn on_event(
-        &self,
-        has_hung_up: bool,
-        buffer: &mut [u8],
-        receiver: &dyn Receiver,
-        traffic: &mut Traffic,
-    ) -> bool {
+    pub fn on_event(&self, has_hung_up: bool, reader: &mut Reader) -> bool {
         let mut state = self.state.lock();
         state.sending.may_have_room = true;
         if take(&mut state.sending.is_blocked) {
@@ -189,15 +221,15 @@ impl Link {
         state.receiving.is_readable = true;
         state.receiving.has_hung_up |= has_hung_up;
         let Some(mut splitter) = state.receiving.splitter.take() else { return true };
-        let mut total = 0;
-        while total < buffer.len() && take(&mut state.receiving.is_readable) {
-            let read = || self.read(&mut splitter, buffer, receiver, traffic);
+        let (mut total, most) = (0, reader.buffer.len());
+        while total < most && take(&mut state.receiving.is_readable) {
+            let read = || self.read(&mut splitter, reader);
             match MutexGuard::unlocked(&mut state, read) {
                 Ok(0) => {}
                 Ok(count) => {
                     total += count;
                     // The end of the stream has no event of its own if it came with the last bytes.
-                    state.receiving.is_readable |= count == buffer.len()
+                    state.receiving.is_readable |= count == most
                         || state.receiving.has_hung_up
                         || !self.wire.reads_all_at_once();
                 }
@@ -211,17 +243,15 @@ impl Link {
         !state.receiving.is_readable
     }
 
-    fn read(
-        &self,
-        splitter: &mut Splitter,
-        buffer: &mut [u8],
-        receiver: &dyn Receiver,
-        traffic: &mut Traffic,
-    ) -> io::Result<usize> {
+    fn read(&self, splitter: &mut Splitter, reader: &mut Reader) -> io::Result<usize> {
+        let Reader { buffer, receiver, traffic, drained_at } = reader;
         let count @ 1.. = self.wire.read(buffer)? else { return Ok(0) };
         let now = Instant::now();
         self.state.lock().awaiting_answer_since = None;
         let fed = splitter.feed(&buffer[..count], |kind, body| {
+            if kind == Kind::Stamp {
+                self.on_stamp(frame::decode_stamp(body)?, *drained_at..now);
+            }
             if !self.state.lock().take_frame(now, kind, body) {
                 return Ok(());
             }
@@ -235,6 +265,12 @@ impl Link {
             self.state.lock().owe_answer(now);
         }
         Ok(count)
+    }
+
+    fn on_stamp(&self, stamp: Stamp, arrival: Range<Instant>) {
+        let State { sending, receiving, .. } = &mut *self.state.lock();
+        sending.lane.on_stamp(stamp, self.pacing.time(arrival.end));
+        self.pacing.on_stamp(&mut receiving.path, stamp, arrival);
     }
 
     /// For the link's task. Once that has heard a goodbye, the link ends when all is written.
@@ -315,11 +351,38 @@ fn lasted(since: Option<Instant>, now: Instant, span: Duration) -> bool {
     since.is_some_and(|since| now - since >= span)
 }
 
+impl Sending {
+    fn may_flush(&self) -> bool {
+        !self.outbox.is_empty() && !self.is_blocked
+    }
+}
+
 impl State {
+    fn queue(&mut self, now: Instant, kind: Kind, body: &[u8]) -> bool {
+        match kind {
+            _ if self.sending.said_goodbye => return false,
+            Kind::Packet | Kind::Hello => {
+                self.used = now;
+                self.awaiting_answer_since.get_or_insert(now);
+            }
+            Kind::Goodbye => self.sending.said_goodbye = true,
+            Kind::Heard | Kind::Stamp => {}
+        }
+        self.owing_answer_since = None;
+        let limit = if self.is_silent(now) { SILENT_BACKLOG_BYTES } else { BACKLOG_BYTES };
+        let Sending { outbox, current, .. } = &mut self.sending;
+        if outbox.len() + current.as_ref().map_or(0, |(bytes, done)| bytes.len() - done) > limit {
+            self.fail(io::Error::other("it does not read what is sent to it"));
+        } else {
+            frame::append(outbox, kind, body);
+        }
+        true
+    }
+
     /// Returns whether it is a packet that its reader is to hand over.
     fn take_frame(&mut self, now: Instant, kind: Kind, body: &[u8]) -> bool {
         match kind {
-            Kind::Heard => return false,
+            Kind::Heard | Kind::Stamp => return false,
             Kind::Packet | Kind::Hello if self.receiving.is_ignored => return false,
             Kind::Packet | Kind::Hello => self.owe_answer(now),
             Kind::Goodbye => {}

@@ -17,6 +17,7 @@ mod join;
 mod link;
 mod names;
 mod network;
+mod pacing;
 mod rivals;
 #[cfg(test)]
 mod tests;
@@ -94,6 +95,7 @@ pub struct Traffic {
     pub packets_received: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    pub writes_held: u64,
 }
 
 pub struct Peers {
@@ -154,6 +156,7 @@ impl Peers {
         }
         // Other shards need the routes, and the rest makes system calls.
         drop(routes);
+        self.network.pacing.maintain(used.len(), now);
         idle.iter().for_each(retire);
         for link in used {
             if let Some(hello) = &changed {
@@ -267,14 +270,14 @@ impl Peers {
         if peer.node == self.id {
             return Err(frame::invalid("it has the same name as this node"));
         }
-        self.endpoint.on_hello(hello).map_err(frame::invalid)?;
+        self.endpoint.on_hello(hello.clone()).map_err(frame::invalid)?;
 
         let mut routes = self.network.routes.lock();
         let route = routes.entry(peer.node).or_default();
         let mut outbox =
             if dialled { handshake::opening(&self.endpoint.hello()) } else { Vec::new() };
         outbox.append(&mut take(&mut route.waiting));
-        let link = Arc::new(Link::new(wire, peer, dialled, outbox));
+        let link = Arc::new(Link::new(wire, &hello, dialled, outbox, self.network.pacing.clone()));
         spawn_local(self.clone().carry(link.clone()));
 
         // A peer that dials again has given up on the old link. But if both ends dialled at once,
@@ -332,7 +335,7 @@ impl Peers {
                     }
                     self.endpoint.on_hello(hello).map_err(frame::invalid)?;
                 }
-                Step::Handle(Kind::Heard, _) => {}
+                Step::Handle(Kind::Heard | Kind::Stamp, _) => {}
                 Step::Handle(Kind::Goodbye, _) => {
                     heard_goodbye = true;
                     self.endpoint.on_goodbye(link.peer.node, link.opened.elapsed());

@@ -18,7 +18,8 @@ use tokio::sync::mpsc::UnboundedSender;
 use tracing::error;
 
 use super::frame::{self, Kind};
-use super::link::{self, Link};
+use super::link::{self, Hold, Link, Reader};
+use super::pacing::Pacing;
 use super::{Receiver, Route, Traffic};
 
 /// The most that is read from one link before others have their turn.
@@ -31,6 +32,7 @@ const INTEREST: EventFlags =
 pub struct Network {
     pub(super) routes: Mutex<FxHashMap<NodeId, Route>>,
     pub(super) traffic: Mutex<Traffic>,
+    pub pacing: Arc<Pacing>,
     epoll: OwnedFd,
     /// By their sockets. Some are only read, and are in no route.
     watched: RwLock<FxHashMap<u64, Arc<Link>>>,
@@ -43,6 +45,11 @@ pub struct Port {
     buffer: Box<[u8]>,
     /// The links that may still have frames that it has queued.
     unflushed: Vec<Arc<Link>>,
+    /// Those that wait for their gaps, by their sockets, and the end of the first such gap.
+    held: FxHashMap<u64, (Instant, Arc<Link>)>,
+    next_due: Option<Instant>,
+    /// When a poll last began that left nothing unread.
+    drained_at: Instant,
     /// Since the last `report`.
     traffic: Traffic,
 }
@@ -55,12 +62,14 @@ impl Network {
     pub(super) fn new(to_dial: UnboundedSender<(NodeId, Duration)>) -> io::Result<Network> {
         let (routes, traffic, watched) = Default::default();
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
-        Ok(Network { routes, traffic, epoll, watched, to_dial })
+        Ok(Network { routes, traffic, pacing: Arc::new(Pacing::new()), epoll, watched, to_dial })
     }
 
     pub fn port(self: &Arc<Self>) -> Port {
         let (buffer, traffic) = (vec![0; READ_BYTES].into(), Traffic::default());
-        Port { network: self.clone(), buffer, unflushed: Vec::new(), traffic }
+        let (unflushed, held, next_due) = Default::default();
+        let (network, drained_at) = (self.clone(), Instant::now());
+        Port { network, buffer, unflushed, held, next_due, drained_at, traffic }
     }
 
     /// A new socket has room, so it gets an event at once, even if only TLS has input for it.
@@ -112,31 +121,55 @@ impl Port {
         self.traffic.bytes_sent += bytes as u64;
         // A link that has just said goodbye is out of its route.
         while let Some(link) = self.network.link_for(packet) {
-            if link.queue(now, Kind::Packet, &packet.bytes) {
+            if link.queue_packet(now, packet) {
                 return self.unflushed.push(link);
             }
         }
     }
 
     /// Writes what it has queued, but not yet on a link that was written less than `spacing` ago.
-    pub fn flush(&mut self, spacing: Duration) {
-        self.unflushed.retain(|link| !link.flush_spaced(Instant::now(), spacing));
+    /// Returns when to call it again, for the links that wait for their gaps.
+    pub fn flush(&mut self, spacing: Duration) -> Option<Instant> {
+        let Port { unflushed, held, next_due, traffic, .. } = self;
+        if let Some(now) = next_due.map(|_| Instant::now()).filter(|&now| *next_due <= Some(now)) {
+            let due = held.extract_if(|_, (due, _)| *due <= now);
+            unflushed.extend(due.map(|(_, (_, link))| link));
+            *next_due = held.values().map(|&(due, _)| due).min();
+        }
+        unflushed.retain(|link| match link.flush_paced(Instant::now(), spacing) {
+            None => false,
+            Some(Hold::Spacing) => true,
+            Some(Hold::Gap(due)) => {
+                let before = held.insert(token(link).u64(), (due, link.clone()));
+                traffic.writes_held += u64::from(before.is_none());
+                *next_due = Some(next_due.map_or(due, |next| next.min(due)));
+                false
+            }
+        });
+        *next_due
     }
 
     /// Hands over the packets that have arrived. Returns whether other links may have more.
     pub fn poll(&mut self, receiver: &dyn Receiver) -> bool {
-        let Port { network, buffer, traffic, .. } = self;
+        let Port { network, buffer, traffic, drained_at, .. } = self;
+        let (began, mut reader) =
+            (Instant::now(), Reader { buffer, receiver, traffic, drained_at: *drained_at });
         let mut events = [MaybeUninit::uninit(); EVENTS_AT_ONCE];
         let Ok((events, _)) = epoll::wait(&network.epoll, &mut events, Some(&Timespec::default()))
         else {
             return true;
         };
+        let mut is_drained = events.len() < EVENTS_AT_ONCE;
         for &epoll::Event { flags, data, .. } in &*events {
             let Some(link) = network.watched.read().get(&data.u64()).cloned() else { continue };
-            if !link.on_event(flags.intersects(HUNG_UP), buffer, receiver, traffic) {
+            if !link.on_event(flags.intersects(HUNG_UP), &mut reader) {
+                is_drained = false;
                 // This queues another event. It fails only if the link has ended meanwhile.
                 _ = epoll::modify(&network.epoll, &link, data, INTEREST);
             }
+        }
+        if is_drained {
+            *drained_at = began;
         }
         events.len() == EVENTS_AT_ONCE
     }
@@ -152,6 +185,7 @@ impl Port {
         let (own, all) = (std::mem::take(&mut self.traffic), &mut *self.network.traffic.lock());
         all.packets_sent += own.packets_sent;
         all.packets_received += own.packets_received;
+        all.writes_held += own.writes_held;
         all.bytes_sent += own.bytes_sent;
         all.bytes_received += own.bytes_received;
     }

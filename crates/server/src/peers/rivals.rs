@@ -48,7 +48,7 @@ impl Peers {
     /// Tells it whom to look for, so that it stops.
     fn turn_away(self: &Rc<Self>, Opened { wire, hello, dialled }: Opened) {
         let outbox = if dialled { handshake::opening(&self.endpoint.hello()) } else { Vec::new() };
-        let link = Arc::new(Link::new(wire, hello.peer(), dialled, outbox));
+        let link = Arc::new(Link::new(wire, &hello, dialled, outbox, self.network.pacing.clone()));
         link.ignore();
         if let Some(listing) = self.endpoint.listing_for(link.peer.node) {
             link.send(Instant::now(), Kind::Packet, &listing.bytes);

@@ -227,6 +227,70 @@ fn threads_that_share_a_link_lose_nothing_and_keep_their_order() {
     }
 }
 
+/// Opens a link to `to` by hand, as a node "c" of a release with that latest version.
+async fn call(to: &End, latest: ClusterVersion) -> TcpStream {
+    let mut hello = Recorder { name: "c", ..Recorder::default() }.hello();
+    hello.profile.release.latest = latest;
+    let mut stream = TcpStream::connect(&to.address).await.unwrap();
+    stream.write_all(&handshake::opening(&hello)).await.unwrap();
+    stream.read_exact(&mut handshake::opening(&to.node.hello())).await.unwrap();
+    until(|| to.peers.traffic().links > 0).await;
+    stream
+}
+
+async fn next_kind(stream: &mut TcpStream) -> Kind {
+    let mut header = [0; frame::HEADER_BYTES];
+    stream.read_exact(&mut header).await.unwrap();
+    let (kind, length) = frame::parse_header(header).unwrap();
+    stream.read_exact(&mut vec![0; length]).await.unwrap();
+    kind
+}
+
+#[test]
+fn a_write_ends_with_a_stamp_unless_the_peer_is_too_old_to_read_one() {
+    for (latest, second) in
+        [(ClusterVersion::LATEST, Kind::Stamp), (ClusterVersion::RELEASE_0_5, Kind::Packet)]
+    {
+        run(async {
+            let a = End::new("a", None).await;
+            let mut stream = call(&a, latest).await;
+            a.send("c", b"first");
+            a.send("c", b"second");
+            assert_eq!(
+                [next_kind(&mut stream).await, next_kind(&mut stream).await],
+                [Kind::Packet, second]
+            );
+        });
+    }
+}
+
+#[test]
+fn packets_share_one_write_in_each_gap_that_the_peer_asks_for() {
+    const PACKETS: usize = 200;
+    run(async {
+        let a = End::new("a", None).await;
+        let mut stream = call(&a, ClusterVersion::LATEST).await;
+        let (mut port, mut request) = (a.peers.network.port(), Vec::new());
+        frame::append(&mut request, Kind::Stamp, &[0xff; shardline_pacing::Stamp::BYTES]);
+        let (began, mut due) = (Instant::now(), None);
+        for _ in 0..PACKETS {
+            stream.write_all(&request).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+            port.queue(Instant::now(), &Packet { to: NodeId::named("c"), bytes: vec![1] });
+            due = port.flush(Duration::ZERO);
+        }
+        while let Some(at) = due {
+            tokio::time::sleep_until(at.into()).await;
+            due = port.flush(Duration::ZERO);
+        }
+        let (most, mut kinds) = (3 + began.elapsed().as_millis() / 50, Vec::new());
+        while kinds.iter().filter(|&&it| it == Kind::Packet).count() < PACKETS {
+            kinds.push(next_kind(&mut stream).await);
+        }
+        assert!((kinds.len() - PACKETS) as u128 <= most, "{kinds:?}");
+    });
+}
+
 #[test]
 fn a_refused_connection_is_reported() {
     run(async {

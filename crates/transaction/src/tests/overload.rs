@@ -85,24 +85,6 @@ fn a_node_that_is_heard_from_is_asked_ever_less_often() {
     assert_eq!(each_second, [2, 1, 1, 1]);
 }
 
-#[test]
-fn a_node_sends_less_often_for_as_long_as_all_its_pongs_are_late() {
-    let (mut cluster, sender) = (start(), NODES - 1);
-    let steps_with_packets = |cluster: &mut Cluster| {
-        cluster.run(millis(300));
-        let sends = |_: &u32| {
-            cluster.spawn(cluster.client(sender).submit(HOT, cluster.putter(b"row", b"")));
-            cluster.step();
-            cluster.bytes_in_flight(sender) > 0
-        };
-        (0..100).filter(sends).count()
-    };
-    cluster.slow = (0..sender).map(|rank| (rank, sender)).collect();
-    assert!((6..34).contains(&steps_with_packets(&mut cluster)));
-    cluster.slow.clear();
-    assert_eq!(steps_with_packets(&mut cluster), 100);
-}
-
 /// If all had equal turns, none would end before its client had given up and sent it again.
 #[test]
 fn of_a_crowd_of_long_jobs_some_end_early() {

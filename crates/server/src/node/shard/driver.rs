@@ -198,7 +198,7 @@ impl Driver {
         due: Instant,
         mut timer: Pin<&mut Sleep>,
     ) {
-        port.flush(Duration::ZERO);
+        let due = port.flush(Duration::ZERO).map_or(due, |gap_end| gap_end.min(due));
         let (since, window) = (Instant::now(), polling.window());
         while Instant::now() < due.min(since + window) {
             if let Some(nap) = polling.nap(since.elapsed()) {

@@ -15,12 +15,13 @@ use object_store::{
     coalesce_ranges,
 };
 use serde::{Deserialize, Serialize};
+use shardline_keys::{Key, Keyring};
 use shardline_replication::ClusterId;
 
 use crate::Place;
 use crate::client::{BRIEFLY, Client, Written, answer_in};
 use crate::format::label::{LABEL, Label};
-use crate::format::seal::{Key, Seal};
+use crate::format::seal::Seal;
 use crate::place::Depth;
 
 /// How long a failed read is tried again, since a restore would lose all its work.
@@ -40,8 +41,8 @@ pub struct Source {
 }
 
 impl Source {
-    fn key(&self) -> Result<Option<Key>> {
-        self.key_file.as_deref().map(Key::read).transpose()
+    pub fn keys(&self) -> Result<Option<Keyring>> {
+        self.key_file.as_deref().map(Keyring::read).transpose()
     }
 
     /// Whether it is not the directory of a single backup.
@@ -76,7 +77,7 @@ pub struct Archive {
 impl Archive {
     /// Begins an archive, or opens the one that this cluster has there already.
     pub async fn create(source: &Source, cluster: ClusterId, founded_with: u32) -> Result<Archive> {
-        let (place, label) = (&source.place, Label::new(cluster, founded_with, source.key()?));
+        let (place, label) = (&source.place, Label::new(cluster, founded_with, source.keys()?));
         place.create()?;
         let (client, bytes) = (Client::open(place)?, label.encode());
         // Some stores ignore the condition, and a second label would spoil every object.
@@ -109,10 +110,10 @@ impl Archive {
     }
 
     async fn open_with(source: &Source, patience: Duration) -> Result<Archive> {
-        let (place, key) = (source.place.clone(), source.key()?);
+        let (place, keys) = (source.place.clone(), source.keys()?);
         let client = Client::open(&place)?;
         let label = read_label(&client, &place, patience.min(FIRST_PATIENCE)).await?;
-        label.check_key(key.as_ref()).with_context(|| format!("could not open {place}"))?;
+        let key = label.find_key(keys).with_context(|| format!("could not open {place}"))?;
         Ok(Archive { place, client, patience, label, key })
     }
 

@@ -2,7 +2,8 @@
 //!
 //! `SHA256SUMS` covers all the others and is written last, once they are synced, so a backup that
 //! was cut short never looks whole. `sha256sum --check` reads it too. The manifest holds password
-//! verifiers, so only the owner may enter the directory.
+//! verifiers, so only the owner may enter the directory. With a key, all but `SHA256SUMS` are
+//! [encrypted](crate::encryption), and the sums are of the ciphertext.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,10 +12,13 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use indicatif::{HumanBytes, HumanCount};
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
+use shardline_keys::Keyring;
+
+use crate::encryption::{Encrypting, Secret, read_heading};
 
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
@@ -121,26 +125,48 @@ pub fn database_dir(dir: &Path, database: usize) -> PathBuf {
 pub struct Draft {
     dir: PathBuf,
     sums: String,
+    secret: Option<Secret>,
 }
 
 pub struct Output {
     name: String,
+    file: Summed,
+    encrypting: Option<Encrypting>,
+}
+
+struct Summed {
     file: BufWriter<File>,
     digest: digest::Context,
 }
 
+impl Write for Summed {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.file.write(bytes).inspect(|&count| self.digest.update(&bytes[..count]))
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.file.flush()
+    }
+}
+
 impl Output {
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.digest.update(bytes);
-        self.file.write_all(bytes).with_context(|| format!("could not write {}", self.name))
+        let written = match &mut self.encrypting {
+            Some(encrypting) => encrypting.write(bytes, &mut self.file),
+            None => self.file.write_all(bytes),
+        };
+        written.with_context(|| format!("could not write {}", self.name))
     }
 }
 
 impl Draft {
-    pub fn create(dir: &Path) -> Result<Draft> {
+    pub fn create(dir: &Path, keys: Option<&Keyring>) -> Result<Draft> {
         let created = DirBuilder::new().mode(0o700).create(dir);
         created.with_context(|| format!("could not create {}", dir.display()))?;
-        Ok(Draft { dir: dir.canonicalize()?, sums: String::new() })
+        let mut backup = [0; _];
+        getrandom::fill(&mut backup)?;
+        let secret = keys.map(|it| Secret { keys: it.clone(), backup });
+        Ok(Draft { dir: dir.canonicalize()?, sums: String::new(), secret })
     }
 
     pub fn open_rows(&self, table: usize) -> Result<Output> {
@@ -149,12 +175,16 @@ impl Draft {
 
     fn open(&self, name: String) -> Result<Output> {
         let file = BufWriter::with_capacity(BUFFER_BYTES, File::create(self.dir.join(&name))?);
-        Ok(Output { name, file, digest: digest::Context::new(&SHA256) })
+        let mut file = Summed { file, digest: digest::Context::new(&SHA256) };
+        let secret = self.secret.as_ref().filter(|_| name != SUMS);
+        let encrypting = secret.map(|it| it.encrypt(&name, &mut file)).transpose()?;
+        Ok(Output { name, file, encrypting })
     }
 
-    pub fn close(&mut self, output: Output) -> Result<()> {
-        output.file.into_inner()?.sync_all()?;
-        self.sums += &format!("{}  {}\n", hex::encode(output.digest.finish()), output.name);
+    pub fn close(&mut self, Output { name, mut file, encrypting }: Output) -> Result<()> {
+        encrypting.map_or(Ok(()), |it| it.finish(&mut file))?;
+        file.file.into_inner()?.sync_all()?;
+        self.sums += &format!("{}  {name}\n", hex::encode(file.digest.finish()));
         Ok(())
     }
 
@@ -173,31 +203,71 @@ impl Draft {
 
 /// A backup of which every byte has been checked.
 pub struct Archive {
-    dir: PathBuf,
+    files: Files,
     pub manifest: Manifest,
     /// One for each of the manifest's `databases`.
     pub others: Vec<Archive>,
 }
 
+struct Files {
+    dir: PathBuf,
+    secret: Option<Secret>,
+}
+
 impl Archive {
-    pub fn open(dir: &Path) -> Result<Archive> {
-        let manifest = check(dir).with_context(|| {
-            format!("{} is not a whole backup, so nothing was changed", dir.display())
-        })?;
-        let others = (0..manifest.databases.len()).map(|it| Archive::open(&database_dir(dir, it)));
-        Ok(Archive { dir: dir.to_owned(), others: others.collect::<Result<_>>()?, manifest })
+    pub fn open(dir: &Path, keys: Option<&Keyring>) -> Result<Archive> {
+        let broken = || format!("{} is not a whole backup, so nothing was changed", dir.display());
+        let sums = Sums::read(dir).with_context(broken)?;
+        sums.check(MANIFEST).with_context(broken)?;
+        let (files, manifest) = Files::open(dir, keys)?;
+        sums.progress.set_length(manifest.bytes());
+        let mut tables = 0..manifest.tables.len();
+        tables.try_for_each(|table| sums.check(&rows_file(table))).with_context(broken)?;
+        drop(sums);
+        Archive::with_others((files, manifest), |dir| Archive::open(dir, keys))
     }
 
     /// For a backup that has just been written, whose bytes need no check.
-    pub fn open_unchecked(dir: &Path) -> Result<Archive> {
-        let manifest: Manifest = serde_json::from_reader(read(dir, MANIFEST)?)?;
-        let others = (0..manifest.databases.len()).map(|it| database_dir(dir, it));
-        let others = others.map(|dir| Archive::open_unchecked(&dir)).collect::<Result<_>>()?;
-        Ok(Archive { dir: dir.to_owned(), others, manifest })
+    pub fn open_unchecked(dir: &Path, keys: Option<&Keyring>) -> Result<Archive> {
+        Archive::with_others(Files::open(dir, keys)?, |dir| Archive::open_unchecked(dir, keys))
     }
 
-    pub fn rows(&self, table: usize) -> Result<impl BufRead + use<>> {
-        read(&self.dir, &rows_file(table))
+    fn with_others(
+        (files, manifest): (Files, Manifest),
+        open: impl Fn(&Path) -> Result<Archive>,
+    ) -> Result<Archive> {
+        let others = (0..manifest.databases.len()).map(|it| open(&database_dir(&files.dir, it)));
+        Ok(Archive { others: others.collect::<Result<_>>()?, files, manifest })
+    }
+
+    pub fn rows(&self, table: usize) -> Result<Box<dyn BufRead>> {
+        self.files.read(&rows_file(table))
+    }
+}
+
+impl Files {
+    fn open(dir: &Path, keys: Option<&Keyring>) -> Result<(Files, Manifest)> {
+        let open = || {
+            let secret = match (read_heading(read(dir, MANIFEST)?)?, keys) {
+                (None, None) => None,
+                (None, Some(_)) => bail!("it is not encrypted, so it takes no --key-file"),
+                (Some(_), None) => bail!("it is encrypted; give its --key-file"),
+                (Some(backup), Some(keys)) => Some(Secret { keys: keys.clone(), backup }),
+            };
+            let files = Files { dir: dir.to_owned(), secret };
+            let manifest: Manifest = serde_json::from_reader(files.read(MANIFEST)?)?;
+            ensure!(manifest.format == FORMAT, "it has format {}, not {FORMAT}", manifest.format);
+            Ok((files, manifest))
+        };
+        open().with_context(|| format!("could not open {}, so nothing was changed", dir.display()))
+    }
+
+    fn read(&self, name: &str) -> Result<Box<dyn BufRead>> {
+        let file = read(&self.dir, name)?;
+        Ok(match &self.secret {
+            Some(secret) => Box::new(secret.decrypt(name, file)?),
+            None => Box::new(file),
+        })
     }
 }
 
@@ -206,30 +276,32 @@ fn read(dir: &Path, name: &str) -> Result<BufReader<File>> {
     Ok(BufReader::with_capacity(BUFFER_BYTES, file))
 }
 
-fn check(dir: &Path) -> Result<Manifest> {
-    let sums = fs::read_to_string(dir.join(SUMS)).context("could not read SHA256SUMS")?;
-    let lines = sums.lines().filter_map(|line| line.split_once("  "));
-    let sums: BTreeMap<_, _> = lines.map(|(sum, name)| (name, sum)).collect();
-    let progress = crate::progress("checking", 0);
-    let check_file = |name: &str| {
-        let mut file = progress.wrap_read(read(dir, name)?);
+struct Sums<'a> {
+    dir: &'a Path,
+    by_name: BTreeMap<String, String>,
+    progress: ProgressBar,
+}
+
+impl Sums<'_> {
+    fn read(dir: &Path) -> Result<Sums<'_>> {
+        let text = fs::read_to_string(dir.join(SUMS)).context("could not read SHA256SUMS")?;
+        let lines = text.lines().filter_map(|line| line.split_once("  "));
+        let by_name = lines.map(|(sum, name)| (name.into(), sum.into())).collect();
+        Ok(Sums { dir, by_name, progress: crate::progress("checking", 0) })
+    }
+
+    fn check(&self, name: &str) -> Result<()> {
+        let mut file = self.progress.wrap_read(read(self.dir, name)?);
         let mut digest = digest::Context::new(&SHA256);
         while let bytes @ [_, ..] = file.fill_buf()? {
             let count = bytes.len();
             digest.update(bytes);
             file.consume(count);
         }
-        let matches = sums.get(name) == Some(&hex::encode(digest.finish()).as_str());
+        let matches = self.by_name.get(name) == Some(&hex::encode(digest.finish()));
         ensure!(matches, "{name} does not match its checksum");
         Ok(())
-    };
-
-    check_file(MANIFEST)?;
-    let manifest: Manifest = serde_json::from_reader(read(dir, MANIFEST)?)?;
-    ensure!(manifest.format == FORMAT, "it has format {}, not {FORMAT}", manifest.format);
-    progress.set_length(manifest.bytes());
-    (0..manifest.tables.len()).try_for_each(|table| check_file(&rows_file(table)))?;
-    Ok(manifest)
+    }
 }
 
 #[cfg(test)]
@@ -240,11 +312,11 @@ mod tests {
     fn any_changed_byte_or_missing_file_is_noticed() {
         let scratch = tempfile::tempdir().unwrap();
         let dir = scratch.path().join("backup");
-        let mut draft = Draft::create(&dir).unwrap();
+        let mut draft = Draft::create(&dir, None).unwrap();
         let mut rows = draft.open_rows(0).unwrap();
         rows.write(b"1\tone\n2\ttwo\n").unwrap();
         draft.close(rows).unwrap();
-        assert!(Archive::open(&dir).is_err(), "it is not finished");
+        assert!(Archive::open(&dir, None).is_err(), "it is not finished");
         draft
             .finish(&Manifest { tables: vec![Table::default()], ..Manifest::new("now".into()) })
             .unwrap();
@@ -256,13 +328,13 @@ mod tests {
                 let mut bad = good.clone();
                 bad[position] ^= 1;
                 fs::write(&path, bad).unwrap();
-                assert!(Archive::open(&dir).is_err(), "byte {position} of {name}");
+                assert!(Archive::open(&dir, None).is_err(), "byte {position} of {name}");
             }
             fs::remove_file(&path).unwrap();
-            assert!(Archive::open(&dir).is_err(), "without {name}");
+            assert!(Archive::open(&dir, None).is_err(), "without {name}");
             fs::write(&path, good).unwrap();
         }
-        assert!(Archive::open(&dir).is_ok());
-        assert!(Draft::create(&dir).is_err(), "a backup is never overwritten");
+        assert!(Archive::open(&dir, None).is_ok());
+        assert!(Draft::create(&dir, None).is_err(), "a backup is never overwritten");
     }
 }

@@ -11,6 +11,7 @@
 //! (`instant`), or one table is taken from it (`rescue`).
 
 mod archive;
+mod encryption;
 mod first_release;
 mod instant;
 mod rehearsal;
@@ -24,6 +25,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shardline_client::{Cluster, RetryingConnection, Target};
+use shardline_keys::Keyring;
 
 use crate::archive::Archive;
 pub use crate::instant::Instant;
@@ -82,18 +84,18 @@ fn only_if_asked(database: clap::Arg) -> clap::Arg {
     database.env(None).help("Any but shardline stands for that database alone, without roles")
 }
 
-pub fn backup(args: BackupArgs) -> Result<()> {
+pub fn backup(args: BackupArgs, keys: Option<&Keyring>) -> Result<()> {
     let cluster = connect(&args.target, "")?;
     let only = Some(cluster.database().to_owned()).filter(|it| it != FIRST_DATABASE);
-    let manifest = block_on(save::save(&cluster, &args.to, only))?;
+    let manifest = block_on(save::save(&cluster, (&args.to, keys), only))?;
     println!("Saved {manifest} in {}.", args.to.display());
     let flaws =
-        rehearsal::rehearse(&mut Archive::open_unchecked(&args.to)?, Extent::SchemaAndRows)?;
+        rehearsal::rehearse(&mut Archive::open_unchecked(&args.to, keys)?, Extent::SchemaAndRows)?;
     report(&flaws, "the backup has been kept, but will restore only the rest")
 }
 
-pub fn restore(args: RestoreArgs) -> Result<()> {
-    let mut archive = Archive::open(&args.from)?;
+pub fn restore(args: RestoreArgs, keys: Option<&Keyring>) -> Result<()> {
+    let mut archive = Archive::open(&args.from, keys)?;
     let extent = if args.check { Extent::SchemaAndRows } else { Extent::Schema };
     let mut flaws = rehearsal::rehearse(&mut archive, extent)?;
     if args.check {

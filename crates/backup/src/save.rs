@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
 use shardline_client::{Cluster, Connection, Failure};
+use shardline_keys::Keyring;
 use tokio_postgres::error::SqlState;
 
 use crate::archive::{Draft, Manifest, Output, Table, database_dir};
@@ -36,13 +37,20 @@ impl std::fmt::Display for Gone {
     }
 }
 
-pub async fn save(cluster: &Cluster, dir: &Path, only: Option<String>) -> Result<Manifest> {
+/// A new directory, and the keys that encrypt its files.
+type Destination<'a> = (&'a Path, Option<&'a Keyring>);
+
+pub async fn save(
+    cluster: &Cluster,
+    (dir, keys): Destination<'_>,
+    only: Option<String>,
+) -> Result<Manifest> {
     let (mut attempt, mut may_start_again) = (0, true);
     loop {
         attempt += 1;
         let connection = cluster.connect(attempt - 1).await?;
-        let (draft, is_strict) = (Draft::create(dir)?, may_start_again && attempt < TRIES);
-        let saving = try_to_save(cluster, &connection, dir, draft, only.clone(), is_strict);
+        let (draft, is_strict) = (Draft::create(dir, keys)?, may_start_again && attempt < TRIES);
+        let saving = try_to_save(cluster, &connection, (dir, keys), draft, only.clone(), is_strict);
         let failure = match cluster.while_alive(connection.address(), saving).await {
             Ok(Ok(manifest)) => return Ok(manifest),
             Ok(Err(error)) if error.is::<Gone>() => {
@@ -66,7 +74,7 @@ pub async fn save(cluster: &Cluster, dir: &Path, only: Option<String>) -> Result
 async fn try_to_save(
     cluster: &Cluster,
     connection: &Connection,
-    dir: &Path,
+    (dir, keys): Destination<'_>,
     mut draft: Draft,
     only: Option<String>,
     is_strict: bool,
@@ -128,7 +136,8 @@ async fn try_to_save(
     while let Some((name, is_first_turn)) = turns.pop_front() {
         let id = listed.iter().find(|it| *it.1 == name).map(|it| *it.0);
         let dir = database_dir(dir, manifest.databases.len());
-        let Some(mut saved) = save_other(cluster, connection, &dir, id, &name, is_strict).await?
+        let Some(mut saved) =
+            save_other(cluster, connection, (&dir, keys), id, &name, is_strict).await?
         else {
             let now = databases(connection).await?;
             match id.is_some_and(|id| now.contains_key(&id)) {
@@ -167,14 +176,14 @@ async fn try_to_save(
 async fn save_other(
     cluster: &Cluster,
     connection: &Connection,
-    dir: &Path,
+    (dir, keys): Destination<'_>,
     mut id: Option<i64>,
     listed_as: &str,
     is_strict: bool,
 ) -> Result<Option<Manifest>> {
     let mut name = listed_as.to_owned();
     for _ in 0..TRIES {
-        let saved = Box::pin(save(&cluster.with_database(&name), dir, None)).await;
+        let saved = Box::pin(save(&cluster.with_database(&name), (dir, keys), None)).await;
         let all = databases(connection).await?;
         let now = id.and_then(|id| all.get(&id));
         // Another database may have had the name, if only for a moment. That will do as a successor.

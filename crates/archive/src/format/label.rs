@@ -1,11 +1,12 @@
 //! The object that makes a place an archive. It is never encrypted, and never changes.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use shardline_keys::{Key, Keyring};
 use shardline_replication::ClusterId;
 
 use super::encode;
-use super::seal::{Key, Seal};
+use super::seal::Seal;
 
 pub const LABEL: &str = "label";
 const HEADING: &[u8] = b"Shardline archive, format ";
@@ -23,9 +24,9 @@ pub struct Label {
 }
 
 impl Label {
-    pub fn new(cluster: ClusterId, founded_with: u32, key: Option<Key>) -> Label {
+    pub fn new(cluster: ClusterId, founded_with: u32, keys: Option<Keyring>) -> Label {
         let id = crate::random_id();
-        let key_check = key.map(|key| Seal::new(id, LABEL, Some(&key)).close(0, &[]));
+        let key_check = keys.map(|it| Seal::new(id, LABEL, Some(it.first())).close(0, &[]));
         Label { id, cluster, founded_with, key_check }
     }
 
@@ -40,16 +41,18 @@ impl Label {
         Seal::new(0, LABEL, None).decode(block).context("is damaged")
     }
 
-    pub fn check_key(&self, key: Option<&Key>) -> Result<()> {
-        match (&self.key_check, key) {
-            (None, None) => {}
+    /// An archive keeps its key for life, wherever the key file lists that now.
+    pub fn find_key(&self, keys: Option<Keyring>) -> Result<Option<Key>> {
+        match (&self.key_check, keys) {
+            (None, None) => Ok(None),
             (None, Some(_)) => bail!("it is not encrypted, so it takes no --key-file"),
             (Some(_), None) => bail!("it is encrypted; give its --key-file"),
-            (Some(check), key) => ensure!(
-                Seal::new(self.id, LABEL, key).open(0, check).is_some(),
-                "it was encrypted with another key"
-            ),
+            (Some(check), Some(keys)) => {
+                let opens =
+                    |key: &&Key| Seal::new(self.id, LABEL, Some(key)).open(0, check).is_some();
+                let key = keys.iter().find(opens).context("it was encrypted with another key")?;
+                Ok(Some(key.clone()))
+            }
         }
-        Ok(())
     }
 }

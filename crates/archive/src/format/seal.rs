@@ -4,31 +4,13 @@
 //! followed by its tag and its nonce. Both checks cover the archive's id, the object's name and the
 //! block's place in it, so a block that is sound but in the wrong place is damaged too.
 
-use std::io::Read;
-use std::path::Path;
-
-use anyhow::{Context, Result};
 use crc_fast::{CrcAlgorithm, Digest};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use ring::hkdf::{HKDF_SHA256, Salt};
+use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use serde::de::DeserializeOwned;
+use shardline_keys::Key;
 
 /// Compression is most of what archiving costs. Level 1 takes half as much again, to store 15% less.
 const LEVEL: i32 = -3;
-
-pub struct Key([u8; 32]);
-
-impl Key {
-    pub fn read(path: &Path) -> Result<Key> {
-        let (mut text, mut key, name) = (Vec::new(), [0; 32], path.display());
-        let read = std::fs::File::open(path).and_then(|it| it.take(1024).read_to_end(&mut text));
-        read.with_context(|| format!("could not read the key file {name}"))?;
-        hex::decode_to_slice(text.trim_ascii(), &mut key).ok().with_context(|| {
-            format!("{name} is not 64 hexadecimal digits; `openssl rand -hex 32` makes a key")
-        })?;
-        Ok(Key(key))
-    }
-}
 
 /// Makes and opens the blocks of one object.
 pub struct Seal {
@@ -40,11 +22,7 @@ pub struct Seal {
 impl Seal {
     pub fn new(archive: u64, name: &str, key: Option<&Key>) -> Seal {
         let context = [&archive.to_le_bytes(), name.as_bytes()].concat();
-        let key = key.map(|Key(secret)| {
-            let (root, info) = (Salt::new(HKDF_SHA256, &[]).extract(secret), [&context[..]]);
-            let own = root.expand(&info, &AES_256_GCM).expect("a key is short enough for HKDF");
-            LessSafeKey::new(UnboundKey::from(own))
-        });
+        let key = key.map(|it| it.derive(&context));
         Seal { context, key }
     }
 
@@ -89,7 +67,7 @@ mod tests {
 
     #[test]
     fn a_block_opens_only_whole_and_in_its_own_place() {
-        for key in [None, Some(&Key([1; 32]))] {
+        for key in [None, Some(&Key::new([1; 32]))] {
             let (seal, plain) = (Seal::new(1, "a", key), b"4111 5678 9012 3456");
             let block = seal.close(2, plain);
             assert_eq!(seal.open(2, &block).unwrap(), plain);
@@ -108,8 +86,11 @@ mod tests {
     #[test]
     fn a_sound_checksum_is_not_enough_without_the_key() {
         let seal = |key| Seal::new(1, "a", key);
-        for forger in [None, Some(&Key([2; 32]))] {
-            assert_eq!(seal(Some(&Key([1; 32]))).open(0, &seal(forger).close(0, &[7; 100])), None);
+        for forger in [None, Some(&Key::new([2; 32]))] {
+            assert_eq!(
+                seal(Some(&Key::new([1; 32]))).open(0, &seal(forger).close(0, &[7; 100])),
+                None
+            );
         }
     }
 }

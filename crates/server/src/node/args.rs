@@ -67,6 +67,9 @@ pub struct Args {
     /// With --certs, it only lets the superuser in over loopback without its password.
     #[arg(long, help_heading = "Security")]
     pub insecure: bool,
+    /// Encrypts the log with the first key in this file. Any others only decrypt.
+    #[arg(long, value_name = "FILE", env = "SHARDLINE_KEY_FILE", help_heading = "Security")]
+    pub key_file: Option<PathBuf>,
 
     /// Above this, writes that add data are refused [default: 80% of the machine's memory]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]

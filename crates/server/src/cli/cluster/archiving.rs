@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardline_archive::{Contents, Report, Setting, Source};
+use shardline_keys::Keyring;
 use shardline_replication::MemberState;
 
 use super::survey::Survey;
@@ -32,8 +33,8 @@ pub struct Backup {
     #[arg(long, value_name = "TIME", requires = "continuous", help_heading = HEADING)]
     #[arg(value_parser = time_to_keep)]
     keep: Option<Duration>,
-    /// Encrypts it with the 64 hexadecimal digits in this file, which every node must have
-    #[arg(long, value_name = "FILE", requires = "continuous", help_heading = HEADING)]
+    /// Encrypts it with the first key in this file. With --continuous, every node must have the file
+    #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Ends archiving. What has been archived stays
     #[arg(long, conflicts_with = "continuous", help_heading = HEADING)]
@@ -55,7 +56,8 @@ pub fn source(place: &Path, key_file: Option<&Path>) -> Result<Source> {
 pub fn backup(Backup { dump, continuous, keep, key_file, stop, common }: Backup) -> Result<()> {
     if !continuous && !stop {
         ensure!(!dump.to.starts_with("s3://"), "only a --continuous backup can go to S3");
-        return shardline_backup::backup(dump);
+        let keys = key_file.as_deref().map(Keyring::read).transpose()?;
+        return shardline_backup::backup(dump, keys.as_ref());
     }
     let source = source(&dump.to, key_file.as_deref())?;
     let target = Target::at(shardline_backup::http_addresses(&dump.target)?, &common)?;

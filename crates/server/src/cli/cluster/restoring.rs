@@ -31,8 +31,8 @@ pub struct Restore {
     /// The instant to restore, such as '2027-01-08 06:31:00+00' [default: the latest]
     #[arg(long, value_name = "TIME", help_heading = HEADING)]
     as_of: Option<Moment>,
-    /// The file with the archive's key, here and on every node
-    #[arg(long, value_name = "FILE", help_heading = HEADING)]
+    /// A file that lists its key. For a continuous archive, every node must have the file
+    #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Copies only this table, into a cluster that need not be empty
     #[arg(long, value_name = "NAME", requires = "into", help_heading = HEADING)]
@@ -55,9 +55,9 @@ pub fn restore(args: Restore) -> Result<()> {
     }
     let source = source(&dump.from, key_file.as_deref())?;
     if !source.may_be_archive() {
-        let is_plain = as_of.is_none() && key_file.is_none() && table.is_none();
+        let is_plain = as_of.is_none() && table.is_none();
         ensure!(is_plain, "{} has no continuous archive", source.place);
-        return shardline_backup::restore(dump);
+        return shardline_backup::restore(dump, source.keys()?.as_ref());
     }
     let instant = Instant::find(source, as_of)?;
     let time = instant.point.time;

@@ -30,7 +30,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn claim(path: &Path) -> Result<Directory> {
+    pub fn claim(path: &Path, storage: &super::Storage) -> Result<Directory> {
         Directory::check_format(path)?;
         let open = || {
             // It holds every row, and what is kept of the passwords.
@@ -56,7 +56,7 @@ impl Directory {
         }
         // The lock must outlast the `exec` of a node that restarts itself, or `cluster stop` would miss it.
         fcntl_setfd(&pid, FdFlags::empty())?;
-        super::full_disk::make_room_to_start(&path.join(LOG));
+        super::full_disk::make_room_to_start(&path.join(LOG), storage);
         pid.set_len(0)?;
         pid.write_all(format!("{}\n", std::process::id()).as_bytes())
             .with_context(|| format!("could not write to {}", path.display()))?;

@@ -21,10 +21,11 @@ use rustix::thread::CpuSet;
 use shardline_replication::{Config, LogQueue, Replay, WriteNumber};
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Node, ShardSeed};
-use shardline_wal::{Error, Log, Route};
+use shardline_wal::Error;
 
 use super::full_disk::Stalled;
 use super::replay::{self, Opened};
+use super::{Log, Storage};
 use crate::tuning::affinity;
 
 /// The exit status for a disk that is failing, or too full to start on, `EX_IOERR`. Starting again would not help: the
@@ -45,14 +46,14 @@ pub fn is_disk_failure(error: &anyhow::Error) -> bool {
 /// starts empty and takes its data from the other replicas, provided that there can be any.
 pub fn recover(
     directory: &Path,
-    route: Route,
+    storage: &Storage,
     config: &Config,
     (sharers, memory_limit): (u32, u64),
     finish: impl FnOnce((Replay, Log)) -> Result<(Replay, Log)>,
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } =
-        replay::open(directory, route, sharers, config, memory_limit);
+        replay::open(directory, storage, sharers, config, memory_limit)?;
     let damage = match log {
         Ok(log) => {
             // An older log is raised.
@@ -87,7 +88,7 @@ pub fn recover(
         %damage, kept_in = %kept_in.display(),
         "the log is damaged; starting empty, to catch up from the other replicas"
     );
-    Ok((start(Replay::default()), Log::open(directory, route, |_| {})?))
+    Ok((start(Replay::default()), storage.open(directory)?))
 }
 
 /// The node's end of the disk thread. The queue has no limit of its own: a transaction waits for its
@@ -113,19 +114,20 @@ impl Disk {
     /// Each shard's waker is woken after a sync that had a write of its own.
     pub fn start(
         log: Log,
-        (directory, route): (PathBuf, Route),
+        (directory, storage): (PathBuf, Storage),
         queue: Arc<LogQueue>,
         cpus: Option<CpuSet>,
         wakers: Vec<Waker>,
     ) -> Result<Disk> {
-        let allocated_bytes = log.allocated_bytes().into();
+        let allocated_bytes = log.files.allocated_bytes().into();
         let progress = Arc::new(Progress { allocated_bytes, ..Progress::default() });
         let (queued, reported) = (queue.clone(), progress.clone());
         let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             affinity::pin_to(cpus);
             affinity::ask_for_short_slices();
             // After a failed sync the kernel may have dropped the pages, so trying again proves nothing.
-            if let Err(error) = write_groups(log, (&directory, route), &queued, &reported, &wakers)
+            if let Err(error) =
+                write_groups(log, (&directory, &storage), &queued, &reported, &wakers)
             {
                 tracing::error!(%error, "the log cannot be written, so this node stops");
                 std::process::exit(DISK_FAILED.into());
@@ -140,7 +142,7 @@ impl Disk {
         }
     }
 
-    /// See [`Log::stamp`].
+    /// See [`shardline_wal::Log::stamp`].
     pub fn stamp_anew(&self) {
         self.progress.is_stamp_due.store(true, Ordering::Relaxed);
         self.thread.unpark();
@@ -150,7 +152,7 @@ impl Disk {
         WriteNumber(self.progress.synced.load(Ordering::Acquire))
     }
 
-    /// See [`Log::allocated_bytes`].
+    /// See [`shardline_wal::Log::allocated_bytes`].
     pub fn allocated_bytes(&self) -> u64 {
         self.progress.allocated_bytes.load(Ordering::Relaxed)
     }
@@ -168,19 +170,19 @@ pub fn longest_queue(sharers: u32) -> Duration {
 
 fn write_groups(
     mut log: Log,
-    (directory, route): (&Path, Route),
+    (directory, storage): (&Path, &Storage),
     queue: &LogQueue,
     progress: &Progress,
     wakers: &[Waker],
 ) -> Result<(), Error> {
-    progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
+    progress.log_bytes.store(log.files.bytes(), Ordering::Relaxed);
     let (mut is_stamped, mut left_over) = (false, VecDeque::new());
     loop {
         let mut group = if left_over.is_empty() { queue.take_all() } else { left_over };
         let size = log.group_size(group.iter().map(|write| write.bytes.len()));
         left_over = group.split_off(size.min(group.len()));
         if progress.is_stamp_due.swap(false, Ordering::Relaxed) && is_stamped {
-            log.stamp();
+            log.files.stamp();
         }
         let Some(last) = group.back().map(|write| write.number) else {
             thread::park();
@@ -188,20 +190,20 @@ fn write_groups(
         };
         let batches: Vec<&[u8]> = group.iter().map(|write| &write.bytes[..]).collect();
         if !is_stamped {
-            log.begin_stamping();
+            log.files.begin_stamping();
             is_stamped = true;
         }
         let began = Instant::now();
         let is_sealed = group.iter().any(|write| write.is_only_copy);
-        let position = log.next_position();
+        let position = log.files.next_position();
         match if is_sealed { log.append_sealed(&batches) } else { log.append(&batches) } {
             Err(cause @ Error::DiskFull { .. }) => {
                 tracing::error!(%cause, "the log has no room, so this node stores nothing until space is freed");
                 drop(log);
                 let (group, later) = (&mut group, &mut left_over);
                 log = Stalled { group, position, is_sealed, later, queue }
-                    .append_when_there_is_room(directory, route)?;
-                log.begin_stamping();
+                    .append_when_there_is_room(directory, storage)?;
+                log.files.begin_stamping();
             }
             result => _ = result?,
         }
@@ -210,13 +212,13 @@ fn write_groups(
 
         let mut latest_first = group.iter().rev().zip(0..);
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
-            log.trim(keep);
+            log.files.trim(keep);
         }
         let bytes = group.iter().map(|write| write.bytes.len() as u64).sum();
         progress.syncs.fetch_add(1, Ordering::Relaxed);
         progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
         progress.bytes_written.fetch_add(bytes, Ordering::Relaxed);
-        progress.allocated_bytes.store(log.allocated_bytes(), Ordering::Relaxed);
-        progress.log_bytes.store(log.bytes(), Ordering::Relaxed);
+        progress.allocated_bytes.store(log.files.allocated_bytes(), Ordering::Relaxed);
+        progress.log_bytes.store(log.files.bytes(), Ordering::Relaxed);
     }
 }

@@ -8,10 +8,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use shardline_replication::{LogQueue, LogWrite, Sieve};
-use shardline_wal::{Error, Log, Position, Route, SEGMENT_BYTES, Thinning};
+use shardline_wal::{Error, Position, SEGMENT_BYTES, Thinning};
 use tracing::{info, warn};
 
 use super::disk_space::DiskWatch;
+use super::{Log, Storage};
 
 /// For the next segment, and the manifest.
 const LEAST_FREE_BYTES: u64 = SEGMENT_BYTES + (1 << 20);
@@ -22,21 +23,30 @@ fn has_room(log: &Path, bytes: u64) -> bool {
     free.is_none_or(|it| it >= LEAST_FREE_BYTES + bytes)
 }
 
-/// If the log is damaged or the disk is failing, opening the log will say so. `foresee` is told where it ends.
-fn thin(log: &Path, foresee: impl FnOnce(&mut Sieve, Position)) {
-    let (began, mut sieve) = (Instant::now(), Sieve::default());
-    let Some(read) = Thinning::read(log, |write| sieve.survey(write)).transpose() else { return };
+/// If the log is damaged, a key is missing or the disk is failing, opening the log will say so. `foresee` is told where it ends.
+fn thin(log: &Path, storage: &Storage, foresee: impl FnOnce(&mut Sieve, Position)) {
+    let (began, mut sieve, mut codec) = (Instant::now(), Sieve::default(), storage.codec());
+    let mut has_keys = true;
+    let survey =
+        |stored: &[u8]| has_keys &= codec.decode(stored).map(|it| sieve.survey(it)).is_ok();
+    let Some(read) = Thinning::read(log, survey).transpose().filter(|_| has_keys) else { return };
     let read = read.inspect(|it| foresee(&mut sieve, it.next_position));
-    match read.and_then(|it| it.rewrite(|write| sieve.thin(write))) {
+    let thin = |stored: &[u8]| {
+        let write = codec.decode(stored).expect("the survey has read it");
+        // Encrypting one that was plain would take room.
+        let (was_plain, thinned) = (write == stored, sieve.thin(write));
+        if was_plain { thinned } else { codec.encode(&thinned).unwrap_or(thinned) }
+    };
+    match read.and_then(|it| it.rewrite(thin)) {
         Ok(()) => info!(seconds = began.elapsed().as_secs_f32(), "compacted the log"),
         Err(error) => warn!(%error, "could not compact all of the log"),
     }
 }
 
 /// Comes before a starting node's first write.
-pub fn make_room_to_start(log: &Path) {
+pub fn make_room_to_start(log: &Path, storage: &Storage) {
     if !has_room(log, 0) {
-        thin(log, |_, _| {});
+        thin(log, storage, |_, _| {});
     }
 }
 
@@ -54,9 +64,9 @@ impl Stalled<'_> {
     pub fn append_when_there_is_room(
         mut self,
         directory: &Path,
-        route: Route,
+        storage: &Storage,
     ) -> Result<Log, Error> {
-        self.thin(directory);
+        self.thin(directory, storage);
         loop {
             let began = Instant::now();
             let batches = Vec::from_iter(self.group.iter().map(|write| &write.bytes));
@@ -64,7 +74,7 @@ impl Stalled<'_> {
                 let resume = |mut log: Log| {
                     log.resume(self.position, &batches, self.is_sealed).map(|()| log)
                 };
-                match Log::open(directory, route, |_| {}).and_then(resume) {
+                match storage.open(directory).and_then(resume) {
                     Err(Error::DiskFull { .. }) => {}
                     result => return result.inspect(|_| info!("the log has room again")),
                 }
@@ -76,13 +86,13 @@ impl Stalled<'_> {
             let has_retired = new.iter().any(|write| Sieve::drops_a_replica(&write.bytes));
             self.later.extend(new);
             if has_retired {
-                self.thin(directory);
+                self.thin(directory, storage);
             }
         }
     }
 
-    fn thin(&mut self, directory: &Path) {
-        thin(directory, |sieve, end| {
+    fn thin(&mut self, directory: &Path, storage: &Storage) {
+        thin(directory, storage, |sieve, end| {
             // The group may have got there after all.
             let unwritten = self.group.iter_mut().filter(|_| end == self.position);
             for write in unwritten.chain(self.later.iter_mut()).rev() {

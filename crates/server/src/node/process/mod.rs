@@ -11,6 +11,7 @@ pub mod cores;
 mod directory;
 pub mod disk;
 mod disk_space;
+mod encryption;
 mod full_disk;
 mod guards;
 mod handle;
@@ -37,6 +38,7 @@ use shardline_replication::{Profile, ShardId, WriteNumber};
 use shardline_transaction::{Node, ShardSeed};
 use tokio::net::TcpListener;
 use tokio::task::spawn_local;
+use tracing::field::display;
 use tracing::{info, warn};
 
 pub use directory::Directory;
@@ -50,6 +52,7 @@ use crate::tuning::affinity::Affinity;
 use crate::{http, ports};
 use disk::Disk;
 use disk_space::DiskWatch;
+use encryption::{Log, Storage};
 use host::Common;
 use memory::{Ledger, MemoryWatch};
 use restoring::{Restorer, Site};
@@ -77,7 +80,8 @@ impl Server {
 
 /// Replays the log into the shards, and runs the first on this thread, beside the process's tasks.
 pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> {
-    let Setup { args, sockets, credentials, directory, config, memory_limit, cores } = setup;
+    let Setup { args, sockets, credentials, directory, storage, config, memory_limit, cores } =
+        setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
     let is_new = Cell::new(false);
@@ -92,13 +96,14 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let restorer = Arc::new(Restorer::new(Site {
         node: profile.id(),
         directory: args.dir.clone(),
-        route: args.log_route(),
+        storage: storage.clone(),
         memory_limit,
         threads: cores.get().into(),
         certs: args.certs.clone(),
     }));
-    let finish = |(replay, log): (_, shardline_wal::Log)| {
-        info!(bytes = log.bytes(), seconds = began.elapsed().as_secs_f32(), "replayed the log");
+    let finish = |(replay, log): (_, Log)| {
+        let (seconds, key) = (began.elapsed().as_secs_f32(), storage.key().map(display));
+        info!(bytes = log.files.bytes(), seconds, key, "replayed the log");
         standby::await_promotion(
             (replay, log),
             &config,
@@ -107,9 +112,9 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
             &is_new,
         )
     };
-    let (route, sharers) = (args.log_route(), args.nodes_on_disk);
+    let sharers = args.nodes_on_disk;
     let (mut others, log) =
-        disk::recover(&directory.log(), route, &config, (sharers, memory_limit), finish, start)?;
+        disk::recover(&directory.log(), &storage, &config, (sharers, memory_limit), finish, start)?;
 
     let first = others.remove(0);
     let (queue, count) = (first.log_queue(), usize::from(cores.get()));
@@ -149,7 +154,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     }
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
     let common = Arc::new(Common {
-        disk: Disk::start(log, (directory.log(), route), queue, cpus.disk, wakers)?,
+        disk: Disk::start(log, (directory.log(), storage), queue, cpus.disk, wakers)?,
         files: cold_files::FileWorkers::new(directory.log(), count)?,
         network: peers.network.clone(),
         memory: Ledger::new(count),

@@ -8,9 +8,9 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
 use shardline_replication::{ClusterVersion, Config, Malformed, Replay, ReplayRoom};
-use shardline_wal::{Error, Log, Route};
+use shardline_wal::Error;
 
-use super::memory;
+use super::{Log, Storage, memory};
 use crate::tuning::huge_pages;
 
 const MOST_THREADS: usize = 8;
@@ -38,11 +38,11 @@ pub struct Opened {
 /// `sharers` is the number of nodes on the machine, which are likely to be starting too.
 pub fn open(
     directory: &Path,
-    route: Route,
+    storage: &Storage,
     sharers: u32,
     config: &Config,
     memory_limit: u64,
-) -> Opened {
+) -> anyhow::Result<Opened> {
     let backlog_room =
         Arc::new(ReplayRoom::new(config.backlog_bytes, memory::room_below(memory_limit)));
     let queued = (memory_limit / QUEUED_OF_MEMORY / BUNDLE_BYTES as u64).clamp(2, BUNDLES_QUEUED);
@@ -62,7 +62,7 @@ pub fn open(
         };
 
         let (mut bundle, mut read, mut version) = (Bundle::default(), 0, None);
-        let log = Log::open(directory, route, |write| {
+        let log = storage.replay(directory, |write| {
             version = Replay::version_of(write);
             bundle.bytes.extend_from_slice(write);
             bundle.lengths.push(write.len());
@@ -77,7 +77,7 @@ pub fn open(
 
         let recovered = threads.into_iter().map(|thread| thread.join().expect("a panic aborts"));
         let whole = recovered.reduce(|first, next| Ok(first?.join(next?)));
-        Opened { log, replayed: whole.expect("there is a share"), version }
+        Ok(Opened { log: log?, replayed: whole.expect("there is a share"), version })
     })
 }
 

@@ -18,8 +18,8 @@ use shardline_archive::{Archive, Index, Keep, Point, Position, Progress, Reading
 use shardline_replication::{ClusterId, Genesis, Member, NodeId};
 use shardline_sql::{first_change_after_restore, pause_expiry_after_restore};
 use shardline_store::{Rows, clock_header};
-use shardline_wal::{Log, Route};
 
+use super::Storage;
 use super::directory::{NEXT_LOG, rename_durably};
 use super::standby::Store;
 use crate::certs::NodeCredentials;
@@ -72,7 +72,7 @@ pub enum Stage {
 pub struct Site {
     pub node: NodeId,
     pub directory: PathBuf,
-    pub route: Route,
+    pub storage: Storage,
     pub memory_limit: u64,
     pub threads: usize,
     pub certs: Option<PathBuf>,
@@ -162,10 +162,10 @@ impl Restorer {
 }
 
 impl Site {
-    /// It may be running on certificates whose files have since been spoiled.
+    /// It may be running on certificates or keys whose files have since been spoiled.
     pub fn check_can_restart(&self) -> Result<()> {
         let loaded = self.certs.as_deref().map(NodeCredentials::load).transpose();
-        loaded.map(drop).context("the node could not start again")
+        loaded.and_then(|_| self.storage.check_key_file()).context("the node could not start again")
     }
 
     fn ready_log(&self, cluster: ClusterId) -> PathBuf {
@@ -189,7 +189,7 @@ impl Site {
         })?;
         let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
         let version = index.version_at(plan.point.clock);
-        let log = Mutex::new(Log::open(&draft, self.route, |_| {})?);
+        let log = Mutex::new(self.storage.open(&draft)?);
         let write = |partition, mut rows: Rows| {
             if plan.purpose == Purpose::Restore {
                 let change =

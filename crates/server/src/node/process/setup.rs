@@ -6,7 +6,7 @@ use anyhow::Result;
 use shardline_replication::runs::Sizes;
 use shardline_replication::{Config, Incarnation};
 
-use super::{Directory, cores, disk, memory};
+use super::{Directory, Storage, cores, disk, memory};
 use crate::certs::Credentials;
 use crate::node::args::{Args, ColdSizes, Sockets};
 use crate::tuning::affinity;
@@ -16,6 +16,7 @@ pub struct Setup {
     pub sockets: Sockets,
     pub credentials: Option<Credentials>,
     pub directory: Directory,
+    pub storage: Storage,
     pub config: Config,
     pub memory_limit: u64,
     pub cores: NonZero<u16>,
@@ -26,7 +27,8 @@ impl Setup {
     pub fn claim(args: Args) -> Result<Setup> {
         let sockets = args.sockets()?;
         let credentials = Credentials::follow(args.certs.as_deref())?;
-        let directory = Directory::claim(&args.dir)?;
+        let storage = Storage::new(args.log_route(), args.key_file.clone())?;
+        let directory = Directory::claim(&args.dir, &storage)?;
         let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
         directory.take_up_restored_log(&profile.peer_address)?;
         directory.note_copied_files()?;
@@ -62,6 +64,6 @@ impl Setup {
         config.file_cache_bytes = (memory_limit / 3) as usize;
         let cores = (args.cores.and_then(NonZero::new))
             .unwrap_or_else(|| cores::by_default(args.nodes_on_disk, memory_limit));
-        Ok(Setup { args, sockets, credentials, directory, config, memory_limit, cores })
+        Ok(Setup { args, sockets, credentials, directory, storage, config, memory_limit, cores })
     }
 }

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Outlook, Place, Point, Position, Step};
 use shardline_replication::{ClusterId, ClusterVersion, Config, Genesis, NodeId, Replay, Status};
-use shardline_wal::Log;
+
 use tracing::info;
 
 pub use kept::KeptCopy;
@@ -40,6 +40,7 @@ pub use tasks::{GRACE, TOO_FAR_AHEAD, Task};
 
 use self::gaps::Load;
 use self::kept::KeptCopies;
+use super::Log;
 use super::directory::write_durably;
 use super::restoring::{Plan, Restorer};
 use crate::certs::Credentials;

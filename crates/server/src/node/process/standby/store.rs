@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
 use shardline_replication::{ClusterVersion, Draft, NodeId, PartitionId, Replay};
 use shardline_sql::first_change_after_restore;
-use shardline_wal::{Log, OVERHEAD_BYTES};
+use shardline_wal::OVERHEAD_BYTES;
+
+use crate::node::process::Log;
 
 use super::{Promotion, check_can_spare};
 use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
@@ -81,7 +83,7 @@ impl Store {
 
     /// How long the log may get, beside so many free bytes.
     pub fn room_for_log(&self, free: u64) -> u64 {
-        free.saturating_add(self.log.allocated_bytes()).saturating_sub(OVERHEAD_BYTES)
+        free.saturating_add(self.log.files.allocated_bytes()).saturating_sub(OVERHEAD_BYTES)
     }
 
     /// Records are logged as they are fetched, and again as they are applied. A checkpoint must fit too.
@@ -154,8 +156,8 @@ impl Store {
         if written > 0 {
             self.commit()?;
             // Or damage to the checkpoint could pass for a torn write, with the older rows gone.
-            self.log.seal()?;
-            self.log.trim(self.draft.needed().0);
+            self.log.files.seal()?;
+            self.log.files.trim(self.draft.needed().0);
         }
         Ok(())
     }

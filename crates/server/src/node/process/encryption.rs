@@ -1,0 +1,152 @@
+//! The node's log as it lies on the disk. With `--key-file`, each write is encrypted by itself.
+//!
+//! ```text
+//! cluster version (2 bytes), ENCRYPTED, the entries as a message of `shardline_keys`
+//! ```
+//!
+//! The log's checksums cover the ciphertext, so damage is told from a missing key. The version stays in the
+//! clear, so an older release refuses the log and does not take it for a damaged one.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use shardline_keys::{Decryptor, Encryptor, KeyId, Keyring, OVERHEAD_BYTES, Unreadable};
+use shardline_replication::{ClusterVersion, Replay};
+use shardline_wal::{self as wal, Position, Route};
+
+/// Since cluster version 6. It stands where the first entry's variant would, and no variant has this position.
+const ENCRYPTED: u8 = 0x7f;
+const HEAD_BYTES: usize = size_of::<ClusterVersion>() + 1;
+
+/// How this node stores any log.
+#[derive(Clone)]
+pub struct Storage {
+    route: Route,
+    key_file: Option<PathBuf>,
+    keys: Arc<Mutex<Option<Keyring>>>,
+}
+
+/// Turns writes into what is stored, and back.
+pub struct Codec {
+    encryptor: Option<Encryptor>,
+    decryptor: Decryptor,
+    plain: Vec<u8>,
+}
+
+pub struct Log {
+    pub files: wal::Log,
+    storage: Storage,
+    codec: Codec,
+}
+
+impl Storage {
+    pub fn new(route: Route, key_file: Option<PathBuf>) -> Result<Storage> {
+        let keys = key_file.as_deref().map(Keyring::read).transpose()?;
+        Ok(Storage { route, key_file, keys: Arc::new(keys.into()) })
+    }
+
+    /// The key file may have been spoiled since it was read.
+    pub fn check_key_file(&self) -> Result<()> {
+        self.key_file.as_deref().map(Keyring::read).transpose().map(drop)
+    }
+
+    pub fn key(&self) -> Option<KeyId> {
+        Some(self.keys.lock().as_ref()?.first().id())
+    }
+
+    pub fn codec(&self) -> Codec {
+        let keys = self.keys.lock();
+        let encryptor = keys.as_ref().map(|it| Encryptor::new(it.first()));
+        Codec { encryptor, decryptor: Decryptor::new(keys.as_ref()), plain: Vec::new() }
+    }
+
+    /// Opens a log whose writes are not wanted.
+    pub fn open(&self, directory: &Path) -> Result<Log, wal::Error> {
+        Ok(self.adopt(wal::Log::open(directory, self.route, |_| {})?))
+    }
+
+    /// Gives `replay` each write in order. The outer error is for one that the keys do not open. It comes
+    /// before any damage, since such a log must not be set aside.
+    pub fn replay(
+        &self,
+        directory: &Path,
+        mut replay: impl FnMut(&[u8]),
+    ) -> Result<Result<Log, wal::Error>> {
+        let (mut codec, mut read) = (self.codec(), Ok(()));
+        let files = wal::Log::open(directory, self.route, |stored| {
+            if read.is_ok() {
+                read = codec.decode(stored).map(&mut replay);
+            }
+        });
+        read.with_context(|| format!("cannot read the log in {}", directory.display()))?;
+        Ok(files.map(|it| self.adopt(it)))
+    }
+
+    fn adopt(&self, files: wal::Log) -> Log {
+        Log { files, storage: self.clone(), codec: self.codec() }
+    }
+}
+
+impl Codec {
+    pub fn decode<'a>(&'a mut self, stored: &'a [u8]) -> Result<&'a [u8], Unreadable> {
+        let Some(([version @ .., ENCRYPTED], message)) = stored.split_first_chunk::<HEAD_BYTES>()
+        else {
+            return Ok(stored);
+        };
+        self.plain.clear();
+        self.plain.extend(version);
+        self.decryptor.decrypt(version, message, &mut self.plain)?;
+        Ok(&self.plain)
+    }
+
+    /// None if the write is stored as it is: it has no entries, or the previous release must be able to read it.
+    pub fn encode(&mut self, write: &[u8]) -> Option<Vec<u8>> {
+        let encryptor = self.encryptor.as_mut()?;
+        let (version, entries) = write.split_at_checked(size_of::<ClusterVersion>())?;
+        if entries.is_empty() || Replay::version_of(write) < Some(ClusterVersion::RELEASE_0_6) {
+            return None;
+        }
+        let mut stored = Vec::with_capacity(HEAD_BYTES + OVERHEAD_BYTES + entries.len());
+        stored.extend(version);
+        stored.push(ENCRYPTED);
+        encryptor.encrypt(version, entries, &mut stored);
+        Some(stored)
+    }
+
+    fn with_stored<T>(
+        &mut self,
+        writes: &[impl AsRef<[u8]>],
+        store: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let writes = writes.iter().map(AsRef::as_ref);
+        let encrypted = Vec::from_iter(writes.clone().map(|write| self.encode(write)));
+        store(&Vec::from_iter(writes.zip(&encrypted).map(|(it, own)| own.as_deref().unwrap_or(it))))
+    }
+}
+
+/// Each is the [`wal::Log`]'s method of that name, for writes that are not yet encrypted.
+impl Log {
+    pub fn append(&mut self, writes: &[impl AsRef<[u8]>]) -> Result<Position, wal::Error> {
+        self.codec.with_stored(writes, |stored| self.files.append(stored))
+    }
+
+    pub fn append_sealed(&mut self, writes: &[impl AsRef<[u8]>]) -> Result<Position, wal::Error> {
+        self.codec.with_stored(writes, |stored| self.files.append_sealed(stored))
+    }
+
+    pub fn resume(
+        &mut self,
+        position: Position,
+        writes: &[impl AsRef<[u8]>],
+        is_sealed: bool,
+    ) -> Result<(), wal::Error> {
+        self.codec.with_stored(writes, |stored| self.files.resume(position, stored, is_sealed))
+    }
+
+    pub fn group_size(&self, writes: impl Iterator<Item = usize> + Clone) -> usize {
+        let overhead = self.codec.encryptor.as_ref().map_or(0, |_| 1 + OVERHEAD_BYTES);
+        self.files.group_size(writes.map(|bytes| bytes + overhead))
+    }
+}

@@ -35,7 +35,7 @@ still change: run the ignored test `store_the_sample`.
 | A merge keeps the large input files that overlap nothing | Joining whole runs | One late key then costs one file, and not the whole join |
 | The cache evicts only for something worth more | LRU | A filter is 2 MB. Once they did not all fit, LRU would load one for each insert |
 
-`cargo run --release -p shardline-runs --example measure 20` gives these, with the files in memory. A row is 16 bytes of key and 24 of value.
+`cargo run --release -p shardline-runs --example measure_files 20` gives these, with the files in memory. A row is 16 bytes of key and 24 of value.
 
 | 20 million rows | Disk, B | Written, B | Memory, B | Flushes and merges, ns | Read, µs | Probe, ns | Scan, ns | Absent keys that pass |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -283,7 +283,9 @@ impl History {
         };
         let is_own = self.contains(base) || base < self.base();
         let archived = archived.filter(|_| is_own && version >= ClusterVersion::RELEASE_0_4);
-        let runs = archived.into_iter().flat_map(move |it| kept_runs(self, it, base));
+        // What is archived may have been erased since, and must not be logged again.
+        let unarchived = move |it| kept_runs(self, it, base).map(move |run| run.since(it));
+        let runs = archived.into_iter().flat_map(unarchived);
         runs.map_while(move |run| run.up_to(base))
     }
 }

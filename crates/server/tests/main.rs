@@ -24,6 +24,7 @@ mod console;
 mod cores;
 mod databases;
 mod encodings;
+mod encryption;
 mod expiry;
 mod feed;
 mod fuzz;

@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::frame::{BLOCK, Header, count_within};
 use crate::manifest::Manifest;
 use crate::recovery::{self, Extent};
-use crate::recycler::{FULL_LENGTH, Recycler, RecyclerHandle, Request};
+use crate::recycler::{FULL_LENGTH, Prepared, Recycler, RecyclerHandle, Request};
 use crate::seal::Seal;
 use crate::segment::{Buffer, Route, Segment};
 
@@ -22,6 +22,15 @@ const SOON_FULL: u64 = 2 << 20;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Position(pub(crate) u64);
 
+/// How far a log has come with [replacing its files](Log::begin_renewal).
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Renewal {
+    AwaitsNewFile,
+    /// Appends go to new files. The old ones are deleted once they are trimmed.
+    HasOldFiles,
+    Done,
+}
+
 pub struct Log {
     /// What is used of each untrimmed segment. The last is `current`'s.
     extents: VecDeque<Extent>,
@@ -30,6 +39,8 @@ pub struct Log {
     /// Empty segments to follow `current`, in order.
     ready: VecDeque<Segment>,
     is_preparing: bool,
+    /// Once a renewal has begun: the first segment in a new file, if that is ready.
+    renewed_from: Option<Option<u64>>,
     next_position: Position,
     seal: Seal,
     buffer: Buffer,
@@ -73,6 +84,7 @@ impl Log {
             current_since: Instant::now(),
             ready,
             is_preparing: false,
+            renewed_from: None,
             next_position,
             seal,
             buffer: Buffer::default(),
@@ -149,6 +161,22 @@ impl Log {
         self.recycler.request(Request::Stamp(Instant::now()));
     }
 
+    /// Goes on in files that have never held anything, and never uses the present ones again. So nothing
+    /// that has been appended so far stays on the disk once it is trimmed. Only appends advance it, and an
+    /// earlier renewal must have its new file.
+    pub fn begin_renewal(&mut self) {
+        self.renewed_from = Some(None);
+        self.recycler.request(Request::Renew);
+    }
+
+    pub fn renewal(&self) -> Option<Renewal> {
+        Some(match self.renewed_from? {
+            None => Renewal::AwaitsNewFile,
+            Some(first) if self.recycler.oldest_file() < first => Renewal::HasOldFiles,
+            Some(_) => Renewal::Done,
+        })
+    }
+
     /// The position that the next group will get.
     pub fn next_position(&self) -> Position {
         self.next_position
@@ -202,18 +230,30 @@ impl Log {
     /// Moves to the next segment if the frame does not fit this one. If none is ready, the frame
     /// lengthens this one instead of waiting.
     fn make_room(&mut self, frame_len: u64) -> Result<()> {
-        if let Some(segment) = self.recycler.poll()? {
-            self.is_preparing = false;
-            self.ready.push_back(segment);
+        match self.recycler.poll()? {
+            Some(Prepared::Next(segment)) => {
+                self.is_preparing = false;
+                self.ready.push_back(segment);
+            }
+            Some(Prepared::Renewed(segment)) => {
+                self.ready.clear();
+                self.renewed_from = Some(Some(segment.number));
+                self.go_on_in(segment);
+            }
+            None => {}
         }
         let used = self.extents.back().map_or(0, |extent| extent.length);
         if used > 0
             && used + frame_len > self.current.length
             && let Some(next) = self.ready.pop_front()
         {
-            self.extents.push_back(Extent::empty(next.number, self.next_position));
-            (self.current, self.current_since) = (next, Instant::now());
+            self.go_on_in(next);
         }
         Ok(())
+    }
+
+    fn go_on_in(&mut self, next: Segment) {
+        self.extents.push_back(Extent::empty(next.number, self.next_position));
+        (self.current, self.current_since) = (next, Instant::now());
     }
 }

@@ -46,12 +46,29 @@ pub struct Recycler {
     route: Route,
     /// The length and the number of each. The longest is used first, and the shortest freed first.
     spares: BTreeSet<(u64, u64)>,
+    /// Earlier segments may hold what has been erased, so their files are not used again.
+    reused_from: u64,
     rests_until: Instant,
+}
+
+pub enum Prepared {
+    Next(Segment),
+    /// The first after a [`Request::Renew`].
+    Renewed(Segment),
+}
+
+/// What the recycler says of the files.
+#[derive(Default)]
+struct Files {
+    bytes: AtomicU64,
+    oldest: AtomicU64,
 }
 
 pub enum Request {
     /// Make the next segment, for a log that has grown by so much in this time.
     Prepare { grown: u64, within: Duration },
+    /// Make the next segment in a new file, and delete each earlier one once it is trimmed.
+    Renew,
     /// Free some of a spare that is not wanted.
     Free,
     /// Stamp the manifest from now on, and at once if the disk has room.
@@ -67,8 +84,8 @@ pub enum Request {
 /// Dropping it waits for the recycler to finish what it was asked, and to unlock the directory.
 pub struct RecyclerHandle {
     requests: Option<Sender<Request>>,
-    prepared: Receiver<Result<Segment>>,
-    allocated_bytes: Arc<AtomicU64>,
+    prepared: Receiver<Result<Prepared>>,
+    files: Arc<Files>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -76,7 +93,8 @@ impl Recycler {
     pub fn new(directory: Directory, manifest: Manifest, route: Route) -> Result<Recycler> {
         let listed = manifest.segments();
         let (spares, rests_until) = (BTreeSet::new(), Instant::now());
-        let mut recycler = Recycler { directory, manifest, route, spares, rests_until };
+        let mut recycler =
+            Recycler { directory, manifest, route, spares, reused_from: 0, rests_until };
         for number in recycler.directory.segments()? {
             if number < listed.start {
                 recycler.retire(number)?;
@@ -91,7 +109,8 @@ impl Recycler {
     pub fn prepare(&mut self, mut rest: impl FnMut(Duration)) -> Result<Segment> {
         let number = self.manifest.segments().end;
         let path = self.directory.segment(number);
-        if let Some((_, spare)) = self.spares.pop_last() {
+        let longest = self.spares.iter().rfind(|it| it.1 >= self.reused_from).copied();
+        if let Some((_, spare)) = longest.and_then(|it| self.spares.take(&it)) {
             let spare = self.directory.segment(spare);
             fs::rename(&spare, &path).context("rename", &spare)?;
         }
@@ -113,23 +132,22 @@ impl Recycler {
         let (requests, inbox) = mpsc::channel();
         let (outbox, prepared) = mpsc::channel();
         let thread = thread::Builder::new().name("log recycler".into());
-        let allocated_bytes = Arc::new(AtomicU64::new(self.allocated_bytes()));
-        let reported = allocated_bytes.clone();
+        let files = Arc::<Files>::default();
+        self.report(&files);
+        let reported = files.clone();
         let serve = move || self.serve(inbox, outbox, &reported);
         let thread = Some(thread.spawn(serve).context("start work on", &path)?);
-        Ok(RecyclerHandle { requests: Some(requests), prepared, allocated_bytes, thread })
+        Ok(RecyclerHandle { requests: Some(requests), prepared, files, thread })
     }
 
-    fn allocated_bytes(&self) -> u64 {
-        self.manifest.lengths.iter().chain(self.spares.iter().map(|(length, _)| length)).sum()
+    fn report(&self, files: &Files) {
+        let lengths = self.manifest.lengths.iter().chain(self.spares.iter().map(|it| &it.0));
+        files.bytes.store(lengths.sum(), Relaxed);
+        let spares = self.spares.iter().map(|it| it.1);
+        files.oldest.store(spares.fold(self.manifest.segments().start, u64::min), Relaxed);
     }
 
-    fn serve(
-        mut self,
-        inbox: Receiver<Request>,
-        outbox: Sender<Result<Segment>>,
-        allocated: &AtomicU64,
-    ) {
+    fn serve(mut self, inbox: Receiver<Request>, outbox: Sender<Result<Prepared>>, files: &Files) {
         let (mut has_failed, mut stamped_at, mut waiting) = (false, None, None);
         let unless_full = |saved: Result<()>| match saved {
             // The last manifest still holds, and the segments may have room.
@@ -156,10 +174,15 @@ impl Recycler {
                 Request::Prepare { grown, within } => {
                     let gap = within.mul_f64(ZEROED_AT_ONCE as f64 / grown as f64 / ZEROING_LEAD);
                     // It hurries once another request waits, or the log is closing.
-                    Some(self.prepare(|took| {
+                    let rest = |took| {
                         let rest = gap.min(LONGEST_ZEROING_GAP).saturating_sub(took);
                         waiting = waiting.take().or_else(|| inbox.recv_timeout(rest).ok());
-                    }))
+                    };
+                    Some(self.prepare(rest).map(Prepared::Next))
+                }
+                Request::Renew => {
+                    self.reused_from = self.manifest.segments().end;
+                    Some(self.prepare(thread::sleep).map(Prepared::Renewed))
                 }
                 Request::Free => self.free_some().err().map(Err),
                 Request::BeginStamping => unless_full(self.manifest.stamp_anew(&self.directory)),
@@ -174,7 +197,9 @@ impl Recycler {
                     self.start_at(segment, position).err().map(Err)
                 }
             };
-            allocated.store(self.allocated_bytes(), Relaxed);
+            if !reply.as_ref().is_some_and(Result::is_err) && !has_failed {
+                self.report(files);
+            }
             if let Some(reply) = reply {
                 has_failed = reply.is_err();
                 outbox.send(reply).expect("the handle outlives the thread");
@@ -192,10 +217,18 @@ impl Recycler {
     /// It wants enough spares for the log to grow back, but not for ever as many as it once needed.
     fn has_surplus(&self) -> bool {
         self.spares.len() > (self.manifest.lengths.len() + FEW_SPARES).min(MAX_SPARES)
+            || self.stale_spare().is_some()
+    }
+
+    fn stale_spare(&self) -> Option<(u64, u64)> {
+        self.spares.iter().find(|it| it.1 < self.reused_from).copied()
     }
 
     fn free_some(&mut self) -> Result<()> {
-        let Some((length, number)) = self.spares.pop_first() else { return Ok(()) };
+        let unwanted = self.stale_spare().or(self.spares.first().copied());
+        let Some((length, number)) = unwanted.and_then(|it| self.spares.take(&it)) else {
+            return Ok(());
+        };
         let (began, left) = (Instant::now(), length.saturating_sub(FREED_AT_ONCE));
         let cut =
             || File::options().write(true).open(self.directory.segment(number))?.set_len(left);
@@ -221,13 +254,20 @@ impl Recycler {
 
     fn delete(&self, number: u64) -> Result<()> {
         let path = self.directory.segment(number);
-        fs::remove_file(&path).context("delete", &path)
+        fs::remove_file(&path).context("delete", &path)?;
+        // A power cut must not bring back what has been erased.
+        if number < self.reused_from { self.directory.sync() } else { Ok(()) }
     }
 }
 
 impl RecyclerHandle {
     pub fn allocated_bytes(&self) -> u64 {
-        self.allocated_bytes.load(Relaxed)
+        self.files.bytes.load(Relaxed)
+    }
+
+    /// The number of the oldest segment whose file is still there.
+    pub fn oldest_file(&self) -> u64 {
+        self.files.oldest.load(Relaxed)
     }
 
     pub fn request(&self, request: Request) {
@@ -236,7 +276,7 @@ impl RecyclerHandle {
     }
 
     /// A segment that has become ready, or the failure of any request.
-    pub fn poll(&self) -> Result<Option<Segment>> {
+    pub fn poll(&self) -> Result<Option<Prepared>> {
         match self.prepared.try_recv() {
             Ok(reply) => reply.map(Some),
             Err(TryRecvError::Empty) => Ok(None),

@@ -581,3 +581,31 @@ fn a_group_that_is_resumed_is_there_once() {
         assert_eq!(replayed(directory.path()), group);
     }
 }
+
+#[test]
+fn a_renewal_leaves_nothing_of_what_was_trimmed_in_any_file() {
+    use shardline_wal::Renewal;
+
+    let directory = directory();
+    let (mut log, _) = open(directory.path()).unwrap();
+    let secret = b"erased".repeat(20_000);
+    // Enough for spares, and for a segment that is ready and was one.
+    for _ in 0..400 {
+        log.append(&[&secret]).unwrap();
+        log.trim(1);
+    }
+    log.begin_renewal();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while log.renewal() != Some(Renewal::Done) {
+        assert!(Instant::now() < deadline, "{:?}", log.renewal());
+        log.append(&[b"kept"]).unwrap();
+        log.trim(1);
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    for path in segments(directory.path()) {
+        let bytes = fs::read(&path).unwrap_or_default();
+        assert!(!bytes.windows(6).any(|it| it == b"erased"), "{path:?}");
+    }
+    drop(log);
+    assert_eq!(replayed(directory.path()).last().unwrap(), b"kept");
+}

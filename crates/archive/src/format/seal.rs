@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn a_sound_checksum_is_not_enough_without_the_key() {
-        let seal = |key| Seal::new(1, "a", key);
+        let seal = |key: Option<&Key>| Seal::new(1, "a", key);
         for forger in [None, Some(&Key::new([2; 32]))] {
             assert_eq!(
                 seal(Some(&Key::new([1; 32]))).open(0, &seal(forger).close(0, &[7; 100])),

@@ -250,6 +250,26 @@ impl Control<'_> {
         }
     }
 
+    /// Those on the disk, of the partitions that are dealt to this shard.
+    pub(crate) fn own_files(&self) -> BTreeMap<PartitionId, BTreeSet<FileId>> {
+        let is_own = |it| self.dealer.shard_for(crate::Recipient::Partition(it)) == self.cx.shard;
+        let own = self.stocks.0.iter().filter(|(partition, _)| is_own(**partition));
+        own.map(|(&partition, stock)| (partition, stock.on_disk.keys().copied().collect()))
+            .collect()
+    }
+
+    /// Whether any of these is still on the disk, though its rows have no use for it.
+    pub(crate) fn has_unused_file(
+        &mut self,
+        partition: PartitionId,
+        files: &BTreeSet<FileId>,
+    ) -> bool {
+        self.review_files(partition);
+        let Some(stock) = self.stocks.0.get(&partition) else { return false };
+        let is_unused = |it| stock.surveyed.is_none() || stock.unused.contains_key(it);
+        files.iter().any(|it| stock.is_deleting(*it) || stock.has_any_copy(*it) && is_unused(it))
+    }
+
     pub(super) fn on_file_notice(&mut self, from: Peer, partition: PartitionId, notice: Notice) {
         let (Notice { epoch, is_stocked, offers }, route) = (notice, self.cx.route(partition));
         if (from, epoch) != (route.primary, route.number) {

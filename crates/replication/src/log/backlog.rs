@@ -54,6 +54,17 @@ impl SharedRun {
         Some(SharedRun { after: self.after, through: through?, records: Arc::new(records) })
     }
 
+    /// Without the records up to this one, which must be before its last.
+    pub(crate) fn since(self, archived: RecordId) -> SharedRun {
+        let Some((after, _)) = self.records().take_while(|it| it.0 <= archived).last() else {
+            return self;
+        };
+        let mut records = Vec::new();
+        let later = self.records().filter(|it| it.0 > after);
+        later.for_each(|(_, record)| varint::push_field(&mut records, record));
+        SharedRun { after, through: self.through, records: Arc::new(records) }
+    }
+
     pub(crate) fn borrowed(&self) -> RecordRun<'_> {
         RecordRun::new(self.after, self.through.epoch, self.through.lsn, &self.records)
     }

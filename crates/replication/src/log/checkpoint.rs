@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::log::erasure::Erasure;
 use crate::log::snapshot::SnapshotReader;
 use crate::log::{Entry, RedoPoint};
 use crate::replica::transfer::{RebuildPressure, Transfers, slice_bytes};
@@ -61,6 +62,7 @@ pub(crate) struct Checkpointer {
     last_growth: (u64, RedoPoint),
     /// What this shard had logged when it last judged the room.
     judged_at_bytes: u64,
+    pub erasure: Erasure,
 }
 
 impl Checkpointer {
@@ -94,12 +96,15 @@ impl Checkpointer {
         let rows: u64 = row_bytes.iter().sum();
         let between = (cx.config.checkpoint_bytes + rows).min(self.room_beside(rows));
         let (limit, mut end) = (rows + between, next.bytes);
-        let (mut count, mut overdue) = (0, 0);
+        let (mut count, mut overdue, renewed_at) = (0, 0, cx.log.renewed_at());
         for (rank, (redo_point, _, bytes)) in subjects.iter().enumerate() {
             // The other shards checkpoint their shares meanwhile.
             end += (*bytes as f64 * (rows + 1) as f64 / (own + 1) as f64) as u64;
             if end - redo_point.bytes > limit {
                 count = rank + 1;
+            }
+            if *redo_point < renewed_at {
+                (count, overdue) = (rank + 1, overdue + bytes);
             }
             // A burst has taken the log past its limit.
             if next.bytes - redo_point.bytes > limit + LEAST_BYTES_BETWEEN {
@@ -160,6 +165,11 @@ impl Checkpointer {
 
     pub fn is_writing(&self, partition: PartitionId) -> bool {
         self.rows.as_ref().is_some_and(|(it, ..)| *it == partition)
+    }
+
+    /// Whether it is still writing rows that it pinned by then.
+    pub fn is_writing_since(&self, point: RedoPoint) -> bool {
+        self.rows.as_ref().is_some_and(|(_, began, _)| *began <= point)
     }
 
     fn is_idle(&self) -> bool {

@@ -5,6 +5,7 @@ pub(crate) mod backlog;
 mod budget;
 pub(crate) mod checkpoint;
 pub(crate) mod draft;
+pub(crate) mod erasure;
 pub(crate) mod genesis;
 pub(crate) mod history;
 pub(crate) mod queue;
@@ -210,6 +211,11 @@ impl Log {
         let queue = self.queue.lock();
         let others = queue.needed.iter().enumerate().filter(|it| it.0 != self.shard.index());
         others.map(|it| *it.1).fold(self.needed, Ord::min)
+    }
+
+    /// What has an older redo point must be checkpointed, for an [erasure](erasure).
+    pub fn renewed_at(&self) -> RedoPoint {
+        self.queue.lock().renewals.began_at
     }
 
     /// The write that must be fsynced for everything appended so far to be on the disk.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::log::RedoPoint;
 use crate::log::budget::Budget;
+use crate::log::erasure::Renewals;
 use crate::{ClusterVersion, LogWrite, ShardId, Time, WriteNumber};
 
 /// Each group commit is padded to a whole block of the disk, which wastes about this much.
@@ -24,6 +25,7 @@ pub(super) struct Queue {
     kept: RedoPoint,
     pub checkpoint_bytes: u64,
     pub budget: Budget,
+    pub renewals: Renewals,
     /// Whether the next fsync may be for a checkpoint's sake alone.
     pub padding_is_exempt: bool,
     /// Since when another node on this machine has waited for the disk. Cleared by the next fsync.

@@ -22,7 +22,7 @@ impl Editor<'_> {
             }
             Node::ReindexStmt(reindex) => (Vec::from_iter(reindex.relation()), "REINDEX"),
             Node::ClusterStmt(cluster) => (Vec::from_iter(cluster.relation()), "CLUSTER"),
-            _ => (Vec::new(), "CHECKPOINT"),
+            _ => unreachable!("no other statement is maintenance"),
         };
         let options = match statement {
             Node::VacuumStmt(vacuum) => Vec::from_iter(vacuum.options()),

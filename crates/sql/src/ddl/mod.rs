@@ -88,6 +88,11 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         run.audit_definition(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,
+            Node::CheckPointStmt(_) => {
+                return crate::session::checkpoint::checkpoint(run)
+                    .await
+                    .map(|()| "CHECKPOINT".into());
+            }
             Node::ConstraintsSetStmt(set) => return deferral::set_constraints(run, set).await,
             node => {
                 if let Some(tag) = session::run(run, node)? {
@@ -148,7 +153,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
                 }
                 tag
             }
-            Node::VacuumStmt(_) | Node::ClusterStmt(_) | Node::CheckPointStmt(_) => {
+            Node::VacuumStmt(_) | Node::ClusterStmt(_) => {
                 return Ok(editor.maintain(tree.root())?.into());
             }
             node if let Some(tag) = maintenance::about_statistics(node) => return Ok(tag.into()),
@@ -242,7 +247,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
 
 fn may_make_objects(statement: Node) -> bool {
     use Node::*;
-    !matches!(statement, VacuumStmt(_) | ReindexStmt(_) | ClusterStmt(_) | CheckPointStmt(_))
+    !matches!(statement, VacuumStmt(_) | ReindexStmt(_) | ClusterStmt(_))
         && !matches!(statement, AlterRoleStmt(_) | AlterRoleSetStmt(_) | DropRoleStmt(_))
         && !matches!(statement, GrantStmt(_) | GrantRoleStmt(_) | CommentStmt(_))
         && !matches!(statement, DropStmt(_) | DiscardStmt(_))

@@ -6,6 +6,7 @@
 
 mod advisory;
 mod backend;
+pub(crate) mod checkpoint;
 mod cursors;
 mod lease;
 mod local;

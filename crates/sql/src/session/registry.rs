@@ -104,6 +104,8 @@ pub(crate) enum Request {
     ResetStatistics,
     /// Answered by a [`crate::backup_room::Verdict`]. Since cluster version 5.
     Reserve(crate::backup_room::Reservation),
+    /// One stage of the order with this id. Since cluster version 6.
+    Checkpoint(u64, super::checkpoint::Stage),
 }
 
 impl Sessions {
@@ -186,7 +188,7 @@ impl Sessions {
     }
 
     /// The nodes that may have a session, or any session.
-    fn nodes_for(&self, pid: Option<u32>) -> Vec<NodeId> {
+    pub(super) fn nodes_for(&self, pid: Option<u32>) -> Vec<NodeId> {
         let mut nodes = self.client.nodes();
         nodes.extend(Some(self.client.node()).filter(|own| !nodes.contains(own)));
         nodes.retain(|&node| pid.is_none_or(|pid| may_be_on(pid, node)));
@@ -279,7 +281,7 @@ impl Sessions {
             .ok()
     }
 
-    async fn ask_all<T: DeserializeOwned>(
+    pub(super) async fn ask_all<T: DeserializeOwned>(
         &self,
         nodes: Vec<NodeId>,
         request: &Request,
@@ -334,6 +336,9 @@ impl Sessions {
             }
             Request::Reserve(it) => {
                 return job::encode(&it.decide(crate::commit_room::own()));
+            }
+            Request::Checkpoint(order, stage) => {
+                return job::encode(&self.take_checkpoint_step(order, stage));
             }
             Request::CountShards => return job::encode(&self.client.shard_count()),
             Request::Waits(most) => return job::encode(&self.own_waits(most)),

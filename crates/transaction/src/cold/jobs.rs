@@ -26,7 +26,7 @@ pub(crate) struct Job {
     partition: PartitionId,
     term: EpochNumber,
     space: Space,
-    id: JobId,
+    pub(super) id: JobId,
     is_flush: bool,
     begun: Barrier,
 }
@@ -42,17 +42,24 @@ impl State {
         if !self.replication.has_cold_rows() || self.archive_setting().is_some() {
             return Vec::new();
         }
-        let (mut merges, mut trees) = (Vec::new(), Vec::new());
+        let (mut purges, mut merges, mut trees) = (Vec::new(), Vec::new(), Vec::new());
         let (replication, spared) = (&mut self.replication, self.engine.schema_space());
         for primary in self.primaries.values_mut() {
             if !primary.may_run_jobs(replication) {
                 continue;
             }
             primary.cancel_orphans(replication);
+            purges.extend(primary.advance_purges(replication));
             let (partition, views) = (primary.partition, primary.rows(replication).views());
             for (space, view) in views.filter(|(it, _)| is_engines(*it) && Some(*it) != spared) {
                 let busy = view.merges().iter().map(|(_, runs)| runs.end).max().unwrap_or(0);
-                merges.extend(next_merge(view.runs(), busy).map(|it| (partition, space, Some(it))));
+                // A purge must not wait for one merge after another.
+                let is_purged = primary.cold.as_ref().is_some_and(|it| it.purges.has(space));
+                merges.extend(
+                    next_merge(view.runs(), busy)
+                        .filter(|_| !is_purged)
+                        .map(|it| (partition, space, Some(it))),
+                );
                 trees.push(primary.candidate(space, view));
             }
         }
@@ -62,7 +69,7 @@ impl State {
             let primary = self.primaries.get_mut(&partition).expect("it was just seen");
             primary.begin_job(&mut self.replication, space, runs)
         };
-        due.map(begin).collect()
+        due.map(begin).chain(purges).collect()
     }
 
     /// None once its term is over, or a `Clear` has taken its inputs away.
@@ -84,7 +91,7 @@ impl Primary {
     }
 
     /// A merge of these runs, or else a flush.
-    fn begin_job(
+    pub(super) fn begin_job(
         &mut self,
         node: &mut Replication,
         space: Space,
@@ -114,6 +121,7 @@ impl Primary {
             cold.absent
                 .retain(|it| it.space() != job.space || frozen.rows.get(it.bytes()).is_none());
         }
+        self.cold.iter_mut().for_each(|it| it.purges.on_finished(job.space, job.id));
         replication.count(if job.is_flush { "cold_rows_flushed" } else { "cold_rows_merged" });
         self.change_layers(replication, job.space, &LayerChange::Finish(job.id, run));
     }

@@ -16,6 +16,7 @@
 mod jobs;
 mod keep;
 mod policy;
+mod purge;
 pub mod reads;
 mod warm;
 
@@ -31,4 +32,5 @@ pub(crate) struct ColdRows {
     absent: FxHashSet<Key>,
     /// The flushes and merges that tasks of this term are running.
     jobs: FxHashSet<JobId>,
+    purges: purge::Purges,
 }

@@ -33,6 +33,12 @@ enum Readiness {
     Busy,
 }
 
+impl Candidate {
+    pub fn is_ready(&self) -> bool {
+        self.readiness == Readiness::Ready
+    }
+}
+
 impl State {
     /// Whether it flushes every row at the next tick. Tests ask for that by setting tiny files.
     #[inline]

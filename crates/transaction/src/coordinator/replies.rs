@@ -69,6 +69,10 @@ impl Slots {
         }
     }
 
+    fn forget_reply(&mut self, batch: &mut Batch, rows: &Rows, key: &[u8; 20], number: u64) {
+        self.stored.put(batch, rows, (key, &mut None), number.to_le_bytes(), [&[], &[]]);
+    }
+
     /// A request's slot, with its place.
     #[inline]
     pub fn slot_of(&mut self, id: RequestId) -> (u32, &mut Seen) {
@@ -97,6 +101,21 @@ pub(crate) enum Saved {
     Reply(Vec<u8>),
     /// It may have committed.
     Forgotten,
+}
+
+/// Some that were saved, each by its key and its request's number.
+#[derive(Default)]
+pub(crate) struct SavedReplies(Vec<([u8; 20], u64)>);
+
+impl SavedReplies {
+    pub fn of(rows: &Rows) -> SavedReplies {
+        let saved = StoredReplies::all(rows).filter(|(_, row, _)| reply_in(row).is_some());
+        SavedReplies(saved.map(|(key, row, _)| (*key, number_in(row))).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 /// Replies up to this request's were deleted in this epoch or before.
@@ -247,6 +266,17 @@ impl Primary {
         row.is_some_and(|row| number_in(row) > request.number)
     }
 
+    /// Keeps only the fact that each request has committed. A slot that has been used again is left alone.
+    pub fn forget_replies(&mut self, replication: &Replication, replies: SavedReplies) -> Batch {
+        let (rows, mut batch) = (self.rows(replication), Batch::new());
+        for (key, number) in replies.0 {
+            if self.slots.stored.get(rows, &key).is_some_and(|row| number_in(row) == number) {
+                self.slots.forget_reply(&mut batch, rows, &key, number);
+            }
+        }
+        batch
+    }
+
     /// Deletes large replies, and those of gateways that have restarted or left. Each gets the time
     /// between two sweeps, after which its gateway has given up.
     pub fn sweep_replies(&mut self, replication: &mut Replication) {
@@ -261,14 +291,7 @@ impl Primary {
             } else if !expired.contains(&(key, number)) {
                 self.slots.expiring.insert((key, number));
             } else if is_current {
-                let stored = rows;
-                self.slots.stored.put(
-                    &mut batch,
-                    stored,
-                    (&key, &mut None),
-                    number.to_le_bytes(),
-                    [&[], &[]],
-                );
+                self.slots.forget_reply(&mut batch, rows, &key, number);
             } else {
                 self.slots.stored.delete(&mut batch, &key);
                 let earlier =

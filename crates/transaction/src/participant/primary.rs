@@ -14,7 +14,7 @@ use std::rc::Weak;
 use std::task::Waker;
 
 use shardline_replication::{
-    Address, Barrier, ByPartition, EpochNumber, Lsn, PartitionId, Replication, Time,
+    Address, Barrier, ByPartition, EpochNumber, Lsn, Orders, PartitionId, Replication, Time,
 };
 use shardline_store::{Batch, Rows, Space};
 
@@ -35,6 +35,7 @@ use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
 use crate::coordinator::request::Answer;
 use crate::counter::owner::Counters;
+use crate::erasure::Settling;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
@@ -99,6 +100,7 @@ pub(crate) struct Primary {
     pub tail: Weak<Tail>,
     /// None while all its rows have been in memory.
     pub cold: Option<Box<ColdRows>>,
+    pub erasure: Option<Box<Orders<Option<Settling>>>>,
     pub waiting_move: Option<WaitingMove>,
     /// No branch has to ask after its attempt before then, unless somebody waits for a lock.
     pub(super) next_poll: Time,
@@ -182,6 +184,7 @@ impl Primary {
             pins: Vec::new(),
             tail: Weak::new(),
             cold: rows.has_cold_layers().then(Box::default),
+            erasure: None,
             waiting_move: None,
             next_poll: Time::default(),
             waiting: Waiting::default(),

@@ -24,6 +24,7 @@ use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::Error;
 
 use super::full_disk::Stalled;
+use super::renewal::Renewer;
 use super::replay::{self, Opened};
 use super::{Log, Storage};
 use crate::tuning::affinity;
@@ -121,6 +122,7 @@ impl Disk {
     ) -> Result<Disk> {
         let allocated_bytes = log.files.allocated_bytes().into();
         let progress = Arc::new(Progress { allocated_bytes, ..Progress::default() });
+        queue.offer_renewals();
         let (queued, reported) = (queue.clone(), progress.clone());
         let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             affinity::pin_to(cpus);
@@ -176,7 +178,7 @@ fn write_groups(
     wakers: &[Waker],
 ) -> Result<(), Error> {
     progress.log_bytes.store(log.files.bytes(), Ordering::Relaxed);
-    let (mut is_stamped, mut left_over) = (false, VecDeque::new());
+    let (mut is_stamped, mut left_over, mut renewer) = (false, VecDeque::new(), Renewer::default());
     loop {
         let mut group = if left_over.is_empty() { queue.take_all() } else { left_over };
         let size = log.group_size(group.iter().map(|write| write.bytes.len()));
@@ -214,6 +216,7 @@ fn write_groups(
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
             log.files.trim(keep);
         }
+        renewer.advance(&mut log, queue, last);
         let bytes = group.iter().map(|write| write.bytes.len() as u64).sum();
         progress.syncs.fetch_add(1, Ordering::Relaxed);
         progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);

@@ -10,7 +10,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use shardline_keys::{Decryptor, Encryptor, KeyId, Keyring, OVERHEAD_BYTES, Unreadable};
 use shardline_replication::{ClusterVersion, Replay};
@@ -123,6 +123,26 @@ impl Codec {
         let writes = writes.iter().map(AsRef::as_ref);
         let encrypted = Vec::from_iter(writes.clone().map(|write| self.encode(write)));
         store(&Vec::from_iter(writes.zip(&encrypted).map(|(it, own)| own.as_deref().unwrap_or(it))))
+    }
+}
+
+impl Log {
+    pub fn key(&self) -> Option<KeyId> {
+        self.storage.key()
+    }
+
+    /// Later writes are encrypted with the key that the file now lists first.
+    pub fn read_keys_again(&mut self) -> Result<()> {
+        let (Some(path), Some(used)) = (&self.storage.key_file, self.key()) else { return Ok(()) };
+        let keys = Keyring::read(path)?;
+        ensure!(
+            keys.iter().any(|it| it.id() == used),
+            "{} no longer lists the key {used}, which the log needs until it has been rewritten",
+            path.display()
+        );
+        *self.storage.keys.lock() = Some(keys);
+        self.codec = self.storage.codec();
+        Ok(())
     }
 }
 

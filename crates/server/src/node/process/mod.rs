@@ -18,6 +18,7 @@ mod handle;
 mod host;
 mod memory;
 mod raise;
+mod renewal;
 mod replay;
 pub mod restoring;
 mod set_aside;

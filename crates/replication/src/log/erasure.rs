@@ -1,0 +1,178 @@
+//! A node's part in `CHECKPOINT`, which takes deleted rows and old values off every disk.
+//!
+//! Once the primaries have logged all that the order needs, two steps remain. Each must have ended on
+//! all shards before the next begins.
+//!
+//! 1. *Shed:* a shard waits until nothing that it could log again is older than the order.
+//! 2. *Renew:* the log goes on in new files. All that it had is checkpointed there, and the old files are deleted.
+//!
+//! Each step is polled until it is done. All this state is soft, so after a restart the order begins again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use shardline_store::FileId;
+
+use crate::control::Control;
+use crate::log::RedoPoint;
+use crate::{CopyState, LogQueue, Lsn, PartitionId, Replication, WriteNumber};
+
+const ORDERS_REMEMBERED: usize = 1000;
+
+/// Since cluster version 6.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum ErasureStep {
+    Done,
+    Working,
+    /// It waits for this, which may never end.
+    Blocked(String),
+    Failed(String),
+}
+
+/// The work for the latest order. That began after every earlier order was given, so it serves them too.
+#[derive(Default)]
+pub struct Orders<T> {
+    known: VecDeque<u64>,
+    work: T,
+}
+
+#[derive(Default)]
+pub(crate) struct Erasure {
+    shedding: Orders<Shedding>,
+    /// Which of the node's renewals is awaited.
+    renewal: Orders<Option<u64>>,
+}
+
+#[derive(Default)]
+struct Shedding {
+    /// Where each replica's log ended when it was first asked.
+    ends: BTreeMap<PartitionId, Lsn>,
+    /// The files that each partition had when nothing but those was left to wait for.
+    files: Option<BTreeMap<PartitionId, BTreeSet<FileId>>>,
+    /// Where the node's log ended then. A checkpoint that began earlier may have old rows.
+    shed_at: RedoPoint,
+}
+
+/// What the shards and the disk's thread tell each other of renewals, which are numbered from 1.
+#[derive(Default)]
+pub(super) struct Renewals {
+    wanted: u64,
+    /// The last write before that wish. It must stay out of the new files.
+    after: WriteNumber,
+    ended: u64,
+    failure: Option<String>,
+    /// Whether anyone does them. A log in memory has no files.
+    is_offered: bool,
+    /// What has an older redo point is in the old files.
+    pub began_at: RedoPoint,
+    key: Option<String>,
+}
+
+impl<T: Default> Orders<T> {
+    pub fn work_for(&mut self, order: u64) -> &mut T {
+        if !self.known.contains(&order) {
+            self.known.push_front(order);
+            self.known.truncate(ORDERS_REMEMBERED);
+            self.work = T::default();
+        }
+        &mut self.work
+    }
+}
+
+/// For the disk's thread.
+impl LogQueue {
+    pub fn offer_renewals(&self) {
+        self.lock().renewals.is_offered = true;
+    }
+
+    /// The renewal to begin, now that this write is fsynced.
+    pub fn renewal_wanted(&self, synced: WriteNumber) -> Option<u64> {
+        let renewals = &self.lock().renewals;
+        (renewals.wanted > renewals.ended && synced >= renewals.after).then_some(renewals.wanted)
+    }
+
+    /// All writes from now on go to the new files.
+    pub fn note_new_files(&self) {
+        let queue = &mut *self.lock();
+        queue.renewals.began_at = queue.end;
+    }
+
+    /// Takes the id of the key that now encrypts the log, or else why it could not be renewed.
+    pub fn end_renewal(&self, number: u64, outcome: Result<Option<String>, String>) {
+        let renewals = &mut self.lock().renewals;
+        (renewals.ended, renewals.failure) = (number, outcome.clone().err());
+        renewals.key = outcome.unwrap_or_default();
+    }
+}
+
+impl Replication {
+    pub fn shed(&mut self, order: u64) -> ErasureStep {
+        let mut erasure = std::mem::take(&mut self.checkpointer.erasure);
+        let step = self.consult(|node| erasure.shedding.work_for(order).advance(node));
+        self.checkpointer.erasure = erasure;
+        step
+    }
+
+    /// For one shard of the node. It also returns the id of the log's key.
+    pub fn renew_log(&mut self, order: u64) -> (ErasureStep, Option<String>) {
+        // The disk's thread looks at its work only after a write.
+        self.local.log.begin_write();
+        let queue = &mut *self.local.log.queue.lock();
+        let renewals = &mut queue.renewals;
+        let awaited = *self.checkpointer.erasure.renewal.work_for(order).get_or_insert_with(|| {
+            (renewals.wanted, renewals.after) = (renewals.wanted + 1, queue.issued);
+            renewals.wanted
+        });
+        let step = match renewals.is_offered && renewals.ended < awaited {
+            true => ErasureStep::Working,
+            false => renewals.failure.clone().map_or(ErasureStep::Done, ErasureStep::Failed),
+        };
+        (step, renewals.key.clone())
+    }
+}
+
+impl Shedding {
+    fn advance(&mut self, node: &mut Control) -> ErasureStep {
+        if let Some(obstacle) = self.old_records(node) {
+            self.files = None;
+            return ErasureStep::Blocked(obstacle);
+        }
+        let files = self.files.get_or_insert_with(|| {
+            self.shed_at = node.cx.log.redo_point();
+            node.own_files()
+        });
+        let mut holders = files.iter().filter(|&(&it, files)| node.has_unused_file(it, files));
+        match holders.next() {
+            Some((PartitionId(number), _)) => ErasureStep::Blocked(format!(
+                "partition {number} still has old files, which a snapshot may be reading"
+            )),
+            None if node.checkpointer.is_writing_since(self.shed_at) => ErasureStep::Working,
+            None => ErasureStep::Done,
+        }
+    }
+
+    /// Why a checkpoint could still log a record from before the order, or the rows as they were before it.
+    fn old_records(&mut self, node: &Control) -> Option<String> {
+        let moving = |PartitionId(number)| Some(format!("partition {number} is being moved"));
+        let mut obstacle = node.in_transit.iter().next().and_then(|(&it, _)| moving(it));
+        for (&partition, replica) in node.replicas.iter() {
+            let Some(history) = &replica.history else { continue };
+            let state = replica.status(&node.cx, 0).map(|it| it.state);
+            if !matches!(state, Some(CopyState::Primary | CopyState::Backup)) {
+                obstacle = moving(partition);
+                continue;
+            }
+            let end = self.ends.entry(partition).or_insert(history.tip().lsn);
+            // A failover may have undone its last records.
+            *end = history.tip().lsn.min(*end);
+            let commit_point = history.commit_point();
+            let oldest = history.unarchived_through(commit_point, node.cx.log.version()).next();
+            if commit_point.lsn < *end {
+                obstacle = Some(format!("partition {} has yet to commit", partition.0));
+            } else if oldest.is_some_and(|run| run.after.lsn < *end) {
+                obstacle = Some(format!("the archive lacks records of partition {}", partition.0));
+            }
+        }
+        obstacle
+    }
+}

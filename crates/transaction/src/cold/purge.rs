@@ -1,0 +1,76 @@
+//! A purge takes deleted rows and old values out of a space's files: a flush, and then a merge of all runs.
+//! The merge keeps the large files that overlap nothing newer, so old history is not written again.
+
+use rustc_hash::FxHashMap;
+use shardline_replication::Replication;
+use shardline_store::{JobId, Space, View};
+
+use super::jobs::Job;
+use crate::participant::primary::Primary;
+
+#[derive(Default)]
+pub(super) struct Purges(FxHashMap<Space, Purge>);
+
+#[derive(Clone, Copy, Default)]
+struct Purge {
+    is_flushed: bool,
+    /// The last that was begun for it. It may have been canceled since.
+    job: Option<JobId>,
+}
+
+fn is_cold(view: &View) -> bool {
+    view.frozen().is_some() || !view.runs().is_empty()
+}
+
+impl Purges {
+    pub fn has(&self, space: Space) -> bool {
+        self.0.contains_key(&space)
+    }
+
+    pub fn on_finished(&mut self, space: Space, job: JobId) {
+        if let Some(purge) = self.0.get_mut(&space).filter(|it| it.job == Some(job))
+            && std::mem::replace(&mut purge.is_flushed, true)
+        {
+            self.0.remove(&space);
+        }
+    }
+}
+
+impl Primary {
+    pub fn begin_purges(&mut self, replication: &Replication) {
+        let views = self.rows(replication).views().filter(|(_, view)| is_cold(view));
+        let purges = FxHashMap::from_iter(views.map(|(space, _)| (space, Purge::default())));
+        if !purges.is_empty() {
+            self.cold.get_or_insert_default().purges = Purges(purges);
+        }
+    }
+
+    pub fn is_purging(&self) -> bool {
+        self.cold.as_ref().is_some_and(|it| !it.purges.0.is_empty())
+    }
+
+    /// One space at a time, so that its merge needs the least room on the disk.
+    pub(super) fn advance_purges(&mut self, replication: &mut Replication) -> Option<Job> {
+        let (&space, &purge) = self.cold.as_ref()?.purges.0.iter().min_by_key(|it| it.0)?;
+        let view = self.rows(replication).view(space);
+        let runs = view.runs();
+        let is_clean = runs.len() <= 1 && runs.iter().all(|it| it.tombstones() == 0);
+        let has_news = !view.newest().is_empty() || !view.tombstones().is_empty();
+        let next = if !is_cold(view) || purge.is_flushed && is_clean {
+            None
+        } else if purge.is_flushed {
+            let inputs = view.merges().is_empty().then_some(0..runs.len())?;
+            Some((true, Some(self.begin_job(replication, space, Some(inputs)))))
+        } else if view.frozen().is_none() && !has_news {
+            Some((true, None))
+        } else {
+            self.candidate(space, view).is_ready().then_some(())?;
+            Some((false, Some(self.begin_job(replication, space, None))))
+        };
+        let purges = &mut self.cold.as_mut()?.purges.0;
+        purges.remove(&space);
+        let (is_flushed, job) = next?;
+        purges.insert(space, Purge { is_flushed, job: job.as_ref().map(|it| it.id) });
+        job
+    }
+}

@@ -3,7 +3,7 @@
 **The problem.** With [ordered sequences](ordered-sequences.md), a transaction that used a hot row and then drew an id was run again with real locks. It fell to 0.21 commits a round trip.
 And every draw took four hops.
 
-**Only the second is solved.** The queue below gave 19.5, but lets a client see an order that PostgreSQL cannot show. It is kept as [a patch](patches/draws-in-place.patch), which is of an earlier tree.
+**The first was later solved by [groups](hot-groups.md),** which accept the difference from PostgreSQL that is described below. Here only the second was. The queue below gave 19.5, but lets a client see an order that PostgreSQL cannot show. It is kept as [a patch](patches/draws-in-place.patch), which is of an earlier tree.
 
 ## A queue at the last agent: not merged
 

@@ -411,7 +411,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A sort locked rows before it waited for a block](a-sort-locked-rows-before-it-waited.md)
 - [The workers of a queue deadlocked with each other](workers-of-a-queue-deadlock.md)
 - [A speculation that had already waited long kept losing deadlocks](an-overdue-speculation-keeps-losing-deadlocks.md)
-- [An index on a value from a hot row makes payments queue (open)](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
+- [An index on a value from a hot row made payments queue](promises-54-an-index-on-a-hot-value-makes-a-queue.md)
 - [Packet loss everywhere nearly stopped the cluster (partly open)](promises-39-loss-everywhere-stops-the-cluster.md)
 - [The feed's order contradicted a reader](the-feed-contradicts-a-reader.md)
 - [A slot was lost through no fault of its own](a-slot-is-lost-to-other-writers.md)

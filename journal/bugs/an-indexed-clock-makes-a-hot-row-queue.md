@@ -2,6 +2,8 @@
 
 Found by a tester of compiled programs, programs-4. Its test then found that random keys still did the same.
 
+The replay of times that is described here has since been replaced by [groups](../hot-groups.md), which also close what it left.
+
 ## How it showed
 Payments that updated a hot row and stored an indexed `clock_timestamp()` made 1,575 a second, with 2.7 waits for a lock each. With `now()` they made 9,807, with none.
 
@@ -30,8 +32,8 @@ In `sql/tests/engine/hot_rows.rs`: `a_time_in_a_key_makes_no_queue_for_a_hot_row
 The agent runs such a job twice. A vote grows by about 8 bytes for each reading; they follow the read set, where 0.4 does not look.
 A time that a blind payment stores in a key is from before the hot row's lock, by a round trip or two, as it already was if that update was deferred. It can then be earlier than the time that the same payment has put in the hot row.
 
-## What is left
-A payment that takes a value from the hot row, and then stores a later `clock_timestamp()` in a key or an index of another partition, still queues. See `a-timed-ledger-queues-for-its-hot-row.py`.
+## What it left
+A payment that takes a value from the hot row, and then stores a later `clock_timestamp()` in a key or an index of another partition, still queued.
 
 ## It first put times out of order
 A tester of this fix found two ways, turns-1 and turns-4. A second blind update stored the old time in the hot row, which went back in 1,500 of 4,800 payments.

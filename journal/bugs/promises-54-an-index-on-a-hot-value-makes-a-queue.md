@@ -1,4 +1,6 @@
-# An index on a value from a hot row makes payments queue (open)
+# An index on a value from a hot row made payments queue
+
+Closed by [groups at a last agent](../hot-groups.md), which hold the row for a round trip, but once for all who wait.
 
 ## How it showed
 
@@ -24,7 +26,7 @@ Not all is explained. All payments stood still for 0.7 to 1.1 s, three times, wh
 that met no hot row waited for 1.2 to 2.4 s and ended together. Their rows were in unrelated partitions, so no batch of the build held them by its range. That is not traced.
 Nor are the ledger's 13.2 s. It does not use the table, and waited 3.7 s with no fault and up to 6.6 s beside other acts.
 
-## Why it is open
+## Why it stayed open
 
 The entry's partition must have prepared before the decision, or a reader of the index could miss a commit. Its key is certain only once the hot row is locked.
 So either that lock lasts for a round trip, which is the queue, or the key must be guessed. With speculation switched off, ten clients made 260 to 540 payments a second beside the index,
@@ -56,8 +58,8 @@ Two more ways were thought through for listed-54, and not built.
   that is not unique and whose partition the value does not choose, and [a ledger's times](an-indexed-clock-makes-a-hot-row-queue.md) too. The mode must be in prepared records, so it needs a new cluster version.
   An exclusive lock on the stretch would need no new mode. But then all who insert there would queue, and for an index on `(status, at)` that is everybody.
 
-An ordered id that is drawn after the hot row queues likewise; [a fix was built and rejected](../hot-draws.md). Its case is `programs/an-id-after-a-hot-row-makes-a-queue.py`.
+An ordered id that is drawn after the hot row queues likewise; [a fix was built and rejected](../hot-draws.md).
 
 ## Test
 
-`tests/known-issues/cases/an-index-on-a-hot-value-makes-a-queue.py`. At c5325f7, 549 of 600 payments committed at the hot row without the index, and 4 with it, in four times as long.
+`hot_rows::a_hot_value_that_chooses_a_remote_key_makes_no_queue`, and the bill's `ledger-balance`. At c5325f7, 549 of 600 payments committed at the hot row without the index, and 4 with it, in four times as long.

@@ -29,6 +29,7 @@ pub enum Delay {
 /// Totals over all nodes. What a node sends to itself is left out.
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
+    pub rounds: usize,
     pub messages: usize,
     pub bytes_sent: usize,
     pub bytes_logged: usize,
@@ -106,6 +107,7 @@ impl Cluster {
     /// Delivers what the last round has left waiting, and goes on until only such things are left.
     pub async fn round(&mut self, delay: Delay) -> Result<()> {
         self.now = self.now + ROUND;
+        self.traffic.rounds += 1;
         let (mut delivers, mut syncs) = (true, true);
         while delivers || syncs {
             if delivers {

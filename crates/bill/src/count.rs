@@ -38,6 +38,16 @@ const STATEMENTS: [(&str, &str); 14] = [
     ("payment", include_str!("../blocks/payment.sql")),
     ("shuffle", include_str!("../blocks/shuffle.sql")),
 ];
+/// These all update one row. `ledger` is the fast path, since its client gives the entry's id.
+const ON_HOT_ROW: [(&str, &str); 6] = [
+    ("ledger", "SELECT post($2)"),
+    ("ledger-serial", "SELECT post_serial($2)"),
+    ("ledger-wallet", "SELECT pay_serial($1, $2)"),
+    ("ledger-clock", "SELECT post_timed($2)"),
+    ("ledger-balance", "SELECT post_ranked($2)"),
+    ("ledger-index", "UPDATE scores SET points = points + 1 WHERE id = 0 AND $2 > 0"),
+];
+const SCHEMA_OF_HOT_ROW: &str = include_str!("../blocks/ledgers.sql");
 const SCHEMA_OF_BLOCKS: &str = include_str!("../blocks/schema.sql");
 const END: &str = ";\n";
 /// Its statement is run twice between `BEGIN` and `COMMIT`, and each is answered by itself.
@@ -67,19 +77,22 @@ pub async fn count(case: &str) -> Result<Counts> {
     let protocol = PROTOCOLS.iter().find_map(|it| Some((case.strip_suffix(it.0)?, it.1)));
     let (case, protocol) = protocol.unwrap_or((case, Protocol::Binary));
     let (name, variant) = case.split_once(':').map_or((case, None), |it| (it.0, Some(it.1)));
-    let (_, sql) = (STATEMENTS.iter().find(|it| it.0 == name))
-        .with_context(|| format!("{name} is none of {:?}", STATEMENTS.map(|it| it.0)))?;
+    let all = || STATEMENTS.iter().chain(&ON_HOT_ROW);
+    let (_, sql) = (all().find(|it| it.0 == name))
+        .with_context(|| format!("{name} is none of {:?}", Vec::from_iter(all().map(|it| it.0))))?;
+    let is_on_hot_row = ON_HOT_ROW.iter().any(|it| it.0 == name);
     let cluster = &mut Cluster::start().await?;
     let statements = Vec::from_iter(sql.split_terminator(END));
     let mut consumer = None;
-    if statements.len() == 1 {
+    if statements.len() == 1 && !is_on_hot_row {
         let publication = load(cluster, name, variant).await?;
         if let Some(publication) = publication.filter(|_| !UNPUBLISHED.contains(&name)) {
             consumer = Some(Consumer::start(cluster, &publication).await?);
         }
     } else {
         let mut client = Client::connect(cluster, 0).await?;
-        for sql in SCHEMA_OF_BLOCKS.split_terminator(END) {
+        let schema = if is_on_hot_row { SCHEMA_OF_HOT_ROW } else { SCHEMA_OF_BLOCKS };
+        for sql in schema.split_terminator(END) {
             client.run(cluster, sql).await?;
         }
     }
@@ -118,6 +131,9 @@ pub async fn count(case: &str) -> Result<Counts> {
     let mut counts =
         Counts::from_iter(totals.map(|(what, all)| (what.into(), all as f64 / PAYMENTS as f64)));
 
+    if is_on_hot_row {
+        counts.insert("steps".into(), traffic.rounds as f64 / PAYMENTS as f64);
+    }
     if consumer.is_some() {
         // Tickets have fallen out of use while it read.
         keep_busy(cluster, &mut clients, None, CLIENTS, &mut draw).await?;

@@ -23,7 +23,8 @@ use count::{Counts, PAYMENTS};
 use tokio::runtime::LocalRuntime;
 
 /// Hops and syncs are those in series, of the payment that has most. The others are means.
-const ROWS: [&str; 8] = [
+/// A step is one hop or sync of the whole cluster. Where commits queue for a row, those count its hold.
+const ROWS: [&str; 9] = [
     "instructions",
     "allocations",
     "bytes-allocated",
@@ -32,6 +33,7 @@ const ROWS: [&str; 8] = [
     "bytes-logged",
     "hops",
     "syncs",
+    "steps",
 ];
 
 /// Counts what one of Kestrel's payments costs, over all nodes
@@ -92,10 +94,11 @@ fn instructions(case: &str, directory: &Path) -> Result<f64> {
 fn print(cases: &[String], columns: &[Counts]) {
     let width = cases.iter().fold(16, |width, case| width.max(case.len() + 2));
     println!("{:16}{}", "", String::from_iter(cases.iter().map(|case| format!("{case:>width$}"))));
-    for row in ROWS.into_iter().filter(|&row| columns[0].contains_key(row)) {
+    for row in ROWS.into_iter().filter(|&row| columns.iter().any(|it| it.contains_key(row))) {
         let cell = |counts: &Counts| {
-            let count = counts[row];
-            format!("{count:>width$.*}", usize::from(count < 100.0 && count.fract() > 0.0))
+            let Some(&count) = counts.get(row) else { return " ".repeat(width) };
+            let digits = usize::from(count < 100.0) + usize::from(count < 1.0);
+            format!("{count:>width$.*}", if count.fract() > 0.0 { digits } else { 0 })
         };
         println!("{row:16}{}", String::from_iter(columns.iter().map(cell)));
     }
@@ -110,7 +113,7 @@ fn check_ceilings(cases: &[String], columns: &[Counts]) -> Result<()> {
             let ceiling = ceiling.with_context(|| format!("{case} has no ceiling for {what}"))?;
             if count > ceiling {
                 excesses
-                    .push(format!("{case} has {count:.1} {what}, above its ceiling of {ceiling}"));
+                    .push(format!("{case} has {count:.2} {what}, above its ceiling of {ceiling}"));
             }
         }
     }

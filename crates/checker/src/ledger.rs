@@ -25,6 +25,9 @@ pub const INSPECTED: i64 = 4;
 pub const OVERDRAWN: &str = "overdrawn at ";
 pub const NO_ACCOUNT: &str = "no such account";
 
+/// Of the keys that are drawn from a sequence. It is above every entry's number.
+pub const FIRST_SERIAL: i64 = 1 << 50;
+
 const COLUMNS: &str = "key, entry, account, version, amount, balance";
 
 /// How a payment's function is written.
@@ -38,6 +41,8 @@ pub enum Style {
     Trigger,
     /// The account's version chooses the entry's key, and so its shard.
     KeyedByVersion,
+    /// A sequence does, once the account is locked.
+    Serial,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -104,6 +109,7 @@ pub fn schema() -> Vec<String> {
         ),
         "CREATE TABLE ledger_requests (request bigint PRIMARY KEY)".into(),
         format!("CREATE TABLE ledger_entries ({entries})"),
+        format!("CREATE SEQUENCE ledger_keys START {FIRST_SERIAL}"),
         format!(
             "CREATE TABLE ledger_lines ({entries}, \
              request bigint REFERENCES ledger_requests DEFERRABLE INITIALLY DEFERRED)"
@@ -122,6 +128,7 @@ pub fn schema() -> Vec<String> {
         (Style::Returning, update.clone() + &insert("p_entry")),
         (Style::ForUpdate, lock_and_update + &insert("p_entry")),
         (Style::Trigger, by_trigger.into()),
+        (Style::Serial, update.clone() + &insert("nextval('ledger_keys')")),
         (Style::KeyedByVersion, update + &by_version),
     ];
     tables
@@ -199,7 +206,10 @@ impl Payment {
             25..60 => (hot, any),
             _ => (any, hot),
         };
+        // For the second half of their time, hot accounts have many entries that need a group.
+        let has_groups = request / (REQUESTS_A_HOT_SET / 2) % 2 == 1;
         let style = match rng.u32(..100) {
+            20..80 if has_groups => Style::Serial,
             0..2 => Style::KeyedByVersion,
             2..17 => Style::Trigger,
             17..50 => Style::ForUpdate,

@@ -48,7 +48,7 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::LockTimeout => {
             SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
         }
-        Abort::Mispredicted | Abort::Diverged | Abort::NeedsSnapshot => {
+        Abort::Mispredicted | Abort::Diverged | Abort::Postponed | Abort::NeedsSnapshot => {
             retry("could not serialize access due to a concurrent transaction")
         }
         Abort::WroteOnSnapshot => {

@@ -113,6 +113,9 @@ pub enum Abort {
     Unreadable(PartitionId),
     /// It has locked more cold rows than memory has room for. Since cluster version 6.
     TooManyColdRows,
+    /// It has read a hot row without a lock, and the rest of the job is left to its last agent's run.
+    /// This leaves the attempt alive, and no client sees it. Since cluster version 6.
+    Postponed,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -610,6 +610,8 @@ pub(crate) enum Op {
     KeepForArchive,
     /// As `SetCatalog`, with the change's spaces apart. Since cluster version 5.
     SetWideCatalog(Box<CatalogChange>, Box<crate::catalog::wide::SpaceRuns>),
+    /// From a last agent's group; see `last_agent::group::late`. Since cluster version 6.
+    LockLate(Box<crate::last_agent::group::late::LateLocks>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::Bytes;
@@ -33,7 +32,6 @@ pub struct Context {
     pub date_order: DateOrder,
     pub encoding: Encoding,
     random: Random,
-    times: Times,
     /// Whether a call that would make much work of small arguments should fail instead.
     pub(crate) is_planning: bool,
 }
@@ -51,7 +49,6 @@ impl Context {
             has_iso_intervals: false,
             date_order: DateOrder::default(),
             encoding: Encoding::default(),
-            times: Times::default(),
             random,
             is_planning: false,
         }
@@ -66,34 +63,6 @@ impl Context {
     pub fn clock(&self) -> i64 {
         let since_epoch = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         (since_epoch.as_micros() as i64 + UNIX_EPOCH).max(self.statement_start)
-    }
-
-    /// The same for a function's result, which another run of the job may have to repeat. `is_ordered`
-    /// says whether rows may be sorted by it.
-    pub(crate) fn time_for_value(&self, is_ordered: bool) -> i64 {
-        let now = self.clock();
-        match &**self.times.0.get_or_init(|| Arc::new(TimeSource::Recorded(Mutex::default()))) {
-            TimeSource::Replayed(next) => next(is_ordered).unwrap_or(now),
-            TimeSource::Recorded(times) => {
-                let times = &mut *times.lock().expect("nothing panics under this lock");
-                times.extend((times.len() < MOST_TIMES).then_some(now));
-                now
-            }
-        }
-    }
-
-    /// The first of those times, unless they were replayed.
-    #[inline]
-    pub fn recorded_times(&self) -> Option<Vec<i64>> {
-        match &**self.times.0.get()? {
-            TimeSource::Recorded(times) => Some(times.lock().ok()?.clone()),
-            TimeSource::Replayed(_) => None,
-        }
-    }
-
-    /// Has functions take their times from `next`, whenever it has one.
-    pub fn replay_times(&mut self, next: impl Fn(bool) -> Option<i64> + Send + Sync + 'static) {
-        self.times = Times(Arc::new(TimeSource::Replayed(Box::new(next))).into());
     }
 
     /// A copy that draws other random numbers, for work that is sent elsewhere.
@@ -191,28 +160,9 @@ impl<'de> Deserialize<'de> for Context {
             has_iso_intervals,
             date_order,
             encoding,
-            times: Times::default(),
             random,
             is_planning: false,
         })
-    }
-}
-
-/// A job that reads the clock more often is a bulk write, or is waiting for a time.
-const MOST_TIMES: usize = 256;
-
-/// Empty in the many jobs that never read the clock.
-#[derive(Clone, Default)]
-struct Times(OnceLock<Arc<TimeSource>>);
-
-enum TimeSource {
-    Recorded(Mutex<Vec<i64>>),
-    Replayed(Box<dyn Fn(bool) -> Option<i64> + Send + Sync>),
-}
-
-impl std::fmt::Debug for Times {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.debug_struct("Times").finish_non_exhaustive()
     }
 }
 

@@ -9,7 +9,7 @@ use super::transfers::rows;
 use super::{Promise, Verdict};
 use crate::history::{Act, Aside, Micros};
 use crate::ledger::{
-    ACCOUNTS, ENTRIES_A_POSTING, INSPECTED, NO_ACCOUNT, OPENING, OVERDRAWN, Posting,
+    ACCOUNTS, ENTRIES_A_POSTING, FIRST_SERIAL, INSPECTED, NO_ACCOUNT, OPENING, OVERDRAWN, Posting,
 };
 use crate::statements::{CANCELED, DUPLICATE_KEY, EXCEPTION};
 
@@ -71,6 +71,11 @@ impl Ledger<'_> {
         let (mut accounts, mut entries): (Vec<_>, Vec<_>) =
             audit.into_iter().partition(|row| row[1] == 0);
         entries.sort_by_key(|&[_, _, account, version, ..]| (account, version));
+        let serials = Vec::from_iter(entries.iter().filter(|row| row[0] >= FIRST_SERIAL));
+        for pair in serials.windows(2).filter(|it| it[0][2] == it[1][2] && it[0][0] > it[1][0]) {
+            let what = "an account's later entry has the lower serial id".into();
+            verdict.report(Promise::StrictlySerializable, what, pair);
+        }
         for row @ [_, entry, account, version, amount, balance] in entries {
             let writer = self.index_of(entry / ENTRIES_A_POSTING);
             let Some((index, versions)) = writer.zip(self.accounts.get_mut(account as usize))

@@ -146,6 +146,12 @@ impl Run<'_> {
                 self.write(from.0, from.1, Write::Withdraw)?;
                 self.write(to.0, to.1, Write::Add(Report::withdrawn(&self.seen)))?;
             }
+            &Step::Journal { list, partitions, is_index } => {
+                self.write(list.0, list.1, Write::Append)?;
+                let old = Report::last_row(&self.seen);
+                self.steps(here, &Step::entries(self.id, old, partitions, is_index))?;
+            }
+            &Step::Unlist(slot) => self.model.set(Key::Row(Table::Lists, here, slot), None),
             &Step::Alter { truncate } => {
                 self.alter(truncate);
                 if !truncate {

@@ -31,6 +31,18 @@ pub const LAST_AGENT: &[&str] = &[
     "outcome_overtaken",
 ];
 
+pub const GROUPS: &[&str] = &[
+    "postponed_at_draw",
+    "group",
+    "drawn_for_group",
+    "late_keys_locked",
+    "late_keys_locked",
+    "group_cut_short",
+    "commit_in_group",
+    "commit_in_group",
+    "last_agents_writes_applied",
+];
+
 pub const CATALOG: &[&str] = &[
     "catalog_commit_begun",
     "locks_everywhere_given_back",

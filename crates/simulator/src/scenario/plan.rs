@@ -18,6 +18,8 @@ pub const FIRST_HOT_SEED: u64 = 1_000_000_000;
 pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 /// Each of these begins the seeds of one directed theme.
 pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
+/// Those of groups at a last agent. Some have a feed, and some split their partitions instead.
+pub const FIRST_GROUP_SEED: u64 = 3_500_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_THIRD_AWAY_SEED: u64 = 5_500_000_000;
@@ -55,6 +57,8 @@ pub enum Theme {
     Churn,
     /// One fault at a time, each aimed at a step of last-agent commit.
     LastAgent,
+    /// The same, for the steps of a last agent's group.
+    Groups,
     /// The same, for the commit of a change to the catalog.
     Catalog,
     /// Two of a partition's three nodes lose their disks at once.
@@ -110,8 +114,11 @@ impl Plan {
         let race = race.map(|rank| Race::VARIANTS[rank as usize % Race::VARIANTS.len()]);
         let seed = if race.is_some() { FIRST_LAST_AGENT_SEED } else { seed };
         let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
-        let splits = (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed);
-        let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5));
+        let has_groups = (FIRST_GROUP_SEED..FIRST_CATALOG_SEED).contains(&seed);
+        let splits =
+            (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed) || has_groups && seed % 8 == 7;
+        let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5))
+            || has_groups && rng.chance(0.4);
         let kinds =
             [0, 0, FIRST_HOT_SEED, FIRST_CROWDED_SEED, FIRST_LAST_AGENT_SEED, FIRST_CUT_SEED];
         let seed = if shares {
@@ -133,6 +140,8 @@ impl Plan {
             _ if seed >= FIRST_THIRD_AWAY_SEED => Theme::ThirdAway,
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
+            7.. if has_groups => Theme::Storm,
+            _ if has_groups => Theme::Groups,
             _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
             3 if splits => Theme::Calm,
             0 => Theme::Calm,
@@ -144,9 +153,12 @@ impl Plan {
         let churning = theme == Theme::Churn;
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks | Theme::ThirdAway => rng.pick(&[3, 4, 4, 5, 6]),
-            Theme::LastAgent | Theme::Catalog | Theme::Cuts | Theme::Shares | Theme::Race(_) => {
-                rng.pick(&[3, 4, 4, 5])
-            }
+            Theme::LastAgent
+            | Theme::Groups
+            | Theme::Catalog
+            | Theme::Cuts
+            | Theme::Shares
+            | Theme::Race(_) => rng.pick(&[3, 4, 4, 5]),
             Theme::Zones => rng.pick(&[6, 6, 7, 9]),
             Theme::Splits => rng.pick(&[2, 3, 3]),
             Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
@@ -179,6 +191,7 @@ impl Plan {
                 Theme::Calm => rng.within(2..=5),
                 Theme::OneFault
                 | Theme::LastAgent
+                | Theme::Groups
                 | Theme::Catalog
                 | Theme::TwoDisks
                 | Theme::ThirdAway
@@ -232,6 +245,7 @@ impl Plan {
             onlookers: rng.chance(0.5),
             deferred: 0.4,
             payments: 0.0,
+            ledgers: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
             own_reads: 0.0,
@@ -251,6 +265,9 @@ impl Plan {
         if matches!(theme, Theme::LastAgent | Theme::Catalog) {
             repertoire = spread(repertoire, theme, &rng);
             (parameters.crowd, parameters.polls_per_turn) = (1, rng.pick(&[1, 3, 2048]));
+        }
+        if has_groups {
+            (repertoire, parameters.crowd) = (keep_books(repertoire, &rng), 1);
         }
         if seed == FIRST_CUT_SEED && splits || theme == Theme::Cuts {
             repertoire = photograph(repertoire, &rng);
@@ -339,6 +356,17 @@ fn spread(crowded: Repertoire, theme: Theme, rng: &Rng) -> Repertoire {
         catalog_work: if theme == Theme::Catalog { 0.5 } else { 0.0 },
         defined: if theme == Theme::Catalog { 0.5 } else { 0.0 },
         ..crowded
+    }
+}
+
+/// Ledgers on one hot row, beside other writers, snapshots and changes of the catalog.
+fn keep_books(crowded: Repertoire, rng: &Rng) -> Repertoire {
+    Repertoire {
+        ledgers: rng.pick(&[0.6, 0.9]),
+        slots: rng.pick(&[1, 2, 8]),
+        frozen: rng.pick(&[0.0, 0.5]),
+        catalog_work: rng.pick(&[0.0, 0.0, 0.05]),
+        ..spread(crowded, Theme::Groups, rng)
     }
 }
 

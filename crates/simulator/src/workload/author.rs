@@ -50,6 +50,8 @@ pub struct Repertoire {
     pub deferred: f64,
     /// The share that begin by locking a row at their home, and go on to another partition.
     pub payments: f64,
+    /// The share that lock one hot row, and then draw a number or go on to keys that its value chooses.
+    pub ledgers: f64,
     /// The share that change the schema or a reference row, or read one.
     pub catalog_work: f64,
     /// The share of the steps of blocks whose results the client does not look at yet.
@@ -98,6 +100,9 @@ impl Repertoire {
         };
         if self.catalog_work > 0.0 && rng.chance(self.catalog_work) {
             return author.catalog_work();
+        }
+        if self.ledgers > 0.0 && rng.chance(self.ledgers) {
+            return author.ledger();
         }
         if self.payments > 0.0 && rng.chance(self.payments) {
             return author.payment();
@@ -155,6 +160,36 @@ impl Author<'_> {
             steps.extend(self.any_motif());
         }
         steps.extend(self.arrange(vec![(other, vec![Step::Claim(other_slot, amount)])]));
+        let parts = vec![steps, vec![Step::Sign(self.partition())]];
+        Draft { parts, home: Some(home), frozen: false }
+    }
+
+    /// What follows the hot row is left to a last agent's group, and may be anything at all.
+    fn ledger(mut self) -> Draft {
+        let (hot, partitions) = (PartitionId(1), self.repertoire.partitions);
+        let home = if self.rng.chance(0.4) { hot } else { self.partition() };
+        let post = |ledger| Step::Post { ledger, defers: false, drawn_before: 0 };
+        let mut steps = if self.rng.chance(0.3) { self.any_motif() } else { Vec::new() };
+        match self.rng.below(8) {
+            0 => steps.push(post(hot)),
+            // One that has no hot row draws at once.
+            1 => steps.push(post(self.partition())),
+            2..=4 => {
+                let is_index = self.rng.chance(0.5);
+                steps.push(Step::Journal { list: (hot, 0), partitions, is_index });
+            }
+            _ => {
+                let append = Step::Visit(vec![(hot, vec![Step::Write(0, Write::Append)])]);
+                steps.extend([append, Step::Reserve(1)]);
+            }
+        }
+        match self.rng.below(10) {
+            0..=2 => steps.extend(self.any_motif()),
+            3 => steps.push(post(hot)),
+            4 => steps.push(post(self.partition())),
+            5 => steps.push(Step::ReadCatalog),
+            _ => {}
+        }
         let parts = vec![steps, vec![Step::Sign(self.partition())]];
         Draft { parts, home: Some(home), frozen: false }
     }

@@ -187,6 +187,20 @@ impl Run {
                 let amount = Report::withdrawn(&self.report.seen);
                 self.visit(&[(to.0, vec![Step::Claim(to.1, amount)])]).await?;
             }
+            &Step::Journal { list, partitions, is_index } => {
+                self.visit(&[(list.0, vec![Step::Write(list.1, Write::Append)])]).await?;
+                let old = Report::last_row(&self.report.seen);
+                self.steps(&Step::entries(self.id, old, partitions, is_index)).await?;
+            }
+            &Step::Unlist(slot) => {
+                let (space, key) = (self.space(Table::Lists), self.key(&[slot]));
+                let row = self.txn.lock_row(space, &key, Mode::Exclusive).await?;
+                if self.workload.repertoire.feed {
+                    let old = self.txn.read_row(&row, |it| it.map(<[u8]>::to_vec))?;
+                    self.publish_write(Table::Lists, slot, old.map(|it| decode(&it)), None);
+                }
+                self.txn.delete_row(&row);
+            }
             &Step::Compare(slot, [first, second]) => {
                 self.visit(&[(first, vec![Step::Read(Table::Accounts, slot)])]).await?;
                 let Some(&Seen::Row(row)) = self.report.seen.last() else { unreachable!() };

@@ -169,6 +169,30 @@ pub enum Step {
 
     /// Reports only whether a row is there, as a foreign key's check does.
     Exists(Table, Slot),
+
+    /// Appends to a list, and then to another that the first one's new value chooses, in any of so many
+    /// partitions. If `is_index`, it also deletes the one that the old value chooses, without reading it.
+    Journal {
+        list: (PartitionId, Slot),
+        partitions: u32,
+        is_index: bool,
+    },
+    /// Deletes a list. It reads that only to publish it.
+    Unlist(Slot),
+}
+
+impl Step {
+    /// What a `Journal` goes on with, once it has appended to a list that had this row.
+    pub fn entries(by: TxnId, old: Option<Row>, partitions: u32, is_index: bool) -> Vec<Step> {
+        let at = |row: Option<Row>, step: fn(Slot) -> Step| {
+            let digest = row.unwrap_or_default().1 as u32;
+            let slot = 10 + (digest / partitions % 80) as Slot;
+            Step::Visit(vec![(PartitionId(digest % partitions), vec![step(slot)])])
+        };
+        let new = Write::Append.apply(by, old, &mut Vec::new()).expect("an append cannot fail");
+        let delete = is_index.then(|| at(old, Step::Unlist));
+        delete.into_iter().chain([at(new, |slot| Step::Write(slot, Write::Append))]).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -257,12 +281,17 @@ impl Report {
         self.receipts.extend(later.receipts);
     }
 
+    /// What the last step, a write, found.
+    pub fn last_row(seen: &[Seen]) -> Option<Row> {
+        match seen.last() {
+            Some(Seen::Row(row)) => *row,
+            other => panic!("a write reported {other:?}"),
+        }
+    }
+
     /// The balance that the last step, a withdrawal, found.
     pub fn withdrawn(seen: &[Seen]) -> i64 {
-        match seen.last() {
-            Some(Seen::Row(row)) => row.unwrap_or(Row::NEW_ACCOUNT).0,
-            other => panic!("a withdrawal reported {other:?}"),
-        }
+        Report::last_row(seen).unwrap_or(Row::NEW_ACCOUNT).0
     }
 }
 

@@ -33,13 +33,11 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     txn.set_lock_timeout(settings.lock_timeout);
     txn.set_nowait(header.is_nowait);
     let database = engine.database(&txn.catalog(), settings.database).map_err(halt)?;
-    let mut context = context.into_owned();
-    txn.replayed_times().into_iter().for_each(|next| context.replay_times(next));
     let mut run = Run {
         here: txn.here(),
         modes,
         map: txn.partition_map(),
-        session: SessionState::new(context, settings),
+        session: SessionState::new(context.into_owned(), settings),
         script: ScriptState::new(header.open_statement),
         view: SchemaView::new(database, acting),
         pacing: Default::default(),
@@ -55,7 +53,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         txn,
         engine,
     };
-    let result = if is_coordinator {
+    if is_coordinator {
         let mut script = ScriptJob::default();
         let read = script.read(body, || run.engine.pool().registers());
         read.ok_or_else(|| halt(malformed()))?;
@@ -64,9 +62,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
         run.script(&mut script).await
     } else {
         run.serve(body, is_assumed).await.map_err(halt)
-    };
-    run.context().recorded_times().inspect(|times| run.txn.remember_times(times));
-    result
+    }
 }
 
 #[cold]

@@ -124,15 +124,24 @@ fn two_hot_rows_in_one_transaction_are_fast_in_either_order() {
 }
 
 #[test]
-fn a_hot_value_that_chooses_a_remote_key_is_right_if_slow() {
+fn a_hot_value_that_chooses_a_remote_key_makes_no_queue() {
     let body = "v := post(1, n, 0); INSERT INTO numbered VALUES (v)";
-    assert!(commits_a_round_trip(body) > 0.1);
+    assert!(commits_a_round_trip(body) > 5.0);
 }
 
 #[test]
-fn an_id_that_is_drawn_after_a_hot_row_is_in_order_if_slow() {
-    let body = "v := charge(me, 5); v := post(1, n, 5); INSERT INTO entries (version) VALUES (v)";
-    assert!(commits_a_round_trip(body) > 0.1);
+fn an_id_that_is_drawn_after_a_hot_row_is_in_order_and_makes_no_queue() {
+    let [enter, other] =
+        ["entries", "drawn"].map(|it| format!("INSERT INTO {it} (version) VALUES (v)"));
+    let bodies = [
+        format!("v := charge(me, 5); v := post(1, n, 5); {enter}"),
+        format!("v := post(1, 2 * n, 5); {enter}; v := post(2, 2 * n + 1, -5); {other}"),
+        format!("v := post(2, 2 * n, 5); v := post(1, 2 * n + 1, -5); {enter}; {other}"),
+        // The group finds a row that it took for absent.
+        format!("v := post(1, n, 5); {enter}; v := charge(me, 5); {other}"),
+    ];
+    let rates = bodies.map(|body| commits_a_round_trip(&body));
+    assert!(rates.iter().all(|&rate| rate > 3.0), "{rates:?}");
 }
 
 #[test]

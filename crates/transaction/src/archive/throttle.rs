@@ -161,6 +161,10 @@ impl Txn {
             .is_some_and(|it| it > Congestion::None || !state.throttle.full_backups.is_empty())
     }
 
+    pub(crate) fn is_archive_full(&self) -> bool {
+        self.shared.state().congestion_at(self.partition()) == Congestion::Full
+    }
+
     /// `coordinator` is None for its own branch.
     pub(crate) async fn wait_for_archive(&self, coordinator: Option<Address>) -> Result<(), Abort> {
         while !self.shared.state().admit(self.attempt, self.partition(), coordinator) {

@@ -408,7 +408,9 @@ impl Txn {
     async fn lock_reference_here(&self, target: Target, mode: Mode) -> Result<Rc<Catalog>, Abort> {
         if self.is_shadow() {
             let version = self.with_shadow(|it| it.holds(&target, mode).then_some(it.catalog))?;
-            return self.catalog_as_of(version.ok_or(Abort::Diverged)?, None).await;
+            let version =
+                version.map_or_else(|| self.lock_reference_at_agent(&target, mode), Ok)?;
+            return self.catalog_as_of(version, None).await;
         }
         if self.with_branch(|branch| matches!(branch.state, BranchState::Snapshot(_)))? {
             return Ok(self.catalog());

@@ -49,6 +49,9 @@ impl Attempt {
             // An interactive transaction runs just the step again.
             Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
             Err(Halt::Abort(Abort::LockTimeout)) if reply.is_some() => {}
+            Err(Halt::Abort(Abort::Postponed)) if matches!(report, Report::Speculative(_)) => {
+                self.note_postponement()
+            }
             Err(Halt::Abort(why)) => return Err(why),
             Ok(_) | Err(Halt::Error(_)) => self.schema.set_unchecked(false),
         }

@@ -67,7 +67,10 @@ impl Txn {
             Box::pin(self.publish_catalog()).await?;
         }
         if result.is_ok() && (has_ops_here || changes_catalog) {
-            Box::pin(self.run_deferred_here()).await?;
+            match Box::pin(self.run_deferred_here()).await {
+                Err(Abort::Postponed) => self.postpone()?,
+                done => done?,
+            }
             outline = self.outline()?;
         }
         if result.is_ok() && self.may_outrun_archive() {

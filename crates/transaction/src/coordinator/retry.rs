@@ -168,7 +168,7 @@ impl Shared {
                 Abort::Lost(_) => "abort_by_lost_locks",
                 Abort::StaleCatalog => "abort_by_stale_catalog",
                 Abort::Mispredicted | Abort::WroteOnSnapshot => "abort_by_misprediction",
-                Abort::Diverged => "abort_by_divergence",
+                Abort::Diverged | Abort::Postponed => "abort_by_divergence",
                 Abort::NeedsSnapshot => "abort_for_snapshot",
                 Abort::LockTimeout => "abort_by_lock_timeout",
                 Abort::Overloaded(_) => "abort_by_overload",
@@ -247,14 +247,14 @@ impl Shared {
                 retries.may_snapshot = false
             }
             Abort::Mispredicted => retries.may_defer = false,
-            // A draw from a sequence changes the attempt's policy, since no speculation can serve it.
+            // The attempt changes its own policy if it finds that no speculation can serve it.
             Abort::Diverged
                 if attempt.as_ref().map_or(retries.hot_rows, |it| it.policy.hot_rows)
                     == HotRows::Speculate =>
             {
                 retries.hot_rows = HotRows::SpeculateWithoutEscrow;
             }
-            Abort::Diverged => retries.hot_rows = HotRows::Lock,
+            Abort::Diverged | Abort::Postponed => retries.hot_rows = HotRows::Lock,
             Abort::Lost(partition) => {
                 let participant = attempt.as_ref().and_then(|it| it.participants.get(&partition));
                 if let Some(primary) = participant.and_then(|it| it.sent_to) {

@@ -182,7 +182,7 @@ impl Txn {
         upgraded.map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })
     }
 
-    pub(super) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
+    pub(crate) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
         let Exclusion { may_add, is_foreseen, .. } = &self.progress.exclusion;
         if may_add.get() && is_foreseen.get() { self.upgrade_escrow_locks().await } else { Ok(()) }
     }
@@ -190,6 +190,13 @@ impl Txn {
     async fn upgrade_escrow_locks(&self) -> Result<(), Abort> {
         let Exclusion { drawn, searched, has_searched_numbered, done, .. } =
             &self.progress.exclusion;
+        let is_late = self.has_drawn_in_escrow() || self.has_read_clock_in_escrow();
+        if let Some(rerun) = &self.rerun {
+            // A group takes no escrow locks, but the first run may have, and may have drawn under them.
+            self.group().ok_or_else(|| self.leave_to_group())?;
+            let may_have_shared = rerun.has_escrow_lock() || is_late && rerun.has_recalled.get();
+            return if may_have_shared { Err(Abort::Diverged) } else { Ok(()) };
+        }
         let due = self.with_attempt(|attempt, _| {
             let all = attempt.participants.iter().map(|(&partition, it)| (partition, it.ops));
             Vec::from_iter(
@@ -197,7 +204,6 @@ impl Txn {
             )
         })?;
         let partitions = self.here().into_iter().chain(due.iter().map(|it| it.0));
-        let is_late = self.has_drawn_in_escrow() || self.has_read_clock_in_escrow();
         let kind = if is_late { Upgrade::AfterDraw } else { Upgrade::BeforeDraw };
         let upgrade = |partition| {
             self.do_op(partition, Op::Lock(Vec::new(), kind.mode(), self.lock_timeout()))

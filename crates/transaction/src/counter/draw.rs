@@ -1,7 +1,8 @@
 //! Ordered draws: one that begins after another has ended gets a later number, on whichever nodes.
 //!
 //! A draw comes after all that its job did before, so the locks that the job seems to hold must
-//! really be held. Deferred jobs are waited for, and a speculative attempt is run again with locks.
+//! really be held. Deferred jobs are waited for. A speculative attempt stops, and leaves the draw to its
+//! last agent; see `last_agent::group`.
 //!
 //! A job that draws many takes *spare* numbers. They are good only until it next locks, reads or waits:
 //! up to then it has learnt nothing from outside, so it might as well have made all those draws at
@@ -23,7 +24,7 @@ use crate::{Abort, Txn};
 /// follow, and a multiple if it can.
 const DRAWN_FOR_EACH_GUESSED: u64 = 4;
 const EXPECTED_FOR_EACH_DRAWN: u64 = 32;
-const MOST_AT_ONCE: u64 = 4096;
+pub(crate) const MOST_AT_ONCE: u64 = 4096;
 /// To compute through this many pauses between two draws counts as a wait.
 const MOST_PAUSES: u64 = 64;
 
@@ -84,6 +85,9 @@ impl Txn {
         rows_left: u64,
     ) -> Result<u64, Abort> {
         let source @ Source { counter, .. } = source.into();
+        if self.rerun.is_some() && self.may_use_groups() {
+            return Box::pin(self.draw_in_group(source)).await;
+        }
         let (Progress { observations, pauses, .. }, is_certain) =
             (&*self.progress, drawer.is_certain);
         if observations.get() != drawer.observations || pauses.get() > drawer.pauses + MOST_PAUSES {
@@ -106,8 +110,13 @@ impl Txn {
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
-        self.hold_earlier_locks().await?;
-        self.upgrade_before_draw().await?;
+        match self.hold_earlier_locks().await {
+            Err(Abort::Postponed) if self.runs_past_draw(source.counter)? => {}
+            held => {
+                held?;
+                self.upgrade_before_draw().await?;
+            }
+        }
         drawer.observations = self.progress.observations.get();
         let count = match drawer.rows_left == rows_left + 1 {
             _ if drawer.is_certain => rows_left,
@@ -133,10 +142,11 @@ impl Txn {
         self.verify_assumptions().await?;
         // A last agent's own run has its locks.
         if self.here().is_some() && self.rerun.is_none() && self.is_speculative()? {
-            self.with_attempt(|attempt, replication| {
-                replication.count("speculation_ended_by_draw");
-                attempt.policy.hot_rows = HotRows::Lock;
-            })?;
+            if self.may_use_groups() {
+                self.shared.state().replication.count("postponed_at_draw");
+                return Err(Abort::Postponed);
+            }
+            self.with_attempt(|attempt, _| attempt.policy.hot_rows = HotRows::Lock)?;
             return Err(Abort::Diverged);
         }
         Ok(())

@@ -36,7 +36,7 @@ impl From<u64> for Source {
 }
 
 impl Txn {
-    fn partition_of_counter(&self, counter: u64) -> PartitionId {
+    pub(crate) fn partition_of_counter(&self, counter: u64) -> PartitionId {
         self.partition_map().permanent_partition_of(counter)
     }
 

@@ -176,6 +176,19 @@ impl Txn {
         Ok(None)
     }
 
+    /// For a last agent's group, which does not wait for room.
+    pub(crate) fn has_room_for_events(&self, new: usize) -> bool {
+        let left = self.shared.state().feed.unchecked_events.checked_sub(new);
+        let Some(left) = left else {
+            let room = futures_util::FutureExt::now_or_never(self.wait_for_outbox(new));
+            return room == Some(Ok(Room::Enough));
+        };
+        let feed = &mut self.shared.state().feed;
+        feed.unchecked_events = left;
+        feed.siblings.unreported += new;
+        true
+    }
+
     /// Waits until this node has room for more events.
     pub async fn wait_for_outbox(&self, new: usize) -> Result<Room, Abort> {
         let deadline = self.shared.state().now() + GIVE_UP;

@@ -237,9 +237,21 @@ impl Txn {
         involved: impl Fn() -> Result<Vec<PartitionId>, Abort>,
         limit: Duration,
     ) -> Result<Stamp, Abort> {
-        if events > Span::MOST_EVENTS {
-            return Box::pin(self.stamp_from_oracle(events, limit)).await;
-        };
+        if events <= Span::MOST_EVENTS
+            && let Some(stamp) = self.stamp_by_lane(for_others, involved, limit).await?
+        {
+            return Ok(stamp);
+        }
+        Box::pin(self.stamp_from_oracle(events, limit)).await
+    }
+
+    /// The same for a commit with few events. None if only the oracle can give it a stamp.
+    pub(crate) async fn stamp_by_lane(
+        &self,
+        for_others: u64,
+        involved: impl Fn() -> Result<Vec<PartitionId>, Abort>,
+        limit: Duration,
+    ) -> Result<Option<Stamp>, Abort> {
         let (for_locks, version) =
             self.with_primary(|it, _| (it.ticket_for_locks(self.attempt), it.catalog.version))?;
         let is_ticketed = self.needs_tickets() || version != self.catalog.version;
@@ -262,14 +274,16 @@ impl Txn {
                 if !is_ticketed {
                     // Real-time order then rests on this, so it cannot be left to the oracle.
                     state.clock.observe(state.physical_time());
-                    return Ok(state.stamp_at(lane.timestamp_after(state.clock.get(), false)));
+                    return Ok(Some(
+                        state.stamp_at(lane.timestamp_after(state.clock.get(), false)),
+                    ));
                 }
                 state.clock.tickets.expected_until.set(state.now() + IN_USE);
                 if state.clock.tickets.has(ticket) {
                     let timestamp = lane.timestamp_after(state.clock.get(), true);
                     if state.clock.is_open(timestamp) {
                         state.replication.count("commit_ticketed");
-                        return Ok(state.stamp_at(timestamp));
+                        return Ok(Some(state.stamp_at(timestamp)));
                     }
                     state.replication.count("clock_passed_ticket");
                     ticket = state.clock.tickets.next();
@@ -281,6 +295,6 @@ impl Txn {
             }
         }
         self.shared.state().replication.count("tickets_outdated");
-        Box::pin(self.stamp_from_oracle(events, limit)).await
+        Ok(None)
     }
 }

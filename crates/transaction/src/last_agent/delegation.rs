@@ -3,12 +3,14 @@
 //! The commit is a tree. Participants prepare for the coordinator, as always, and the coordinator
 //! prepares for the agent. So the agent, whose node is the busiest, deals with one partition only.
 
+use std::rc::Rc;
+
 use shardline_replication::{Address, Barrier, EpochNumber, Lsn, PartitionId, Time};
 use shardline_store::Batch;
 use smallvec::SmallVec;
 
 use super::handover::Verdict;
-use super::rerun::Finished;
+use super::rerun::{Finished, Ran};
 use crate::coordinator::attempt::Phase;
 use crate::coordinator::commit::{Decided, Ending};
 use crate::coordinator::decision::Decision;
@@ -75,6 +77,13 @@ impl Txn {
             || self.with_branch(|it| it.is_speculative())?)
     }
 
+    /// For a first run that has stopped with [`Abort::Postponed`].
+    #[cold]
+    pub(crate) fn postpone(&self) -> Result<(), Abort> {
+        self.with_attempt(|attempt, _| attempt.note_postponement())?;
+        self.is_speculative()?.then_some(()).ok_or(Abort::Diverged)
+    }
+
     /// Ends a speculative attempt whose other branches have been told to prepare early. Returns None
     /// if its first run has turned out to count, so that it can end in the ordinary way.
     pub(crate) async fn commit_by_last_agent(
@@ -130,11 +139,15 @@ impl Txn {
 
         let Some(barrier) = barrier else {
             // Another may have held the lock since, and read a later time, without writing the row.
-            if lenders.is_empty() && !self.reads_clock_under_lock() && self.validate().await? {
+            if lenders.is_empty()
+                && !self.reads_clock_under_lock()
+                && !self.with_attempt(|it, _| it.is_postponed())?
+                && self.validate().await?
+            {
                 return Ok(None);
             }
             let delegation = self.delegation(job, request, agent, registration)?;
-            return self.decide_here(&delegation).await.map(Some);
+            return self.decide_here(&Rc::new(delegation)).await.map(Some);
         };
         self.shared.passed(here, barrier).await?;
         let mut delegation = self.delegation(job, request, agent, registration)?;
@@ -197,9 +210,12 @@ impl Txn {
     }
 
     /// The coordinator is the agent itself.
-    async fn decide_here(&self, delegation: &Delegation) -> Result<Ending, Abort> {
+    async fn decide_here(&self, delegation: &Rc<Delegation>) -> Result<Ending, Abort> {
         match self.rerun(delegation).await {
-            Ok(Finished { reply, writes, stamp }) => {
+            Ok(Ran::InGroup((reply, barrier))) => {
+                Ok((Ok(reply), Decided { barrier, recorded: true }))
+            }
+            Ok(Ran::Alone(Finished { reply, writes, stamp })) => {
                 let mut batch = Batch::with_capacity(500);
                 self.shared.state().attempts.remove(&self.attempt);
                 self.in_state(&mut self.shared.state(), |primary, replication| {
@@ -328,6 +344,18 @@ impl State {
     }
 }
 
+/// The agent tells only a coordinator in another partition, which passes on the others' writes.
+pub(super) fn through_coordinator(
+    delegation: &Delegation,
+    reply: Vec<u8>,
+    mut onward: Vec<(PartitionId, FinalWrites)>,
+) -> Vec<(PartitionId, FinalWrites)> {
+    let own = onward.iter().position(|it| it.0 == delegation.coordinator);
+    let own = own.map(|place| onward.remove(place).1).unwrap_or_default();
+    let reply = Some((delegation.request, Bytes(reply)));
+    vec![(delegation.coordinator, FinalWrites { reply, onward, ..own })]
+}
+
 /// The agent's task for a coordinator in another partition.
 pub(crate) async fn decide(
     shared: Shared,
@@ -336,15 +364,13 @@ pub(crate) async fn decide(
     delegation: Box<Delegation>,
     task: u64,
 ) {
-    let (attempt, coordinator) = (delegation.attempt, delegation.coordinator);
+    let (attempt, delegation) = (delegation.attempt, Rc::from(delegation));
     let mut txn = Txn::new(&shared, attempt, Some(here), false);
     txn.task = Some(task);
     let halt = match txn.rerun(&delegation).await {
-        Ok(Finished { reply, writes: mut onward, stamp }) => {
-            let own = onward.iter().position(|it| it.0 == coordinator);
-            let own = own.map(|place| onward.remove(place).1).unwrap_or_default();
-            let reply = Some((delegation.request, Bytes(reply)));
-            let writes = vec![(coordinator, FinalWrites { reply, onward, ..own })];
+        Ok(Ran::InGroup(_)) => return,
+        Ok(Ran::Alone(Finished { reply, writes, stamp })) => {
+            let writes = through_coordinator(&delegation, reply, writes);
             txn.commit_rerun(writes, stamp, Batch::with_capacity(750))
                 .expect("the branch was just seen");
             return;

@@ -8,26 +8,43 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Time};
 
 use crate::coordinator::participants::Participant;
-use crate::message::Finish;
+use crate::message::{Finish, HotRows};
 use crate::state::State;
-use crate::timeouts::FAILOVER;
+use crate::timeouts::{FAILOVER, GIVE_UP};
 use crate::{Abort, Txn};
 
-/// When each partition last said that a branch speculates.
 #[derive(Default)]
-pub(crate) struct Forecast(FxHashMap<PartitionId, Time>);
+pub(crate) struct Forecast {
+    /// When each partition last said that a branch speculates.
+    speculated: FxHashMap<PartitionId, Time>,
+    /// When a transaction that draws from each counter was last retried, after a group had failed it.
+    retried: FxHashMap<u64, Time>,
+}
 
 impl Forecast {
     pub fn note_speculation(&mut self, partition: PartitionId, now: Time) {
-        self.0.insert(partition, now);
+        self.speculated.insert(partition, now);
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, at| now - *at < FAILOVER);
+        self.speculated.retain(|_, at| now - *at < FAILOVER);
+        self.retried.retain(|_, at| now - *at < GIVE_UP);
     }
 }
 
 impl Txn {
+    /// Whether a first run is to go on past a draw that it must leave to its agent, with a number that will
+    /// not count. That wastes the number, but it locks the later rows. A group cannot, if they are hot too.
+    pub(crate) fn runs_past_draw(&self, counter: u64) -> Result<bool, Abort> {
+        let is_retry = self.with_attempt(|attempt, _| {
+            attempt.note_postponement();
+            attempt.tries != Some(0) && attempt.policy.hot_rows == HotRows::SpeculateWithoutEscrow
+        })?;
+        let State { forecast, replication, .. } = &mut *self.shared.state();
+        forecast.retried.extend(is_retry.then(|| (counter, replication.now())));
+        Ok(forecast.retried.contains_key(&counter))
+    }
+
     /// Comes before participants are told to prepare early.
     pub(crate) fn choose_read_sets(&self) {
         let State { attempts, primaries, forecast, .. } = &mut *self.shared.state();
@@ -40,7 +57,8 @@ impl Txn {
             || attempt.has_speculated()
             || primary.branches.get(&self.attempt).is_some_and(|own| own.is_speculative())
             || !attempt.participants.are_ending() && primary.hot_keys.has_any();
-        let is_hot = |partition: &PartitionId| usize::from(forecast.0.contains_key(partition));
+        let is_hot =
+            |partition: &PartitionId| usize::from(forecast.speculated.contains_key(partition));
         let hot: usize = attempt.participants.iter().map(|(partition, _)| is_hot(partition)).sum();
         for (partition, participant) in
             attempt.participants.iter_mut().filter(|(_, it)| !it.is_ready)

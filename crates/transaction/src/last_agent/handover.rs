@@ -20,6 +20,7 @@ pub(crate) enum Verdict {
 pub(crate) struct Handover {
     has_speculated: bool,
     has_held_up_older: bool,
+    is_postponed: bool,
     /// See `Txn::remember`.
     pub(super) memo: Vec<(u64, i64)>,
     pub(super) verdict: Option<Verdict>,
@@ -34,6 +35,15 @@ impl Attempt {
     /// Returns whether this participant is the first.
     pub fn note_speculation(&mut self) -> bool {
         !std::mem::replace(&mut self.make_rare().last_agent.has_speculated, true)
+    }
+
+    /// Whether any of its first run has been left to the agent, so that only the second can count.
+    pub fn is_postponed(&self) -> bool {
+        self.rare().is_some_and(|it| it.last_agent.is_postponed)
+    }
+
+    pub fn note_postponement(&mut self) {
+        self.make_rare().last_agent.is_postponed = true;
     }
 
     /// Whether an older transaction's deadlock probe has reached it.
@@ -70,7 +80,7 @@ impl State {
 pub(crate) struct AgentRole {
     pub(super) lent: Vec<Key>,
     pub(super) is_deciding: bool,
-    times: Vec<i64>,
+    pub(super) is_of_group: bool,
 }
 
 impl Branch {
@@ -79,14 +89,9 @@ impl Branch {
         self.rare().map_or(&[], |it| &it.last_agent.lent)
     }
 
-    /// What its jobs have read from the clock.
-    pub(super) fn times(&self) -> &[i64] {
-        self.rare().map_or(&[], |it| &it.last_agent.times)
-    }
-
-    pub(super) fn add_times(&mut self, times: &[i64]) {
-        let kept = &mut self.make_rare().last_agent.times;
-        kept.extend(times.iter().take(super::MOST_BYTES / 64 - kept.len()));
+    /// Whether it holds a group's late keys.
+    pub(super) fn is_of_group(&self) -> bool {
+        self.rare().is_some_and(|it| it.last_agent.is_of_group)
     }
 
     /// For a new primary.

@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Replication};
 use shardline_store::{Batch, Rows};
 
+use super::group::late::Filing;
+use super::speculation::Skipped;
 use crate::ids::{AttemptId, Key, LOANS, Row};
 use crate::locks::{Borrower, LockMode};
 use crate::message::{FinalWrites, LoanTerms, encode};
@@ -106,7 +108,8 @@ impl Primary {
         stamp: Stamp,
         last: &FinalWrites,
     ) -> Option<()> {
-        let mut writes: Writes = postcard::from_bytes(&last.writes.0).ok()?;
+        let (mut writes, filings): (Writes, _) = postcard::take_from_bytes(&last.writes.0).ok()?;
+        writes.dropped.extend(&self.branch(attempt).writes.dropped);
         let has_row = |key: &Key| self.rows(replication).get(key.space(), key.bytes()).is_some();
         writes.added_to().all(has_row).then_some(())?;
         self.show_pins(attempt, stamp, || {
@@ -135,11 +138,27 @@ impl Primary {
                     .set(Key::new(LOANS, key.packed()), Change::Put(Row::from_vec(encode(&loan))));
             }
         }
+        if !filings.is_empty() {
+            self.file_for_members(&postcard::from_bytes::<Vec<Filing>>(filings).ok()?, &mut writes);
+        }
         if let Some(shared) = &last.shared {
             self.gather_additions(replication, engine, (attempt, &mut writes), shared)?;
         }
         self.branch(attempt).writes = writes;
         Some(())
+    }
+
+    /// A loan cannot be shared by one that has another lock on its row. The agent's run will look again
+    /// at whether a hot row exists, so that lock can go.
+    pub(super) fn release_checks_of(&mut self, attempt: AttemptId, skipped: &[Skipped]) {
+        let hot = skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start().clone());
+        let checked = Vec::from_iter(
+            hot.filter(|it| self.locks.mode_of(attempt, it) == Some(LockMode::Exists)),
+        );
+        if !checked.is_empty() {
+            let granted = self.locks.release_keys(attempt, &checked);
+            self.wake_all(granted);
+        }
     }
 
     /// Adds to the record that ends a prepared branch.
@@ -161,17 +180,7 @@ impl Txn {
         let LoanTerms { borrower, hottest, may_wait } = terms;
         let skipped = self.with_primary(|primary, _| {
             let skipped = primary.end_speculation(self.attempt);
-            // A loan cannot be shared by one that has another lock on its row. The agent's run will look
-            // again at whether the row exists, so that lock can go.
-            let hot = skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start().clone());
-            let checked =
-                Vec::from_iter(hot.filter(|it| {
-                    primary.locks.mode_of(self.attempt, it) == Some(LockMode::Exists)
-                }));
-            if !checked.is_empty() {
-                let granted = primary.locks.release_keys(self.attempt, &checked);
-                primary.wake_all(granted);
-            }
+            primary.release_checks_of(self.attempt, &skipped);
             skipped
         })?;
         for read in &skipped {

@@ -12,8 +12,9 @@
 //!    others ([`rerun`]). Only this run counts, errors included. It logs the decision with the final
 //!    writes, unlocks at once, and the outcomes carry those writes.
 //!
-//! Nobody reads undecided data, so no abort cascades. If the second run needs a lock that the first
-//! did not take, the attempt has *diverged* and is retried. Hot rows in other partitions are lent to
+//! Nobody reads undecided data, so no abort cascades. If the second run needs a key that the first
+//! did not lock, or draws a number, it is made in a [`group`]. If it needs more than that, the attempt
+//! has *diverged* and is retried. Hot rows in other partitions are lent to
 //! the agent, so that they are no queue either ([`loans`]).
 //!
 //! The speculative branch is the attempt's registration: the agent decides only while that exists,
@@ -24,12 +25,12 @@
 
 pub mod delegation;
 pub mod forecast;
+pub mod group;
 pub mod handover;
 pub mod hot_keys;
 pub mod loans;
 pub mod rerun;
 pub mod speculation;
-pub mod times;
 
 /// The most that a job, a read set, a partition's final writes or a reply may weigh. A transaction
 /// with more gains little, since it is slow anyway.

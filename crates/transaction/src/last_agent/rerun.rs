@@ -8,14 +8,16 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
-use shardline_store::{Batch, Rows, Space, is_valid};
+use shardline_store::{Batch, Rows, is_valid};
 
-use super::MOST_BYTES;
+use super::group::Committed;
+use super::group::copies::{Common, LateKey};
 use super::loans::Loan;
 use super::speculation::{ReadSet, Skipped};
-use super::times::Replay;
+use super::{MOST_BYTES, MOST_LOCKS};
+use crate::catalog::Catalog;
 use crate::coordinator::attempt::Attempt;
-use crate::ids::{Key, LOANS};
+use crate::ids::{EVENTS, Key, LOANS, Row};
 use crate::locks::{LockMode, Target, join};
 use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
 use crate::participant::primary::{HeldLock, Primary};
@@ -31,7 +33,11 @@ pub(crate) struct Rerun {
     pub attempt: RefCell<Attempt>,
     pub shadows: RefCell<Vec<Shadow>>,
     calls: RefCell<Calls>,
-    pub replay: Option<Replay>,
+    pub group: Option<Rc<Common>>,
+    /// Whether it has diverged for want of something that a group could give it.
+    pub needs_group: Cell<bool>,
+    /// Whether it has used a value from the first run.
+    pub has_recalled: Cell<bool>,
     /// Whether it is to take no escrow locks.
     pub adds_alone: Cell<bool>,
 }
@@ -39,12 +45,11 @@ pub(crate) struct Rerun {
 /// A call runs when it, or a later one, is awaited. So calls run in the order made.
 #[derive(Default)]
 struct Calls {
-    /// Each with the space that its statement updates blindly.
-    pending: VecDeque<(usize, PartitionId, Vec<u8>, Option<Space>)>,
+    pending: VecDeque<(usize, PartitionId, Vec<u8>)>,
     replies: Vec<Option<Result<Vec<u8>, Halt>>>,
 }
 
-/// A prepared branch elsewhere, as the agent sees it.
+/// A prepared branch elsewhere, as the agent sees it. In a group, also any other partition.
 pub(crate) struct Shadow {
     pub partition: PartitionId,
     pub catalog: CatalogVersion,
@@ -53,29 +58,30 @@ pub(crate) struct Shadow {
     /// Each claim is taken out when it is used.
     locks: Vec<HeldLock<Target>>,
     loans: Vec<(Key, Loan)>,
-    times: VecDeque<i64>,
+    /// Whether the attempt has prepared there.
+    pub has_branch: bool,
+    /// The keys that its group is to lock there.
+    pub late: Vec<LateKey>,
     /// If it is a split counter's share instead, which has just the one row.
     share: Option<Rc<Share>>,
 }
 
 impl Shadow {
+    fn empty(partition: PartitionId, catalog: CatalogVersion) -> Shadow {
+        let (rows, writes, locks, loans, has_branch, late, share) = Default::default();
+        Shadow { partition, catalog, rows, writes, locks, loans, has_branch, late, share }
+    }
+
     fn new((partition, read_set): &(PartitionId, Bytes)) -> Option<Shadow> {
-        let (ReadSet { catalog, locks, rows: batch, loans }, rest) =
-            postcard::take_from_bytes(&read_set.0).ok()?;
-        let times =
-            if rest.is_empty() { VecDeque::new() } else { postcard::from_bytes(rest).ok()? };
+        let ReadSet { catalog, locks, rows: batch, loans } =
+            postcard::from_bytes(&read_set.0).ok()?;
         let mut rows = Rows::default();
         is_valid(&batch.0).then(|| rows.apply(&batch.0))?;
-        Some(Shadow {
-            partition: *partition,
-            catalog,
-            rows,
-            writes: Writes::default(),
-            locks,
-            loans,
-            times,
-            share: None,
-        })
+        Some(Shadow { rows, locks, loans, has_branch: true, ..Shadow::empty(*partition, catalog) })
+    }
+
+    pub fn all_of(delegation: &Delegation) -> Result<Vec<Shadow>, Abort> {
+        delegation.read_sets.iter().map(|it| Shadow::new(it).ok_or(Abort::Diverged)).collect()
     }
 
     pub fn of_share(
@@ -88,8 +94,7 @@ impl Shadow {
         batch.put(key.space(), key.bytes(), row);
         rows.apply(batch.as_bytes());
         let locks = vec![(Target::Key(key.clone()), LockMode::Escrow, Vec::new())];
-        let (writes, loans, times) = Default::default();
-        Shadow { partition, catalog, rows, writes, locks, loans, times, share: Some(share) }
+        Shadow { rows, locks, share: Some(share), ..Shadow::empty(partition, catalog) }
     }
 
     pub fn holds(&self, target: &Target, mode: Mode) -> bool {
@@ -124,22 +129,52 @@ impl Shadow {
         Some(())
     }
 
+    pub fn has_escrow_lock(&self) -> bool {
+        self.locks.iter().any(|it| it.1 == LockMode::Escrow)
+    }
+
+    /// Whether a lock of the prepared branch's covers a key, in any mode.
+    pub fn has_voted_for(&self, key: &Key) -> bool {
+        !self.is_of_group(key) && self.locks.iter().any(|it| it.0.contains(key))
+    }
+
+    /// In a group. The batch makes its rows there what the run is to see.
+    pub fn add_lock(&mut self, target: Target, mode: Mode, rows: &Batch) {
+        self.locks.push((target, mode.into(), Vec::new()));
+        self.rows.apply(rows.as_bytes());
+    }
+
+    /// Whether a write of this key is committed by the group, and not by a branch of the member's.
+    fn is_of_group(&self, key: &Key) -> bool {
+        self.share.is_none() && !self.has_branch || self.late.iter().any(|it| it.key == *key)
+    }
+
+    pub fn lent_keys(&self) -> impl Iterator<Item = &Key> {
+        self.loans.iter().map(|(key, _)| key)
+    }
+
+    /// A row as it was before this run, if only the agent knows that.
     pub fn lent_row(&self, key: &Key) -> Option<Bytes> {
-        self.loans.iter().find(|(lent, _)| lent == key)?;
+        (self.lent_keys().any(|it| it == key) || self.is_of_group(key)).then_some(())?;
         self.rows.get(key.space(), key.bytes()).map(|row| Bytes(row.to_vec()))
     }
 
-    /// The rows that a lender may have read before it locked them.
-    fn unsettled_reads(&self) -> impl Iterator<Item = (PartitionId, Target)> {
-        let is_new = |it: &Target| matches!(it, Target::Key(key) if self.rows.get(key.space(), key.bytes()).is_none());
-        let held = self.locks.iter().map(|it| it.0.clone());
-        let old = held.filter(move |it| !self.loans.is_empty() && !is_new(it));
-        let lent = self.loans.iter().map(|(key, _)| Target::Key(key.clone()));
-        old.chain(lent).map(|it| (self.partition, it))
+    pub fn lent_writes(&self, engine: &dyn Engine) -> impl Iterator<Item = (Key, Option<Row>)> {
+        let written = self.lent_keys().filter(|key| self.writes.get(key).is_some());
+        written.map(|key| (key.clone(), self.writes.read(&self.rows, key, engine)))
+    }
+
+    /// Leaves only its events, and what its own branch is to commit.
+    pub fn take_writes_of_group(&mut self, engine: &dyn Engine) -> Vec<(Key, Option<Row>)> {
+        let keys = self.writes.keys().filter(|key| key.space() != EVENTS && self.is_of_group(key));
+        let rows = keys.map(|key| (key.clone(), self.writes.read(&self.rows, key, engine)));
+        let rows = Vec::from_iter(rows);
+        rows.iter().for_each(|(key, _)| self.writes.discard(key));
+        rows
     }
 
     /// Brings the lent rows up to what the agent has written since the vote.
-    fn catch_up(&mut self, primary: &Primary) {
+    pub fn catch_up(&mut self, primary: &Primary) {
         let mut batch = Batch::new();
         for (key, loan) in &mut self.loans {
             let Some((latest, row)) = primary.borrowed.get(self.partition, key, *loan) else {
@@ -155,7 +190,7 @@ impl Shadow {
     }
 
     /// For a run that commits now.
-    fn into_final(
+    pub fn into_final(
         mut self,
         primary: &mut Primary,
         engine: &dyn Engine,
@@ -177,17 +212,31 @@ impl Shadow {
 
 impl Rerun {
     pub fn new(agent: PartitionId, attempt: Attempt, shadows: Vec<Shadow>) -> Rc<Rerun> {
-        Rerun::replaying(agent, attempt, shadows, None)
+        Rerun::in_group(agent, attempt, shadows, None)
     }
 
-    fn replaying(
+    pub fn in_group(
         agent: PartitionId,
         attempt: Attempt,
         shadows: Vec<Shadow>,
-        replay: Option<Replay>,
+        group: Option<Rc<Common>>,
     ) -> Rc<Rerun> {
-        let (attempt, shadows, calls) = (attempt.into(), shadows.into(), Default::default());
-        Rc::new(Rerun { agent, attempt, shadows, calls, replay, adds_alone: Cell::default() })
+        let (attempt, shadows) = (attempt.into(), shadows.into());
+        let (calls, needs_group, has_recalled, adds_alone) = Default::default();
+        Rc::new(Rerun {
+            agent,
+            attempt,
+            shadows,
+            calls,
+            group,
+            needs_group,
+            has_recalled,
+            adds_alone,
+        })
+    }
+
+    pub fn has_escrow_lock(&self) -> bool {
+        self.shadows.borrow().iter().any(Shadow::has_escrow_lock)
     }
 
     pub fn call(
@@ -198,7 +247,7 @@ impl Rerun {
     ) -> Task<Result<Vec<u8>, Halt>> {
         let Calls { pending, replies } = &mut *self.calls.borrow_mut();
         let (rerun, txn, number) = (self.clone(), txn.clone(), replies.len());
-        pending.push_back((number, to, job, self.replay.as_ref().and_then(Replay::blind_in)));
+        pending.push_back((number, to, job));
         replies.push(None);
         Box::pin(async move {
             rerun.run_calls(&txn, number).await;
@@ -208,8 +257,8 @@ impl Rerun {
 
     async fn run_calls(&self, txn: &Txn, through: usize) {
         let next = || self.calls.borrow_mut().pending.pop_front_if(|call| call.0 <= through);
-        while let Some((number, partition, job, space)) = next() {
-            let reply = txn.blind_in(space, txn.at(partition).run_piece(job)).await;
+        while let Some((number, partition, job)) = next() {
+            let reply = txn.at(partition).run_piece(job).await;
             self.calls.borrow_mut().replies[number] = Some(reply);
         }
     }
@@ -232,55 +281,86 @@ pub(crate) struct Finished {
     pub stamp: Option<Stamp>,
 }
 
+pub(crate) enum Ran {
+    Alone(Finished),
+    InGroup(Committed),
+}
+
+impl Writes {
+    /// Whether they are small enough for a decision to carry.
+    pub fn suit_last_agent(&self) -> bool {
+        !self.are_heavy() && self.bytes() <= MOST_BYTES
+    }
+}
+
+/// What the agent locks for its copies of the borrowed rows, in order.
+pub(super) fn borrowed_names(shadows: &[Shadow]) -> Vec<Key> {
+    let mut names: Vec<Key> = Vec::new();
+    for Shadow { partition, loans, .. } in shadows {
+        let name =
+            |key: &Key| Key::new(LOANS, &[&partition.0.to_be_bytes(), key.packed()].concat());
+        names.extend(loans.iter().map(|(key, _)| name(key)));
+    }
+    names.sort_unstable();
+    names
+}
+
 impl Txn {
     /// Runs the job again, from this attempt's speculative branch at the agent.
-    pub(crate) async fn rerun(&self, delegation: &Delegation) -> Result<Finished, Halt> {
+    pub(crate) async fn rerun(&self, delegation: &Rc<Delegation>) -> Result<Ran, Halt> {
         // Before it takes its locks too, or a queue would form behind them.
         self.until_may_decide(delegation).await;
         self.await_ticket_before_rerun().await?;
-        let (unsettled, skipped, policy, age) = self.with_primary(|primary, replication| {
+        let (skipped, policy, held, has_group) = self.with_primary(|primary, replication| {
             replication.count("rerun");
             primary.borrowed.trim(replication);
-            let unsettled = primary.unsettled_reads(self.attempt);
             let skipped = primary.end_speculation(self.attempt);
             let branch = primary.branch(self.attempt);
             branch.writes.clear();
             let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
-            (unsettled, skipped, hot_rows, branch.age)
+            let has_group = primary.groups.have_any(&skipped);
+            (skipped, hot_rows, primary.locks.targets_of(self.attempt).len(), has_group)
         })?;
-        let shadows = self.make_shadows(delegation, &skipped).await?;
-        let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
-        let (agent, borrower) = (self.partition(), delegation.registration.borrower);
-        let check_loans = |primary: &Primary| {
-            if has_loans && primary.borrower() != borrower {
-                return Err(Abort::Lost(agent));
+        let alone = if has_group { Ok(None) } else { self.rerun_alone(delegation, &skipped).await };
+        let result = match alone {
+            Ok(Some(finished)) => Ok(Ran::Alone(finished)),
+            Ok(None) => {
+                self.with_primary(|primary, _| {
+                    primary.branch(self.attempt).writes.clear();
+                    primary.unlock_after(self.attempt, held);
+                })?;
+                Box::pin(self.join_group(delegation, &skipped)).await.map(Ran::InGroup)
             }
-            Ok(())
+            Err(halt) => Err(halt),
         };
-        // Before the run too: on an outdated copy, a job may loop and never reach the commit.
-        self.with_primary(|primary, _| check_loans(primary))??;
-        let catalog = self.shared.catalog(delegation.catalog, None).await?;
-        let now = self.shared.state().now();
-        let new_attempt = || {
-            let coordinator = Some(delegation.coordinator);
-            let mut attempt = Attempt::new(self.attempt, age, coordinator, catalog.clone(), now);
-            if !delegation.memo.is_empty() {
-                attempt.make_rare().last_agent.memo.clone_from(&delegation.memo);
-            }
-            attempt
-        };
-        let mut rerun = Rerun::new(agent, new_attempt(), shadows);
-        let mut result = self.run_job(delegation, &rerun).await;
-        if matches!(result, Err(Halt::Abort(Abort::Diverged)))
-            && let Some(replay) = self.begin_replay(&rerun, unsettled)?
+        if let (Err(Halt::Abort(Abort::Diverged)), HotRows::SpeculateWithoutEscrow) =
+            (&result, policy)
         {
-            let shadows = Box::pin(self.make_shadows(delegation, &skipped)).await?;
-            self.with_primary(|primary, _| check_loans(primary))??;
-            rerun = Rerun::replaying(agent, new_attempt(), shadows, Some(replay.clone()));
-            result = Box::pin(self.run_job(delegation, &rerun)).await;
-            if replay.is_out_of_order() && !matches!(result, Err(Halt::Abort(_))) {
-                result = Err(Abort::Diverged.into());
-            }
+            self.with_primary(|primary, _| {
+                skipped.iter().for_each(|it| primary.hot_keys.count_divergence(it.target.start()));
+            })?;
+        }
+        result
+    }
+
+    /// None if the job needs a group.
+    async fn rerun_alone(
+        &self,
+        delegation: &Delegation,
+        skipped: &[Skipped],
+    ) -> Result<Option<Finished>, Halt> {
+        let shadows = self.make_shadows(delegation, skipped).await?;
+        // Before the run too: on an outdated copy, a job may loop and never reach the commit.
+        self.check_loans(delegation, &shadows)?;
+        let catalog = self.shared.catalog(delegation.catalog, None).await?;
+        let rerun =
+            Rerun::new(self.partition(), self.attempt_for_rerun(delegation, &catalog)?, shadows);
+        let result = self.run_job(delegation, &rerun).await;
+        if matches!(result, Err(Halt::Abort(Abort::Diverged)))
+            && rerun.needs_group.get()
+            && self.may_use_groups()
+        {
+            return Ok(None);
         }
 
         let publishes = self.with_branch(|branch| branch.publishes())?
@@ -295,63 +375,71 @@ impl Txn {
             self.until_may_decide(delegation).await;
         }
         self.check_definitions()?;
+        self.check_loans(delegation, &rerun.shadows.borrow())?;
         let engine = self.shared.state().engine.clone();
         self.with_primary(|primary, _| {
-            check_loans(primary)?;
             if result.is_ok() {
                 primary.outbox.reruns_need_tickets =
                     stamp.is_some_and(|it| it.timestamp.is_ticketed());
             }
-            let shadows = rerun.shadows.take();
-            let all = shadows
-                .iter()
-                .map(|it| &it.writes)
-                .chain([&primary.branches[&self.attempt].writes]);
-            let is_small = all.into_iter().all(|it| !it.are_heavy() && it.bytes() <= MOST_BYTES);
-            let reply = result.and_then(|reply| match is_small && reply.len() <= MOST_BYTES {
-                true => Ok(reply),
-                false => Err(Abort::Diverged.into()),
-            });
-            if let (Err(Halt::Abort(Abort::Diverged)), HotRows::SpeculateWithoutEscrow) =
-                (&reply, policy)
-            {
-                skipped.iter().for_each(|it| primary.hot_keys.count_divergence(it.target.start()));
+            let (reply, shadows) = (result?, rerun.shadows.take());
+            let own = &primary.branches[&self.attempt].writes;
+            let is_small = shadows.iter().all(|it| it.writes.suit_last_agent());
+            if !(is_small && own.suit_last_agent()) || reply.len() > MOST_BYTES {
+                return Err(Abort::Diverged.into());
             }
-            let reply = reply?;
             let writes = shadows.into_iter().map(|it| it.into_final(primary, &*engine)).collect();
-            Ok(Finished { reply, writes, stamp })
+            Ok(Some(Finished { reply, writes, stamp }))
         })?
     }
 
-    async fn run_job(&self, delegation: &Delegation, rerun: &Rc<Rerun>) -> Result<Vec<u8>, Halt> {
+    /// Fails if the agent has forgotten what it wrote to the rows that these have lent it.
+    pub(super) fn check_loans(
+        &self,
+        delegation: &Delegation,
+        shadows: &[Shadow],
+    ) -> Result<(), Abort> {
+        let has_loans = shadows.iter().any(|shadow| !shadow.loans.is_empty());
+        let borrower = self.with_primary(|primary, _| primary.borrower())?;
+        if has_loans && borrower != delegation.registration.borrower {
+            return Err(Abort::Lost(self.partition()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn attempt_for_rerun(
+        &self,
+        delegation: &Delegation,
+        catalog: &Rc<Catalog>,
+    ) -> Result<Attempt, Abort> {
+        let (age, now) = (self.with_branch(|it| it.age)?, self.shared.state().now());
+        let coordinator = Some(delegation.coordinator);
+        let mut attempt = Attempt::new(self.attempt, age, coordinator, catalog.clone(), now);
+        if !delegation.memo.is_empty() {
+            attempt.make_rare().last_agent.memo.clone_from(&delegation.memo);
+        }
+        Ok(attempt)
+    }
+
+    pub(super) async fn run_job(
+        &self,
+        delegation: &Delegation,
+        rerun: &Rc<Rerun>,
+    ) -> Result<Vec<u8>, Halt> {
         let mut lead = self.at(delegation.coordinator);
         (lead.leads, lead.rerun) = (true, Some(rerun.clone()));
         let engine = self.shared.state().engine.clone();
         let result = engine.run(lead.clone(), delegation.job.0.clone()).await;
         match (result, rerun.finish_calls(&lead).await) {
             (Ok(_), Err(abort)) => Err(abort.into()),
+            // The first run may have stopped before the statement that forbids escrow locks.
+            (Ok(_) | Err(Halt::Error(_)), _)
+                if rerun.adds_alone.get() && rerun.has_escrow_lock() =>
+            {
+                Err(Abort::Diverged.into())
+            }
             (result, _) => result,
         }
-    }
-
-    /// Undoes a run that has diverged, if the first run read the clock.
-    fn begin_replay(
-        &self,
-        diverged: &Rerun,
-        unsettled: Vec<Target>,
-    ) -> Result<Option<Replay>, Abort> {
-        let (agent, shadows) = (self.partition(), diverged.shadows.borrow());
-        let mut times = Vec::from_iter(shadows.iter().map(|it| (it.partition, it.times.clone())));
-        self.with_primary(|primary, replication| {
-            let branch = primary.branch(self.attempt);
-            times.push((agent, branch.times().iter().copied().collect()));
-            times.iter().any(|(_, times)| !times.is_empty()).then_some(())?;
-            replication.count("times_replayed");
-            branch.writes.clear();
-            let own = unsettled.into_iter().map(|it| (agent, it));
-            let hot = own.chain(shadows.iter().flat_map(Shadow::unsettled_reads));
-            Some(Replay::new(times, hot.collect()))
-        })
     }
 
     async fn until_may_decide(&self, delegation: &Delegation) {
@@ -370,16 +458,9 @@ impl Txn {
         delegation: &Delegation,
         skipped: &[Skipped],
     ) -> Result<Vec<Shadow>, Abort> {
-        let shadows: Option<Vec<Shadow>> = delegation.read_sets.iter().map(Shadow::new).collect();
-        let mut shadows = shadows.ok_or(Abort::Diverged)?;
+        let mut shadows = Shadow::all_of(delegation)?;
         // A run can wait for a lock, so the agent's copy of a borrowed row needs one too.
-        let mut borrowed: Vec<Key> = Vec::new();
-        for Shadow { partition, loans, .. } in &shadows {
-            let name =
-                |key: &Key| Key::new(LOANS, &[&partition.0.to_be_bytes(), key.packed()].concat());
-            borrowed.extend(loans.iter().map(|(key, _)| name(key)));
-        }
-        borrowed.sort_unstable();
+        let borrowed = borrowed_names(&shadows);
         // Its own hot rows come first. They may be lent elsewhere, and waiting for them with a borrowed
         // row locked would stop every other run on that row.
         let is_awaited =
@@ -395,31 +476,44 @@ impl Txn {
                 locked => locked?,
             }
         }
+        self.catch_up(&mut shadows)?;
+        Ok(shadows)
+    }
+
+    pub(super) fn catch_up(&self, shadows: &mut [Shadow]) -> Result<(), Abort> {
         self.with_primary(|primary, _| {
-            if !borrowed.is_empty() {
+            if shadows.iter().any(|it| !it.loans.is_empty()) {
                 primary.branch(self.attempt).seen = primary.tip;
                 shadows.iter_mut().for_each(|shadow| shadow.catch_up(primary));
             }
-            shadows
         })
     }
 
     /// Whether this handle is on a shadow, rather than on a real branch.
     #[inline]
     pub(crate) fn is_shadow(&self) -> bool {
-        self.rerun.as_ref().is_some_and(|rerun| Some(rerun.agent) != self.here())
+        self.rerun.as_ref().is_some_and(|it| it.group.is_some() || Some(it.agent) != self.here())
     }
 
     pub(crate) fn with_shadow<T>(&self, act: impl FnOnce(&mut Shadow) -> T) -> Result<T, Abort> {
-        let mut shadows = self.rerun.as_ref().ok_or(Abort::Diverged)?.shadows.borrow_mut();
-        let shadow = shadows.iter_mut().find(|shadow| Some(shadow.partition) == self.here());
-        shadow.map(act).ok_or(Abort::Diverged)
+        let (rerun, here) = (self.rerun.as_ref().ok_or(Abort::Diverged)?, self.partition());
+        let shadows = &mut *rerun.shadows.borrow_mut();
+        let place = match shadows.iter().position(|shadow| shadow.partition == here) {
+            Some(place) => place,
+            None if rerun.group.is_none() => return Err(self.leave_to_group()),
+            None if shadows.len() >= MOST_LOCKS => return Err(Abort::Diverged),
+            None => {
+                shadows.push(Shadow::empty(here, self.catalog.version));
+                shadows.len() - 1
+            }
+        };
+        Ok(act(&mut shadows[place]))
     }
 
     /// Records a value that another run of this job could not work out again, such as a sequence's.
     pub fn remember(&self, name: u64, value: i64) {
         let _ = self.with_attempt(|attempt, _| {
-            if attempt.policy.hot_rows != HotRows::Lock {
+            if attempt.policy.hot_rows != HotRows::Lock && !attempt.is_postponed() {
                 let memo = &mut attempt.make_rare().last_agent.memo;
                 memo.extend((memo.len() < MOST_BYTES / 16).then_some((name, value)));
             }
@@ -428,8 +522,11 @@ impl Txn {
 
     /// In a last agent's run: the next value that the first run remembered under this name.
     pub fn recall(&self, name: u64) -> Option<i64> {
-        let mut attempt = self.rerun.as_ref()?.attempt.borrow_mut();
+        let rerun = self.rerun.as_ref()?;
+        let mut attempt = rerun.attempt.borrow_mut();
         let memo = &mut attempt.rare_mut()?.last_agent.memo;
-        Some(memo.remove(memo.iter().position(|&(it, _)| it == name)?).1)
+        let (_, value) = memo.remove(memo.iter().position(|&(it, _)| it == name)?);
+        rerun.has_recalled.set(true);
+        Some(value)
     }
 }

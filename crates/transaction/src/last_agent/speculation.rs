@@ -13,7 +13,7 @@ use super::loans::Loan;
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::ids::{AttemptId, Key};
 use crate::locks::{LockMode, Target, join, without_claims};
-use crate::message::{Bytes, Candidate, Registration, encode};
+use crate::message::{Bytes, Candidate, HotRows, Registration, encode};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::{HeldLock, Primary};
 use crate::{Abort, CatalogVersion, Mode, Txn};
@@ -53,8 +53,7 @@ impl Skipped {
     }
 }
 
-/// What a prepared branch has locked, with the committed rows there. Any times that it has read come
-/// after it, where release 0.4 does not look.
+/// What a prepared branch has locked, with the committed rows there.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct ReadSet<T> {
     pub catalog: CatalogVersion,
@@ -129,6 +128,7 @@ impl Primary {
             replication.count("speculation");
             branch.state = Speculation::begin(replication, self.tip);
         }
+        let is_first = branch.policy.hot_rows == HotRows::Speculate;
         let BranchState::Speculative(speculation) = &mut branch.state else { return Ok(false) };
         speculation.heat = speculation.heat.max(heat.unwrap_or(0));
         match speculation.skipped.iter_mut().find(|it| it.target == *target) {
@@ -150,6 +150,11 @@ impl Primary {
         }
         if heat.is_some() {
             self.contention.count(target.start().clone(), replication.now());
+            // A retry runs to its end, in case it needs what no group can give it.
+            if is_first && mode.is_exclusive() && self.groups.is_contested(target.start()) {
+                replication.count("postponed_at_hot_row");
+                return Err(Abort::Postponed);
+            }
         }
         Ok(true)
     }
@@ -202,16 +207,8 @@ impl Primary {
     /// The locks that a speculative branch has skipped, if nothing under them has been written since.
     fn unchanged_reads(&self, attempt: AttemptId) -> Option<Vec<Skipped>> {
         let BranchState::Speculative(it) = &self.branches[&attempt].state else { return None };
+        (!self.groups.have_any(&it.skipped)).then_some(())?;
         it.skipped.iter().all(|read| self.written_at(read) <= it.since).then(|| it.skipped.clone())
-    }
-
-    /// What a speculative branch has read without a lock, and others may write before it has one.
-    pub(super) fn unsettled_reads(&self, attempt: AttemptId) -> Vec<Target> {
-        let BranchState::Speculative(it) = &self.branches[&attempt].state else {
-            return Vec::new();
-        };
-        let unsettled = |read: &&Skipped| read.is_hot || self.written_at(read) > it.since;
-        it.skipped.iter().filter(unsettled).map(|read| read.target.clone()).collect()
     }
 
     fn written_at(&self, skipped: &Skipped) -> Lsn {
@@ -228,36 +225,36 @@ impl Primary {
         }
         let (stored, locks) = (self.rows(replication), self.held_locks(attempt));
         let mut rows = Batch::with_capacity(200);
-        let mut put = |key: &Key, bytes: &[u8], row: &[u8]| {
-            let fits = rows.as_bytes().len() + row.len() <= MOST_BYTES;
-            fits.then(|| rows.put(key.space(), bytes, row))
-        };
-        for &(target, ..) in &locks {
-            let from = target.start();
-            match target {
-                Target::Key(key) => {
-                    if let Some(row) = stored.get(key.space(), key.bytes()) {
-                        put(key, key.bytes(), row)?;
-                    } else if !self.is_resident(replication, key) {
-                        return None;
-                    }
-                }
-                Target::Range(range) => {
-                    let to = Some(range.1.bytes()).filter(|_| range.1.space() == from.space());
-                    let tree = stored.view(from.space()).tree_for(from.bytes(), to)?;
-                    let mut within = tree.range(from.bytes(), to);
-                    within.try_for_each(|(key, row)| put(from, key, row))?;
-                }
-            }
-        }
+        locks.iter().try_for_each(|lock| self.copy_rows(replication, lock.0, &mut rows))?;
         let lent = self.branches[&attempt].lent().iter();
         let loans = lent.filter_map(|key| Some((key.clone(), Loan::of(stored, key)?))).collect();
         let (catalog, rows) = (self.catalog.version, Bytes(rows.into_bytes()));
-        let read_set = ReadSet { catalog, locks, rows, loans };
-        Some(Bytes(match self.branches[&attempt].times() {
-            [] => encode(&read_set),
-            times => encode(&(read_set, times)),
-        }))
+        Some(Bytes(encode(&ReadSet { catalog, locks, rows, loans })))
+    }
+
+    /// Adds a target's committed rows to a batch, unless that grows too big or they may be in cold layers.
+    pub(super) fn copy_rows(
+        &self,
+        replication: &Replication,
+        target: &Target,
+        rows: &mut Batch,
+    ) -> Option<()> {
+        let (stored, from) = (self.rows(replication), target.start());
+        let mut put = |key: &[u8], row: &[u8]| {
+            let fits = rows.as_bytes().len() + row.len() <= MOST_BYTES;
+            fits.then(|| rows.put(from.space(), key, row))
+        };
+        match target {
+            Target::Key(key) => match stored.get(key.space(), key.bytes()) {
+                Some(row) => put(key.bytes(), row),
+                None => self.is_resident(replication, key).then_some(()),
+            },
+            Target::Range(range) => {
+                let to = Some(range.1.bytes()).filter(|_| range.1.space() == from.space());
+                let tree = stored.view(from.space()).tree_for(from.bytes(), to)?;
+                tree.range(from.bytes(), to).try_for_each(|(key, row)| put(key, row))
+            }
+        }
     }
 }
 

@@ -26,6 +26,7 @@ use super::step::Step;
 use super::switchover::WaitingMove;
 use super::timed_waits::TimedWaits;
 use super::waiting::Waiting;
+use super::writes::Change;
 use crate::bookkeeping::Date;
 use crate::bookkeeping::prepared::{Prepared, StoredBranches};
 use crate::catalog::Pointer;
@@ -40,6 +41,8 @@ use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
 use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
+use crate::last_agent::group::Groups;
+use crate::last_agent::group::late::Deletions;
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
 use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
@@ -92,6 +95,8 @@ pub(crate) struct Primary {
     pub hot_keys: HotKeys,
     pub timed_waits: TimedWaits,
     pub borrowed: Borrowed,
+    pub groups: Groups,
+    pub deletions: Deletions,
     pub shares: Shares,
     pub key_times: KeyTimes,
     range_times: Option<Box<RangeTimes>>,
@@ -163,6 +168,7 @@ impl Primary {
             alterations: Alterations::after(&Pointer::stored_in(rows)),
             ceiling: clock.take_up(rows),
             ceiling_record: Lsn::default(),
+            deletions: Deletions::before(clock.get()),
             clock,
             outbox: Outbox::default(),
             locks,
@@ -178,6 +184,7 @@ impl Primary {
             hot_keys: HotKeys::default(),
             timed_waits: TimedWaits::default(),
             borrowed: Borrowed::new(replication),
+            groups: Groups::default(),
             shares: Shares::default(),
             key_times: KeyTimes::default(),
             range_times: None,
@@ -321,6 +328,7 @@ impl Primary {
     pub fn sweep(&mut self, replication: &mut Replication) {
         self.locks.trim();
         self.timed_waits.sweep(replication.now());
+        self.groups.sweep(replication.now());
         self.branches.trim();
         self.decisions.trim();
         self.sweep_replies(replication);
@@ -478,8 +486,11 @@ impl Primary {
         if !pins.is_empty() {
             pins.into_iter().for_each(|pin| self.after(barrier, Then::Confirm(pin)));
         }
-        for key in branch.writes.keys() {
+        for (key, change) in branch.writes.changes() {
             self.key_times.write(key, self.tip);
+            if matches!(change, Change::Delete) {
+                self.deletions.note(key, stamp.timestamp);
+            }
             if key.space() == CATALOG_NAME && *key == Key::catalog_name() {
                 let pointer = Pointer::stored_in(self.rows(replication));
                 self.follow_pointer(pointer, branch.alters());
@@ -487,6 +498,9 @@ impl Primary {
         }
         if branch.writes.dropped.is_empty() && branch.writes.shadowed.is_empty() {
             self.note_written(branch.writes.keys());
+        }
+        if branch.writes.slices > 0 {
+            self.deletions.note_all(stamp.timestamp);
         }
         self.spare_branches.give(branch, Branch::reset);
         barrier

@@ -331,7 +331,7 @@ impl State {
                     Report::Catalog(primary.catalog.version)
                 }
                 // The attempt outlives that, and so does what the step has read without a lock.
-                (Err(Halt::Abort(Abort::LockTimeout)), _) => registration(),
+                (Err(Halt::Abort(Abort::LockTimeout | Abort::Postponed)), _) => registration(),
                 (Err(Halt::Abort(_)), _) => Report::Nothing,
                 _ if step.is_bulky => Report::Bulky,
                 (_, Finish::Confirm) if step.may_only_confirm => Report::OnlyRead,

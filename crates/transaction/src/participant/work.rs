@@ -76,7 +76,7 @@ pub(crate) fn refusal(
 impl Halt {
     /// After a stale catalog an interactive transaction runs its step again, and keeps its locks.
     pub(super) fn ends_branch(&self) -> bool {
-        matches!(self, Halt::Abort(why) if !matches!(why, Abort::StaleCatalog | Abort::LockTimeout))
+        matches!(self, Halt::Abort(why) if !matches!(why, Abort::StaleCatalog | Abort::LockTimeout | Abort::Postponed))
     }
 }
 
@@ -220,8 +220,12 @@ impl Txn {
         sender: &Address,
         is_settled: bool,
     ) -> Result<Vec<u8>, Halt> {
-        let is_job =
-            |op: &Op| matches!(op, Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_));
+        let is_job = |op: &Op| {
+            matches!(
+                op,
+                Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_) | Op::LockLate(_)
+            )
+        };
         let mut reply = Ok(Vec::new());
         if !is_settled {
             let runs_jobs = work.ops.iter().any(is_job);
@@ -312,6 +316,7 @@ impl Txn {
             | Op::SetCatalog(_)
             | Op::SetWideCatalog(..)
             | Op::KeepSpaces(_)
+            | Op::LockLate(_)
                 if self.with_branch(|branch| branch.pin().is_some())? =>
             {
                 return Err(Abort::Mispredicted.into());
@@ -322,6 +327,7 @@ impl Txn {
                 Box::pin(self.run_in_share((owner, key), &jobs)).await?;
             }
             Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
+            Op::LockLate(keys) => return Ok(Box::pin(self.lock_late_keys(*keys)).await?),
             Op::RollBack(ops) => self.with_branch(|branch| {
                 if let Some(&(mark, _)) = branch.inbox.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);

@@ -230,6 +230,10 @@ impl Writes {
         self.latest().map(|written| &written.key)
     }
 
+    pub fn changes(&self) -> impl Iterator<Item = (&Key, &Change)> {
+        self.latest().map(|written| (&written.key, &written.change))
+    }
+
     pub fn events(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.latest().filter_map(|Written { key, change, .. }| match change {
             Change::Put(row) if key.space() == EVENTS => Some((key.bytes(), &row[..])),

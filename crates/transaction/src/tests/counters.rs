@@ -5,10 +5,10 @@ use shardline_replication::MemberState;
 use super::cluster::{Cluster, Job, NODES, Pending, millis};
 use crate::{Abort, Drawer, Halt, Mode, PartitionId, Txn};
 
-const OWNER: usize = 3;
+pub const OWNER: usize = 3;
 
 /// A counter that lives on the node `OWNER`, and its partition.
-fn counter(cluster: &Cluster) -> (u64, PartitionId) {
+pub fn counter(cluster: &Cluster) -> (u64, PartitionId) {
     let map = cluster.client(0).0.state().map();
     let mut all = (0..).map(|counter| (counter, map.permanent_partition_of(counter)));
     all.find(|it| cluster.primary_of(it.1) == OWNER).unwrap()
@@ -102,7 +102,7 @@ fn a_draw_after_a_lock_comes_after_those_of_the_last_holder() {
         let (earlier, holder) = cluster.wait(millis(100), step);
         cluster.commit(holder).unwrap();
         assert!(cluster.wait(millis(1000), waiter).unwrap() > earlier.unwrap(), "{way}");
-        assert_eq!(cluster.count("speculation_ended_by_draw"), u64::from(way == "hot"));
+        assert_eq!(cluster.count("commit_in_group"), u64::from(way == "hot"));
     }
 }
 

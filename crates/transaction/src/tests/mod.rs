@@ -11,6 +11,7 @@ mod cuts;
 mod deposed;
 mod direct;
 mod feed;
+mod groups;
 mod hot_rows;
 mod idle_readers;
 mod key_locks;

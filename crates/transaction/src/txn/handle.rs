@@ -91,7 +91,6 @@ impl Txn {
 
     /// Makes it safe to read a target: locks it, or notes that a last agent will.
     pub(super) async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
-        self.note_lock_for_replay(target, mode);
         if self.is_shadow() {
             return self.require_in_shadow(target, mode);
         }
@@ -102,11 +101,18 @@ impl Txn {
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
         while !self.try_protect(target, &mut mode, IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
-            let wait = async |left| self.wait_for_lock(left, Primary::had_better_speculate).await;
+            // Last agents' runs that each waited by themselves would each start a group of their own.
+            let leaves = |primary: &Primary, attempt| match self.rerun {
+                Some(_) => primary.groups.have(target.start()),
+                None => primary.had_better_speculate(attempt),
+            };
+            let wait = async |left| self.wait_for_lock(left, leaves).await;
             if Box::pin(self.within_limit(target, timeout, wait)).await? {
                 return self.with_primary(|it, _| {
                     it.note_locked_read(self.attempt, target, count(it) > held)
                 })?;
+            } else if self.rerun.is_some() {
+                return Err(self.leave_to_group());
             }
         }
         Ok(())
@@ -114,7 +120,6 @@ impl Txn {
 
     /// The same without a wait. Returns whether it has.
     fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
-        self.note_lock_for_replay(target, mode);
         if self.has_deferred_here()? {
             Ok(false)
         } else if self.is_shadow() {
@@ -126,7 +131,10 @@ impl Txn {
     }
 
     fn require_in_shadow(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
-        self.with_shadow(|it| it.holds(target, mode))?.then_some(()).ok_or(Abort::Diverged)
+        match self.with_shadow(|it| it.holds(target, mode))? {
+            true => Ok(()),
+            false => self.extend_shadow(target, mode),
+        }
     }
 
     #[inline(always)]
@@ -185,6 +193,9 @@ impl Txn {
         row: &RowHandle,
         see: impl FnOnce(Option<&[u8]>) -> T,
     ) -> Result<T, Abort> {
+        if self.group().is_some() {
+            self.note_late_read(&row.key);
+        }
         match &row.pinned {
             Some(row) => Ok(see(row.as_deref())),
             None => {

@@ -41,11 +41,12 @@ impl Txn {
         if self.here().is_some() && self.is_redefined() && reads_latest() {
             return Err(Abort::StaleCatalog);
         }
-        let state = &mut *self.shared.state();
-        // A last agent's run has every lock, and a snapshot needs none.
+        // A last agent's run waits for no lock, and a snapshot needs none.
         if self.rerun.is_some() {
-            return Ok(());
-        } else if self.task.is_none() {
+            return self.check_run_in_group();
+        }
+        let state = &mut *self.shared.state();
+        if self.task.is_none() {
             state.check_long_run(self.attempt);
             return Ok(());
         }

@@ -284,6 +284,7 @@ impl Txn {
     /// Waits for a while, with its locks held. It wakes often, to see whether it is still wanted.
     pub async fn sleep(&self, mut span: Duration) -> Result<(), Abort> {
         self.note_observation();
+        self.spoil_numbers_of_group();
         while !span.is_zero() {
             let nap = span.min(POLL);
             self.rest(nap).await?;

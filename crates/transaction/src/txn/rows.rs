@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardline_store::{Space, Tree, View};
+use shardline_store::{Rows, Space, Tree, View};
 
 use super::source::RowSource;
 use crate::ids::{Key, Row};
@@ -128,6 +128,9 @@ impl Txn {
         from: &[u8],
         to: &[u8],
     ) -> Result<RowCursor, Abort> {
+        if self.group().is_some() {
+            return Err(Abort::Diverged);
+        }
         self.run_deferred_here().await?;
         let mut cursor = RowCursor::over(Tree::new(), space, from, Some(to));
         let (from, to) = (Key::new(space, from), Key::new(space, to));
@@ -170,12 +173,17 @@ impl Txn {
         if let RowSource::Snapshot(_) = self.source(Mode::Shared)? {
             return Ok(None);
         }
-        self.with_rows(|_, rows, _| {
+        let find = |rows: &Rows| {
             let mut rows = rows.view(space).newest().range(from, Some(to));
             let mut next = || if is_backward { rows.next_back() } else { rows.next() }.map(drop);
             (0..skipped).try_for_each(|_| next())?;
             if is_backward { rows.next_back() } else { rows.next() }.map(|(key, _)| key.to_vec())
-        })
+        };
+        // A group's copy of the agent's rows has only those that are locked already.
+        match self.group().is_some() && self.partition() == self.branch_at {
+            true => self.with_primary(|primary, node| find(primary.rows(node))),
+            false => self.with_rows(|_, rows, _| find(rows)),
+        }
     }
 
     /// Writes a key that `get` or `scan` has locked exclusively. `Update` is enough if it is present.

@@ -90,6 +90,7 @@ impl Txn {
         let mut all: Vec<_> = rerun.shadows.borrow().iter().map(|it| it.partition).collect();
         all.push(rerun.agent);
         all.sort_unstable();
+        all.dedup();
         all
     }
 }

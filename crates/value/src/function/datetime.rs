@@ -176,7 +176,7 @@ fn define_constructors(table: &mut Table) {
         table, _, context;
         stable "now" | "transaction_timestamp"() -> timestamptz = Value::TimestampTz(context.now);
         stable "statement_timestamp"() -> timestamptz = Value::TimestampTz(context.statement_start);
-        volatile "clock_timestamp"() -> timestamptz = Value::TimestampTz(context.time_for_value(true));
+        volatile "clock_timestamp"() -> timestamptz = Value::TimestampTz(context.clock());
         "to_timestamp"(seconds: float8) -> timestamptz = Value::TimestampTz(from_unix(seconds)?);
         "make_date"(y: int4, m: int4, d: int4) -> date =
             Value::Date(time::checked_date(make_day(y, m, d)?.number())?);

@@ -162,7 +162,7 @@ fn named<D: Digest>(space: [u8; 16], name: &str) -> [u8; 16] {
 fn timed_uuid(context: &Context) -> Value {
     /// From 1582-10-15 to 1970-01-01, in tenths of a microsecond.
     const GREGORIAN_TICKS: u64 = 0x01B2_1DD2_1381_4000;
-    let ticks = (context.time_for_value(false) - UNIX_EPOCH) as u64 * 10 + GREGORIAN_TICKS;
+    let ticks = (context.clock() - UNIX_EPOCH) as u64 * 10 + GREGORIAN_TICKS;
     let [a, b, mut node @ ..] = context.random().to_be_bytes();
     node[0] |= 1;
     value(Builder::from_gregorian_timestamp(ticks, u16::from_be_bytes([a, b]), &node).into_uuid())

@@ -14,7 +14,7 @@ use crate::world::{Effect, HostId};
 /// How many decisions a race lets pass, in search of one whose nodes are far enough apart.
 const MOST_DECISIONS: u32 = 60;
 /// Where the workload's sequence lives.
-const COUNTER_PARTITION: PartitionId = PartitionId(1);
+pub(super) const COUNTER_PARTITION: PartitionId = PartitionId(1);
 
 /// A partition with a prepared branch, whose decider has just made a decision.
 #[derive(Clone)]

@@ -11,6 +11,7 @@ mod copies;
 mod cuts;
 mod deposed;
 mod gateways;
+mod groups;
 mod stamps;
 
 use shardline_transaction::PartitionId;
@@ -60,6 +61,7 @@ pub enum Race {
     DeposedBetweenReads,
     BlockAcrossTickets,
     IdleReader,
+    PostBehindGroup,
 }
 
 impl Race {
@@ -143,6 +145,7 @@ impl Scenario {
                 Race::WriteBetweenReads => self.write_between_reads().await,
                 Race::DeposedBetweenReads => self.depose_between_reads().await,
                 Race::IdleReader => self.write_past_idle_reader().await,
+                Race::PostBehindGroup => self.post_behind_group().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,

@@ -107,9 +107,8 @@ impl Machine<'_> {
                 Instruction::Enter { route, locks, otherwise } => {
                     self.count = 0;
                     self.bytes.clear();
-                    // Only the general write can refuse, or say that it is blind.
-                    let is_refused =
-                        locks && (self.run.modes.read_only || self.run.txn.replays_times());
+                    // Only the general write can refuse.
+                    let is_refused = locks && self.run.modes.read_only;
                     jump_if!(
                         is_refused || route.is_some_and(|it| !self.is_here(it, code)),
                         otherwise

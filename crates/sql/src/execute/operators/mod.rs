@@ -13,14 +13,12 @@ mod window;
 use std::cell::{Cell, OnceCell};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shardline_store::Space;
 use shardline_transaction::Mode;
 use shardline_value::{Function, Interval, Result, SqlError, Value};
 
 use super::{Boxed, Buffer, Bulk, Flow, Frame, Row, Run, Sink, Stop, breathe};
-use crate::catalog::Operation;
 use crate::plan::{
-    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Slot, Wait, Write, only_reads,
+    Action, DomainConstraint, Expr, Generator, Op, Operator, Plan, Slot, Wait, only_reads,
     only_scan,
 };
 use crate::{bail, system};
@@ -118,28 +116,13 @@ impl Run {
             }
             Operator::Repartition(role) => self.repartition(frame, role, plan, sink),
             Operator::Gather(gather) => self.gather(frame, gather, &inputs[0], sink),
-            Operator::Write(write) => {
-                let writing: Boxed<bool> = match (&write.action, &inputs[0].operator) {
-                    (Action::UpdateInPlace, Operator::Scan(scan)) => {
-                        Box::pin(self.update_in_place(frame, write, scan, sink))
-                    }
-                    _ => Box::pin(self.write(frame, write, &inputs[0], sink)),
-                };
-                match self.txn.replays_times() {
-                    true => Box::pin(self.txn.blind_in(self.blindly_updated(write), writing)),
-                    false => writing,
+            Operator::Write(write) => match (&write.action, &inputs[0].operator) {
+                (Action::UpdateInPlace, Operator::Scan(scan)) => {
+                    Box::pin(self.update_in_place(frame, write, scan, sink))
                 }
-            }
+                _ => Box::pin(self.write(frame, write, &inputs[0], sink)),
+            },
         }
-    }
-
-    /// The space of an update that hands on nothing of its rows but their keys.
-    fn blindly_updated(&self, write: &Write) -> Option<Space> {
-        let database = self.database();
-        let table = database.schema.tables.get(&write.table)?;
-        let mut shown = write.returned.iter().chain(&write.triggers.columns_read);
-        let updates = write.operations().contains(&Operation::Update);
-        (updates && shown.all(|column| table.key.contains(column))).then_some(table.space)
     }
 
     /// If a subquery fails, gives a plan to run in place of `body`. PostgreSQL would run that

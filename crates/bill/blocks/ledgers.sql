@@ -1,0 +1,15 @@
+CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, updated_at timestamptz);
+INSERT INTO accounts SELECT generate_series(0, 20000), 1000000;
+CREATE TABLE scores (id bigint PRIMARY KEY, points bigint NOT NULL);
+CREATE INDEX ON scores (points);
+INSERT INTO scores VALUES (0, 0);
+CREATE TABLE entries (id bigserial PRIMARY KEY, amount bigint, balance bigint, at timestamptz);
+CREATE TABLE timed (LIKE entries INCLUDING INDEXES);
+CREATE INDEX ON timed (at);
+CREATE TABLE ranked (LIKE entries INCLUDING INDEXES);
+CREATE INDEX ON ranked (balance);
+CREATE FUNCTION post(request bigint) RETURNS void LANGUAGE plpgsql AS $$ DECLARE b bigint; BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = 0 RETURNING balance INTO b; INSERT INTO entries VALUES (request, 5, b, now()); END $$;
+CREATE FUNCTION post_serial(request bigint) RETURNS void LANGUAGE plpgsql AS $$ DECLARE b bigint; BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = 0 RETURNING balance INTO b; INSERT INTO entries VALUES (DEFAULT, 5, b, now()); END $$;
+CREATE FUNCTION pay_serial(wallet bigint, request bigint) RETURNS void LANGUAGE plpgsql AS $$ DECLARE b bigint; BEGIN UPDATE accounts SET balance = balance - 5, updated_at = now() WHERE id = wallet; UPDATE accounts SET balance = balance + 5 WHERE id = 0 RETURNING balance INTO b; INSERT INTO entries VALUES (DEFAULT, 5, b, now()); END $$;
+CREATE FUNCTION post_timed(request bigint) RETURNS void LANGUAGE plpgsql AS $$ DECLARE b bigint; BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = 0 RETURNING balance INTO b; INSERT INTO timed VALUES (request, 5, b, clock_timestamp()); END $$;
+CREATE FUNCTION post_ranked(request bigint) RETURNS void LANGUAGE plpgsql AS $$ DECLARE b bigint; BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = 0 RETURNING balance INTO b; INSERT INTO ranked VALUES (request, 5, b, now()); END $$;

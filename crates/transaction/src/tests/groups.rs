@@ -1,0 +1,79 @@
+//! A group's numbers are drawn before its members run, and must still follow what those lock.
+
+use super::cluster::{Cluster, SPACE, millis, put};
+use super::counters::{OWNER, counter};
+use crate::{Drawer, Mode, PartitionId, Txn};
+
+async fn draw(txn: &Txn, counter: u64) -> Result<Vec<u8>, crate::Halt> {
+    Ok(txn.draw(counter, &mut Drawer::default(), 0).await?.to_be_bytes().into())
+}
+
+/// Two partitions that commit without the counter's node.
+fn away_from_counter(cluster: &Cluster) -> [PartitionId; 2] {
+    let all = (1..super::cluster::PARTITIONS).map(PartitionId);
+    let mut away = all.filter(|&it| !cluster.roles_in(it)[..2].contains(&OWNER));
+    let agent = away.next().unwrap();
+    [agent, away.find(|&it| cluster.primary_of(it) != cluster.primary_of(agent)).unwrap()]
+}
+
+/// While the group's numbers are on their way, another transaction locks a row, draws, and commits.
+#[test]
+fn a_member_draws_after_the_last_holder_of_a_row_that_it_locks_late() {
+    for (is_at_agent, is_deleted) in [(true, false), (true, true), (false, false), (false, true)] {
+        let cluster = &mut Cluster::start();
+        let (counter, [agent, other]) = (counter(cluster).0, away_from_counter(cluster));
+        let home = if is_at_agent { agent } else { other };
+        cluster.transact(home, cluster.putter(b"row", &[0]));
+        cluster.hot.push((agent, b"hot"));
+        let lock = cluster.getter(b"row", Mode::Exclusive);
+        let member = cluster.job(async move |txn| {
+            put(txn, b"hot", &[0]).await?;
+            draw(txn, counter).await?;
+            txn.call(home, lock.clone()).await?;
+            draw(txn, counter).await
+        });
+        let change = cluster.job(async move |txn| {
+            put(txn, b"row", &[1]).await?;
+            is_deleted.then(|| txn.delete(SPACE, b"row"));
+            Ok(Vec::new())
+        });
+        let holder = cluster.job(async move |txn| {
+            txn.call(home, change.clone()).await?;
+            draw(txn, counter).await
+        });
+        cluster.delayed = Some((OWNER, cluster.primary_of(agent), millis(30)));
+        let members = [(); 4].map(|()| cluster.submit(agent, member.clone()));
+        cluster.until(millis(100), |it| it.count("drawn_for_group") == 1);
+        cluster.run(millis(5));
+        let earlier = cluster.transact(other, holder);
+        assert_eq!(cluster.count("commit_in_group"), 0);
+        for member in members {
+            let number = cluster.wait(millis(2000), member).unwrap();
+            assert!(number > earlier, "at the agent: {is_at_agent}, deleted: {is_deleted}");
+        }
+        assert_eq!(cluster.count("commit_in_group"), 4);
+    }
+}
+
+/// Its client may have learnt a number after the group's were drawn.
+#[test]
+fn one_that_comes_during_a_draw_waits_for_the_next_group() {
+    let cluster = &mut Cluster::start();
+    let (counter, [agent, other]) = (counter(cluster).0, away_from_counter(cluster));
+    cluster.hot.push((agent, b"hot"));
+    let member = |draws| {
+        cluster.job(async move |txn| {
+            put(txn, b"hot", &[0]).await?;
+            if draws { draw(txn, counter).await } else { Ok(Vec::new()) }
+        })
+    };
+    let (drawing, other_member) = (member(true), member(false));
+    cluster.delayed = Some((OWNER, cluster.primary_of(agent), millis(30)));
+    // The second leaves a number over.
+    let _members = [drawing.clone(), other_member].map(|job| cluster.submit(agent, job));
+    cluster.until(millis(100), |it| it.count("drawn_for_group") == 1);
+    cluster.run(millis(5));
+    let earlier = cluster.transact(other, cluster.job(async move |txn| draw(txn, counter).await));
+    let latecomer = cluster.submit(agent, drawing);
+    assert!(cluster.wait(millis(2000), latecomer).unwrap() > earlier);
+}

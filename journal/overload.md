@@ -19,6 +19,6 @@ Four nodes on a busy machine, flat out for 4 s, one run each; tx/s.
 | `kestrel-statements`; `wholesale` | 5,248; 9,968 | 5,293; 10,379 | not run again |
 
 Two things changed at once. A gateway lets only 48 whole transactions go to one home, and those places lapse only
-while nothing finishes there ([`queue.rs`](../crates/admission/src/queue.rs)). And a release looks only at
+while nothing finishes there ([since replaced](admission.md)). And a release looks only at
 the waiters that it can help. A queue at the lock itself would be exact, but those in it have already prepared
 elsewhere. A block has no home, so `opposite-order` gains nothing by the first, and is still **short of 80%**.

@@ -3,6 +3,8 @@
 **The problem.** [Three causes of collapse](overload-trials.md) had been found with copies of the server's admission, mostly on one seed, in runs of 36 to 200 nodes.
 Three real nodes also collapsed: at twice their capacity, in transactions of ten payments, they served 9% of it. New rules need scenarios that fail without them, run the product's own code, and take about a minute.
 
+This page has the rules and results of that time. [Admission](admission.md) has the present ones.
+
 ## One admission for the server and the simulator
 
 The queues and the pace of logins used Tokio's clock, mutex and sockets. They are now state machines in [`crates/admission`](../crates/admission/src/lib.rs), with the same rules.

@@ -44,7 +44,7 @@ A transaction that lost a *participant* used to poll for it, and then start agai
 request, which waits in that partition's backlog like any other. That also tells it what polling could not, that a primary whose backup
 died can save again. And a partition whose backup is late with an echo starts nothing new, so that nobody waits for it with locks held.
 
-**Places at the gateway** ([`queue.rs`](../crates/admission/src/queue.rs)) lapsed after a fixed 0.1 to 0.2 s, and on eight nodes stuck
+**Places at the gateway** ([since replaced](admission.md)) lapsed after a fixed 0.1 to 0.2 s, and on eight nodes stuck
 payments filled them all. We had meant to free a place on word that its node was silent, which needs news from two layers down and from the home. But
 the gateway can see enough by itself: a place now lapses after a few times what the others are taking.
 

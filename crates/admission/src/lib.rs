@@ -3,12 +3,13 @@
 //! Nothing here does I/O, sleeps or reads a clock. The caller passes the time in, and is told when to
 //! ask again. So the server and the scale simulator run the same rules.
 
+mod congestion;
 mod lobby;
 mod logins;
-mod queue;
+mod slots;
 mod transactions;
 
 pub use lobby::LOBBY_SIZE;
 pub use logins::Logins;
-pub use queue::{PERIOD_MAX, PERIOD_MIN, ROW_SLOTS, WAIT_MAX};
-pub use transactions::{Admission, Pass, Verdict};
+pub use slots::Slot;
+pub use transactions::{Admission, DEFAULT_MAX_WAIT, Pass, Priority, Verdict};

@@ -1,39 +1,32 @@
-//! The pace of logins, which keeps a crowd of new connections from taking the threads that commit.
+//! Which logins start: a few at once, and the newest first.
+//!
+//! A fixed pace would go on starting logins that a congested network cannot finish. And once the queue
+//! is longer than its clients' patience, the oldest in it are always about to hang up.
 
 use std::time::{Duration, Instant};
 
+use crate::congestion::Congestion;
 use crate::lobby::Lobby;
+use crate::slots::{Slot, Slots};
 
-/// A shard starts logins no closer together than this. They then take up to half of its thread.
-const LOGIN_GAP: Duration = Duration::from_micros(400);
-/// All shards' handshakes are on one thread, which keeps up with two shards at this rate.
-const TLS_LOGIN_GAP: Duration = Duration::from_millis(1);
-/// A timer is late by about this much, so that much of the schedule may be caught up at once.
-const BURST: Duration = Duration::from_millis(3);
-/// More clients than this in the lobby are a storm.
-const STORM: usize = 256;
-/// A shard's gap during a storm, while the node has commits that logins would delay.
-const STORM_GAP: Duration = Duration::from_millis(3);
-const COMMITTING_WITHIN: Duration = Duration::from_millis(50);
-/// Then the usual pace returns, or clients that keep coming faster than the storm's would queue for ever.
-const LONGEST_STORM: Duration = Duration::from_secs(10);
+const SLOTS_PER_SHARD: usize = 8;
+/// Anybody can open a connection and stall, so a login's slot expires sooner than a transaction's.
+const LONGEST_LEASE: Duration = Duration::from_millis(250);
 
-/// One node's clients that have connected, and whose logins have not started.
+/// One node's logins under way, and its clients that have connected and wait for theirs.
 ///
-/// While any wait, the caller asks for [`Logins::take_turn`], and then starts the login of [`Logins::pop`].
+/// The caller ticks at [`Logins::next_tick`], or at once if clients wait and there is none.
 pub struct Logins<Address, Client> {
     lobby: Lobby<Address, Client>,
-    storm: Storm,
-    gives_way: bool,
-    next_turn: Instant,
-    shards: u32,
-    has_tls: bool,
+    slots: Slots,
+    most: usize,
+    congestion: Congestion,
 }
 
 impl<Address: Copy + Eq, Client> Logins<Address, Client> {
-    pub fn new(shards: u32, has_tls: bool, now: Instant) -> Self {
-        let (lobby, storm) = (Lobby::new(), Storm::default());
-        Logins { lobby, storm, gives_way: false, next_turn: now, shards, has_tls }
+    pub fn new(shards: usize, now: Instant) -> Self {
+        let (lobby, slots, congestion) = (Lobby::new(), Slots::default(), Congestion::new(now));
+        Logins { lobby, slots, most: SLOTS_PER_SHARD * shards, congestion }
     }
 
     pub fn waiting(&self) -> usize {
@@ -45,48 +38,45 @@ impl<Address: Copy + Eq, Client> Logins<Address, Client> {
         self.lobby.push(client, from)
     }
 
-    /// Takes the turn for one login, or else says when to ask again.
-    pub fn take_turn(&mut self, now: Instant) -> Result<(), Instant> {
-        if self.next_turn > now + BURST {
-            return Err(self.next_turn - BURST);
+    /// Whether a client waits, and a slot is free for it.
+    pub fn can_start(&self) -> bool {
+        self.waiting() > 0 && self.slots.held() < self.most
+    }
+
+    /// The next client to log in. Those that have hung up are dropped, and take no turn.
+    pub fn start(
+        &mut self,
+        now: Instant,
+        has_hung_up: impl FnMut(&Client) -> bool,
+    ) -> Option<(Client, Address, Slot)> {
+        self.can_start().then_some(())?;
+        let (client, from) = self.lobby.pop(has_hung_up)?;
+        Some((client, from, self.slots.take(now)))
+    }
+
+    /// The login has succeeded or failed.
+    pub fn finish(&mut self, slot: Slot) {
+        self.slots.free(slot);
+    }
+
+    /// Empties the lobby.
+    pub fn drain(&mut self) -> impl Iterator<Item = Client> {
+        std::iter::from_fn(|| self.lobby.pop(|_| false).map(|(client, _)| client))
+    }
+
+    pub fn next_tick(&self) -> Option<Instant> {
+        self.congestion.next_tick()
+    }
+
+    /// Expires slots, if a tick is due. `peers_delay` is the queueing delay at other nodes.
+    pub fn tick(&mut self, now: Instant, peers_delay: Duration) {
+        if self.next_tick().map_or(self.waiting() > 0, |due| due <= now) {
+            let lease = self.congestion.tick(now, peers_delay);
+            self.slots.expire(now, lease.min(LONGEST_LEASE));
+            if self.waiting() > 0 {
+                self.congestion.schedule();
+            }
         }
-        let usual =
-            if self.has_tls { TLS_LOGIN_GAP / self.shards.min(2) } else { LOGIN_GAP / self.shards };
-        let gap = if self.gives_way { usual.max(STORM_GAP / self.shards) } else { usual };
-        self.next_turn = self.next_turn.max(now) + gap;
-        Ok(())
-    }
-
-    /// How long the next login should wait for the thread of TLS handshakes to catch up. On a slow
-    /// CPU a storm would otherwise move to that thread's queue, where logins time out.
-    pub fn wait_for_handshakes(&self) -> Option<Duration> {
-        (self.has_tls && self.waiting() > STORM).then_some(STORM_GAP)
-    }
-
-    /// The client whose turn it is. `syncs` counts the syncs of the log, which show that commits go on.
-    pub fn pop(&mut self, now: Instant, syncs: u64) -> Option<(Client, Address)> {
-        let next = self.lobby.pop();
-        self.gives_way = self.storm.gives_way(now, self.waiting(), syncs);
-        next
-    }
-}
-
-#[derive(Default)]
-struct Storm {
-    since: Option<Instant>,
-    syncs: u64,
-    synced_at: Option<Instant>,
-}
-
-impl Storm {
-    /// Whether logins give way to commits, with so many clients waiting and so many syncs of the log so far.
-    fn gives_way(&mut self, now: Instant, waiting: usize, syncs: u64) -> bool {
-        self.since = (waiting > STORM).then(|| self.since.unwrap_or(now));
-        if std::mem::replace(&mut self.syncs, syncs) != syncs {
-            self.synced_at = Some(now);
-        }
-        self.since.is_some_and(|since| now - since < LONGEST_STORM)
-            && self.synced_at.is_some_and(|at| now - at < COMMITTING_WITHIN)
     }
 }
 
@@ -94,18 +84,58 @@ impl Storm {
 mod tests {
     use super::*;
 
+    const CONGESTED: Duration = Duration::from_millis(100);
+
+    /// Clients 0 to 99 have come from one address.
+    fn crowd(now: Instant) -> Logins<u8, u32> {
+        let mut logins = Logins::new(1, now);
+        (0..100).for_each(|client| assert_eq!(logins.arrive(client, 0), None));
+        logins
+    }
+
+    fn start_all(logins: &mut Logins<u8, u32>, now: Instant) -> (Vec<u32>, Vec<Slot>) {
+        std::iter::from_fn(|| logins.start(now, |_| false)).map(|it| (it.0, it.2)).unzip()
+    }
+
     #[test]
-    fn only_a_storm_gives_way_and_only_to_commits_and_not_for_ever() {
-        let (mut storm, start) = (Storm::default(), Instant::now());
-        let mut at = |seconds, waiting, syncs| {
-            storm.gives_way(start + Duration::from_secs(seconds), waiting, syncs)
-        };
-        assert!(!at(0, STORM, 1), "a pool is no storm");
-        assert!(at(1, 5000, 2));
-        assert!(!at(2, 5000, 2), "nothing commits");
-        assert!(at(3, 5000, 3));
-        assert!(!at(12, 5000, 4), "it has lasted too long");
-        assert!(!at(13, 0, 5));
-        assert!(at(14, 5000, 6), "this is another");
+    fn a_few_start_at_once_and_the_newest_first_but_the_oldest_does_not_starve() {
+        let now = Instant::now();
+        let mut logins = crowd(now);
+        let (clients, mut slots) = start_all(&mut logins, now);
+        assert_eq!(clients, [99, 98, 97, 96, 95, 94, 93, 0]);
+        logins.finish(slots.remove(0));
+        assert_eq!(start_all(&mut logins, now).0, [92]);
+    }
+
+    #[test]
+    fn those_that_have_hung_up_take_no_turn() {
+        let now = Instant::now();
+        let mut logins = crowd(now);
+        let started = std::iter::from_fn(|| logins.start(now, |client| client % 25 != 0));
+        assert_eq!(Vec::from_iter(started.map(|it| it.0)), [75, 50, 25, 0]);
+        assert_eq!(logins.waiting(), 0);
+    }
+
+    #[test]
+    fn addresses_take_turns() {
+        let now = Instant::now();
+        let mut logins = crowd(now);
+        logins.arrive(1000, 1);
+        logins.arrive(100, 0);
+        assert_eq!(start_all(&mut logins, now).0[..3], [100, 1000, 99]);
+    }
+
+    #[test]
+    fn logins_that_stall_are_passed_soon_unless_the_cluster_is_congested() {
+        for (delay, least, most) in [(Duration::ZERO, 2, 10), (CONGESTED, 250, 260)] {
+            let start = Instant::now();
+            let mut logins = crowd(start);
+            let _stalled = start_all(&mut logins, start);
+            let passed_at = (0..1000).find(|&millis| {
+                logins.tick(start + Duration::from_millis(millis), delay);
+                logins.can_start()
+            });
+            assert!(passed_at.is_some_and(|at| (least..=most).contains(&at)), "{passed_at:?}");
+        }
     }
 }

@@ -1,166 +1,280 @@
 //! Admission control: when a transaction may start at its gateway.
 //!
-//! Past a point, more concurrency only adds lock conflicts and latency. So transactions first wait
-//! for a *slot* in a FIFO queue, holding no locks, and are shed if they wait too long.
+//! Past a point, more concurrency only adds lock conflicts and latency. So a transaction first waits
+//! for a *slot*, holding no locks, and is refused if it waits too long.
 //!
-//! The node's slots expire, so the waiters for one hot row would all get in, and thousands of them
-//! have less throughput than a hundred. So transactions that begin with the same row have a queue of
-//! their own, ahead of the node's. It holds up no other row's.
+//! - **How many slots.** As many as the shard has lately finished transactions in a target latency.
+//!   By Little's law, those that are admitted then take about that long, whatever each costs.
+//! - **How long one lasts.** A transaction that is blocked must not keep others out, so its slot
+//!   expires. That happens soon unless the cluster is congested (see `congestion`) and the
+//!   transactions that do finish are slow too.
+//! - **Who is next.** The one that has waited longest, of the highest priority.
 
-use std::task::Waker;
+use std::collections::BTreeMap;
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
-use crate::queue::{Place, Queue};
+use crate::congestion::{Congestion, SHORTEST_LEASE};
+use crate::slots::{LONGEST_LEASE, Slot, Slots};
 
-/// How many of its clients' transactions a shard works on at once. The rest wait their turn.
-const RUNNING_MAX: usize = 256;
-const ROW_BUCKETS: usize = 512;
-/// How many may use a row before it has a queue.
-const UNQUEUED: u32 = 3;
+pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(1);
+/// How long an admitted transaction should take, beyond what a small one loses in queues.
+const TARGET_LATENCY: Duration = Duration::from_millis(100);
+/// The round trips of a small transaction. A congested network delays each, however few run at once.
+const ROUND_TRIPS: u32 = 5;
+const LONGEST_TARGET: Duration = Duration::from_millis(400);
+/// Each transaction that finishes adds a slot, so after a lull these double with every round trip.
+const FEWEST_SLOTS: usize = 32;
+/// More than this many quick transactions at once gain no throughput.
+const MOST_SLOTS: usize = 256;
+/// A transaction counts as blocked once it has taken this many times as long as the mean.
+const OUTLIER: u32 = 4;
+/// While a shard is refusing transactions, the longest wait is divided by this. A queue absorbs a burst,
+/// but under lasting overload it only delays every answer.
+const OVERLOAD_WAIT_DIVISOR: u32 = 4;
+/// Clients resend at once, so refusals cost the thread time. It ticks less often the busier it is, so this
+/// limit on those that come before the longest wait leaves most of it for the admitted work.
+const EARLY_REFUSALS_PER_TICK: u32 = 64;
+/// Low priority gets one slot in this many while both wait, so that it does not starve.
+const LOW_PRIORITY_SHARE: u64 = 32;
 
-/// The queues of one shard.
-pub struct Admission {
-    node: Queue,
-    /// How many transactions use the rows of each bucket. It spares most rows a queue.
-    users: [u32; ROW_BUCKETS],
-    /// The rows that several transactions are using, by a hash of each.
-    rows: FxHashMap<u64, RowQueue>,
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Priority {
+    Normal,
+    Low,
 }
 
-struct RowQueue {
-    queue: Queue,
-    /// The last of these takes the queue away.
-    passes: u32,
-}
-
-/// One transaction's way through the queues. It must end in [`Admission::leave`].
-#[must_use]
-pub struct Pass {
-    row: Option<u64>,
-    /// None for a queue that it need not pass.
-    at_row: Option<Place>,
-    at_node: Option<Place>,
-}
-
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Verdict {
     Admitted,
-    /// It has waited too long, and has cost nothing.
+    /// It has waited too long, and has taken no lock.
     Refused,
-    /// Poll again then, or sooner if the waker is woken.
-    WaitUntil(Instant),
+}
+
+/// One transaction's slot, or its place in the queue. It must end in [`Admission::leave`].
+#[must_use]
+pub struct Pass(Place);
+
+enum Place {
+    Waiting { priority: Priority, number: u64 },
+    Running { slot: Slot, since: Instant },
+    Left,
+}
+
+struct Waiter {
+    since: Instant,
+    waker: Option<Waker>,
+}
+
+/// The slots and the queue of one shard.
+///
+/// While [`Admission::next_tick`] gives a time, the caller must call [`Admission::tick`] then.
+pub struct Admission {
+    max_wait: Duration,
+    slots: Slots,
+    congestion: Congestion,
+    finished: Finished,
+    /// For each priority, by number of arrival. A connection has at most one entry, which bounds them.
+    queues: [BTreeMap<u64, Waiter>; 2],
+    /// The waiters that have been admitted or refused, and have yet to hear of it.
+    decided: FxHashMap<u64, Place>,
+    arrivals: u64,
+    dequeued: u64,
+    running: u64,
+    refused_at: Option<Instant>,
 }
 
 impl Admission {
-    pub fn new(now: Instant) -> Admission {
-        Admission::with_slots(RUNNING_MAX, now)
+    pub fn new(max_wait: Duration, now: Instant) -> Admission {
+        Admission {
+            max_wait,
+            slots: Slots::default(),
+            congestion: Congestion::new(now),
+            finished: Finished {
+                count: 0,
+                window: TARGET_LATENCY,
+                decayed_at: now,
+                last_at: now,
+                mean_nanos: 0,
+            },
+            queues: Default::default(),
+            decided: FxHashMap::default(),
+            arrivals: 0,
+            dequeued: 0,
+            running: 0,
+            refused_at: None,
+        }
     }
 
-    pub fn with_slots(slots: usize, now: Instant) -> Admission {
-        let (node, rows) = (Queue::for_node(slots, now), FxHashMap::default());
-        Admission { node, users: [0; ROW_BUCKETS], rows }
-    }
-
-    /// How long the network alone makes a transaction take.
-    #[inline]
-    pub fn set_network_delay(&mut self, delay: Duration) {
-        self.node.set_network_delay(delay);
-    }
-
+    /// Includes the transactions whose slots have expired.
     pub fn running(&self) -> u64 {
-        self.node.running()
+        self.running
     }
 
+    #[inline]
     pub fn waiting(&self) -> u64 {
-        self.node.waiting()
+        (self.queues[0].len() + self.queues[1].len()) as u64
     }
 
-    /// `row` is a hash of the transaction's first row. A block that holds locks must not wait for a
-    /// slot of the node's, since others may be waiting for it.
+    /// Takes a slot if one is free and nobody waits for it.
     #[inline]
-    pub fn arrive(&mut self, row: Option<u64>, needs_node_slot: bool, now: Instant) -> Pass {
-        let mut pass =
-            Pass { row, at_row: None, at_node: needs_node_slot.then_some(Place::Outside) };
-        if let Some(row) = row {
-            let users = &mut self.users[row as usize % ROW_BUCKETS];
-            *users += 1;
-            if *users > UNQUEUED {
-                let new = || RowQueue { queue: Queue::for_row(now), passes: 0 };
-                self.rows.entry(row).or_insert_with(new).passes += 1;
-                pass.at_row = Some(Place::Outside);
+    pub fn try_enter(&mut self, now: Instant) -> Option<Pass> {
+        (self.waiting() == 0 && self.has_free_slot()).then(|| Pass(self.start(now)))
+    }
+
+    /// Joins the queue. The caller must then tick, unless a tick is due anyway.
+    pub fn enqueue(&mut self, priority: Priority, now: Instant) -> Pass {
+        self.arrivals += 1;
+        self.queues[priority as usize].insert(self.arrivals, Waiter { since: now, waker: None });
+        Pass(Place::Waiting { priority, number: self.arrivals })
+    }
+
+    pub fn poll(&mut self, pass: &mut Pass, waker: &Waker) -> Poll<Verdict> {
+        if let Place::Waiting { priority, number } = pass.0 {
+            if let Some(waiter) = self.queues[priority as usize].get_mut(&number) {
+                waiter.waker = Some(waker.clone());
+                return Poll::Pending;
+            }
+            pass.0 = self.decided.remove(&number).expect("it left the queue with a verdict");
+        }
+        Poll::Ready(if matches!(pass.0, Place::Left) {
+            Verdict::Refused
+        } else {
+            Verdict::Admitted
+        })
+    }
+
+    /// The transaction has ended, was refused, or waits no longer. One that was cut short, as by a
+    /// timeout, has not finished, and so earns no slot.
+    #[inline]
+    pub fn leave(&mut self, pass: &mut Pass, has_finished: bool, now: Instant) {
+        let mut place = std::mem::replace(&mut pass.0, Place::Left);
+        if let Place::Waiting { priority, number } = place {
+            self.queues[priority as usize].remove(&number);
+            place = self.decided.remove(&number).unwrap_or(Place::Left);
+        }
+        let Place::Running { slot, since } = place else { return };
+        self.running -= 1;
+        self.slots.free(slot);
+        if has_finished {
+            self.finished.record(since, now);
+        }
+        if self.waiting() > 0 {
+            self.admit_waiters(now);
+        }
+    }
+
+    pub fn next_tick(&self) -> Option<Instant> {
+        self.congestion.next_tick()
+    }
+
+    /// Expires slots, and admits or refuses waiters. `peers_delay` is the queueing delay at other nodes.
+    pub fn tick(&mut self, now: Instant, peers_delay: Duration) {
+        let lease = self.congestion.tick(now, peers_delay);
+        let usual = Duration::from_nanos(self.finished.mean_nanos).max(now - self.finished.last_at);
+        self.slots.expire(now, lease.min(usual * OUTLIER).max(SHORTEST_LEASE));
+        self.finished.window = (TARGET_LATENCY + peers_delay * ROUND_TRIPS).min(LONGEST_TARGET);
+        self.finished.decay(now);
+        self.admit_waiters(now);
+        self.refuse_waiters(now);
+        if self.waiting() > 0 {
+            self.congestion.schedule();
+        }
+    }
+
+    /// How long a transaction that has waited here for `waited` may yet wait for a turn at its row.
+    #[inline]
+    pub fn wait_left(&self, waited: Duration) -> Duration {
+        (self.max_wait.saturating_sub(waited)).max(self.max_wait / OVERLOAD_WAIT_DIVISOR)
+    }
+
+    /// Whether it has refused a transaction lately.
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now - at < self.max_wait)
+    }
+
+    #[inline]
+    fn has_free_slot(&self) -> bool {
+        self.slots.held() < MOST_SLOTS.min(FEWEST_SLOTS + self.finished.count)
+    }
+
+    #[inline]
+    fn start(&mut self, now: Instant) -> Place {
+        self.running += 1;
+        Place::Running { slot: self.slots.take(now), since: now }
+    }
+
+    fn admit_waiters(&mut self, now: Instant) {
+        while self.has_free_slot() {
+            let [normal, low] = &mut self.queues;
+            let (first, second) = match self.dequeued.is_multiple_of(LOW_PRIORITY_SHARE) {
+                true => (low, normal),
+                false => (normal, low),
+            };
+            let Some((number, waiter)) = first.pop_first().or_else(|| second.pop_first()) else {
+                return;
+            };
+            self.dequeued += 1;
+            let place = self.start(now);
+            self.decide(number, waiter, place);
+        }
+    }
+
+    fn refuse_waiters(&mut self, now: Instant) {
+        let limit = if self.is_overloaded(now) {
+            self.max_wait / OVERLOAD_WAIT_DIVISOR
+        } else {
+            self.max_wait
+        };
+        let mut early = EARLY_REFUSALS_PER_TICK;
+        for priority in [Priority::Low, Priority::Normal] {
+            while let Some(oldest) = self.queues[priority as usize].first_entry()
+                && now - oldest.get().since >= if early > 0 { limit } else { self.max_wait }
+            {
+                early = early.saturating_sub(1);
+                let (number, waiter) = oldest.remove_entry();
+                self.decide(number, waiter, Place::Left);
+                self.refused_at = Some(now);
             }
         }
-        pass
     }
 
-    /// Takes the slots that are free, in order, and says whether those are all. It spares most
-    /// transactions the waker and the timer that [`Admission::poll`] needs.
-    #[inline]
-    pub fn try_enter(&mut self, pass: &mut Pass, now: Instant) -> bool {
-        self.at_row(pass).is_none_or(|(row, place)| row.queue.try_enter(place, now))
-            && pass.at_node.as_mut().is_none_or(|place| self.node.try_enter(place, now))
-    }
-
-    pub fn poll(&mut self, pass: &mut Pass, now: Instant, waker: &Waker) -> Verdict {
-        let at_row = self.at_row(pass).map(|(row, place)| row.queue.poll(place, now, waker));
-        match (at_row.unwrap_or(Verdict::Admitted), &mut pass.at_node) {
-            (Verdict::Admitted, Some(place)) => self.node.poll(place, now, waker),
-            (verdict, _) => verdict,
-        }
-    }
-
-    /// Frees the row's slot early, for a transaction that turns out to run at its gateway.
-    #[inline]
-    pub fn leave_row(&mut self, pass: &mut Pass, now: Instant) {
-        if let Some((row, place)) = self.at_row(pass) {
-            row.queue.leave(std::mem::replace(place, Place::Outside), now);
-        }
-    }
-
-    /// The transaction has ended, was refused, or waits no longer.
-    #[inline]
-    pub fn leave(&mut self, pass: &mut Pass, now: Instant) {
-        if let Some(place) = pass.at_node.take() {
-            self.node.leave(place, now);
-        }
-        let Some(key) = pass.row.take() else { return };
-        self.users[key as usize % ROW_BUCKETS] -= 1;
-        if let Some(place) = pass.at_row.take() {
-            let row = self.rows.get_mut(&key).expect("a queue outlasts its passes");
-            row.queue.leave(place, now);
-            row.passes -= 1;
-            if row.passes == 0 {
-                self.rows.remove(&key);
-            }
-        }
-    }
-
-    #[inline]
-    fn at_row<'a>(&'a mut self, pass: &'a mut Pass) -> Option<(&'a mut RowQueue, &'a mut Place)> {
-        let place = pass.at_row.as_mut()?;
-        Some((self.rows.get_mut(&pass.row?).expect("a queue outlasts its passes"), place))
+    fn decide(&mut self, number: u64, waiter: Waiter, place: Place) {
+        self.decided.insert(number, place);
+        waiter.waker.into_iter().for_each(Waker::wake);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The transactions that have finished lately.
+struct Finished {
+    /// It decays with `window` as its time constant, so it is about their number in that time.
+    count: usize,
+    window: Duration,
+    decayed_at: Instant,
+    last_at: Instant,
+    /// The moving average of how long they took.
+    mean_nanos: u64,
+}
 
-    #[test]
-    fn a_row_has_a_queue_only_while_several_use_it() {
-        let now = Instant::now();
-        let mut admission = Admission::new(now);
-        let mut passes =
-            Vec::from_iter((0..UNQUEUED).map(|_| admission.arrive(Some(0), true, now)));
-        assert!(admission.rows.is_empty());
-        passes.push(admission.arrive(Some(0), true, now));
-        assert_eq!(admission.rows.len(), 1);
-        for pass in &mut passes {
-            assert!(admission.try_enter(pass, now));
+impl Finished {
+    const DECAY_STEPS: u32 = 8;
+
+    #[inline]
+    fn record(&mut self, since: Instant, now: Instant) {
+        self.decay(now);
+        let took = (now - since).min(LONGEST_LEASE).as_nanos() as u64;
+        self.mean_nanos = (self.mean_nanos * 15 + took) / 16;
+        (self.count, self.last_at) = (self.count + 1, now);
+    }
+
+    #[inline]
+    fn decay(&mut self, now: Instant) {
+        let elapsed = now - self.decayed_at;
+        if elapsed >= self.window / Self::DECAY_STEPS {
+            let kept = (-elapsed.div_duration_f32(self.window)).exp();
+            (self.count, self.decayed_at) = ((self.count as f32 * kept) as usize, now);
         }
-        passes.iter_mut().for_each(|pass| admission.leave(pass, now));
-        assert!(admission.rows.is_empty());
-        assert_eq!((admission.users[0], admission.running()), (0, 0));
     }
 }

@@ -198,6 +198,9 @@ impl<'a> Connection<'a> {
         {
             return Ok(());
         }
+        if self.pipeline.session.frontend.admission.borrow().waiting() > 0 {
+            Box::pin(self.pipeline.dispatch().admit_unparsed(text)).await?;
+        }
         run_query(&mut self.pipeline, text).await
     }
 
@@ -235,6 +238,7 @@ impl<'a> Connection<'a> {
         self.pipeline.session.backend.take_cancel();
         self.pipeline.session.owes_written_rows = false;
         self.pipeline.session.has_committed_part = false;
+        self.pipeline.session.early_pass = None;
         self.pipeline.link.end_request();
     }
 

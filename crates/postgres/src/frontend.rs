@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use shardline_admission::Admission;
+use shardline_admission::{Admission, DEFAULT_MAX_WAIT};
 use shardline_sql::{Roster, Sessions, SqlEngine};
 use shardline_transaction::Client;
 use tokio::task::spawn_local;
@@ -22,7 +23,9 @@ pub struct Options {
     /// Lets the built-in superuser in without a password from anywhere, or with TLS only over loopback.
     pub insecure: bool,
     pub max_connections: usize,
-    /// What that limits. All the shards of a node must have the same one.
+    /// How long a transaction may wait to start, before it is refused.
+    pub max_queue_wait: Duration,
+    /// What `max_connections` limits. All the shards of a node must have the same one.
     pub roster: Arc<Roster>,
     /// Whether each slot that is read gets a thread. Without, a run on simulated time is repeatable.
     pub has_feed_threads: bool,
@@ -34,6 +37,7 @@ impl Default for Options {
             tls: None,
             insecure: false,
             max_connections: 10_000,
+            max_queue_wait: DEFAULT_MAX_WAIT,
             roster: Arc::default(),
             has_feed_threads: false,
         }
@@ -45,7 +49,7 @@ pub struct Frontend {
     pub client: Client,
     pub engine: SqlEngine,
     pub options: Options,
-    pub admission: RefCell<Admission>,
+    pub admission: Rc<RefCell<Admission>>,
     pub sessions: Rc<Sessions>,
     pub statements: SharedStatements,
     pub metrics: RefCell<Metrics>,
@@ -59,7 +63,9 @@ impl Frontend {
             }),
             client,
             engine,
-            admission: RefCell::new(Admission::new(Instant::now().into_std())),
+            admission: Rc::new(
+                Admission::new(options.max_queue_wait, Instant::now().into_std()).into(),
+            ),
             statements: Default::default(),
             options,
             metrics: RefCell::default(),

@@ -51,6 +51,7 @@ pub use handshakes::{CLIENT_HANDSHAKES, HandshakeThread};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
+pub use startup::is_only_a_greeting;
 pub use tls::Tls;
 use tokio::net::TcpStream;
 use wire::Closed;

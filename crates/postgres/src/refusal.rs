@@ -3,7 +3,6 @@
 //! 40001 is permission to run the transaction again, so it is given only for one that is known not
 //! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
 
-use shardline_admission::WAIT_MAX;
 use shardline_sql::{ProcedurePart, Reply};
 use shardline_transaction::{Abort, Failure, OutcomeId};
 use shardline_value::{SqlError, SqlState};
@@ -113,7 +112,7 @@ fn unavailable(partition: u32, missing: &[String]) -> SqlError {
 
 pub fn overloaded() -> SqlError {
     retry("could not start the transaction because the node is overloaded")
-        .with_detail(format!("It waited for its turn for {WAIT_MAX:?} or more."))
+        .with_detail("More transactions are waiting to start than the cluster can finish in time.")
         .with_hint("Nothing was written. Wait a little, then run the transaction again.")
 }
 

@@ -51,6 +51,14 @@ pub async fn log_in(
     within(Some(LOGIN_TIME_MAX), Box::pin(startup.run())).await.ok_or(Closed::Gone)?
 }
 
+/// Whether all that a client has sent only asks for a session. A cancel request does more, and so may
+/// a message that follows the startup packet.
+pub fn is_only_a_greeting(sent: &[u8]) -> bool {
+    let mut fields = Fields::new(sent);
+    let (Ok(length), Ok(code)) = (fields.u32(), fields.u32()) else { return true };
+    code != CANCEL_REQUEST && sent.len() <= length as usize
+}
+
 fn too_many_clients() -> SqlError {
     SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
 }

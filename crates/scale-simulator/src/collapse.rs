@@ -1,4 +1,4 @@
-//! Overloads under which a cluster collapses today, with the limits that it should keep.
+//! Overloads that collapse a cluster without its overload controls, and the limits that it must keep.
 //!
 //! Each is a small cluster that shows one cause. `journal/simulated-collapses.md` says how
 //! they were chosen, and which rules let a prototype meet the limits.

@@ -1,24 +1,40 @@
-//! The controls of the cheaper collapses. The collapses themselves are cases in `tests/known-issues`.
+//! Overloads that would collapse a cluster without its overload controls.
 
 use shardline_scale_simulator::{Collapse, Experiment, Report};
 
-fn control(collapse: Collapse) -> Report {
-    let (report, missed) = collapse.run(0, true).unwrap();
+fn withstand(collapse: Collapse) -> Report {
+    let (report, missed) = collapse.run(0, false).unwrap();
     assert_eq!(report.violations, [""; 0]);
     assert_eq!(missed, [""; 0]);
     report
 }
 
 #[test]
-fn at_a_quarter_of_the_load_the_clients_of_a_lost_zone_log_in_elsewhere() {
-    let report = control(Collapse::LoginStorm);
+fn busy_wallets_form_no_convoy_after_a_zones_loss() {
+    assert_eq!(withstand(Collapse::Convoy).failed(), 0);
+}
+
+#[test]
+fn impatient_clients_of_a_lost_zone_log_in_elsewhere_and_are_served() {
+    let report = withstand(Collapse::LoginStorm);
     assert!(report.events().contains_key("login_started"));
     assert_eq!(report.failed(), 0);
 }
 
 #[test]
+fn big_transactions_are_served_at_twice_the_capacity() {
+    withstand(Collapse::TwiceCapacity);
+}
+
+#[test]
+fn big_transactions_are_served_at_thrice_the_capacity() {
+    withstand(Collapse::ThriceCapacity);
+}
+
+#[test]
 fn big_transactions_are_served_through_a_surge_within_the_capacity() {
-    control(Collapse::TwiceCapacity);
+    let (report, missed) = Collapse::TwiceCapacity.run(0, true).unwrap();
+    assert_eq!((&report.violations, missed, report.failed()), (&Vec::new(), Vec::new(), 0));
 }
 
 #[test]

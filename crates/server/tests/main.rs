@@ -39,6 +39,7 @@ mod membership;
 mod metrics;
 mod old_rows;
 mod outcomes;
+mod overload;
 mod pairs;
 mod procedures;
 mod protocol;

@@ -314,6 +314,17 @@ impl SqlEngine {
         found.ok().flatten().unwrap_or(Coordinator::Any)
     }
 
+    /// Whether a script is one query that reads every partition, and changes no row.
+    pub fn is_report(&self, catalog: &Catalog, script: &Script) -> bool {
+        let [Entry::Statement { query, .. }] = &script.entries[..] else { return false };
+        let found = guard(|| {
+            let database = self.database_for(catalog, &script.session.settings).ok()?;
+            let footprint = &database.plan(&query.source.key).ok()?.footprint;
+            Some(footprint.scatters && !footprint.changes_rows)
+        });
+        found.ok().flatten().unwrap_or(false)
+    }
+
     fn find_coordinator(
         &self,
         catalog: &Catalog,

@@ -461,6 +461,8 @@ pub(crate) enum Body {
         taker: AttemptId,
         attested: Option<EpochNumber>,
     },
+    /// As `Run`, once it has its turn at its first row; see `coordinator::row_turns`. Since cluster version 6.
+    RunInTurn(Bytes, crate::coordinator::row_turns::FirstRow),
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -10,6 +10,7 @@ mod procedure;
 mod script;
 
 pub use commit::{ROUND_TRIPS, outcome_of};
+pub use pass::Pass;
 pub use script::{Dispatch, Then};
 
 use std::mem::{swap, take};

@@ -9,7 +9,7 @@ use shardline_transaction::{Catalog, Failure};
 use shardline_value::{Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
-use super::pass::Pass;
+use super::pass::{Pass, wait_for_slot};
 use crate::batch::SETTERS_MAX;
 use crate::session::transaction::CommitState;
 use crate::session::{Request, Session};
@@ -164,39 +164,46 @@ impl Dispatch<'_, '_> {
             Box::pin(check_clock(session, watch, script)).await?;
         }
 
-        let coordinator =
-            if is_whole { route(session, script, limit) } else { Coordinator::Gateway };
         // A block that holds locks never waits here, since others may be waiting for it.
-        let (row, needs_node_slot) = (coordinator.first_row(), !session.transaction.has_run);
-        let delay = frontend.client.network_delay();
-        let mut pass = Pass::new(&frontend.admission, delay, row, needs_node_slot);
-        if !pass.try_enter()
-            && !watch.over(Box::pin(pass.enter())).await.map_err(refusal::interrupted)?
-        {
-            frontend.metrics.borrow_mut().shed += 1;
-            return Err(refusal::overloaded());
+        let mut pass = None;
+        if !session.transaction.has_run {
+            pass = session.early_pass.is_none().then(|| Pass::try_enter(frontend)).flatten();
+            if pass.is_none() {
+                pass = Some(Box::pin(wait_for_slot(session, watch, script, limit)).await?);
+            }
         }
 
+        let coordinator =
+            if is_whole { route(session, script, limit) } else { Coordinator::Gateway };
         if coordinator != Coordinator::Gateway {
             session.transaction.block = None;
             backend.statement.set(Some(0));
             let partition = coordinator.partition().unwrap_or_else(|| frontend.client.nearby());
-            let result =
-                outcome_of(frontend.client.submit(partition, script.encode()), watch).await;
+            let max_wait = pass.as_ref().map_or(Duration::ZERO, |pass| pass.wait_left);
+            // A wait for a turn is no wait for a lock, so it could outlast a short `lock_timeout`.
+            let may_wait = session.settings.current.lock_timeout.is_none_or(|it| it > max_wait);
+            let request = match coordinator.first_row().filter(|_| may_wait) {
+                Some(row) => {
+                    frontend.client.submit_in_turn(partition, script.encode(), row, max_wait)
+                }
+                None => frontend.client.submit(partition, script.encode()),
+            };
+            let result = outcome_of(request, watch).await;
             if let Ok(Err(failure)) = &result {
                 session.transaction.commit = CommitState::after(failure);
             }
             let read = result.and_then(|result| read_reply(result, reply));
             if read.is_err() || !reply.needs_gateway {
                 session.transaction.has_run = true;
+                pass.iter_mut().for_each(|pass| pass.has_finished = read.is_ok());
                 return read;
             }
             reply.clear();
         }
-        // It may wait for an advisory lock, which says nothing about its coordinator.
-        pass.leave_row();
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
-        boxed(|| run_step(session, watch, job, reply)).await
+        let read = boxed(|| run_step(session, watch, job, reply)).await;
+        pass.iter_mut().for_each(|pass| pass.has_finished = read.is_ok());
+        read
     }
 
     pub async fn commit_block(&mut self) -> Result<()> {

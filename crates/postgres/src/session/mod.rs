@@ -46,6 +46,8 @@ pub struct Session<'a> {
     pub owes_written_rows: bool,
     /// Whether the simple query at hand has run a `COMMIT`.
     pub has_committed_part: bool,
+    /// The slot that the simple query at hand got before it was parsed.
+    pub early_pass: Option<Box<crate::dispatch::Pass<'a>>>,
 }
 
 /// How far a session is with all that its client sends for one ReadyForQuery.
@@ -81,6 +83,7 @@ impl<'a> Session<'a> {
             request: Request::Awaited,
             owes_written_rows: false,
             has_committed_part: false,
+            early_pass: None,
         }
     }
 

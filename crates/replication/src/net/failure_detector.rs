@@ -42,6 +42,9 @@ pub(crate) struct FailureDetector {
     /// The median of each peer's latest RTT. Unlike the average it is robust to one peer, and
     /// recovers at once after a cut.
     median_rtt: Duration,
+    /// The upper quartile of how much the partners' latest RTTs exceed their least. It shows a queue
+    /// at one partner of three, but not a single slow one of many.
+    pub queueing_delay: Duration,
     /// Added to every timeout, where many nodes share a machine's CPUs. Looking into each late pong
     /// would make all the next ones late.
     cpu_allowance: Duration,
@@ -73,6 +76,8 @@ struct Link {
     /// Who answered the latest ping to be answered, and when that ping was sent.
     pong: Option<(Incarnation, Time)>,
     rtt: Duration,
+    /// It drifts up to the present RTT over some minutes, since a path can change.
+    least_rtt: Option<Duration>,
     /// How many pings in a row have been beaten by a path probe.
     beaten: u32,
     resent_at: Option<Time>,
@@ -226,6 +231,10 @@ impl FailureDetector {
         rtts.sort_unstable();
         let middle = rtts.len().saturating_sub(1) / 2;
         self.median_rtt = rtts.get(middle).copied().unwrap_or_default();
+        let partners = self.links.values().filter(|link| now < link.watched_until);
+        let mut delays = Vec::from_iter(partners.filter_map(|it| Some(it.rtt - it.least_rtt?)));
+        delays.sort_unstable();
+        self.queueing_delay = delays.get(delays.len() * 3 / 4).copied().unwrap_or_default();
         // Pings leave on common beats, so that an idle node wakes as seldom as it can.
         let beat = HEARTBEAT.as_micros() as u64;
         let due = self.links.iter_mut().filter(|(_, link)| link.ping_at <= now);
@@ -263,6 +272,8 @@ impl FailureDetector {
         let Some(link) = self.links.get_mut(&from.node) else { return };
         if link.pong.is_none_or(|(_, latest)| latest <= sent) {
             (link.pong, link.rtt) = (Some((from.incarnation, sent)), now - sent);
+            let least = link.least_rtt.map_or(link.rtt, |least| least.min(link.rtt));
+            link.least_rtt = Some(least + (link.rtt - least) / 1024);
             link.awaited_since = (sent < link.pinged_at).then_some(link.pinged_at);
             if let Some(mut inquiry) = link.inquiry.take() {
                 self.echoes.close(from.node, &mut inquiry, now);

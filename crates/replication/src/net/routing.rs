@@ -217,6 +217,11 @@ impl Replication {
         (RTTS_PER_REPLY * self.local.cache.median_rtt).min(REFRESH)
     }
 
+    /// How long messages wait in queues, here and at the busier of this node's partners.
+    pub fn queueing_delay(&self) -> Duration {
+        self.local.cache.queueing_delay
+    }
+
     /// Whether a partition's primary has an overdue pong. Polls would only queue behind it, or be
     /// lost too.
     pub fn is_pong_overdue(&self, partition: PartitionId) -> bool {

@@ -24,6 +24,7 @@ pub(crate) struct NodeCache {
     pub is_quarantined: bool,
     pub is_healthy: bool,
     pub median_rtt: Duration,
+    pub queueing_delay: Duration,
     pub next_inquiry: Time,
     untroubled_until: FxHashMap<NodeId, Time>,
     detector_revision: u64,
@@ -61,6 +62,7 @@ impl NodeCache {
         if self.detector_revision != detector.revision() {
             self.detector_revision = detector.revision();
             self.median_rtt = detector.median_rtt();
+            self.queueing_delay = detector.queueing_delay;
             self.next_inquiry = detector.next_inquiry();
             self.untroubled_until.clear();
             self.untroubled_until.extend(detector.untroubled_until());

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
+use shardline_admission::DEFAULT_MAX_WAIT;
 use shardline_replication::{Profile, Release};
 use shardline_wal::Route;
 
@@ -84,6 +85,10 @@ pub struct Args {
     /// The most SQL connections at once.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000, help_heading = "Limits")]
     pub max_connections: usize,
+    /// How long a transaction may wait to start on an overloaded node, before it gets 40001. Keep it
+    /// under two thirds of the clients' timeout.
+    #[arg(long, value_name = "TIME", default_value_t = DEFAULT_MAX_WAIT.into(), help_heading = "Limits")]
+    pub max_queue_wait: humantime::Duration,
     /// How many nodes have their data on this node's disk. The more, the fewer cores it takes; and
     /// beyond 32, the longer it waits for a silent partner.
     #[arg(long, value_name = "COUNT", default_value_t = 1, help_heading = "Limits")]

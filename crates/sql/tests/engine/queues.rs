@@ -222,7 +222,7 @@ fn a_wait_for_a_hot_row_ends_at_the_lock_timeout_too() {
     assert!(node.count("speculation") > speculations);
 }
 
-/// A node admits whole transactions by it, so that those who wait for one row hold up no other.
+/// Whole transactions take turns by it, so that those who wait for one row hold up no other.
 #[test]
 fn transactions_have_the_same_first_row_only_if_they_begin_with_the_same_row() {
     let node = TestNode::start(1);

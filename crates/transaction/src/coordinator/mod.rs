@@ -14,4 +14,5 @@ pub mod readers;
 pub mod replies;
 pub mod request;
 pub mod retry;
+pub mod row_turns;
 pub mod unread;

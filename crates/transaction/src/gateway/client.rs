@@ -3,9 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::{NodeId, PartitionId};
+use shardline_replication::{ClusterVersion, NodeId, PartitionId};
 use shardline_store::Space;
 
+use crate::coordinator::row_turns::FirstRow;
 use crate::ids::Age;
 use crate::message::{Body, Bytes, Finish};
 use crate::state::{Shared, State};
@@ -46,10 +47,9 @@ impl Client {
         self.0.state().replication.hello().cluster.map_or(0, |id| id.0)
     }
 
-    /// About how long a transaction's messages take in all, by the median RTT.
-    #[inline]
-    pub fn network_delay(&self) -> Duration {
-        self.0.state().replication.retry_delay()
+    /// How long messages wait in queues, here and at the busier of this node's partners.
+    pub fn queueing_delay(&self) -> Duration {
+        self.0.state().replication.queueing_delay()
     }
 
     /// A good coordinator for a job that has no better one: a partition on this node, if it has any.
@@ -112,6 +112,24 @@ impl Client {
     #[inline]
     pub fn submit(&self, coordinator: PartitionId, job: Vec<u8>) -> Request {
         self.0.request(coordinator, Body::Run(Bytes(job)))
+    }
+
+    /// The same, but it takes its turn among those that begin with the same row, of which `row` is a
+    /// hash. It is refused if its turn has not come within `max_wait`.
+    #[inline]
+    pub fn submit_in_turn(
+        &self,
+        coordinator: PartitionId,
+        job: Vec<u8>,
+        row: u64,
+        max_wait: Duration,
+    ) -> Request {
+        if self.0.state().replication.version() < ClusterVersion::RELEASE_0_6 {
+            return self.submit(coordinator, job);
+        }
+        let max_wait_millis = u32::try_from(max_wait.as_millis()).unwrap_or(u32::MAX);
+        let row = FirstRow { hash: (row >> 32 ^ row) as u32, max_wait_millis };
+        self.0.request(coordinator, Body::RunInTurn(Bytes(job), row))
     }
 
     /// For a connection with long work of its own, which takes turns with the long jobs.

@@ -328,7 +328,7 @@ impl State {
     fn keep_outcome(&mut self, pending: &Pending) -> Option<Box<OutcomeId>> {
         let Pending { coordinator, ref request, .. } = *pending;
         let message::Request { slot, number, first_epoch, .. } = *request;
-        if !matches!(request.body, Body::Run(_) | Body::Commit(_)) {
+        if !matches!(request.body, Body::Run(_) | Body::RunInTurn(..) | Body::Commit(_)) {
             pending.free_slot(&mut self.gateway.slots);
             return None;
         }

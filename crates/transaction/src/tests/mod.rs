@@ -20,6 +20,7 @@ mod many_nodes;
 mod moves;
 mod overload;
 mod requests;
+mod row_turns;
 mod splits;
 mod tickets;
 mod turns;

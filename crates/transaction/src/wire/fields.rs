@@ -41,7 +41,7 @@ pub(super) fn unpack_flags<const N: usize>(from: &mut &[u8]) -> Option<[bool; N]
 }
 
 #[inline(always)]
-fn chunk<const N: usize>(from: &mut &[u8]) -> Option<[u8; N]> {
+pub(super) fn chunk<const N: usize>(from: &mut &[u8]) -> Option<[u8; N]> {
     let (chunk, rest) = from.split_first_chunk()?;
     *from = rest;
     Some(*chunk)

@@ -13,13 +13,14 @@ use serde::Serialize;
 use shardline_replication::{Destination, EpochNumber, Incarnation, PartitionId, Replication};
 use shardline_store::varint::append;
 
+use crate::coordinator::row_turns::FirstRow;
 use crate::ids::AttemptId;
 use crate::message::{
     Ack, Body, Bytes, Done, Finish, HotRows, Message, Op, Outcome, Policy, Report, Request,
     ToCoordinator, ToGateway, ToPrimary, Versions, Work,
 };
 use crate::snapshot::Stamp;
-use fields::{And, Field, flags, put_definers, take_bytes, take_definers, unpack_flags};
+use fields::{And, Field, chunk, flags, put_definers, take_bytes, take_definers, unpack_flags};
 pub(crate) use whole::decode;
 
 // Above every variant of `Message`, which is what the other encoding starts with.
@@ -29,6 +30,8 @@ const WORK: u8 = 0x72;
 const DONE: u8 = 0x73;
 const COMMIT: u8 = 0x74;
 const ACKS: u8 = 0x75;
+/// Since cluster version 6.
+const REQUEST_IN_TURN: u8 = 0x76;
 
 /// Whether a message may go through an aggregator, where others can overtake it.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -213,7 +216,7 @@ pub(crate) fn read(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
     let (&kind, mut rest) = bytes.split_first()?;
     let from = &mut rest;
     match kind {
-        REQUEST => read_request(from, reader)?,
+        REQUEST | REQUEST_IN_TURN => read_request(from, kind, reader)?,
         ANSWER => {
             let [recorded] = unpack_flags(from)?;
             let (gateway, number, result) =
@@ -244,22 +247,26 @@ fn read_derived(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
 
 #[inline]
 fn put_request(partition: PartitionId, request: &Request, to: &mut Vec<u8>) -> Option<()> {
-    let Request {
-        slot,
-        number,
-        try_number: 1,
-        epoch,
-        first_epoch,
-        age,
-        canceled: false,
-        body: Body::Run(job),
-    } = request
+    let Request { slot, number, try_number: 1, epoch, first_epoch, age, canceled: false, body } =
+        request
     else {
         return None;
     };
+    let (job, row) = match body {
+        Body::Run(job) => (job, None),
+        Body::RunInTurn(job, row) => (job, Some(row)),
+        _ => return None,
+    };
     u32::try_from(epoch.0).ok().filter(|_| epoch == first_epoch).map(|epoch| {
-        append::<48>(to, |head| {
-            let head = head.bytes([REQUEST]).and(*number).and(*age).and(partition);
+        append::<64>(to, |head| {
+            let head = match row {
+                Some(row) => head
+                    .bytes([REQUEST_IN_TURN])
+                    .bytes(row.hash.to_le_bytes())
+                    .and(row.max_wait_millis),
+                None => head.bytes([REQUEST]),
+            };
+            let head = head.and(*number).and(*age).and(partition);
             head.and(*slot).and(epoch).length(job.0.len())
         });
         to.extend_from_slice(&job.0);
@@ -267,10 +274,21 @@ fn put_request(partition: PartitionId, request: &Request, to: &mut Vec<u8>) -> O
 }
 
 #[inline]
-fn read_request(from: &mut &[u8], reader: &mut impl Reader) -> Option<()> {
+fn read_request(from: &mut &[u8], kind: u8, reader: &mut impl Reader) -> Option<()> {
+    let row = match kind {
+        REQUEST_IN_TURN => {
+            let hash = u32::from_le_bytes(chunk(from)?);
+            Some(FirstRow { hash, max_wait_millis: Field::take(from)? })
+        }
+        _ => None,
+    };
     let (number, age) = (Field::take(from)?, Field::take(from)?);
     let (partition, slot) = (Field::take(from)?, Field::take(from)?);
-    let (epoch, body) = (EpochNumber(u32::take(from)?.into()), Body::Run(take_bytes(from)?));
+    let (epoch, job) = (EpochNumber(u32::take(from)?.into()), take_bytes(from)?);
+    let body = match row {
+        Some(row) => Body::RunInTurn(job, row),
+        None => Body::Run(job),
+    };
     let (try_number, first_epoch, canceled) = (1, epoch, false);
     reader.request(
         partition,

@@ -57,7 +57,14 @@ impl Dice {
             },
             age: self.age(),
             canceled: self.rarely(),
-            body: if self.rarely() { Body::Ready } else { Body::Run(self.bytes()) },
+            body: match (self.rarely(), self.0.bool()) {
+                (true, _) => Body::Ready,
+                (false, true) => Body::Run(self.bytes()),
+                (false, false) => {
+                    let row = FirstRow { hash: self.0.u32(..), max_wait_millis: self.small() };
+                    Body::RunInTurn(self.bytes(), row)
+                }
+            },
         }
     }
 
@@ -182,7 +189,7 @@ fn a_compact_message_says_what_the_derived_one_does() {
             assert_eq!(crate::message::encode(&decode(bytes).unwrap()), derived, "{message:?}");
         }
     }
-    assert!(kinds.into_iter().eq((0..3).chain(REQUEST..=ACKS)));
+    assert!(kinds.into_iter().eq((0..3).chain(REQUEST..=REQUEST_IN_TURN)));
 }
 
 #[test]

@@ -126,6 +126,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         tls: credentials.clone().map(|it| Arc::new(move || it.current().public.clone()) as _),
         insecure: args.insecure,
         max_connections: args.max_connections,
+        max_queue_wait: args.max_queue_wait.into(),
         roster: Arc::default(),
         has_feed_threads: true,
     };

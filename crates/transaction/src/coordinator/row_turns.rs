@@ -1,0 +1,188 @@
+//! Requests that begin with the same row take turns at that row's home.
+//!
+//! Thousands of transactions at one row have less throughput than a few dozen: they hold other locks,
+//! abort each other, and fill the network with deadlock probes. A queue at each gateway cannot bound
+//! them, since a cluster may have a thousand gateways. So the excess waits here, oldest first, with no
+//! attempt, lock or probe, and is refused if that takes too long.
+//!
+//! - A row has `FEWEST_TURNS`, and one more for each request that it has lately finished at the first
+//!   attempt. So a row that serves many at once, as by escrow or a last agent, is not held back.
+//! - A row at which nothing ends is blocked rather than overloaded, as by an idle transaction. All are
+//!   then let in, so that they wait where deadlock detection, `lock_timeout` and the views see them.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Replication, Time};
+
+use crate::ids::Age;
+use crate::state::{Shared, State};
+use crate::timeouts::{POLL, commit_time};
+
+const FEWEST_TURNS: u32 = 8;
+const BUCKETS: usize = 512;
+/// So many may use a bucket's rows before those have queues. It spares most rows a queue.
+const UNQUEUED: u32 = 4;
+/// An unused row's rate is forgotten after this long.
+const MEMORY: Duration = Duration::from_secs(1);
+
+/// A request that meets no conflict takes less than this.
+fn period(replication: &Replication) -> Duration {
+    (4 * POLL).max(2 * commit_time(replication))
+}
+
+/// What a request says of its turn. Since cluster version 6.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct FirstRow {
+    /// Rows with equal hashes only share their turns.
+    pub hash: u32,
+    pub max_wait_millis: u32,
+}
+
+/// One shard's.
+pub(crate) struct RowTurns {
+    users: Box<[u32; BUCKETS]>,
+    rows: FxHashMap<u32, Row>,
+    swept_at: Time,
+}
+
+struct Row {
+    running: u32,
+    /// The second number keeps apart two tries of one request, in different terms.
+    waiting: BTreeMap<(Age, u64), Option<Waker>>,
+    /// How many have finished at their first attempt. It decays over about a `period`.
+    finished: f32,
+    decayed_at: Time,
+    /// When a turn last ended, or the row came into use.
+    moved_at: Time,
+}
+
+/// A request's turn, or its place in the queue, until it is dropped.
+pub(crate) struct Turn<'a> {
+    shared: &'a Shared,
+    hash: u32,
+    /// None if its row had no queue.
+    place: Option<(Age, u64)>,
+    pub has_finished_at_once: bool,
+}
+
+impl Default for RowTurns {
+    fn default() -> RowTurns {
+        let (rows, swept_at) = Default::default();
+        RowTurns { users: Box::new([0; BUCKETS]), rows, swept_at }
+    }
+}
+
+impl Row {
+    fn is_unused(&self) -> bool {
+        self.running == 0 && self.waiting.is_empty()
+    }
+
+    fn admit_waiters(&mut self, now: Time, period: Duration) {
+        let elapsed = now - self.decayed_at;
+        if elapsed >= period / 8 {
+            self.finished *= (-elapsed.div_duration_f32(period)).exp();
+            self.decayed_at = now;
+        }
+        let is_blocked = now - self.moved_at > period;
+        while (is_blocked || self.running < FEWEST_TURNS + self.finished as u32)
+            && let Some((_, waker)) = self.waiting.pop_first()
+        {
+            self.running += 1;
+            waker.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+impl State {
+    fn join_row(&mut self, hash: u32, age: Age) -> (Age, u64) {
+        let (now, place) = (self.now(), (age, self.next_number()));
+        let RowTurns { rows, swept_at, .. } = &mut self.row_turns;
+        if now - *swept_at > MEMORY {
+            rows.retain(|_, row| !row.is_unused() || now - row.moved_at < MEMORY);
+            *swept_at = now;
+        }
+        let row = rows.entry(hash).or_insert_with(|| Row {
+            running: 0,
+            waiting: BTreeMap::new(),
+            finished: 0.0,
+            decayed_at: now,
+            moved_at: now,
+        });
+        if row.is_unused() {
+            row.moved_at = now;
+        }
+        row.waiting.insert(place, None);
+        place
+    }
+
+    /// Returns whether its turn has come.
+    fn poll_row(&mut self, hash: u32, place: (Age, u64), waker: &Waker) -> bool {
+        let (now, period) = (self.now(), period(&self.replication));
+        let row = self.row_turns.rows.get_mut(&hash).expect("a row outlasts its users");
+        row.admit_waiters(now, period);
+        row.waiting.get_mut(&place).map(|it| *it = Some(waker.clone())).is_none()
+    }
+
+    fn leave_row(&mut self, hash: u32, place: (Age, u64), has_finished_at_once: bool) {
+        let (now, period) = (self.now(), period(&self.replication));
+        let row = self.row_turns.rows.get_mut(&hash).expect("a row outlasts its users");
+        if row.waiting.remove(&place).is_none() {
+            (row.running, row.moved_at) = (row.running - 1, now);
+            row.finished += f32::from(has_finished_at_once);
+            row.admit_waiters(now, period);
+        }
+    }
+}
+
+impl<'a> Turn<'a> {
+    #[inline]
+    pub fn new(shared: &'a Shared, hash: u32, age: Age) -> Turn<'a> {
+        let state = &mut *shared.state();
+        let users = &mut state.row_turns.users[hash as usize % BUCKETS];
+        *users += 1;
+        let place = (*users > UNQUEUED).then(|| state.join_row(hash, age));
+        Turn { shared, hash, place, has_finished_at_once: false }
+    }
+
+    #[inline]
+    pub fn may_have_to_wait(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// Returns whether the turn has come in time. It gives up sooner once it is no longer wanted.
+    pub async fn wait(&self, max_wait: Duration, is_wanted: impl Fn() -> bool) -> bool {
+        let Some(place) = self.place else { return true };
+        let (deadline, mut has_waited) = (self.shared.state().now() + max_wait, false);
+        loop {
+            let left = deadline - self.shared.state().now();
+            let has_come = self.shared.within(left.min(POLL), |state, waker| {
+                let has_come = state.poll_row(self.hash, place, waker);
+                if !has_come && !std::mem::replace(&mut has_waited, true) {
+                    state.replication.count("waited_for_row_turn");
+                }
+                has_come.then_some(())
+            });
+            if has_come.await.is_some() {
+                return true;
+            }
+            if left <= POLL || !is_wanted() {
+                return false;
+            }
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        let state = &mut *self.shared.state();
+        state.row_turns.users[self.hash as usize % BUCKETS] -= 1;
+        if let Some(place) = self.place {
+            state.leave_row(self.hash, place, self.has_finished_at_once);
+        }
+    }
+}

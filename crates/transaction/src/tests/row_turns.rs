@@ -1,0 +1,158 @@
+//! Requests that begin with the same row take turns at its home.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shardline_replication::{ClusterVersion, MemberState, Release};
+
+use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis, put};
+use crate::{Abort, Failure, Mode, PartitionId, Request};
+
+const HOME: usize = 3;
+const ROW: u64 = 7;
+const PATIENT: Duration = Duration::from_secs(60);
+
+fn request(cluster: &Cluster, gateway: usize, job: &Job, max_wait: Duration) -> Request {
+    cluster.client(gateway % HOME).submit_in_turn(
+        cluster.partition_on(HOME),
+        job.clone(),
+        ROW,
+        max_wait,
+    )
+}
+
+/// Sends so many at once, from every node but their home.
+fn rush(cluster: &mut Cluster, count: usize, job: &Job, max_wait: Duration) -> Vec<Pending<Reply>> {
+    Vec::from_iter((0..count).map(|it| cluster.spawn(request(cluster, it, job, max_wait))))
+}
+
+fn replies(cluster: &mut Cluster, all: Vec<Pending<Reply>>) -> Vec<Reply> {
+    Vec::from_iter(all.into_iter().map(|it| cluster.wait(PATIENT, it)))
+}
+
+/// Adds 1 to a counter, and holds its lock for 20 ms. Also gives the most that have run at once.
+fn slow_count(cluster: &Cluster) -> (Job, Rc<Cell<u32>>) {
+    let (inside, most) = (Rc::new(()), Rc::new(Cell::new(0)));
+    let noted = most.clone();
+    let job = cluster.job(async move |txn| {
+        let inside = inside.clone();
+        noted.set(noted.get().max(Rc::strong_count(&inside) as u32 - 1));
+        // A range keeps the row from being found hot.
+        txn.lock(crate::locks::Target::space(SPACE), Mode::Exclusive, None).await?;
+        let old = txn.get(SPACE, b"count", Mode::Exclusive).await?;
+        let new = [old.map_or(1, |row| row[0] + 1)];
+        txn.shared.sleep(millis(20)).await;
+        put(txn, b"count", &new).await?;
+        Ok(new.into())
+    });
+    (job, most)
+}
+
+fn count(cluster: &mut Cluster, home: PartitionId) -> usize {
+    cluster.transact(home, cluster.getter(b"count", Mode::Shared))[0].into()
+}
+
+#[test]
+fn a_crowd_from_all_gateways_runs_a_few_at_a_time() {
+    let cluster = &mut Cluster::start();
+    let (job, most) = slow_count(cluster);
+    let all = rush(cluster, 200, &job, PATIENT);
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+    assert!((8..30).contains(&most.get()), "{} ran at once", most.get());
+}
+
+#[test]
+fn one_whose_turn_does_not_come_in_time_is_refused_and_has_no_effect() {
+    let cluster = &mut Cluster::start();
+    let (home, (job, _)) = (cluster.partition_on(HOME), slow_count(cluster));
+    let all = rush(cluster, 200, &job, millis(300));
+    cluster.run(millis(400));
+    let done = all.iter().filter(|it| it.is_done()).count();
+    let (served, refused): (Vec<_>, Vec<_>) =
+        replies(cluster, all).into_iter().partition(Result::is_ok);
+    assert!(refused.iter().all(|it| *it == Err(Failure::Aborted(Abort::Overloaded(home)))));
+    assert!((100..=done).contains(&refused.len()));
+    assert_eq!(count(cluster, home), served.len());
+}
+
+#[test]
+fn a_cancel_ends_the_wait_for_a_turn() {
+    let cluster = &mut Cluster::start();
+    let (job, _) = slow_count(cluster);
+    let _crowd = rush(cluster, 200, &job, PATIENT);
+    cluster.run(millis(50));
+    let last = request(cluster, 0, &job, PATIENT);
+    cluster.run(millis(50));
+    last.cancel();
+    let last = cluster.spawn(last);
+    assert_eq!(cluster.wait(millis(100), last), Err(Failure::Aborted(Abort::Canceled)));
+}
+
+#[test]
+fn through_a_move_or_a_failover_each_waiter_commits_once() {
+    for is_failover in [false, true] {
+        let cluster = &mut Cluster::start();
+        let (home, (job, _)) = (cluster.partition_on(HOME), slow_count(cluster));
+        let all = rush(cluster, 250, &job, PATIENT);
+        cluster.run(millis(100));
+        let leader = &cluster.nodes[cluster.primary_of(PartitionId::SYSTEM)];
+        match is_failover {
+            true => cluster.paused = Some(HOME),
+            false => {
+                leader.set_member_state(cluster.client(HOME).node(), MemberState::Draining).unwrap()
+            }
+        }
+        cluster.run(millis(2000));
+        cluster.paused = None;
+        cluster.until(millis(20_000), |it| it.primary_of(home) != HOME);
+        let mut counts = Vec::from_iter(replies(cluster, all).into_iter().map(|it| it.unwrap()[0]));
+        counts.sort_unstable();
+        assert!(counts.into_iter().eq(1..=250));
+    }
+}
+
+#[test]
+fn behind_an_idle_block_all_wait_for_the_lock_and_none_is_refused() {
+    let cluster = &mut Cluster::start();
+    let (home, job) = (cluster.partition_on(HOME), cluster.putter(b"row", b""));
+    let idle = cluster.begin(home, job.clone());
+    let all = rush(cluster, 100, &job, millis(500));
+    cluster.run(millis(2000));
+    assert!(cluster.count("waited_for_row_turn") > 0);
+    cluster.commit(idle).unwrap();
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_row_that_serves_many_at_once_is_not_held_back() {
+    let cluster = &mut Cluster::start();
+    let home = cluster.partition_on(HOME);
+    cluster.transact(home, cluster.putter(b"sum", &[0]));
+    let job = cluster.job(async move |txn| {
+        txn.get(SPACE, b"sum", Mode::Escrow).await?;
+        txn.shared.sleep(millis(40)).await;
+        Ok(Vec::new())
+    });
+    for gateway in 0..500 {
+        let (client, job) = (cluster.client(gateway % HOME), job.clone());
+        cluster.spawn(async move {
+            while client.submit_in_turn(home, job.clone(), ROW, PATIENT).await.is_ok() {}
+        });
+    }
+    cluster.run(millis(500));
+    let waits = cluster.count("waited_for_row_turn");
+    cluster.run(millis(500));
+    assert_eq!(cluster.count("waited_for_row_turn"), waits);
+}
+
+#[test]
+fn no_turn_is_asked_for_beside_the_previous_release() {
+    let mut releases = vec![Release::default(); NODES];
+    releases[0] = Release::new("0.5", ClusterVersion(5));
+    let cluster = &mut Cluster::of_releases(&releases, PARTITIONS);
+    let (job, most) = slow_count(cluster);
+    let all = rush(cluster, 100, &job, PATIENT);
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+    assert_eq!(most.get(), 100);
+}

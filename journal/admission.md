@@ -1,0 +1,70 @@
+# Admission: gateways, rows and logins
+
+**The problem.** Three real nodes at twice their capacity, in transactions of ten payments, served 9% of it. Each ran 3,000 at once and refused none, since a slot expired within 0.2 s whatever its transaction did.
+Of 8,000 clients that reconnected together, a thousand got in and then none, since every turn went to the oldest socket, whose client had left. And a row's queue was at each gateway, so 200 gateways admitted 9,600 to one row.
+[Six simulated scenarios](simulated-collapses.md) showed these.
+
+## A gateway's slots
+
+Slots must expire, or the waiters for one locked row, a dead partition or `pg_sleep` take them all. They must not expire under overload, or they limit nothing. So the gateway has to tell *blocked* from *busy*.
+
+| Signal | Verdict, by reasoning unless it has figures |
+|---|---|
+| A fixed time, as before | 22% of the capacity at twice the load, and 10% at three times (simulated) |
+| Expire only while nothing finishes | 83% to 93% in [a trial](simulated-collapses.md). But a few quick transactions then keep blocked ones in their slots |
+| The latency of those that finish | A thousand clients of `pg_sleep(1)` look like overload |
+| The gateway's own idle time | It misses the usual case, where one node of three is full and the others nearly |
+| Word from whatever a transaction waits for | Exact, but every kind of wait would have to send it |
+| **Queueing delay:** how late the shard's timer and its partners' pongs are | Blocked work causes none. Chosen |
+
+A slot lasts for 32 times that delay, and for at most four times the mean latency of those that finish. The second bound is for a paused peer, whose pongs are late just when transactions pile up behind it.
+The number of slots is 32 plus the completions in a window of 0.1 s, and at most 256. The window grows by five times the partners' delay, since a small payment loses that much in a congested network however few run.
+Without that term a latency of 0.2 s would hold a gateway to 320 a second.
+
+`thrice-capacity`, seed 0. The limit is 85%, and 98% at the first try 2 s after the surge. The window was fixed in these runs.
+
+| Window, s | Wait once refusing, s | Early refusals a tick | Served | Well again |
+|--:|--:|--:|--:|---|
+| 0.25 | 0.33 | Any number | 81%; 85% before links had gaps | Yes |
+| 0.10 | 0.33 | Any number | 84%, before gaps | Yes |
+| 0.25 | 0.33 | 32 | 89% | No: 94% |
+| 0.25 | 0.33 | 8 | 86% | No: 53% |
+| 0.25 | 0.45 | 32 | 90% | No: 92% |
+| 0.40 | 0.40 | 32 | 85%, just under | No: 86% |
+| 0.15 | 0.33 | 48 | 92% | Yes |
+| 0.15 | 0.25 | 64 | 89% | Yes |
+
+**Refusals are work.** The first version passed in the simulator, and served 8% on real nodes at ten times their capacity. 9,000 clients that resend at once made 11,000 tries a second, and each was parsed before it was refused.
+Two changes together made that 102%: a simple query waits before it is parsed, and a tick refuses only so many before the longest wait. Parsing fell from 9% of the thread's samples to 1%. Their separate gains were not measured.
+A busy thread ticks less often, so the second paces itself. But slow refusals keep the retries alive after a surge: with 4 a tick, recovery took 4 to 6 s, with 32 it took 3, and with 64 or 128 it took 2.
+
+**Priority.** A query that reads every partition and writes nothing waits behind all others, and has one slot in 32. `priority` in `postgres/src/dispatch/pass.rs` is the one place that decides it.
+Expiry and rebuilds do not pass the gateway, and were left as they are. Expiry rests for at least as long as each transaction took, unless writers outrun it, when slowing it would fill the memory. A rebuild restores the second copy.
+
+## Turns at a row's home
+
+The [prototype](overload-trials.md) ran 16 requests for a row at once. That would hold a row that is only added to, or only read, to 16 a round trip. So a row earns a turn for each request that it has lately finished at the first attempt.
+And it refused all who waited 0.7 s, also behind an idle transaction, where PostgreSQL waits. So a row at which nothing ends lets all in.
+
+`convoy`, seed 0, **without gaps on the links**, in the last of eight seconds. The limit is 11,400 of 12,000.
+
+| | Served |
+|---|--:|
+| The old gateway, no turns | 1,867 |
+| The new gateway, no turns | 8,409 |
+| 20 turns, and those earned in four commit times | 6,888 |
+| 20 turns, and none earned | 9,470 |
+| 8 turns, and none earned | 12,277 |
+
+The counts include the four that a row may have before it has a queue. So turns alone cure this convoy only if they are few and fixed, which the hot row's fast paths cannot afford. **We kept the earned turns:** 12, and those of two commit times.
+With gaps every variant served all, with a p99 near 90 ms. So they did at 26,000 a second, with or without turns. What turns add is a bound on a crowd at one row, from any number of gateways.
+
+A request waits after its slot's saved reply has been looked for, and before its first attempt. So a refusal or a cancel there is an ordinary answer without a record, and a failover only makes the gateway send it again.
+A move waits for the queued requests that are older than it, as it does for those in a lock's queue.
+
+## Logins
+
+Eight a shard, newest first, with the same expiry as a transaction's slot but 0.25 s at most. An address's oldest has one turn in eight, which also clears away closed sockets.
+A socket whose client has hung up is dropped, unless it holds a cancel request or a message after the startup packet: some drivers send those and close at once.
+No login is refused for its wait. libpq does not retry, so a limit would fail a patient pool that gets in today.
+`login-storm` needs the gaps too. Without them the clients' own packets fill every tunnel, and nothing commits.

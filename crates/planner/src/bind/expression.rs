@@ -140,9 +140,7 @@ impl Binder<'_> {
         // A column that has the domain already may hold an outer join's NULL.
         let is_checked = value.declared() == ty && value.expr.as_column().is_some();
         let to = if is_checked { ty.without_domain() } else { ty };
-        let is_row_of_item = value.is_row_of_item && ty == Type::RECORD;
-        let cast = Typed::new(self.cast(value, to, Coercion::Explicit)?, ty.cast_from(from));
-        Ok(Typed { is_row_of_item, ..cast })
+        Ok(Typed::new(self.cast(value, to, Coercion::Explicit)?, ty.cast_from(from)))
     }
 
     fn logic(&mut self, logic: &BoolExpr) -> Result<Typed> {

@@ -166,8 +166,9 @@ pub struct Typed {
     location: Option<i32>,
     /// The same for its fields, if it is a row that is written out.
     field_locations: Vec<FieldLocation>,
-    /// It is the whole row of an item of `FROM`, so a name that two of its fields share is ambiguous.
-    is_row_of_item: bool,
+    /// If so, a name that two of its fields share means the first, as in PostgreSQL.
+    /// In any other row such a name is ambiguous.
+    is_column_or_variable: bool,
 }
 
 /// Where a field was written, where its own fields were, and its type with its domain.
@@ -189,7 +190,7 @@ impl Typed {
             declared: ty,
             location: None,
             field_locations: Vec::new(),
-            is_row_of_item: false,
+            is_column_or_variable: false,
         }
     }
 

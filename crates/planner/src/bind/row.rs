@@ -131,7 +131,8 @@ impl Binder<'_> {
     fn find_field(&mut self, row: Typed, name: &str) -> Result<(Targets, usize)> {
         let (schema, ty) = (&self.database.schema, row.ty.base());
         // A definition that an earlier release accepted must still open.
-        let must_be_unique = row.is_row_of_item && !self.is_replaying() && !schema.is_restoring;
+        let must_be_unique =
+            !row.is_column_or_variable && !self.is_replaying() && !schema.is_restoring;
         let fields = self.fields_of(row)?;
         let Some(position) = fields.iter().position(|(field, _)| field == name) else {
             self.refuse_call_as_field(name)?;
@@ -161,7 +162,9 @@ impl Binder<'_> {
         name: &str,
         change: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
     ) -> Result<Typed> {
-        let (ty, (mut fields, position)) = (row.ty, self.find_field(row, name)?);
+        let ty = row.ty;
+        let (mut fields, position) =
+            self.find_field(Typed { is_column_or_variable: true, ..row }, name)?;
         let mut new = change(self, fields[position].1.clone())?;
         if let Some(declared) = self.row_type(ty.base())? {
             new.expr = self.constrain(new.expr, declared[position].ty)?;

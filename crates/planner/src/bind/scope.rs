@@ -324,8 +324,8 @@ impl Binder<'_> {
                 Err(error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
                     .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
             }
-            (Some(column), _) => Ok(column),
-            (None, Some(variable)) => variable,
+            (Some(column), _) => Ok(Typed { is_column_or_variable: true, ..column }),
+            (None, Some(variable)) => Ok(Typed { is_column_or_variable: true, ..variable? }),
             (None, None)
                 if SYSTEM_COLUMNS.contains(&name)
                     && self.levels.iter().any(|it| !it.names.is_empty()) =>
@@ -362,7 +362,7 @@ impl Binder<'_> {
             let marker = self.taken_from(depth, Typed::boolean(marker));
             row.expr = super::row::unless_null(marker.expr, row.expr);
         }
-        Ok(Typed { is_row_of_item: true, ..row })
+        Ok(row)
     }
 
     /// The variable of a composite type whose field is named by `parts`, if they name one.

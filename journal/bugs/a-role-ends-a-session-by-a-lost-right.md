@@ -32,5 +32,10 @@ A whole transaction whose coordinator had been deposed could still skip numbers 
 A draw now names the latest catalog that its node knows, by which it has checked its rights (`Body::DrawUnder`). The counter refuses it if that may be behind its own. The job then fetches the current catalog, checks again and draws with no condition.
 To name the transaction's own catalog, and run it again, would have let any change of schema restart a long insert.
 
-That costs nothing but a few bytes, unless a change of schema is in doubt or has just committed: then two more round trips. Numbers that a node has already cached under `CACHE` can still be used up.
+That costs nothing but a few bytes, unless a change of schema is in doubt or has just committed: then two more round trips.
 The test is `a_node_that_was_cut_off_draws_no_number_by_a_right_that_was_revoked_meanwhile`. A pause does not show it.
+
+## Cached numbers
+A right is confirmed as a block of numbers is taken, so a role that had lost it could use up a block that another had taken. To confirm each draw would undo `CACHE`.
+Each role now has blocks of its own, as each session has in PostgreSQL. It can waste only numbers that the counter gave it while it had the right, and which no other role would have got.
+The cost is a gap for each role on each core. The test is `a_role_draws_no_number_that_was_cached_for_another`.

@@ -201,6 +201,19 @@ fn a_node_that_was_cut_off_draws_no_number_by_a_right_that_was_revoked_meanwhile
     assert_eq!(ask(&mut admin, "SELECT count(last_value) FROM pg_sequences"), "0");
 }
 
+/// So one that has lost its right on a node that has yet to hear of it can waste only its own.
+#[test]
+fn a_role_draws_no_number_that_was_cached_for_another() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1"]);
+    let (mut admin, mut clerk) = (cluster.connect(0), cluster.connect(0));
+    let setup = "CREATE ROLE clerk;  CREATE SEQUENCE s CACHE 100;  GRANT USAGE ON s TO clerk";
+    admin.batch_execute(setup).unwrap();
+    clerk.batch_execute("SET ROLE clerk").unwrap();
+    for expected in [["1", "101"], ["2", "102"]] {
+        assert_eq!([&mut admin, &mut clerk].map(|it| ask(it, "SELECT nextval('s')")), expected);
+    }
+}
+
 #[test]
 fn a_statement_that_is_run_again_tells_of_the_sessions_that_it_has_ended() {
     let cluster = Cluster::start_with(3, &["--", "--cores", "1"]);

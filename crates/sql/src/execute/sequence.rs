@@ -3,7 +3,8 @@
 //! By default each draw goes to the sequence's counter, so a later draw gets a later number; see
 //! [`shardline_transaction::Txn::draw`]. With `CACHE n` a node takes blocks instead, of `n` numbers or
 //! more if it is busy. A session's statements run on many nodes, so it passes over a block that is
-//! behind its last number.
+//! behind its last number. Each role has blocks of its own, since a right is confirmed only as a block is
+//! taken: a node that has missed a `REVOKE` lets that role use up no other role's numbers.
 //!
 //! `setval` replaces the counter, and a rollback brings the old one back. So that one is moved past
 //! the new one's numbers, whenever those are shown without a commit.
@@ -43,8 +44,18 @@ const TRANSACTION_ID: Oid = Oid(2);
 
 #[derive(Default)]
 pub struct SequenceBlocks {
-    blocks: RefCell<FxHashMap<u64, Block>>,
+    counters: RefCell<FxHashMap<u64, Counter>>,
     counters_made: Cell<u64>,
+}
+
+/// A session's role, and the one that its function runs as.
+type Roles = (Oid, Oid);
+
+#[derive(Default)]
+struct Counter {
+    blocks: FxHashMap<Roles, Block>,
+    /// The transaction whose `setval` made it, and the sequence as a rollback may leave it.
+    replaces: Option<(u128, Vec<Sequence>)>,
 }
 
 #[derive(Default)]
@@ -54,8 +65,6 @@ struct Block {
     drawn: u64,
     /// Once one has, `CACHE` would only waste numbers.
     was_passed_over: bool,
-    /// The transaction whose `setval` made this counter, and the sequence as a rollback may leave it.
-    replaces: Option<(u128, Vec<Sequence>)>,
 }
 
 /// What one job has drawn.
@@ -80,6 +89,8 @@ struct Draw {
     end: u64,
     /// With `CACHE`, a job that draws many keeps its own block, which no other session can throw away.
     left: Range<u64>,
+    /// Those that took it.
+    roles: Option<Roles>,
     /// Without `CACHE`.
     ordered: Drawer,
     /// The latest catalog under which the job has confirmed its rights.
@@ -120,8 +131,8 @@ impl Draws {
 }
 
 impl SequenceBlocks {
-    fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Block) -> T) -> T {
-        change(self.blocks.borrow_mut().entry(sequence.counter).or_default())
+    fn with<T>(&self, sequence: &Sequence, change: impl FnOnce(&mut Counter) -> T) -> T {
+        change(self.counters.borrow_mut().entry(sequence.counter).or_default())
     }
 }
 
@@ -163,8 +174,9 @@ impl Run {
         }
         // Others could draw the rest of a block until this commits, so it is given up.
         self.draws.with(sequence, |own| own.left = 0..0);
-        let left = self.engine.sequence_blocks().with(sequence, |it| mem::take(&mut it.left));
-        let drawn = if left.end == taken { left.start } else { taken };
+        let blocks = self.engine.sequence_blocks().with(sequence, |it| mem::take(&mut it.blocks));
+        let last = blocks.values().find(|it| it.left.end == taken);
+        let drawn = last.map_or(taken, |it| it.left.start);
         let (latest, _) = sequence.state_after(drawn);
         (drawn > end && sequence.is_before(value, latest)).then_some(latest)
     }
@@ -172,16 +184,16 @@ impl Run {
     /// After a `setval`, or an `ALTER SEQUENCE` that goes on from the last number.
     pub fn note_replacement(&self, old: &Sequence, new: &Sequence) {
         let mut replaced = self.replaced_by(old);
-        let blocks = &self.engine.sequence_blocks().blocks;
-        if blocks.borrow().len() > MOST_BLOCKS {
-            blocks.take();
+        let counters = &self.engine.sequence_blocks().counters;
+        if counters.borrow().len() > MOST_BLOCKS {
+            counters.take();
         }
         if replaced.len() == MOST_REPLACED {
             replaced.remove(1);
         }
         replaced.push(old.clone());
         let replaces = Some((self.txn.id(), replaced));
-        self.engine.sequence_blocks().with(new, |block| block.replaces = replaces);
+        self.engine.sequence_blocks().with(new, |counter| counter.replaces = replaces);
         // New rules skip nothing until a number is drawn.
         if new.counts_like(old)
             && let Ok(last) = i64::try_from(new.first - i128::from(new.increment))
@@ -191,7 +203,7 @@ impl Run {
     }
 
     fn replaced_by(&self, sequence: &Sequence) -> Vec<Sequence> {
-        self.engine.sequence_blocks().with(sequence, |block| match &block.replaces {
+        self.engine.sequence_blocks().with(sequence, |counter| match &counter.replaces {
             Some((by, replaced)) if *by == self.txn.id() => replaced.clone(),
             _ => Vec::new(),
         })
@@ -227,8 +239,9 @@ impl Run {
     pub(super) async fn finish_draws(&self, commits: bool) -> Flow<()> {
         for (counter, mut own) in self.draws.by_counter.take() {
             Box::pin(self.txn.give_back(counter, &mut own.ordered)).await;
-            let mut blocks = self.engine.sequence_blocks().blocks.borrow_mut();
-            if let Some(block) = blocks.get_mut(&counter).filter(|it| it.left.is_empty()) {
+            let mut counters = self.engine.sequence_blocks().counters.borrow_mut();
+            let block = counters.get_mut(&counter).and_then(|it| it.blocks.get_mut(&own.roles?));
+            if let Some(block) = block.filter(|it| it.left.is_empty()) {
                 block.left = own.left;
             }
         }
@@ -315,7 +328,8 @@ impl Run {
 
     /// Takes a position in the sequence: from the job's own block, the node's, or the counter.
     async fn draw_from_block(&self, sequence: &Sequence) -> Flow<u64> {
-        let blocks = self.engine.sequence_blocks();
+        let (blocks, roles) =
+            (self.engine.sequence_blocks(), (self.session_role(), self.current_role()));
         let (own, own_size) = self.draws.with(sequence, |own| {
             own.count += 1;
             (own.left.next(), own.count / DRAWN_FOR_EACH_RESERVED)
@@ -326,7 +340,8 @@ impl Run {
             let next = sequence.number(count).ok().filter(|_| !sequence.cycles);
             last.zip(next).is_some_and(|(last, next)| !sequence.is_before(last, next))
         };
-        let (shared, size) = blocks.with(sequence, |block| {
+        let (shared, size) = blocks.with(sequence, |counter| {
+            let block = counter.blocks.entry(roles).or_default();
             block.drawn += 1;
             if own.is_some() {
                 return (None, 1);
@@ -346,9 +361,13 @@ impl Run {
                 let first = self.take_by_right(sequence, reserve).await?;
                 let left = first.saturating_add(1)..first.saturating_add(size);
                 match own_size > 1 {
-                    true => self.draws.with(sequence, |own| own.left = left.clone()),
+                    true => self
+                        .draws
+                        .with(sequence, |own| (own.left, own.roles) = (left.clone(), Some(roles))),
                     false if left.is_empty() => {}
-                    false => blocks.with(sequence, |block| block.left = left.clone()),
+                    false => blocks.with(sequence, |it| {
+                        it.blocks.entry(roles).or_default().left = left.clone()
+                    }),
                 }
                 (first, if own_size > 1 { left.end } else { left.start })
             }

@@ -16,4 +16,6 @@
 Several statements' ops can share one message. So from cluster version 6 a participant's answer to the poll for overdue work says which it is running (`WorkingOn`). To send each statement's ops apart would have cost every such transaction messages.
 The test is `a_deferred_writes_timeout_counts_for_its_own_statement`.
 
-Within the first 40 ms of a wait, or at a last agent, the coordinator knows only the partition, and names the first statement that it sent there.
+Within the first 40 ms of a wait, or at a last agent, the coordinator knows only the partition. It used to name the first statement that it had sent there.
+Now it says that it does not know, and the error counts under the text of the whole message. To ask the partition would delay the cancel by a round trip, just where one may be slow to answer.
+The test is `a_timeout_of_an_unknown_statement_counts_for_the_whole_message`.

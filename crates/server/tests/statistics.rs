@@ -297,6 +297,31 @@ fn a_timeout_counts_for_the_statement_that_was_running() {
     assert_eq!(ask(&mut holder, unreached), "0");
 }
 
+/// The timeout comes before a participant has been asked what it is running.
+#[test]
+fn a_timeout_of_an_unknown_statement_counts_for_the_whole_message() {
+    let cluster = Cluster::start_with(2, &["--partitions", "2"]);
+    let (mut holder, mut client) = (cluster.connect(0), cluster.connect(1));
+    let table = "CREATE TABLE t (id int PRIMARY KEY, v int);
+        INSERT INTO t SELECT generate_series(0, 9), 0";
+    ask(&mut holder, table);
+    ask(&mut holder, "BEGIN; UPDATE t SET v = 0 WHERE id = 0 RETURNING id");
+    let three = |id: i32| {
+        format!(
+            "UPDATE t SET v = 1 WHERE id = {id}; UPDATE t SET v = 2 WHERE id = {};
+             DELETE FROM t WHERE id = 0",
+            id + 1
+        )
+    };
+    ask(&mut client, "SET statement_timeout = 25");
+    let (mut reader, errors) = (cluster.connect(0), "SELECT sum(errors) FROM pg_stat_statements");
+    // On a busy machine it may also come before the writes are sent, or after that question.
+    eventually("a message counts as a whole", || {
+        (1..=8).for_each(|id| assert_eq!(ask(&mut client, &three(id)), "57014"));
+        !ask(&mut reader, &format!("{errors} WHERE query ~ '^UPDATE.*UPDATE.*DELETE'")).is_empty()
+    });
+}
+
 #[test]
 fn a_deferred_writes_timeout_counts_for_its_own_statement() {
     let cluster = Cluster::start_with(2, &["--partitions", "2"]);

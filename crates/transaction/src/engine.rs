@@ -138,6 +138,7 @@ pub enum Failure {
         id: Option<Box<crate::OutcomeId>>,
     },
     /// As for [`Abort::Canceled`], once the job had [reached](Txn::note_position) this position.
+    /// It is `u32::MAX` if the work of several may have been running.
     /// Since cluster version 5.
     CanceledAt(u32),
 }

@@ -90,8 +90,8 @@ impl Dispatch<'_, '_> {
         self.session.transaction.effort.stoppage =
             Some(match self.session.backend.statement.get() {
                 _ if !is_timeout || script.len() == 1 => Stoppage::OfAll,
-                Some(number) => Stoppage::At(number),
-                None => Stoppage::Unknown,
+                Some(number) if number < script.len() => Stoppage::At(number),
+                _ => Stoppage::Unknown,
             });
         error.into()
     }

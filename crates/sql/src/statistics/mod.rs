@@ -82,7 +82,7 @@ pub struct Effort {
 pub enum Stoppage {
     OfAll,
     At(usize),
-    /// Its coordinator cannot tell before cluster version 5.
+    /// Any of several statements may have been running.
     Unknown,
 }
 
@@ -164,7 +164,8 @@ impl Statistics {
         }
         let Effort { time: took, stoppage, rows } = std::mem::take(effort);
         let reached = match stoppage {
-            Some(Stoppage::OfAll | Stoppage::Unknown) => usize::MAX,
+            Some(Stoppage::Unknown) => return self.record_as_one(script, took),
+            Some(Stoppage::OfAll) => usize::MAX,
             Some(Stoppage::At(number)) => number + 1,
             None => reply.outcomes.len() + 1,
         };
@@ -177,16 +178,28 @@ impl Statistics {
                 (settings.role().id, settings.database),
                 true,
             );
-            let has_failed = match stoppage {
-                Some(Stoppage::OfAll) => true,
-                Some(Stoppage::Unknown) => false,
-                Some(Stoppage::At(_)) | None => number + 1 == ran && reply.error.is_some(),
-            };
+            let has_failed = matches!(stoppage, Some(Stoppage::OfAll))
+                || number + 1 == ran && reply.error.is_some();
             let count = reply.outcomes.get(number).map_or(0, |it| rows + it.tag.count());
             tally.record(each, (!has_failed).then_some(count));
             if settings.log_min_duration.is_some_and(|least| took >= least) {
                 log_slow(script, &tally, took);
             }
+        }
+    }
+
+    /// Counts an error under the text of all a script's statements, so that none is blamed for another's.
+    #[cold]
+    fn record_as_one(&self, script: &Script, took: Duration) {
+        let texts = shardline_fiber::unbroken(|| {
+            Vec::from_iter(script.queries(0).map(|it| redacted(it.text())))
+        });
+        let settings = &script.session.settings;
+        let owner = (settings.role().id, settings.database);
+        let tally = self.tally(&Bookmark::default(), &texts.join("; "), owner, true);
+        tally.record(took, None);
+        if settings.log_min_duration.is_some_and(|least| took >= least) {
+            log_slow(script, &tally, took);
         }
     }
 

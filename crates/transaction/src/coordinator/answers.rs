@@ -127,6 +127,7 @@ impl State {
             (ToCoordinator::IsRunning | ToCoordinator::HoldsUpWriter, _) | (_, None) => {}
             (ToCoordinator::WorkingOn(op), Some(participant)) => {
                 participant.running_op = participant.running_op.max(op);
+                participant.has_named_op = true;
                 self.on_coordinator_message(from, id, partition, ToCoordinator::Working);
             }
             // Only an interactive transaction waits out a move, with its other locks held.

@@ -162,6 +162,8 @@ pub(crate) struct Participant {
     pub unsent: Ops,
     /// While it is awaited: the number of the op that it is running, as far as that is known.
     pub running_op: u32,
+    /// Whether it has said so itself, since it was last sent work.
+    pub has_named_op: bool,
     /// The hash that all of them were deferred by, if there is one.
     pub only_hash: Option<u64>,
     pub wrote: bool,
@@ -298,6 +300,7 @@ impl Attempt {
         *unanswered += 1;
         if !participant.is_awaited() {
             participant.running_op = participant.ops.saturating_sub(ops.len() as u32);
+            participant.has_named_op = false;
         }
         participant.poller = Poller::default();
         participant.steps = step.saturating_add(1);

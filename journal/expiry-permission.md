@@ -55,3 +55,26 @@ So until then every change through a new node, and every sweep of one, stores `P
 ## Tests
 `feed::permission` has 47 changes in one table of cases, each in its own database. `upgrade::expiry` covers mixed clusters and going back.
 `no_row_is_ever_in_neither_database` runs random histories against PostgreSQL, now with skips, second readers and restores.
+
+## Partitions
+A resume of one partition used to rewrite its parent's pause as a list of the other partitions, so later ones were not paused. Now the parent stays listed, the partition is noted as `Resumed`, and the order
+nearest to a table holds. An order for a table replaces the notes beneath it, and so does an `ATTACH`. A dump now keeps a parent's pause too.
+
+| Other option | Why not |
+|---|---|
+| Pause each new partition as it is made | It misses one that is made beside an uncommitted resume |
+| Use a permit as the exception | An unpublished partition would be paused again by any new slot |
+| Refuse to resume one partition | 0.5 allows it. Only before `cluster finalize` is it refused, since 0.5 cannot read the note |
+
+A resume needs the owner of each partition whose own pause it ends, or whose permit it gives. `ALTER TABLE` checks each partition's owner in the same way.
+
+## Rows that arrive expired
+`pg_restore --data-only` sends a plain `COPY`, and its old rows go at the next sweep. That is the meaning of expiry, and is now in the manual. The dump still has the rows.
+
+| Option | Why not |
+|---|---|
+| A `COPY` of an expired row pauses its table | Anyone who may insert could stop a table's expiry with one row, which is the owner's right. A feed with one late row would fill the nodes |
+| The same, only for the owner | Loaders often are the owner, and a restore by another role would still lose |
+| Refuse such a row | It breaks late feeds, and every restore of a table that was a few seconds behind its sweep |
+| Recognise a dump by its settings or its application name | A guess, which misses `\copy` and every other loader of the same rows |
+| A grace period from each row's arrival | It needs a time in every row, and only puts the deletion off |

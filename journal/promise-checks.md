@@ -967,7 +967,7 @@ Five bugs were fixed, each with a test that failed before.
 4. A misspelt `shardline.as_expiry` passed for a custom parameter, and the deletes reached the archive. `SET` and `set_config` now refuse other names with that prefix.
 5. `(t::record).x` read the first of two columns named `x`.
 
-These were left.
+These were left. The first three have [since been settled](expiry-permission.md#partitions), and a repeated name is now refused in any row but a column's or a variable's.
 
 - `pg_restore --data-only` pauses nothing, since it is a plain `COPY`. The manual now says so.
 - Resuming one partition ends its parent's pause for unpublished partitions that are made later. The stored form has no exceptions, and the manual promises nothing for those.

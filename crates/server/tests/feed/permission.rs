@@ -369,6 +369,49 @@ fn a_pause_covers_later_partitions_and_each_is_resumed_by_itself() {
 }
 
 #[test]
+fn the_order_that_is_nearest_to_a_partition_holds() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    let expiry = "WITH (ttl_expiration_expression = 'at')";
+    let make = |n| format!("CREATE TABLE p{n} PARTITION OF whole FOR VALUES IN ({n}) {expiry}");
+    let fill = "INSERT INTO whole VALUES (1, '2020-01-01'), (2, '2020-01-01')";
+    let (pause, resume) =
+        ("SELECT shardline_pause_expiry('whole')", "SELECT shardline_resume_expiry('p1')");
+    let (detach, attach) = (
+        "ALTER TABLE whole DETACH PARTITION p1",
+        "ALTER TABLE whole ATTACH PARTITION p1 FOR VALUES IN (1)",
+    );
+    client.batch_execute("CREATE TABLE whole (n int, at date) PARTITION BY LIST (n)").unwrap();
+    for (steps, left) in [
+        (&[pause, &make(1), resume, &make(2), fill][..], "2"),
+        (&[pause, fill], "5"),
+        (&[resume, detach, attach, "TRUNCATE whole", fill], "3"),
+    ] {
+        steps.iter().for_each(|step| client.batch_execute(step).unwrap());
+        await_sweeps(&mut client);
+        assert_eq!(ask(&mut client, "SELECT sum(n) FROM whole"), left, "{steps:?}");
+    }
+}
+
+#[test]
+fn a_parents_owner_cannot_resume_another_owners_partition() {
+    let (_cluster, mut client) = expiring_cluster(1);
+    let schema = "CREATE ROLE head; CREATE TABLE whole (at date) PARTITION BY RANGE (at);
+        CREATE TABLE part PARTITION OF whole DEFAULT WITH (ttl_expiration_expression = 'at');
+        ALTER TABLE whole OWNER TO head";
+    client.batch_execute(schema).unwrap();
+    let resume = "SET ROLE head; SELECT count(shardline_resume_expiry('whole'))";
+    for (step, is_refused) in [
+        ("SET ROLE head; SELECT shardline_pause_expiry('whole')", false),
+        ("SELECT shardline_pause_expiry('part')", true),
+        ("SELECT shardline_resume_expiry('part')", false),
+        ("ALTER PUBLICATION p ADD TABLE part", true),
+    ] {
+        client.batch_execute(&format!("RESET ROLE; {step}")).unwrap();
+        assert_eq!(ask(&mut client, resume) == "42501", is_refused, "{step}");
+    }
+}
+
+#[test]
 fn a_partition_keeps_its_parents_pause_when_it_is_detached() {
     let (_cluster, mut client) = expiring_cluster(1);
     for step in [

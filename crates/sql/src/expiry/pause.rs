@@ -21,7 +21,7 @@ pub struct Pause {
     pub tables: BTreeSet<Oid>,
 }
 
-/// Only `Requested` is still written. The others name a slot or a publication. Since cluster version 4.
+/// Only `Requested` and `Resumed` are still written. The others name a slot or a publication. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum PauseCause {
     Lost(String),
@@ -36,6 +36,8 @@ pub enum PauseCause {
     Subscribed(String),
     Offered(String),
     Slotless,
+    /// Not a pause: these partitions were resumed beneath a paused table. Since cluster version 6.
+    Resumed,
 }
 
 impl PauseCause {
@@ -76,30 +78,35 @@ impl Pause {
         Pause::requested(schema, |table| {
             table.partitioning.is_none()
                 && schema.has_been_published(table)
-                && !requested().any(|it| it.covers(schema, table))
+                && !is_paused(requested(), schema, table)
         })
     }
 
-    pub(super) fn covers(&self, schema: &Schema, table: &Table) -> bool {
-        self.database == schema.database
-            && !self.cause.is_note()
-            && schema.ancestry(table).any(|it| self.tables.contains(&it.id))
+    /// Whether it pauses a table, unless that or a table between the two has been resumed.
+    pub(super) fn lists(&self, table: Oid) -> bool {
+        self.cause != PauseCause::Resumed && !self.cause.is_note() && self.tables.contains(&table)
     }
 
-    /// What takes a table and its partitions out of it. The other partitions of its parents stay.
-    pub(super) fn without(&self, schema: &Schema, table: &Table) -> Vec<PauseEdit> {
-        let above = schema.ancestry(table).map(|it| it.id);
-        let resumed = BTreeSet::from_iter(above.chain(schema.family(table.id)));
-        if self.cause.is_note() || self.tables.is_disjoint(&resumed) {
-            return Vec::new();
-        }
-        let stays =
-            Pause::requested(schema, |it| self.covers(schema, it) && !resumed.contains(&it.id));
-        vec![
-            PauseEdit::Add(Pause { cause: self.cause.clone(), ..stays }),
-            PauseEdit::Remove(Pause { tables: resumed, ..self.clone() }),
-        ]
+    pub(super) fn resumed(schema: &Schema, tables: impl IntoIterator<Item = Oid>) -> Pause {
+        let tables = tables.into_iter().collect();
+        Pause { database: schema.database, cause: PauseCause::Resumed, tables }
     }
+}
+
+/// The order that is nearest to a table holds: its own, or else its parent's, and so on.
+pub(super) fn is_paused<'a>(
+    pauses: impl IntoIterator<Item = &'a Pause, IntoIter: Clone>,
+    schema: &Schema,
+    table: &Table,
+) -> bool {
+    let own = pauses.into_iter().filter(|it| it.database == schema.database);
+    let order_for = |table: &Table| {
+        let is_resumed =
+            |it: &Pause| it.cause == PauseCause::Resumed && it.tables.contains(&table.id);
+        let is_listed = own.clone().any(|it| it.lists(table.id));
+        (is_listed || own.clone().any(is_resumed)).then_some(is_listed)
+    };
+    schema.ancestry(table).find_map(order_for).unwrap_or(false)
 }
 
 /// For a change of schema that is about to be saved.
@@ -130,16 +137,33 @@ pub async fn end_permits(run: &Run, schema: &mut Schema) -> Flow<()> {
     }
     let Some(sessions) = run.engine.sessions() else { return Ok(()) };
     let slots = Slots::new(&sessions, Some(&run.txn));
-    // A partition that is detached keeps the pause that it had through its parent.
+    // A partition that is detached keeps the pause that it had through its parent. One that is attached
+    // comes under its new parent's.
+    let (mut stored, mut attached) = (None, Vec::new());
     for id in schema.tables.unshared_with(&before.tables) {
         if let (Some(old), Some(new)) = (before.tables.get(&id), schema.tables.get(&id))
-            && old.partition_of.is_some()
-            && new.partition_of.is_none()
-            && slots.pauses().await?.iter().any(|it| it.covers(before, old))
+            && old.partition_of.is_some() != new.partition_of.is_some()
         {
-            tables.insert(id);
+            let pauses = match &stored {
+                Some(pauses) => pauses,
+                None => &*stored.insert(slots.pauses().await?),
+            };
+            if new.partition_of.is_none() {
+                tables.extend(is_paused(pauses, before, old).then_some(id));
+            } else if let Some(resumed) = pauses
+                .iter()
+                .find(|it| it.database == schema.database && it.cause == PauseCause::Resumed)
+            {
+                attached
+                    .extend(schema.family(id).into_iter().filter(|it| resumed.tables.contains(it)));
+            }
         }
     }
     let pause = Pause { database: schema.database, cause: PauseCause::Requested, tables };
-    slots.edit_pauses(vec![PauseEdit::Add(pause)]).await
+    slots
+        .edit_pauses(vec![
+            PauseEdit::Add(pause),
+            PauseEdit::Remove(Pause::resumed(schema, attached)),
+        ])
+        .await
 }

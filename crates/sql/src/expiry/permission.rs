@@ -21,7 +21,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::pause::{Pause, PauseEdit};
+use super::pause::{Pause, PauseEdit, is_paused};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
@@ -94,7 +94,7 @@ impl Permissions {
                 "it is or was published, and the upgrade has yet to be finalized".into()
             }
             (_, None) if is_published => "it is or was published, and its owner has not allowed expiry".into(),
-            _ if self.pauses.iter().any(|it| it.covers(schema, table)) => {
+            _ if is_paused(&self.pauses, schema, table) => {
                 "it was restored or paused by hand, or an earlier release paused it".into()
             }
             (_, Some(permit)) if permit.digest != self.digest(client, schema, table) => {
@@ -112,8 +112,7 @@ impl Permissions {
 
     pub fn paused_unpublished<'a>(&'a self, schema: &'a Schema) -> impl Iterator<Item = Oid> + 'a {
         let paused = schema.tables.values().filter(|table| {
-            self.pauses.iter().any(|it| it.covers(schema, table))
-                && !schema.has_been_published(table)
+            is_paused(&self.pauses, schema, table) && !schema.has_been_published(table)
         });
         paused.map(|it| it.id)
     }
@@ -131,18 +130,26 @@ impl Permissions {
 }
 
 /// `shardline_pause_expiry` and `shardline_resume_expiry`, for a table and its partitions.
-pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
+pub async fn set_paused(run: &Run, table: Oid, is_pause: bool) -> Flow<()> {
     let (database, sessions, client) = (run.database(), run.sessions()?, run.txn.client());
     let (schema, slots) = (&database.schema, Slots::new(&sessions, Some(&run.txn)));
     let table = schema.table(table)?;
     run.check_writable("a change of expiry")?;
-    if !schema.access.has_rights_of(run.current_role(), schema.owner_of(table.id)) {
-        bail!(INSUFFICIENT_PRIVILEGE, "must be owner of table {}", table.name);
-    }
+    let require_owner = |table: &Table| -> Result<()> {
+        if !schema.access.has_rights_of(run.current_role(), schema.owner_of(table.id)) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be owner of table {}", table.name);
+        }
+        Ok(())
+    };
+    require_owner(table)?;
     run.audit_change_of(table.id)?;
-    if is_paused {
-        let pause = Pause::requested(schema, |it| it.id == table.id);
-        return slots.edit_pauses(vec![PauseEdit::Add(pause)]).await;
+    let family = BTreeSet::from_iter(schema.family(table.id));
+    // An order replaces the earlier resumes of the table's partitions.
+    let replaced = has_permits(&client)
+        .then(|| PauseEdit::Remove(Pause::resumed(schema, family.iter().copied())));
+    if is_pause {
+        let pause = PauseEdit::Add(Pause::requested(schema, |it| it.id == table.id));
+        return slots.edit_pauses([pause].into_iter().chain(replaced).collect()).await;
     }
     let published =
         Vec::from_iter(schema.leaves(table.id).filter(|it| schema.has_been_published(it)));
@@ -150,7 +157,22 @@ pub async fn set_paused(run: &Run, table: Oid, is_paused: bool) -> Flow<()> {
         return Err(needs_finalizing("resuming the expiry of a published table").into());
     }
     let now = slots.permissions().await?;
-    slots.edit_pauses(now.pauses.iter().flat_map(|it| it.without(schema, table)).collect()).await?;
+    let mut edits = Vec::new();
+    for pause in now.pauses.iter().filter(|it| it.database == schema.database) {
+        let tables = BTreeSet::from_iter(family.iter().copied().filter(|&it| pause.lists(it)));
+        // A partition may have another owner, whose pause or permission this is to end or give.
+        tables.iter().try_for_each(|&it| require_owner(schema.table(it)?))?;
+        edits.push(PauseEdit::Remove(Pause { tables, ..pause.clone() }));
+    }
+    published.iter().try_for_each(|it| require_owner(it))?;
+    edits.extend(replaced);
+    if schema.ancestry(table).nth(1).is_some_and(|it| is_paused(&now.pauses, schema, it)) {
+        if !has_permits(&client) {
+            return Err(needs_finalizing("resuming one partition of a paused table").into());
+        }
+        edits.push(PauseEdit::Add(Pause::resumed(schema, [table.id])));
+    }
+    slots.edit_pauses(edits).await?;
     let permit = |it: &Table| Permit {
         database: schema.database,
         table: it.id,
@@ -171,10 +193,14 @@ pub async fn held_tables(run: &Run) -> Flow<Vec<Oid>> {
     let is_held = |table: &&Table| {
         table.expiry.is_some()
             || schema.has_been_published(table)
-            || pauses.iter().any(|it| it.covers(schema, table))
+            || is_paused(&pauses, schema, table)
     };
-    let leaves = schema.tables.values().filter(|it| it.partitioning.is_none());
-    Ok(leaves.filter(is_held).map(|it| it.id).collect())
+    // A parent's pause is for the partitions that are made later.
+    let held = schema.tables.values().filter(|it| match it.partitioning {
+        Some(_) => is_paused(&pauses, schema, it),
+        None => is_held(it),
+    });
+    Ok(held.map(|it| it.id).collect())
 }
 
 /// Removes what is stored about tables and databases that are gone.

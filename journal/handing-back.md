@@ -30,3 +30,5 @@ replica: a restarted one may have a rehearsal's disk, whose records have the sam
 
 The partition still waits for the lost primary if the former replica has restarted, or is a backup that never got the primary's last records.
 That replica was then really down or cut off, so two machines have failed within a round trip of a failover.
+Nothing is lost, and the promises allow a wait for two machines. Neither case can be closed without risking an answer. A backup that lacks the last records cannot show that none of them was committed,
+and a restarted replica may have an old disk or a rehearsal's.

@@ -40,6 +40,18 @@ Two numbers can still be equal. In both cases the slot has already been read by 
 - Between two clusters from one original, their gaps must also differ by less than the slot is behind. Neither knows of the other, so nothing can keep them apart for certain.
 - In a cluster with no gap, the first consumer has acknowledged a position. In PostgreSQL too, a second consumer of a slot misses what the first has acknowledged.
 
+No design can decide these. In the harmless run the slot's own consumer has applied a change, lost its connection before it acknowledged that, and asks to start there. In the other a consumer of another cluster sends the same bytes:
+the protocol carries no cluster's id with a position. Each other answer is wrong for the first run, which is the common one.
+
+| Answer | Effect on the slot's own consumer |
+|---|---|
+| Refuse every start beyond the acknowledged position | It can never resume after a crash, but by applying changes twice |
+| Start at the acknowledged position instead | A PostgreSQL subscriber applies those changes twice |
+| Accept only positions that this slot has sent | None, but the ambiguous positions are among those |
+| Lose every slot at a restore or a promotion | It must copy everything again. That would delete `slots/inherited.rs`, but also the only way to fail a consumer over |
+
+So the manual states the condition: a slot serves one consumer.
+
 ## Tests
 
 `no_position_of_a_relative_skips_a_commit`, `an_unfinalized_heirs_slot_skips_nothing_until_a_consumer_has_acknowledged`, and the checker with `--standby --beside feed`, whose consumer moves to the promoted cluster.

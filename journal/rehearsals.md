@@ -65,14 +65,36 @@ A restarted node is silent for one fsync. Its first answers carry an epoch numbe
 
 Two old disks now keep a third from passing on its epochs in every partition, unless two other nodes have them too. The same holds for two forgotten nodes that return in an outage with their disks.
 
+## Starts travel ahead of a recovery's epoch
+
+An epoch names three nodes, and two of those disks could be put in. The others' starts came by gossip, which a power cut could forestall, and then only one good machine denied the two.
+From cluster version 6 a restarted leader counts an answer only once it lists that start, and sends four machines' entries before its proposal (`introductions.rs`).
+A list of starts beside the directory would have needed a rule for when each is out of date. The model's rule is `introduction`, and the mutant is `answerers-introduced`.
+
+## A proof for a lone denial, which was built and left out
+
+With one good disk left, the rehearsal's disk passes if it has missed or forgotten its first epoch, or if the good arbiter knows only the number of its last epoch. The lack of a contradiction is taken for agreement.
+[The patch](patches/a-lone-denial-needs-a-proof.patch) lets that denial stand until remembered epochs, the disk's own or its peers', show that each of the denier's positions is in the disk's history.
+Its directed tests pass and fail without it. In its first version the model also held, with a rehearsal's disk that misses any subset of its epochs and no exception for the arbiter.
+
+But good disks have gaps too, and then wait for good beside one old disk, which the promises forbid.
+
+| Version | Good nodes that waited | Cause |
+|---|---|---|
+| The denier's epoch must be among those remembered | 2 of 3,500 seeds: 55,000,417 and 400,000,000,509 | We had expected gaps, but there were none. The old disk was an arbiter's, which logs a position in an epoch before it logs the epoch |
+| An epoch whose primary the denier knows is enough, since every epoch of a copy has a new one | 1 of 1,000: 55,000,438 | Of two machines, one had come back from an old disk, and gone from epoch 3 to 14 without being told of the rest. Then the other got a disk from epoch 9 |
+
+So the gaps must be closed first. The testimony of a cleared peer could carry the epochs that its asker lacks, since that precedes every other exchange. That was not built.
+
 ## What stays undecided
 
-- One good disk that knows of no commit since the snapshot.
-- Good nodes that the rehearsal drained or forgot, while they are switched off. A real cluster must not wait for those.
-- More disks of a rehearsal than good ones, from three on.
+Each has a harmless twin that the promises say must be served.
 
-Three more are limits of this rule, which a chain of links would not have.
+| Case | Its twin |
+|---|---|
+| One good disk that knows of no commit since the snapshot | One old disk in an outage |
+| Good nodes that the rehearsal drained or forgot, while they are switched off | Any cluster that has lost a member |
+| Three or more disks of a rehearsal, and no more good ones, whose commits since the snapshot contradict none of their epochs | Forgotten nodes that return in an outage |
 
-- With one good disk, the rehearsal's disk must remember its first epoch. A lost message, or 65,536 later epochs, can prevent that.
-- That good disk must also know the epoch of its last commit. An arbiter that lost power before the epoch was fully replicated knows only its number.
-- Two disks of a rehearsal that lost power within its first second may list too few of its starts to be denied twice.
+One more is a limit of this rule, which [the proof](#a-proof-for-a-lone-denial-which-was-built-and-left-out) would end. With one good disk, the rehearsal's disk must remember its first epoch, and the good disk must know the epoch of its last commit.
+A lost message or 65,536 later epochs can prevent the first, and an arbiter's power cut the second.

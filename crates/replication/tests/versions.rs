@@ -78,6 +78,26 @@ struct Cluster {
     defers_places: bool,
     /// The nodes whose disks sync only four times a second, and the last write of each that waits for it.
     slow_disks: BTreeMap<NodeId, Option<WriteNumber>>,
+    /// The kinds of message that never arrive, by their positions in `Message`.
+    lost: &'static [u8],
+}
+
+/// `Message::Ancestors`, which releases before 0.5 did not send.
+const MISSED_EPOCHS: &[u8] = &[22];
+/// `Message::Report`, `Digest` and `Summary`.
+const GOSSIP: &[u8] = &[7, 9, 10];
+
+/// A packet without its plain frames of some kinds of message.
+fn without(packet: &[u8], lost: &[u8]) -> Vec<u8> {
+    let (header, mut rest) = packet.split_at(18);
+    let mut kept = header.to_vec();
+    while let Some(&[kind, length @ ..]) = rest.first_chunk::<5>() {
+        let frame = rest.split_off(..5 + u32::from_le_bytes(length) as usize).unwrap();
+        if kind != 0 || !lost.contains(&frame[5]) {
+            kept.extend(frame);
+        }
+    }
+    kept
 }
 
 impl Process {
@@ -176,7 +196,8 @@ impl Cluster {
 
     fn deliver(&mut self, from: Peer, packet: &Packet) {
         let to = self.processes.iter().position(|it| it.node.me().node == packet.to).unwrap();
-        if self.processes[to].receive(from, &packet.bytes).is_err() {
+        let kept = (!self.lost.is_empty()).then(|| without(&packet.bytes, self.lost));
+        if self.processes[to].receive(from, kept.as_ref().unwrap_or(&packet.bytes)).is_err() {
             self.refusers.push(to);
         }
     }

@@ -52,6 +52,8 @@ pub(crate) struct Membership {
     pub returning: BTreeSet<NodeId>,
     /// The latest on this node's log, oldest first; see [`crate::old_disks::starts`].
     pub starts: Vec<Incarnation>,
+    /// When each peer was last sent this node's entry for a recovery.
+    pub introduced_at: BTreeMap<NodeId, Time>,
 }
 
 impl Replication {

@@ -18,10 +18,7 @@ use crate::epoch::recovery::spans_a_loss;
 use crate::message::{Message, Topic};
 use crate::old_disks::quarantine::Progresses;
 use crate::shard::summaries::ReplicaSummary;
-use crate::{
-    ClusterVersion, Epoch, EpochNumber, MemberState, NodeId, PartitionId, Peer, RecordId,
-    Replication,
-};
+use crate::{Epoch, EpochNumber, MemberState, NodeId, PartitionId, Peer, RecordId, Replication};
 
 #[derive(Default)]
 pub(crate) struct AcceptedLoss {
@@ -128,7 +125,7 @@ impl Context<'_> {
 
     /// For a node that was down when the order was given.
     pub fn pass_on_loss_order(&mut self, to: NodeId, partition: PartitionId) {
-        if !self.loss.ordered.is_empty() && self.outbox.version >= ClusterVersion::RELEASE_0_4 {
+        if !self.loss.ordered.is_empty() {
             self.tell(to, partition, Topic::LossOrdered(self.loss.ordered.clone()));
         }
     }

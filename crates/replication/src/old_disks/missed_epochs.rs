@@ -9,14 +9,14 @@ use crate::cluster::directory::{Delta, Gaps};
 use crate::context::Context;
 use crate::log::Entry;
 use crate::message::Message;
-use crate::{Ancestor, ClusterVersion, NodeId, PartitionId};
+use crate::{Ancestor, NodeId, PartitionId};
 
 impl Context<'_> {
     /// Sends a part of the directory, and then the epochs that its own come after.
     pub fn send_with_missed(&mut self, to: NodeId, delta: Delta, gaps: &Gaps) {
         let is_arriving = delta.cluster.is_some() || self.membership.returning.contains(&to);
         self.send(to, &Message::Delta(delta));
-        if !is_arriving || gaps.is_empty() || self.version() < ClusterVersion::RELEASE_0_5 {
+        if !is_arriving || gaps.is_empty() {
             return;
         }
         let ancestors = self.directory.ancestors.iter().copied();

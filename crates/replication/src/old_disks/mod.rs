@@ -5,7 +5,7 @@
 //! |---|---|
 //! | Is from when the whole cluster was on this machine | [`stale_disk`] |
 //! | Is one of a whole set of copies, and knows it | [`copies`] |
-//! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`starts`] and of [`ancestry`], which [`missed_epochs`] completes |
+//! | Is a snapshot that has run by itself, and cannot know it | [`quarantine`], by the rules of [`starts`], which [`introductions`] spreads, and of [`ancestry`], which [`missed_epochs`] completes |
 //! | Is such a snapshot from before cluster version 6 | [`legacy`] |
 //! | May be a snapshot from a time without an arbiter | [`unwitnessed`] |
 //! | Has been through a loss of data that was accepted elsewhere | [`accepted_loss`] |
@@ -17,6 +17,7 @@
 pub(crate) mod accepted_loss;
 pub(crate) mod ancestry;
 pub(crate) mod copies;
+mod introductions;
 mod legacy;
 mod missed_epochs;
 pub(crate) mod quarantine;

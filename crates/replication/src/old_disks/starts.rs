@@ -8,6 +8,9 @@
 //! peer never made, or says that the peer has left. One machine's denial may come from an old disk.
 //! Two machines' cannot, within the fault model. They stand unless as many others have all the disk's epochs.
 //!
+//! A recovery's leader and all who promise its epoch first list the starts of several machines that have
+//! answered it. So a disk can be denied twice from its first epoch on.
+//!
 //! This needs no commit in the original, and no memory of where the histories parted. If only one good
 //! disk is left, [`crate::old_disks::ancestry`] has to tell.
 

@@ -128,6 +128,8 @@ impl Replica {
             for &node in awaited {
                 let (proposal, answer) = (Box::new(*proposal), recovery.answers[&node].clone());
                 cx.pass_on_loss_order(node, partition);
+                let answerers = recovery.answers.keys().chain(recovery.roll_call.keys());
+                cx.introduce_answerers(node, answerers.copied());
                 cx.tell(
                     node,
                     partition,
@@ -158,6 +160,7 @@ impl Replica {
         if !cx.awaited_drained(self.partition).is_empty() {
             return;
         }
+        cx.introduce_to(from.node);
         cx.redirect(from.node, self.partition);
         cx.pass_on_loss_order(from.node, self.partition);
         let (answer, serving) = (Box::new(self.answer(cx)), self.expects_to_serve(cx));
@@ -175,6 +178,9 @@ impl Replica {
         answer: DiskState,
         serving: Option<EpochNumber>,
     ) {
+        if cx.awaits_introduction(from) {
+            return;
+        }
         let (own, own_serving) = (self.answer(cx), self.expects_to_serve(cx));
         let Some(recovery) = self.recovery.as_mut().filter(|r| r.proposed.is_none()) else {
             return;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use shardline_replication::{Incarnation, Marks, PartitionId};
 
-use super::Cluster;
+use super::{Cluster, MISSED_EPOCHS};
 
 impl Cluster {
     fn of_release_4(partitions: u32) -> Cluster {
-        let mut cluster = Cluster::default();
+        let mut cluster = Cluster { lost: MISSED_EPOCHS, ..Cluster::default() };
         (0..4).for_each(|rank| cluster.start(rank, 4).unwrap());
         cluster.processes[0].node.bootstrap(partitions).unwrap();
         cluster.settle();
@@ -21,6 +21,7 @@ impl Cluster {
         (0..4).for_each(|rank| cluster.start(rank, 5).unwrap());
         cluster.settle();
         cluster.finalize(0).unwrap();
+        cluster.lost = &[];
         cluster.settle();
         (0..4).for_each(|rank| cluster.start(rank, 6).unwrap());
         cluster.settle();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardline_replication::{ClusterVersion, Config, MemberState, PartitionId};
 use shardline_store::{Batch, Space};
 
-use super::Cluster;
+use super::{Cluster, GOSSIP};
 
 pub const RELEASE: u16 = ClusterVersion::LATEST.0;
 pub const PARTITION: PartitionId = PartitionId(0);
@@ -323,4 +323,32 @@ fn disks_that_have_done_without_the_good_nodes_give_them_time_to_answer() {
         let is_served = cluster.processes.iter().any(|it| it.node.term(PARTITION).is_some());
         assert!(!is_served, "{state:?} of {nodes}");
     }
+}
+
+impl Cluster {
+    fn assert_waits_with(&mut self, mut real: Vec<Log>, strays: &[usize]) {
+        strays.iter().for_each(|&rank| real[rank] = self.processes[rank].log.clone());
+        self.start_from(real);
+        self.run(Duration::from_secs(10));
+        assert!(self.processes.iter().all(|it| it.node.term(PARTITION).is_none()), "{strays:?}");
+    }
+}
+
+/// The epoch names them and one good node, and no gossip has told them of the fourth's start.
+#[test]
+fn two_disks_of_a_rehearsal_that_ended_at_once_are_denied_twice() {
+    let mut cluster = Cluster::default();
+    (0..4).for_each(|rank| cluster.start(rank, RELEASE).unwrap());
+    cluster.processes[0].node.bootstrap(1).unwrap();
+    cluster.settle();
+    let (real, before) = (cluster.logs(), cluster.epoch_at(0));
+    cluster.lost = GOSSIP;
+    cluster.start_from(real.clone());
+    cluster.run(Duration::from_secs(1));
+    cluster.lost = &[];
+    let [primary, backup] = cluster.primary_and_backup();
+    let arbiter = cluster.processes[primary].node.route(PARTITION).arbiter.unwrap();
+    let strays = [backup, cluster.rank_of(arbiter.node)];
+    assert!(strays.iter().all(|&rank| cluster.epoch_at(rank) > before));
+    cluster.assert_waits_with(real, &strays);
 }

@@ -160,6 +160,8 @@ pub enum Rule {
     Denial,
     /// But one such peer may have an old disk.
     TwoMustDeny,
+    /// Those who promise a recovery's epoch list the starts of its answerers.
+    Introduction,
 }
 
 impl Bounds {

@@ -2,7 +2,7 @@
 //!
 //! The original goes on first, and is frozen when the rehearsal begins. Every later state is judged as if the
 //! power failed there. The model has no gossip. So a disk remembers every epoch that its own descends from,
-//! and with two disks their directories list the rehearsal's starts.
+//! and with two disks their directories list the starts that its first recovery introduces.
 
 use std::sync::Arc;
 
@@ -78,7 +78,7 @@ impl Bounds {
         own: &State,
         world_of: impl Fn(NodeId) -> &'a State,
     ) -> bool {
-        let listed = own.nodes().filter(|_| self.rehearsed > 1);
+        let listed = own.nodes().filter(|_| self.rehearsed > 1 && self.keeps(Rule::Introduction));
         let claims = Claims {
             epochs: vec![own.disk(node).epoch_state.established],
             members: listed.map(|it| (it, vec![Some(own.node(it).incarnation)])).collect(),

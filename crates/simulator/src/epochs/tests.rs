@@ -192,6 +192,9 @@ fn every_rule_is_needed() {
                     Rule::RevertWaits => without("--nodes 3 --proposals 1 --kinds revert").check(1),
                     Rule::LastDiskWaits => without(LAST_DISK).check(1),
                     Rule::Ancestry => sample(TWO_REHEARSED),
+                    Rule::Introduction => {
+                        sample("--nodes 4 --proposals 1 --writes 0 --rehearsed 2")
+                    }
                     Rule::Denial => sample(ONE_REHEARSED),
                     Rule::TwoMustDeny => {
                         sample("--nodes 3 --writes 0 --kinds old-disk,restart --faults 2")

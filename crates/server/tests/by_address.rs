@@ -45,7 +45,15 @@ impl Site {
         node.arg("--certs").arg(self.path("certs")).args(flags);
         node.stderr(fs::File::create(self.path(&format!("{index}.log"))).unwrap());
         self.nodes.push(node.spawn().unwrap());
-        eventually("the node answers", || self.get(index, "/healthz", "").is_ok());
+        let token = fs::read_to_string(self.path("certs/admin.token")).unwrap().trim().to_owned();
+        eventually("the node answers", || {
+            // One that is still replaying its log answers 503.
+            self.get(index, "/healthz", "").is_ok()
+                && !matches!(
+                    self.get(index, "/admin/status", &token),
+                    Err(ureq::Error::StatusCode(503))
+                )
+        });
     }
 
     fn cluster(&self, words: &[&str]) -> Command {

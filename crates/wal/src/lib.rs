@@ -30,7 +30,7 @@ mod thinning;
 pub use directory::{set_aside, set_aside_logs};
 pub use error::Error;
 pub use log::{Log, Position, Renewal};
-pub use manifest::{check_format, is_copied};
+pub use manifest::{check_format, is_copied, listed_bytes};
 pub use recycler::{FULL_LENGTH as SEGMENT_BYTES, OVERHEAD_BYTES};
 pub use segment::Route;
 pub use thinning::Thinning;

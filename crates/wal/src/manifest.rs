@@ -58,6 +58,12 @@ pub fn is_copied(directory: &Path) -> bool {
     matches!(read(), Ok(Some(manifest)) if manifest.is_copied())
 }
 
+/// The lengths of the segments that opening the log would read, or 0 if there is no log.
+pub fn listed_bytes(directory: &Path) -> u64 {
+    let body = read_body(directory).ok().flatten().unwrap_or_default();
+    postcard::from_bytes(&body).map_or(0, |it: Manifest| it.lengths.iter().sum())
+}
+
 /// Fails if the directory holds a log of another format. It takes no lock and writes nothing, and
 /// leaves any other problem to [`Log::open`](crate::Log::open).
 pub fn check_format(directory: &Path) -> Result<()> {

@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardline_replication::Status;
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::typestate::WithBody;
 use ureq::{Agent, Body, RequestBuilder};
@@ -125,6 +125,8 @@ fn accepted(response: Result<Response<Body>, ureq::Error>) -> Result<Body> {
     let (head, mut body) = response.into_parts();
     if !head.status.is_success() {
         let reason = body.read_to_string()?;
+        // A node that is replaying its log has refused nothing yet.
+        ensure!(head.status != StatusCode::SERVICE_UNAVAILABLE, "{}", reason.trim());
         bail!(Refused(if reason.is_empty() {
             head.status.to_string()
         } else {

@@ -18,6 +18,7 @@ use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
 use super::add_counts;
 use crate::certs::Credentials;
+use crate::node::ReplayProgress;
 use crate::node::standby::Standby;
 use crate::node::{Handle, Server, Shard};
 
@@ -36,6 +37,16 @@ pub fn of_standby(standby: &Standby) -> impl IntoResponse + use<> {
         (Gauge, "standby_failing", "1 while the node cannot follow the archive", is_failing.into()),
     ];
     plain.extend(standby.credentials.as_ref().map(certificate_expiry));
+    page(Plain(plain))
+}
+
+pub fn of_replay(progress: &ReplayProgress) -> impl IntoResponse + use<> {
+    let read = progress.read_bytes.load(std::sync::atomic::Ordering::Relaxed);
+    #[rustfmt::skip]
+    let plain = vec![
+        (Gauge, "replay_read_bytes", "How much of its log a starting node has read", read),
+        (Gauge, "replay_log_bytes", "The most that it has to read", progress.most_bytes),
+    ];
     page(Plain(plain))
 }
 
@@ -157,7 +168,7 @@ impl Snapshot {
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
-            (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", server.disk_space.is_short().into()),
+            (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", (server.disk_space.is_short() || server.common.disk.was_lately_full()).into()),
         ];
         plain.extend(server.credentials.as_ref().map(certificate_expiry));
         if let Some(archive) = server.archive.report() {

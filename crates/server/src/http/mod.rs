@@ -10,6 +10,7 @@ pub mod client;
 mod console;
 mod health;
 mod metrics;
+pub mod replaying;
 pub mod standby;
 
 use std::collections::BTreeMap;
@@ -116,8 +117,13 @@ impl Port {
         ))
     }
 
-    pub fn close(self) {
+    /// Lets the last reply leave first.
+    pub fn close_soon(self) {
         thread::sleep(REPLY_TIME);
+        self.close();
+    }
+
+    pub fn close(self) {
         _ = self.0.send(());
         self.1.join().expect("a panic aborts");
     }

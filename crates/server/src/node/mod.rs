@@ -24,7 +24,7 @@ use shardline_replication::ShardId;
 use tracing::error;
 
 pub use args::{Args, zone_label};
-pub use process::{Directory, Handle, Server, default_limit, restoring, standby};
+pub use process::{Directory, Handle, ReplayProgress, Server, default_limit, restoring, standby};
 pub use shard::Shard;
 
 use crate::tuning::huge_pages;

@@ -81,10 +81,16 @@ pub fn opening(hello: &Hello) -> Vec<u8> {
 /// Fails with `TimedOut` if nothing answered, and otherwise as the first attempt to end did.
 pub async fn dial(address: &str, tls: &Tls) -> io::Result<Opened> {
     names::until_known(address).await?;
+    dial_any(|| names::last_known(address, ATTEMPT_EVERY), tls).await
+}
+
+async fn dial_any(addresses: impl Fn() -> Vec<SocketAddr>, tls: &Tls) -> io::Result<Opened> {
     let mut attempts = JoinSet::new();
     let first_to_end = async {
+        let mut tries = 0;
         loop {
-            attempts.spawn_local(attempt(address.to_owned(), tls.clone()));
+            attempts.spawn_local(attempt(addresses(), tries, tls.clone()));
+            tries += 1;
             tokio::select! {
                 Some(ended) = attempts.join_next() => return ended?,
                 () = sleep(ATTEMPT_EVERY) => {}
@@ -96,9 +102,11 @@ pub async fn dial(address: &str, tls: &Tls) -> io::Result<Opened> {
     })?
 }
 
-async fn attempt(address: String, tls: Tls) -> io::Result<Opened> {
+/// Each begins with the name's next address, since one that is silent holds up those behind it.
+async fn attempt(addresses: Vec<SocketAddr>, tries: usize, tls: Tls) -> io::Result<Opened> {
     let mut connected = Err(io::Error::other("the name has no address"));
-    for address in names::last_known(&address, ATTEMPT_EVERY) {
+
+    for &address in addresses.iter().cycle().skip(tries).take(addresses.len()) {
         connected = connect(address).await;
         if connected.is_ok() {
             break;
@@ -158,4 +166,23 @@ async fn read_hello(stream: &mut Box<dyn Stream>) -> io::Result<Hello> {
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;
     frame::decode_hello(&body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_first_address_does_not_hide_the_second() {
+        let [silent, good] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = [&silent, &good].map(|it| it.local_addr().unwrap());
+        // The kernel drops what a full backlog has no room for.
+        rustix::net::listen(&silent, 0).unwrap();
+        let _filling = std::net::TcpStream::connect(addresses[0]).unwrap();
+        std::thread::spawn(move || good.accept().map(drop));
+
+        let dialled =
+            tokio::task::LocalSet::new().run_until(dial_any(|| addresses.into(), &None)).await;
+        assert_ne!(dialled.err().unwrap().kind(), io::ErrorKind::TimedOut);
+    }
 }

@@ -2,7 +2,8 @@
  * while $BAD_DISK_MARKERS/failing exists, every sync fails. If $BAD_DISK_MARKERS/size exists, each log
  * seems to be alone on a disk of as many bytes as that file says. While $BAD_DISK_MARKERS/no-drafts
  * exists, files whose names end in .new get no block. $BAD_DISK_MARKERS/only-thinning is like full, but
- * leaves room to compact the log. */
+ * leaves room to compact the log. While $BAD_DISK_MARKERS/stalled exists, syncs wait, and while
+ * $BAD_DISK_MARKERS/no-inodes exists, the disk says that it has none. */
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -53,6 +54,8 @@ ssize_t write(int file, const void *bytes, size_t length) {
 }
 
 int fdatasync(int file) {
+    while (is("stalled"))
+        usleep(10000);
     return is("failing") ? fail(EIO) : syscall(SYS_fdatasync, file);
 }
 
@@ -65,7 +68,7 @@ int fstatvfs(int directory, struct statvfs *out) {
         fscanf(size, "%ld", &left);
         fclose(size);
     }
-    *out = (struct statvfs){.f_frsize = 1, .f_blocks = left};
+    *out = (struct statvfs){.f_frsize = 1, .f_blocks = left, .f_files = is("no-inodes")};
     DIR *files = fdopendir(openat(directory, ".", O_RDONLY));
     struct stat about;
     for (struct dirent *file; (file = readdir(files));)

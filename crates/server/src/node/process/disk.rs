@@ -23,10 +23,10 @@ use shardline_sql::SqlEngine;
 use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::Error;
 
-use super::full_disk::Stalled;
+use super::full_disk::{Stalled, Stalls};
 use super::renewal::Renewer;
 use super::replay::{self, Opened};
-use super::{Log, Storage};
+use super::{Log, ReplayProgress, Storage};
 use crate::tuning::affinity;
 
 /// The exit status for a disk that is failing, or too full to start on, `EX_IOERR`. Starting again would not help: the
@@ -49,12 +49,12 @@ pub fn recover(
     directory: &Path,
     storage: &Storage,
     config: &Config,
-    (sharers, memory_limit): (u32, u64),
+    (sharers, memory_limit, progress): (u32, u64, &ReplayProgress),
     finish: impl FnOnce((Replay, Log)) -> Result<(Replay, Log)>,
     start: impl Fn(Replay) -> Vec<ShardSeed>,
 ) -> Result<(Vec<ShardSeed>, Log)> {
     let Opened { log, replayed, version } =
-        replay::open(directory, storage, sharers, config, memory_limit)?;
+        replay::open(directory, storage, sharers, config, (memory_limit, progress))?;
     let damage = match log {
         Ok(log) => {
             // An older log is raised.
@@ -105,6 +105,7 @@ pub struct Progress {
     synced: AtomicU64,
     is_stamp_due: AtomicBool,
     allocated_bytes: AtomicU64,
+    stalls: Stalls,
     pub syncs: AtomicU64,
     pub sync_micros: AtomicU64,
     pub bytes_written: AtomicU64,
@@ -159,6 +160,11 @@ impl Disk {
         self.progress.allocated_bytes.load(Ordering::Relaxed)
     }
 
+    /// Whether a write has found no room, whatever the file system says is free.
+    pub fn was_lately_full(&self) -> bool {
+        self.progress.stalls.are_recent()
+    }
+
     pub fn progress(&self) -> &Progress {
         &self.progress
     }
@@ -203,8 +209,10 @@ fn write_groups(
                 tracing::error!(%cause, "the log has no room, so this node stores nothing until space is freed");
                 drop(log);
                 let (group, later) = (&mut group, &mut left_over);
-                log = Stalled { group, position, is_sealed, later, queue }
-                    .append_when_there_is_room(directory, storage)?;
+                let stalled = Stalled { group, position, is_sealed, later, queue };
+                log = progress
+                    .stalls
+                    .wait_out(|| stalled.append_when_there_is_room(directory, storage))?;
                 log.files.begin_stamping();
             }
             result => _ = result?,

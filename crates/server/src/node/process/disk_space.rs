@@ -39,8 +39,10 @@ impl DiskWatch {
             let mut system: libc::statvfs = std::mem::zeroed();
             (libc::fstatvfs(self.directory.as_raw_fd(), &mut system), system)
         };
-        (status == 0 && system.f_blocks > 0)
-            .then(|| system.f_bavail.saturating_mul(system.f_frsize))
+        // A new segment takes an inode, and so does the manifest that lists it.
+        let lacks_inodes = system.f_files > 0 && system.f_favail < 2;
+        let blocks = if lacks_inodes { 0 } else { system.f_bavail };
+        (status == 0 && system.f_blocks > 0).then(|| blocks.saturating_mul(system.f_frsize))
     }
 
     /// Lowers the room that memory leaves to what the disk can hold. `allocated` is for the log's files.

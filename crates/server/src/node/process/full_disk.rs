@@ -7,6 +7,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use shardline_replication::{LogQueue, LogWrite, Sieve};
 use shardline_wal::{Error, Position, SEGMENT_BYTES, Thinning};
 use tracing::{info, warn};
@@ -17,6 +18,7 @@ use super::{Log, Storage};
 /// For the next segment, and the manifest.
 const LEAST_FREE_BYTES: u64 = SEGMENT_BYTES + (1 << 20);
 const RETRY: Duration = Duration::from_millis(200);
+const RECENT: Duration = Duration::from_secs(10);
 
 fn has_room(log: &Path, bytes: u64) -> bool {
     let free = DiskWatch::new(log).ok().and_then(|it| it.free_bytes());
@@ -47,6 +49,40 @@ fn thin(log: &Path, storage: &Storage, foresee: impl FnOnce(&mut Sieve, Position
 pub fn make_room_to_start(log: &Path, storage: &Storage) {
     if !has_room(log, 0) {
         thin(log, storage, |_, _| {});
+    }
+}
+
+/// A full thin-provisioned device shows free space, and only a later write finds that there is none. So stalls that
+/// follow each other get longer, and count as one for the alert.
+#[derive(Default)]
+pub struct Stalls(Mutex<Option<Stall>>);
+
+struct Stall {
+    ended_at: Option<Instant>,
+    pause: Duration,
+}
+
+impl Stall {
+    fn is_recent(&self) -> bool {
+        self.ended_at.is_none_or(|it| it.elapsed() < RECENT)
+    }
+}
+
+impl Stalls {
+    pub fn are_recent(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(Stall::is_recent)
+    }
+
+    pub fn wait_out<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let mut last = self.0.lock();
+        let longer = |it: Stall| (2 * it.pause).clamp(RETRY, RECENT / 2);
+        let pause = last.take().filter(Stall::is_recent).map_or(Duration::ZERO, longer);
+        *last = Some(Stall { ended_at: None, pause });
+        drop(last);
+        thread::sleep(pause);
+        let result = wait();
+        *self.0.lock() = Some(Stall { ended_at: Some(Instant::now()), pause });
+        result
     }
 }
 

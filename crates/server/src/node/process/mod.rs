@@ -20,6 +20,7 @@ mod memory;
 mod raise;
 mod renewal;
 mod replay;
+mod replay_watch;
 pub mod restoring;
 mod set_aside;
 mod setup;
@@ -35,7 +36,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result};
-use shardline_replication::{Profile, ShardId, WriteNumber};
+use shardline_replication::{Profile, Replay, ShardId, WriteNumber};
 use shardline_transaction::{Node, ShardSeed};
 use tokio::net::TcpListener;
 use tokio::task::spawn_local;
@@ -45,6 +46,7 @@ use tracing::{info, warn};
 pub use directory::Directory;
 pub use handle::Handle;
 pub use memory::default_limit;
+pub use replay_watch::ReplayProgress;
 pub use setup::Setup;
 
 use super::shard::{self, Clock, Fittings, Inboxes, Remote, Shard};
@@ -56,6 +58,7 @@ use disk_space::DiskWatch;
 use encryption::{Log, Storage};
 use host::Common;
 use memory::{Ledger, MemoryWatch};
+use replay_watch::ReplayWatch;
 use restoring::{Restorer, Site};
 
 /// The parts of a running process, and its first shard, whose thread they never leave.
@@ -102,7 +105,11 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         threads: cores.get().into(),
         certs: args.certs.clone(),
     }));
-    let finish = |(replay, log): (_, Log)| {
+    let watch = ReplayWatch::start(&directory.log(), sockets.http, credentials.clone())?;
+    let (progress, mut watch) = (watch.progress.clone(), Some(watch));
+    let finish = |(replay, log): (Replay, Log)| {
+        // A standby has a port of its own.
+        watch.take_if(|_| replay.is_draft());
         let (seconds, key) = (began.elapsed().as_secs_f32(), storage.key().map(display));
         info!(bytes = log.files.bytes(), seconds, key, "replayed the log");
         standby::await_promotion(
@@ -114,8 +121,14 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         )
     };
     let sharers = args.nodes_on_disk;
-    let (mut others, log) =
-        disk::recover(&directory.log(), &storage, &config, (sharers, memory_limit), finish, start)?;
+    let (mut others, log) = disk::recover(
+        &directory.log(),
+        &storage,
+        &config,
+        (sharers, memory_limit, &progress),
+        finish,
+        start,
+    )?;
 
     let first = others.remove(0);
     let (queue, count) = (first.log_queue(), usize::from(cores.get()));
@@ -144,6 +157,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         directory.record_place(&profile.peer_address)?;
     }
 
+    drop(watch);
     // Only now, because a refused connection tells peers and clients more than a silent one.
     let peer_listener = TcpListener::from_std(ports::listen(sockets.peer)?)?;
     let sql_listener = TcpListener::from_std(ports::listen(sockets.sql)?)?;

@@ -10,7 +10,7 @@ use std::thread;
 use shardline_replication::{ClusterVersion, Config, Malformed, Replay, ReplayRoom};
 use shardline_wal::Error;
 
-use super::{Log, Storage, memory};
+use super::{Log, ReplayProgress, Storage, memory};
 use crate::tuning::huge_pages;
 
 const MOST_THREADS: usize = 8;
@@ -41,7 +41,7 @@ pub fn open(
     storage: &Storage,
     sharers: u32,
     config: &Config,
-    memory_limit: u64,
+    (memory_limit, progress): (u64, &ReplayProgress),
 ) -> anyhow::Result<Opened> {
     let backlog_room =
         Arc::new(ReplayRoom::new(config.backlog_bytes, memory::room_below(memory_limit)));
@@ -68,6 +68,7 @@ pub fn open(
             bundle.lengths.push(write.len());
             if bundle.bytes.len() >= BUNDLE_BYTES {
                 read += bundle.bytes.len() as u64;
+                progress.read_bytes.store(read, std::sync::atomic::Ordering::Relaxed);
                 huge_pages::allow(read > memory::SMALL);
                 send(std::mem::take(&mut bundle));
             }

@@ -219,7 +219,7 @@ pub fn await_promotion(
             outcome => break outcome??,
         }
     };
-    port.close();
+    port.close_soon();
     is_new.set(standby.was_asked_to_hold.load(Relaxed));
     std::thread::spawn(move || {
         standby.restorer.discard().and(standby.kept.lock().delete_earlier())

@@ -6,8 +6,9 @@
 //! cell: key length, value length, key, value; in no order, and with no gaps
 //! ```
 //!
-//! A page is only as large as its rows need. When it runs out of room or falls half empty it is
-//! copied to another size. A row too large for any page has a leaf to itself, of exactly its size,
+//! A page is only as large as its rows need. When it runs out of room it is copied to a larger
+//! size. One that deletes leave half empty is joined with a neighbour instead of being shrunk: smaller
+//! pages would take new memory, while the pages that stay kept the old in use. A row too large for any page has a leaf to itself, of exactly its size,
 //! so it is never copied on account of its neighbours.
 
 use std::cell::Cell;
@@ -69,6 +70,8 @@ enum Spare {
     Little,
     /// For a run of appends, which would otherwise pass through every size.
     Plenty,
+    /// The smaller of these sizes that is enough, or else little.
+    Like([usize; 2]),
 }
 
 impl Leaf {
@@ -81,7 +84,7 @@ impl Leaf {
     }
 
     pub fn is_sparse(&self) -> bool {
-        self.content() < MAX_CONTENT / 4
+        self.content() < (self.0.len() / 2).max(MAX_CONTENT / 4)
     }
 
     #[inline]
@@ -209,7 +212,6 @@ impl Leaf {
             *self = Leaf(Arc::from(&[0; HEADER][..]));
         } else {
             remove_row(self.page_mut(), index);
-            self.shrink_if_half_empty();
         }
     }
 
@@ -217,10 +219,12 @@ impl Leaf {
         *self = Leaf::pack(&Vec::from_iter(self.rows().filter(|row| row.0 >= key)), Spare::Little);
     }
 
-    /// Only if the result has room to spare, or the next insert could split it again.
+    /// Only if the result has room to spare, or the next insert could split it again. It takes a page of
+    /// a size that it frees, if it can.
     pub fn join(&self, right: &Leaf) -> Option<Leaf> {
-        (self.content() + right.content() <= MAX_CONTENT * 3 / 4).then(|| {
-            Leaf::pack(&self.rows().chain(right.rows()).collect::<Vec<_>>(), Spare::Little)
+        (self.content() + right.content() <= MAX_CONTENT * 7 / 8).then(|| {
+            let spare = Spare::Like([self.0.len(), right.0.len()]);
+            Leaf::pack(&self.rows().chain(right.rows()).collect::<Vec<_>>(), spare)
         })
     }
 
@@ -296,6 +300,9 @@ impl Leaf {
             _ if needed > MAX_PAGE => needed,
             Spare::Little => page_size(needed + needed / 32),
             Spare::Plenty => page_size(needed * 8),
+            Spare::Like(sizes) => {
+                sizes.into_iter().filter(|&it| it >= needed).min().unwrap_or(page_size(needed))
+            }
         };
         static ZEROS: [u8; MAX_PAGE] = [0; MAX_PAGE];
         Leaf(

@@ -4,7 +4,7 @@
 //! holds and copies the others first, so a clone never sees it.
 //!
 //! Invariants: all leaves are at one depth, and no node is empty. Sparse neighbours are merged but
-//! never evened out: a leaf's memory follows its content, so a sparse one wastes little.
+//! never evened out: a leaf stays sparse only beside fuller ones.
 
 mod branch;
 mod leaf;

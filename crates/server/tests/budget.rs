@@ -6,7 +6,7 @@ mod together;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use postgres::Client;
 use postgres::error::SqlState;
@@ -786,4 +786,21 @@ fn empty_rows_are_refused() {
     for sql in ["SELECT ROW() IN (SELECT)", "SELECT ROW() = ALL (SELECT)"] {
         assert_eq!(code_of(&mut client, sql), "0A000", "{sql}");
     }
+}
+
+#[test]
+fn planning_a_long_case_gives_way() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--memory-limit", "2GiB"]);
+    let (mut client, mut other) = (cluster.connect(0), cluster.connect(0));
+    let branches = list("WHEN # THEN #", 100_000, " ");
+    let sql = format!("SELECT CASE g {branches} END::int8 FROM generate_series(5, 5) g");
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    let planner = std::thread::spawn(move || number(&mut client, &sql));
+    while !planner.is_finished() {
+        let sent = Instant::now();
+        number(&mut other, "SELECT 1::int8");
+        longest = longest.max(sent.elapsed());
+    }
+    assert!(longest < began.elapsed() / 3, "{longest:?} of {:?}", began.elapsed());
+    assert_eq!(planner.join().unwrap(), 5);
 }

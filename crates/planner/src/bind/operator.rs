@@ -26,6 +26,8 @@ pub struct Binary {
 
 impl Binary {
     pub fn resolve(symbol: &str, left: Type, right: Type) -> Result<Binary> {
+        // A list or a CASE calls it for each of its values.
+        shardline_fiber::step(super::BINDING_STEPS);
         let resolved = resolve_operator(symbol, Some(left), right)?;
         let op =
             Comparison::from_symbol(symbol).map_or(Op::Function(resolved.routine), Op::Compare);

@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has partitions that do not serve."
           description: "`shardline cluster status` names the nodes that they wait for."
+      - alert: ShardlineRebuildsWaitForRoom
+        expr: shardline_replicas{state="waits_for_room"} > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no room to rebuild some partitions, which will soon refuse writes."
+          description: "Start the node that is down, or add one. `shardline cluster status` says how much is lacking."
       - alert: ShardlineOutcomesUnknown
         expr: increase(shardline_transactions_unknown_total[5m]) > 0
         labels: {severity: page}

@@ -779,3 +779,5 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A woken node ended a session, and answered that there was none](a-woken-node-denies-a-termination.md)
 - [Locking cursors, loops' time zones and arrays of domains still gave other answers](remainders-that-gave-other-answers.md)
 - [Two moves restarted one report](two-moves-restart-one-report.md)
+- [A crash took the survivors past their memory limits, and deletes made a node grow](a-crash-takes-the-survivors-past-their-limits.md)
+- [A long `CASE` held up its node](a-long-case-holds-up-its-node.md)

@@ -8,6 +8,7 @@ use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
 use crate::cluster::membership::Membership;
 use crate::cluster::zones::Site;
+use crate::ledger::Ledger;
 use crate::log::Entry;
 use crate::message::{Message, Topic};
 use crate::net::failure_detector::FailureDetector;
@@ -30,6 +31,7 @@ pub(crate) struct Common {
     pub stale_disk: StaleDiskGuard,
     pub quarantine: Option<Quarantine>,
     pub loss: AcceptedLoss,
+    pub ledger: Ledger,
     /// See [`crate::Replay::unlinked`].
     pub unlinked: BTreeSet<Incarnation>,
 }
@@ -44,6 +46,7 @@ pub(crate) struct Context<'a, L = &'a mut Local> {
     pub stale_disk: &'a mut StaleDiskGuard,
     pub quarantine: &'a mut Option<Quarantine>,
     pub loss: &'a mut AcceptedLoss,
+    pub ledger: &'a mut Ledger,
     pub unlinked: &'a BTreeSet<Incarnation>,
 }
 
@@ -61,6 +64,7 @@ impl Common {
             stale_disk: StaleDiskGuard::new(config, &directory, now),
             quarantine: None,
             loss: AcceptedLoss::default(),
+            ledger: Ledger::default(),
             unlinked: BTreeSet::new(),
             directory,
         }
@@ -75,6 +79,7 @@ impl Common {
             stale_disk,
             quarantine,
             loss,
+            ledger,
             unlinked,
         } = self;
         Context {
@@ -86,6 +91,7 @@ impl Common {
             stale_disk,
             quarantine,
             loss,
+            ledger,
             unlinked,
         }
     }
@@ -106,8 +112,7 @@ impl DerefMut for Context<'_> {
 }
 
 impl<L: LocalRef> Context<'_, L> {
-    /// Whether a partition has all the roles that the cluster can give it, its replicas apart. Only
-    /// then may its move wait for memory.
+    /// Whether a partition has all the roles that the cluster can give it, its replicas apart.
     pub fn is_redundant(&self, epoch: Epoch) -> bool {
         let roles = || roles_needed(self.directory.members().values());
         let is_apart = |backup: Peer| self.directory.are_apart(epoch.primary.node, backup.node);

@@ -234,11 +234,12 @@ impl Control<'_> {
                 self.on_locate(from.node, partition, known, primary, owed)
             }
             Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
-            Topic::WantSnapshot { .. }
-                if (self.replicas.get(&partition))
-                    .is_some_and(|it| it.withholds_rows(&self.cx, from.node)) => {}
             Topic::WantSnapshot { base } => {
-                self.transfers.on_want(partition, from.node, base, self.cx.now)
+                let replica = self.replicas.get(&partition);
+                replica.into_iter().for_each(|it| it.offer_rows(&mut self.cx, from.node));
+                if !replica.is_some_and(|it| it.withholds_rows(&self.cx, from.node)) {
+                    self.transfers.on_want(partition, from.node, base, self.cx.now)
+                }
             }
             Topic::ChunkSynced { snapshot, index, load } => {
                 self.transfers.on_synced(&mut self.cx, snapshot, index, load)
@@ -270,6 +271,8 @@ impl Control<'_> {
     pub fn tick(&mut self) {
         let now = self.cx.now;
         self.cx.check_health(now - self.cx.tick_at);
+        let rows = self.replicas.values().map(Replica::row_bytes).sum();
+        self.cx.ledger.tick(self.cx.shard, rows, now);
         let (mut busy, is_memory_tight) = (false, self.is_memory_tight());
         self.replicas.retain(|&partition, replica| {
             busy |= replica.tick(&mut self.cx);
@@ -283,6 +286,7 @@ impl Control<'_> {
             }
             stays
         });
+        self.cx.all_take_writes = self.replicas.values().all(Replica::takes_writes);
         self.release_vacated();
         limit_backlogs(&mut self.cx, self.replicas, &mut self.summaries.backlog_bytes);
         busy |= self.tick_files();

@@ -285,6 +285,8 @@ pub(crate) enum Topic<'a> {
     Backlog(#[serde(borrow)] RecordRun<'a>, RecordId),
     /// Since cluster version 6.
     Files(Box<crate::files::FileTopic>),
+    /// Since cluster version 6.
+    Room(crate::replica::RoomTopic),
 }
 
 impl Topic<'_> {

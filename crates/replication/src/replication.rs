@@ -627,18 +627,9 @@ impl Replication {
         self.local.cache.members.get(&peer.node) == Some(&Some(peer.incarnation))
     }
 
-    /// While this node is at its memory limit, it takes no rows for a move.
+    /// While this node is at its memory limit, it keeps little log for a lost partner or for the archive.
     pub fn set_memory_short(&mut self, short: bool) {
         self.local.memory_is_short = short;
-    }
-
-    /// Tells the placement driver, if it is here, that a node is at its memory limit.
-    pub fn hear_of_full(&mut self, node: NodeId) {
-        self.consult(|Control { cx, driver, .. }| {
-            if let Some(driver) = driver {
-                driver.hear_of_full(cx, node);
-            }
-        });
     }
 
     pub fn random(&mut self) -> u64 {

@@ -63,6 +63,10 @@ pub enum CopyState {
     Stalled {
         missing: Vec<NodeId>,
     },
+    /// Since cluster version 6. A new backup that has the log, and no room for so many bytes of rows.
+    WaitsForRoom {
+        bytes: u64,
+    },
 }
 
 impl Status {
@@ -92,6 +96,21 @@ impl Status {
         let partitions = earlier.iter().map(|status| status.partition_count as usize).max();
         partitions == Some(durable.len())
             && durable.iter().all(|(partition, record)| witnessed.get(partition) >= Some(record))
+    }
+
+    fn lack_of_room(&self) -> Option<String> {
+        let sizes = Vec::from_iter(self.copies.iter().filter_map(|copy| match copy.state {
+            CopyState::WaitsForRoom { bytes } => Some(bytes),
+            _ => None,
+        }));
+        let (count, mib) = (sizes.len(), sizes.iter().sum::<u64>().div_ceil(1 << 20));
+        (count > 0).then(|| {
+            format!(
+                "{} has no room to rebuild {count} partitions ({mib} MiB): \
+                 start the node that is down, or add one",
+                self.profile.name
+            )
+        })
     }
 
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
@@ -144,6 +163,7 @@ impl Status {
             problems
                 .push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
         }
+        problems.extend(statuses.iter().filter_map(Status::lack_of_room));
         match statuses.iter().filter_map(|status| status.moves_wanted).max() {
             None => problems.push("the balancer has no plan yet".into()),
             Some(0) => {}

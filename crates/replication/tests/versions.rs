@@ -20,6 +20,8 @@ mod forks;
 mod handbacks;
 #[path = "versions/latecomers.rs"]
 mod latecomers;
+#[path = "versions/ledger.rs"]
+mod ledger;
 #[path = "versions/node.rs"]
 mod node;
 #[path = "versions/raises.rs"]

@@ -1,22 +1,22 @@
 //! A backup replica cannot refuse a commit, and has many primaries. So each shard reserves room on it
 //! for what big transactions have written, before they may go on.
 //!
-//! A reservation is a lease. Its shard renews it, and lowers it as those transactions end.
+//! A reservation is a lease in the backup's ledger. Its shard renews it, and lowers it as those transactions end.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::replication::{NodeId, ShardId};
 use shardline_transaction::{Client, Rpc, Txn};
 
+use crate::commit_room::COMMIT_FACTOR;
 use crate::job;
 use crate::session::Request;
 
 /// A shard reserves this much more than it needs, and needs no reservation for so little.
 pub(crate) const SPARE_BYTES: usize = 128 << 10;
-const LEASE: Duration = Duration::from_secs(5);
 /// A backup replica that is silent for so long is being failed over.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Others' reservations may be for transactions that have just ended, so it asks several times.
@@ -42,29 +42,22 @@ pub(crate) enum Verdict {
 }
 
 thread_local! {
-    /// On a node's first shard: what each shard of its primaries has reserved, and when.
-    static GRANTED: RefCell<BTreeMap<(NodeId, ShardId), (usize, Instant)>> = RefCell::default();
     /// What this shard has reserved on each node.
     static RESERVED: RefCell<BTreeMap<NodeId, usize>> = RefCell::default();
 }
 
 impl Reservation {
     /// Takes how many bytes this node has room to commit.
-    pub fn decide(self, room: usize) -> Verdict {
-        let (room, now) = (room.min(self.most_bytes), Instant::now());
-        GRANTED.with_borrow_mut(|all| {
-            all.retain(|_, (_, at)| now < *at + LEASE);
-            let own = all.get(&self.shard).map_or(0, |it| it.0);
-            let others = all.values().map(|it| it.0).sum::<usize>() - own;
-            if self.bytes <= own.max(room.saturating_sub(others)) {
-                all.insert(self.shard, (self.bytes, now));
-                Verdict::Granted
-            } else if self.bytes <= room {
-                Verdict::Crowded
-            } else {
-                Verdict::TooBig
-            }
-        })
+    pub fn decide(self, client: &Client, room: usize) -> Verdict {
+        let room = room.min(self.most_bytes);
+        let grown = |bytes: usize| bytes.saturating_mul(COMMIT_FACTOR) as u64;
+        if client.reserve_for_commits(self.shard, grown(self.bytes), grown(room)) {
+            Verdict::Granted
+        } else if self.bytes <= room {
+            Verdict::Crowded
+        } else {
+            Verdict::TooBig
+        }
     }
 }
 
@@ -97,7 +90,7 @@ pub(crate) async fn reserve(txn: &Txn) -> bool {
     false
 }
 
-/// Call it several times in each [`LEASE`].
+/// Call it at least once a second.
 pub fn renew_reservations(client: &Client) {
     RESERVED.with_borrow_mut(|all| {
         all.retain(|&backup, bytes| {

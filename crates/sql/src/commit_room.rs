@@ -10,7 +10,7 @@ use crate::{backup_room, error};
 
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
-const COMMIT_FACTOR: usize = 10;
+pub(crate) const COMMIT_FACTOR: usize = 10;
 /// This part of the limit may always be written, so that the rows of a full node can be changed.
 const ALWAYS_ALLOWED: usize = 32;
 /// This part is for smaller transactions, if bigger ones have taken all the room.
@@ -49,6 +49,7 @@ fn note_written(bytes: usize) -> usize {
 pub(crate) fn is_in_question(txn: &Txn) -> bool {
     let bytes = note_written(txn.written_bytes());
     bytes > FEW_BYTES && (bytes > ROOM.get() || txn.written_here() > SMALL_BYTES)
+        || txn.has_written_without_room()
 }
 
 /// How many bytes this node has room to commit.
@@ -62,6 +63,11 @@ pub(crate) fn of_backup(txn: &Txn) -> usize {
 }
 
 pub(crate) async fn check(txn: &Txn) -> Result<()> {
+    if txn.has_written_without_room() {
+        return Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail("No node has room to rebuild the partition's backup replica, or to keep more changes for it.")
+            .with_hint("Start the node that is down, or add a node."));
+    }
     let (bytes, room) = (note_written(txn.written_bytes()), own().min(of_backup(txn)));
     let (own_bytes, among_equals) = txn.written_among_equals();
     let backups_reserve = match txn.is_room_of_backup_unknown() {

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Destination, NodeId, PartitionId, ShardId, Time};
+use shardline_replication::{Claim, Destination, NodeId, PartitionId, ShardId, Time};
 
-use crate::Txn;
 use crate::footprints::Footprints;
 use crate::message::Message;
 use crate::state::State;
 use crate::timeouts::FAILOVER;
+use crate::{Client, Txn};
 
 /// What a node's disk has room for, in bytes.
 #[derive(Clone, Copy)]
@@ -91,7 +91,10 @@ impl State {
     }
 
     pub fn set_memory_short(&mut self, is_short: bool) {
-        self.memory.is_short = is_short;
+        let was_short = std::mem::replace(&mut self.memory.is_short, is_short);
+        if is_short && !was_short {
+            self.report_memory();
+        }
         self.replication.set_memory_short(self.memory.shortage().is_some());
     }
 
@@ -112,11 +115,9 @@ impl State {
 
     fn on_shortage(&mut self, node: NodeId, shortage: Shortage) {
         self.memory.short_backups.insert(node, (self.replication.now(), shortage));
-        self.replication.hear_of_full(node);
     }
 
-    /// A backup cannot refuse what its primary sends, so it has the primary refuse for it. The
-    /// placement driver is told too, and moves no rows here.
+    /// A backup cannot refuse what its primary sends, so it has the primary refuse for it.
     pub fn report_memory(&mut self) {
         let now = self.now();
         self.memory.short_backups.retain(|_, (said_at, _)| now - *said_at < FAILOVER);
@@ -127,9 +128,7 @@ impl State {
         if shortage.is_some() && self.replication.shard() == ShardId::FIRST {
             let is_of_disk = shortage == Some(Shortage::Disk);
             let notice = if is_of_disk { Message::DiskShort } else { Message::MemoryShort };
-            let primaries = self.primaries_of_backups().into_iter();
-            let driver = self.replication.route(PartitionId::SYSTEM).primary.node;
-            for node in BTreeSet::from_iter(primaries.chain([driver])) {
+            for node in self.primaries_of_backups() {
                 self.send(Destination::every_shard_of(node), &notice);
             }
         }
@@ -166,7 +165,15 @@ impl Txn {
         self.shortage().is_some()
     }
 
-    /// Whether that is because of a disk.
+    /// Whether the job has written in a partition that can keep no more log for its backup, which waits for room.
+    #[inline]
+    pub fn has_written_without_room(&self) -> bool {
+        let takes_writes = |here| self.shared.state().replication.takes_writes(here);
+        let all_take_writes = self.shared.state().replication.all_take_writes();
+        !all_take_writes && !self.here().is_none_or(takes_writes) && self.written_here() > 0
+    }
+
+    /// Whether it is short of room because of a disk.
     pub fn disk_is_short(&self) -> bool {
         self.shortage() == Some(Shortage::Disk)
     }
@@ -197,5 +204,17 @@ impl Txn {
     /// How far the node is below its memory limit.
     pub fn memory_room(&self) -> usize {
         self.shared.state().memory.room
+    }
+}
+
+impl Client {
+    /// Returns whether a primary's shard may send this node so much, if all of them have `room` together.
+    pub fn reserve_for_commits(
+        &self,
+        (node, shard): (NodeId, ShardId),
+        bytes: u64,
+        room: u64,
+    ) -> bool {
+        self.0.state().replication.reserve_for_commits(Claim::Commits(node, shard), bytes, room)
     }
 }

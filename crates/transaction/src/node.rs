@@ -666,6 +666,16 @@ impl Node {
         state.replication.set_row_capacity(bytes);
     }
 
+    /// Whether the node is about to pass its memory limit.
+    pub fn set_memory_exhausted(&self, is_exhausted: bool) {
+        self.shared.state().replication.set_memory_exhausted(is_exhausted);
+    }
+
+    /// It visits every replica.
+    pub fn memory_use(&self) -> replication::MemoryUse {
+        self.shared.state().replication.memory_use()
+    }
+
     /// What loss the cluster would survive. Only the placement driver's node knows.
     pub fn resilience(&self) -> Option<replication::Resilience> {
         self.shared.state().replication.resilience()

@@ -24,7 +24,7 @@ pub(crate) struct Resting {
 
 pub(crate) struct Planner<'a> {
     pub directory: &'a Directory,
-    /// The nodes that may keep their roles, and those of them that are up and not full.
+    /// The nodes that may keep their roles, and those of them that are up.
     pub hosts: &'a BTreeSet<NodeId>,
     pub takers: Vec<NodeId>,
     /// As it will be after the moves under way.
@@ -59,8 +59,8 @@ impl Planner<'_> {
         };
         let choices = [[at.backup?, at.primary], [at.primary, at.backup?]];
         let [leaver, keeper] = choices.into_iter().find(must_go)?;
-        let fits = |node: &NodeId| self.occupancy.fits(*node, partition, ADMIT_PERCENT);
-        let taker = (self.takers.iter().copied().take_while(fits))
+        let fits = |node: &NodeId| self.occupancy.admits(partition, Some(leaver), *node);
+        let taker = (self.takers.iter().copied().filter(fits))
             .find(|&node| node != leaver && are_apart(node, keeper))?;
         self.occupancy.remove(leaver, partition);
         self.occupancy.add(taker, partition);

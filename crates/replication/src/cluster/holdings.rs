@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::control::Control;
 use crate::{Epoch, EpochNumber, NodeId, PartitionId, Replication};
 
-/// Balancing fills a node to this percentage of its capacity, and a node above the second sheds
-/// replicas. The gap keeps a replica from going back and forth.
+/// Balancing fills a node to this percentage of its capacity, or further to relieve a fuller one. A node
+/// above the second sheds replicas. The gap keeps a replica from going back and forth.
 pub(crate) const ADMIT_PERCENT: u64 = 90;
 pub(crate) const SHED_PERCENT: u64 = 95;
 
@@ -31,11 +31,6 @@ pub(crate) struct Holding {
 }
 
 impl Replication {
-    /// How many bytes of rows would bring the whole node to its memory limit.
-    pub fn set_row_capacity(&mut self, bytes: u64) {
-        self.node().reports.capacity = Some(bytes);
-    }
-
     /// The room that a partition's backup has for commits, if that is much less than this node's.
     /// Otherwise this node's own figures are the better guide, since a capacity may be a disk's.
     pub fn lesser_room_of_backup(&self, partition: PartitionId) -> Option<u64> {
@@ -69,14 +64,14 @@ impl Control<'_> {
             let bytes = summary.row_bytes.unwrap_or(0);
             Some(Holding { partition, epoch: epoch.number, bytes, is_ready })
         });
-        Holdings { capacity: self.reports.capacity, replicas: replicas.collect() }
+        Holdings { capacity: cx.ledger.capacity, replicas: replicas.collect() }
     }
 
     /// Whether this node has no memory to spare for replicas that are no longer needed.
     pub fn is_memory_tight(&self) -> bool {
-        let rows: u64 = self.summaries.row_bytes.iter().sum();
-        self.cx.memory_is_short
-            || self.reports.capacity.is_some_and(|it| rows > share(it, ADMIT_PERCENT))
+        let ledger = &self.cx.ledger;
+        ledger.has_lately_refused(self.cx.now)
+            || ledger.capacity.is_some_and(|it| ledger.rows() > share(it, ADMIT_PERCENT))
     }
 }
 
@@ -142,5 +137,17 @@ impl Occupancy {
 
     pub fn fits(&self, node: NodeId, partition: PartitionId, percent: u64) -> bool {
         self.room(node, percent) >= self.size(partition).into()
+    }
+
+    /// Whether a replica may move: its taker stays well below its capacity, or ends with more room than the
+    /// leaver has now. The gain must be more than the error of an estimate, or the replica could come back.
+    pub fn admits(&self, partition: PartitionId, leaver: Option<NodeId>, taker: NodeId) -> bool {
+        let size = self.size(partition);
+        let relieves = |leaver| {
+            let margin = (size / 4).max(self.held(leaver) / 100);
+            self.room(taker, 100) - self.room(leaver, 100) > i128::from(size + margin)
+        };
+        self.fits(taker, partition, ADMIT_PERCENT)
+            || self.fits(taker, partition, 100) && leaver.is_some_and(relieves)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::cluster::detours::{Planner, Resting};
 use crate::cluster::hold_down::HoldDown;
-use crate::cluster::holdings::{ADMIT_PERCENT, Holdings, Occupancy};
+use crate::cluster::holdings::{Holdings, Occupancy};
 use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
@@ -35,9 +35,6 @@ const SWAPS_AT_ONCE: u32 = 8;
 /// report through a collector can take two.
 const OVERDUE: u32 = 3;
 const DOWN: u32 = 5;
-/// How long no rows move to a node after it was at its memory limit. Giving up a move frees memory,
-/// so without a pause the same move would fill the node again at once.
-const FULL_FOR: Duration = Duration::from_secs(10);
 /// How long the first nodes of a returning zone wait for the rest. Alone, they would be given a role
 /// in every partition.
 const ZONE_GATHERS_FOR: Duration = Duration::from_secs(60);
@@ -52,8 +49,6 @@ pub(crate) struct PlacementDriver {
     /// The zones that have no host and only some of their nodes up, and since when.
     gathering: BTreeMap<String, Time>,
     hold_down: HoldDown,
-    /// When each node last said that it was at its memory limit.
-    full_at: BTreeMap<NodeId, Time>,
     /// When it last looked at every node and partition, and the directory's digest then. None if it
     /// has since heard of a node that was down.
     surveyed: Option<(Time, u64)>,
@@ -120,7 +115,6 @@ impl PlacementDriver {
             occupancy: Occupancy::default(),
             gathering: BTreeMap::new(),
             hold_down: HoldDown::default(),
-            full_at: BTreeMap::new(),
             surveyed: None,
             wanted: cx.partitions().map(|partition| presumed_plan(cx, partition)).collect(),
             detours: BTreeMap::new(),
@@ -156,14 +150,6 @@ impl PlacementDriver {
             cx.now - *at < DOWN * report_interval(cx) && cx.directory.state_of(node).is_present()
         });
         recent.map(|(&node, (_, holdings))| (node, holdings)).collect()
-    }
-
-    pub fn hear_of_full(&mut self, cx: &Context, node: NodeId) {
-        if self.full_at.insert(node, cx.now).is_none() {
-            let node = cx.directory.members().get(&node).map(|it| &it.profile.name);
-            tracing::warn!(node, "a node is full; no replica will move to it");
-            self.surveyed = None;
-        }
     }
 
     pub fn hear_of_wait(&mut self, partition: PartitionId, epoch: EpochNumber) {
@@ -229,18 +215,32 @@ impl PlacementDriver {
         self.goal(partition).replicas().filter(move |&node| !route.has_copy_on(node))
     }
 
+    /// The nodes that are to give up their replicas of it.
+    fn leavers(
+        &self,
+        cx: &Context<impl LocalRef>,
+        partition: PartitionId,
+    ) -> impl Iterator<Item = NodeId> {
+        let (goal, holders) = (self.goal(partition), cx.route(partition).placement().replicas());
+        holders.filter(move |&node| goal.replicas().all(|it| it != node))
+    }
+
+    /// A move that has begun, or that is more than balancing, may take all of a node's capacity.
     fn fits(&self, cx: &Context<impl LocalRef>, partition: PartitionId, into: &Occupancy) -> bool {
-        let is_drain = cx.route(partition).copies().any(|it| !self.hosts.contains(&it.node));
-        let percent = if is_drain { 100 } else { ADMIT_PERCENT };
-        self.newcomers(cx, partition).all(|node| into.fits(node, partition, percent))
+        let route = cx.route(partition);
+        let may_fill = || {
+            self.moving.contains_key(&partition)
+                || route.copies().any(|it| !self.hosts.contains(&it.node))
+                || !cx.is_redundant(route)
+        };
+        let leaver = self.leavers(cx, partition).min_by_key(|&node| into.room(node, 100));
+        self.newcomers(cx, partition).all(|node| {
+            into.admits(partition, leaver, node) || into.fits(node, partition, 100) && may_fill()
+        })
     }
 
     fn waits_for_room(&self, cx: &Context<impl LocalRef>, partition: PartitionId) -> bool {
-        // Rows that are arriving lower their node's capacity, and must not count twice.
-        let is_admitted =
-            self.moving.contains_key(&partition) || self.fits(cx, partition, &self.occupancy);
-        (!is_admitted || self.newcomers(cx, partition).any(|it| self.full_at.contains_key(&it)))
-            && cx.is_redundant(cx.route(partition))
+        !self.fits(cx, partition, &self.occupancy)
     }
 
     /// Whether a partition is where it is wanted, or as near as memory allows.
@@ -309,7 +309,6 @@ impl PlacementDriver {
         let added = &cx.routes[self.wanted.len()..];
         self.wanted.extend(added.iter().map(Epoch::placement));
         self.occupancy = Occupancy::new(&cx.routes, &self.recent_holdings(cx));
-        self.full_at.retain(|_, at| cx.now - *at < FULL_FOR);
         if due || !added.is_empty() || hosts != self.hosts || self.is_relabelled(cx) {
             self.replan(cx, hosts);
             self.plan_detours(cx);
@@ -375,8 +374,7 @@ impl PlacementDriver {
                 resting.push(Resting { partition, at, planned, waits_for_room });
             }
         }
-        let may_take = |node: &NodeId| self.is_up(cx, *node) && !self.full_at.contains_key(node);
-        let takers = self.hosts.iter().copied().filter(may_take).collect();
+        let takers = self.hosts.iter().copied().filter(|&node| self.is_up(cx, node)).collect();
         let planner = Planner { directory: cx.directory, hosts: &self.hosts, takers, occupancy };
         self.detours.extend(planner.plan(resting));
     }
@@ -424,11 +422,12 @@ impl PlacementDriver {
             let involved = BTreeSet::from_iter(involved.map(|node| (node, is_detour)));
             let told = self.moving.get(&partition).copied();
             let has_room = involved.iter().all(|n| busy.get(n).is_none_or(MoveCount::has_room))
-                && (self.fits(cx, partition, &promised) || !cx.is_redundant(route));
+                && self.fits(cx, partition, &promised);
             if told.is_some() || has_room && self.take_turn(cx, partition) {
                 let waits = self.waiting.contains_key(&partition);
                 involved.into_iter().for_each(|node| busy.entry(node).or_default().add(waits));
                 self.newcomers(cx, partition).for_each(|node| promised.add(node, partition));
+                self.leavers(cx, partition).for_each(|node| promised.remove(node, partition));
                 moving.insert(partition, told.unwrap_or((route, Time::default())));
             }
         }

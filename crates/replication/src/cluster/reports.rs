@@ -30,8 +30,6 @@ pub(crate) struct Reports {
     parent: Option<NodeId>,
     to_pass_on: BTreeMap<NodeId, NodeStats>,
     holdings_to_pass_on: BTreeMap<NodeId, Holdings>,
-    /// See [`Holdings::capacity`].
-    pub(super) capacity: Option<u64>,
     /// When this node, and each that is a backup of its primaries, last said what room it has.
     /// Its next incarnation may have another limit.
     pub(super) rooms: BTreeMap<Peer, (Time, u64)>,
@@ -110,7 +108,7 @@ impl Control<'_> {
 
     /// A backup cannot refuse a commit, so its primaries must know how much it can take.
     fn tell_primaries_of_room(&mut self, parent: NodeId) {
-        if self.reports.capacity.is_none() {
+        if self.cx.ledger.capacity.is_none() {
             return;
         }
         let (holdings, now, me) = (self.holdings(), self.cx.now, self.cx.me);

@@ -25,7 +25,7 @@ pub struct Resilience {
 pub struct Outlook {
     /// How many partitions some such loss would stop.
     pub exposed: u32,
-    /// The node that the rebuild would take furthest over its memory limit, and by how many bytes.
+    /// The node that lacks the most room for the rebuild, and how many bytes.
     pub shortfall: Option<(String, u64)>,
 }
 

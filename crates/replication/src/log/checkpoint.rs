@@ -130,7 +130,7 @@ impl Checkpointer {
         self.is_late = overdue > 0;
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
-            false => RebuildPressure::of(replicas, transfers, own, self.is_late),
+            false => RebuildPressure::of(replicas, transfers, own, self.is_late, cx.ledger),
         };
         let under_way = self.rows.as_ref().map(|(partition, ..)| Subject::Replica(*partition));
         let due = subjects[..count].iter().rev().map(|&(_, subject, _)| subject);

@@ -189,21 +189,15 @@ impl Replica {
         }
     }
 
-    /// A node at its memory limit takes no rows for a move, which the placement driver is about to
-    /// give up. A failover or a recovery cannot wait.
-    fn waits_for_room(&self, cx: &Context) -> bool {
-        let is_move =
-            |Following { epoch, .. }| !epoch.has_copy_on(cx.me.node) && cx.is_redundant(epoch);
-        cx.memory_is_short && !self.is_fetching() && self.following.is_some_and(is_move)
-    }
-
     pub(super) fn request_snapshot(&mut self, cx: &mut Context) {
         if self.receiver.is_under_way() && cx.now - self.rows_at > EXPIRY {
             self.receiver = SnapshotReceiver::default();
         }
+        if self.reservation.is_waiting {
+            return;
+        }
         // Recovery asks more nodes than the primary, and this request must not displace that one.
         if let Some(Following { epoch, .. }) = self.following.filter(|_| !self.is_fetching())
-            && !self.waits_for_room(cx)
             && !(cx.load > THROTTLE_LOAD
                 && epoch.backup == Some(cx.me)
                 // A busy new backup clears the failover's backlog first.
@@ -251,7 +245,8 @@ impl Replica {
         let (partition, snapshot, index, load) =
             (self.partition, chunk.snapshot, chunk.index, cx.load);
         let cancel = Topic::ChunkSynced { snapshot, index: CANCEL, load };
-        if self.waits_for_room(cx) {
+        self.abandon_copy_if_overdrawn(cx);
+        if self.reservation.is_waiting {
             return cx.tell(from.node, partition, cancel);
         }
         let is_faster = self.faster_source(cx) == Some(from.node);

@@ -4,6 +4,7 @@
 //!   snapshots.
 //! - [`failover`] replaces one epoch by the next.
 //! - [`readmission`] takes back a replica that returns soon after one.
+//! - [`room`] keeps a new replica from rows that its node has no memory for.
 //! - [`switchover`] turns a wanted placement into planned changes of epoch.
 //! - [`recovery`] restarts a partition whose epoch has lost its majority.
 //! - [`witness`] lets recovery notice that both replicas' disks are stale, and [`unwitnessed`] that they may be.
@@ -18,6 +19,7 @@ mod primary;
 mod readmission;
 mod recovery;
 mod revert;
+mod room;
 pub(crate) mod stocking;
 mod switchover;
 pub(crate) mod transfer;
@@ -27,6 +29,7 @@ mod witness;
 pub use attest::{LogPosition, PrimaryLink};
 pub use primary::Barrier;
 pub(crate) use primary::Leader;
+pub(crate) use room::RoomTopic;
 
 use shardline_store::Rows;
 
@@ -39,7 +42,8 @@ use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
 use crate::timeouts::{ABSENCE, FAILOVER, HEARTBEAT};
 use crate::{
-    CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer, RecordId, Time,
+    ClusterVersion, CopyState, CopyStatus, DiskState, Epoch, EpochState, NodeId, PartitionId, Peer,
+    RecordId, Time,
 };
 
 pub(crate) type Replicas = crate::ByPartition<Replica>;
@@ -59,6 +63,8 @@ pub(crate) struct Replica {
     following: Option<follower::Following>,
     proposal: Option<failover::Proposal>,
     absentee: Option<readmission::Absentee>,
+    reservation: room::Reservation,
+    search: Option<room::Search>,
     recovery: Option<recovery::Recovery>,
     marking: unwitnessed::Marking,
     /// When this node learnt of the current epoch.
@@ -92,6 +98,8 @@ impl Replica {
             following: None,
             proposal: None,
             absentee: None,
+            reservation: room::Reservation::default(),
+            search: None,
             recovery: None,
             marking: unwitnessed::Marking::default(),
             entered_at: now,
@@ -140,6 +148,7 @@ impl Replica {
             Topic::Chunk(chunk) => self.on_chunk(cx, from, chunk),
             Topic::Backlog(run, through) => self.on_backlog(cx, run, through),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
+            Topic::Room(topic) => self.on_room_topic(cx, from, topic),
             Topic::Move(target) => self.on_move(cx, target),
             Topic::RecoveryQuery => self.on_recovery_query(cx, from),
             Topic::RecoveryReply { answer, serving } => {
@@ -188,7 +197,9 @@ impl Replica {
         self.rest_if_idle();
         self.report_to_witness(cx);
         self.review_mark(cx);
+        self.review_search(cx);
         self.drive_switchover(cx);
+        self.review_reservation(cx);
         self.request_snapshot(cx);
         self.consider_recovery(cx);
         self.proposal.is_some()
@@ -309,10 +320,10 @@ impl Replica {
         self.history.as_ref().filter(|_| !is_settled).map_or(0, History::tail_bytes)
     }
 
-    /// Whether it is a primary that keeps many records for a backup that awaits its rows.
+    /// Whether it is a primary that keeps many records for a backup that awaits its rows, and has room for them.
     fn retains_long_tail(&self) -> bool {
-        let is_filling =
-            self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_fully_replicated());
+        let is_filling = self.search.is_none()
+            && self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_fully_replicated());
         is_filling && self.history.as_ref().is_some_and(History::has_long_tail)
     }
 
@@ -359,6 +370,11 @@ impl Replica {
             CopyState::Stalled { missing: others.chain(own).collect() }
         } else if self.history.as_ref()?.is_complete() && epoch.backup == Some(cx.me) {
             CopyState::Backup
+        } else if self.reservation.is_waiting
+            && epoch.backup == Some(cx.me)
+            && cx.version() >= ClusterVersion::RELEASE_0_6
+        {
+            CopyState::WaitsForRoom { bytes: self.bytes_lacking() }
         } else if self.following.is_some() {
             CopyState::Learning
         } else {

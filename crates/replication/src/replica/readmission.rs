@@ -47,6 +47,10 @@ fn log_share(cx: &Context) -> u64 {
 }
 
 impl Replica {
+    pub(super) fn is_in_grace(&self, now: Time) -> bool {
+        self.absentee.is_some_and(|it| now < it.grace_until)
+    }
+
     /// Whether a node that asks for the rows is not to have them, or not yet.
     pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
         let Some((leader, history)) = self.leader.as_ref().zip(self.history.as_ref()) else {
@@ -57,7 +61,7 @@ impl Replica {
             return leader.learner.as_ref().is_none_or(|learner| learner.peer.node != from);
         }
         let Some(absentee) = self.absentee else { return false };
-        cx.now < absentee.grace_until
+        self.is_in_grace(cx.now)
             && leader.epoch.has_copy_on(from)
             && history.bytes() > 0
             && !cx.memory_is_short

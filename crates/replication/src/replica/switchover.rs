@@ -66,7 +66,13 @@ impl Leader {
         })
     }
 
-    /// The step that makes a returned replica the backup again, once it has caught up.
+    /// For one that has no room for the rows. The log would be kept for it without end.
+    pub(super) fn dismiss_learner(&mut self, now: Time) {
+        self.learner = None;
+        self.switchover.get_or_insert_default().backoff_until = now + EXPIRY;
+    }
+
+    /// The step that replaces an incomplete backup by a returned replica or a substitute, once that has caught up.
     fn readmit(&mut self, cx: &mut Context, peer: Peer) -> Option<Roles> {
         let (primary, now) = (self.epoch.primary, self.epoch.placement());
         self.teach(peer).then_some(())?;
@@ -238,7 +244,7 @@ impl Replica {
     pub fn drive_switchover(&mut self, cx: &mut Context) {
         let lost_arbiter =
             cx.route(self.partition).arbiter.filter(|&peer| self.is_failed(cx, peer));
-        let returned = self.returned_absentee(cx);
+        let returned = self.returned_absentee(cx).or_else(|| self.search.as_ref()?.substitute);
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
         if !self.epoch_state.permits(leader.epoch.number)
             || leader.switchover.is_none()

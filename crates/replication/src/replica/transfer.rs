@@ -15,6 +15,7 @@ use std::time::Duration;
 use shardline_store::Rows;
 
 use crate::context::Context;
+use crate::ledger::Ledger;
 use crate::log::backlog::SharedRun;
 use crate::log::history::History;
 use crate::log::snapshot::{Chunk, SnapshotReader};
@@ -57,6 +58,7 @@ impl RebuildPressure {
         transfers: &Transfers,
         row_bytes: u64,
         is_log_too_long: bool,
+        ledger: &Ledger,
     ) -> RebuildPressure {
         // A move is no reason to stop writers, so they go on at half the speed of its rows.
         let retained = replicas.iter().map(|(&partition, it)| match it.retained_for_learner() {
@@ -67,7 +69,7 @@ impl RebuildPressure {
         });
         let retained: u64 = retained.sum();
         let allowed = RETAINED_BYTES + row_bytes / 8;
-        if retained > 2 * allowed {
+        if retained > 2 * allowed || retained > 0 && ledger.is_exhausted {
             RebuildPressure::Full
         } else if retained > allowed || retained > 0 && is_log_too_long {
             RebuildPressure::High

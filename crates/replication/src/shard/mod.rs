@@ -75,6 +75,8 @@ pub(crate) struct Local {
     /// Reads and writes per second, over all the partitions of which it is primary.
     pub load: u32,
     pub memory_is_short: bool,
+    /// See [`crate::Replication::takes_writes`].
+    pub all_take_writes: bool,
     /// Whether the rest of the disk is needed for checkpoints, so that no records are logged.
     pub log_is_full: bool,
     pub rebuild_pressure: RebuildPressure,
@@ -122,6 +124,7 @@ impl Local {
             direct: Direct::default(),
             load: 0,
             memory_is_short: false,
+            all_take_writes: true,
             log_is_full: false,
             rebuild_pressure: RebuildPressure::Low,
             backlogs: Default::default(),

@@ -8,7 +8,7 @@ use shardline_store::{Batch, Space};
 use super::{Cluster, STEP};
 
 const PARTITIONS: u32 = 12;
-const PARTITION_BYTES: u64 = 100_000;
+pub(super) const PARTITION_BYTES: u64 = 100_000;
 
 impl Cluster {
     fn start_in_zone(&mut self, rank: usize) {
@@ -19,8 +19,12 @@ impl Cluster {
     }
 
     pub(super) fn filled(nodes: usize) -> Cluster {
+        Cluster::filled_by(4, nodes)
+    }
+
+    pub(super) fn filled_by(release: u16, nodes: usize) -> Cluster {
         let mut cluster = Cluster::default();
-        (0..nodes).for_each(|rank| cluster.start(rank, 4).unwrap());
+        (0..nodes).for_each(|rank| cluster.start(rank, release).unwrap());
         cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
         cluster.settle();
         for partition in (0..PARTITIONS).map(PartitionId) {
@@ -34,7 +38,7 @@ impl Cluster {
     }
 
     /// With retired replicas.
-    fn held(&self, rank: usize) -> u64 {
+    pub(super) fn held(&self, rank: usize) -> u64 {
         self.processes[rank].node.status().copies.iter().map(|it| it.bytes / PARTITION_BYTES).sum()
     }
 
@@ -43,7 +47,7 @@ impl Cluster {
         node.placements().iter().filter(|at| at.nodes().any(|it| it == node.me().node)).count()
     }
 
-    fn set_capacity(&mut self, rank: usize, partitions: f64) {
+    pub(super) fn set_capacity(&mut self, rank: usize, partitions: f64) {
         self.processes[rank].node.set_row_capacity((partitions * PARTITION_BYTES as f64) as u64);
     }
 

@@ -166,6 +166,7 @@ impl Snapshot {
             (Gauge, "feed_slots_lost", "Those of them that have been invalidated", feed.lost_slots as u64),
             (Gauge, "feed_lag_seconds", "Age of the oldest position that a valid slot has acknowledged", feed.lag.as_secs()),
             (Gauge, "memory_resident_bytes", "Memory in use", memory.resident().unwrap_or(0)),
+            (Gauge, "memory_reserved_bytes", "For rows that rebuilds, moves and splits have yet to bring", server.shard.node().memory_use().reserved),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
             (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", (server.disk_space.is_short() || server.common.disk.was_lately_full()).into()),
@@ -184,8 +185,8 @@ impl Snapshot {
                 (Counter, "archive_written_bytes_total", "Bytes of segments and bases stored", archive.stored_bytes),
             ]);
         }
-        // An alert on stalled replicas should find a zero, not a gap.
-        let mut replicas = BTreeMap::from([("stalled", 0)]);
+        // An alert on these should find a zero, not a gap.
+        let mut replicas = BTreeMap::from([("stalled", 0), ("waits_for_room", 0)]);
         for copy in &status.copies {
             *replicas.entry(state_label(&copy.state)).or_default() += 1;
         }
@@ -212,6 +213,7 @@ fn state_label(state: &CopyState) -> &'static str {
         CopyState::Learning => "learning",
         CopyState::Retired => "retired",
         CopyState::Stalled { .. } => "stalled",
+        CopyState::WaitsForRoom { .. } => "waits_for_room",
     }
 }
 

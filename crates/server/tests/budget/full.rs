@@ -54,3 +54,56 @@ fn a_full_node_deletes_many_rows_at_once() {
     eventually("it is taken", || code_of(&mut client, "DELETE FROM t WHERE id <= 20000") == "ok");
     assert_eq!(number(&mut client, "SELECT count(*) FROM t"), before - 20_000);
 }
+
+#[test]
+fn deleting_scattered_rows_takes_no_node_past_its_limit() {
+    let (cluster, mut client) = full_node();
+    for first in (0..number(&mut client, "SELECT max(id)::int8 FROM t")).step_by(4000) {
+        let delete =
+            format!("DELETE FROM t WHERE id >= {first} AND id < {first} + 4000 AND random() < 0.6");
+        eventually("it is taken", || code_of(&mut client, &delete) == "ok");
+    }
+    let peak = memory(&cluster, 0, "VmHWM");
+    assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB");
+}
+
+#[test]
+fn the_survivors_of_a_crash_stay_within_their_limits_and_take_rows_once_it_is_over() {
+    let limit = format!("{MEMORY_LIMIT_MIB}MiB");
+    let flags = ["--partitions", "24", "--", "--cores", "1", "--memory-limit", &limit];
+    let cluster = Cluster::start_with(3, &flags);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, v text)").unwrap();
+    let load = "INSERT INTO t (v) SELECT repeat('x', 1000) FROM generate_series(1, 500)";
+    while (0..3).all(|node| memory(&cluster, node, "VmRSS") < MEMORY_LIMIT_MIB / 6 * 5) {
+        assert!(["ok", "53200"].contains(&&*code_of(&mut client, load)));
+    }
+    let rows = number(&mut client, "SELECT count(*) FROM t");
+
+    cluster.kill(2);
+    eventually("a rebuild waits", || {
+        let status = cluster.command(&["status"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("has no room to rebuild")
+    });
+    // Until the grace has ended, and whatever fits has been copied.
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(!cluster.metrics(0).contains("\"waits_for_room\"} 0"));
+    let change = "UPDATE t SET v = repeat('y', 1000) WHERE id % 1000 < 20 AND id < 20000";
+    eventually("the log has no more room", || {
+        let refusal = client.batch_execute(change).err();
+        refusal
+            .as_ref()
+            .and_then(|it| it.as_db_error()?.detail())
+            .is_some_and(|it| it.contains("rebuild"))
+    });
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t"), rows);
+
+    cluster.restart(2);
+    cluster.wait();
+    eventually("rows are taken", || code_of(&mut client, load) == "ok");
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE id < 1000 AND v LIKE 'y%'"), 19);
+    for node in 0..3 {
+        let peak = memory(&cluster, node, "VmHWM");
+        assert!(peak <= MEMORY_LIMIT_MIB, "node {node} took {peak} MiB");
+    }
+}

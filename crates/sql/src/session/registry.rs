@@ -335,7 +335,7 @@ impl Sessions {
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
             }
             Request::Reserve(it) => {
-                return job::encode(&it.decide(crate::commit_room::own()));
+                return job::encode(&it.decide(&self.client, crate::commit_room::own()));
             }
             Request::Checkpoint(order, stage) => {
                 return job::encode(&self.take_checkpoint_step(order, stage));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{Barrier, PartitionId, Replication};
+use shardline_replication::{Barrier, Claim, PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Space, changes, is_valid};
 
 use super::map::PartitionMap;
@@ -224,11 +224,22 @@ impl Split {
 
         self.sort(&tail).await?;
         self.copied.extend(distributions);
-        let mut image = Image::new(fresh);
+        let (mut left, mut image) = (fresh.bytes(), Image::new(fresh));
         while !image.is_finished() {
-            self.sort(&image.next_chunk(self.step_bytes())).await?;
+            self.reserve(left)?;
+            let chunk = image.next_chunk(self.step_bytes());
+            left = left.saturating_sub(chunk.len());
+            self.sort(&chunk).await?;
         }
-        Ok(())
+        self.reserve(0)
+    }
+
+    /// For the rows that it has yet to write. So one that cannot end does not fill the node first.
+    fn reserve(&self, bytes: usize) -> Result<(), Abort> {
+        let claim = Claim::Split(self.txn.partition());
+        let fits =
+            self.txn.with_primary(|_, replication| replication.reserve(claim, bytes as u64))?;
+        if fits { Ok(()) } else { Err(Abort::Canceled) }
     }
 
     /// Applies changes to whichever half they belong to.

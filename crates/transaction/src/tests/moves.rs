@@ -322,28 +322,30 @@ fn rows_stop_moving_to_a_node_once_it_is_at_its_memory_limit_and_go_on_when_it_h
             |copy| matches!(copy.state, CopyState::Copying { sent_bytes, .. } if sent_bytes > 0),
         )
     });
-    cluster.nodes[DRAINED].set_memory_short(true);
+    cluster.nodes[DRAINED].set_row_capacity(0);
     cluster.run(millis(20_000));
     assert!(bytes_on(cluster, DRAINED) < 100_000, "{} bytes", bytes_on(cluster, DRAINED));
     assert!(cluster.is_whole(), "nobody need wait for those moves");
 
-    cluster.nodes[DRAINED].set_memory_short(false);
+    cluster.nodes[DRAINED].set_row_capacity(1 << 30);
     cluster.until(millis(60_000), |it| bytes_on(it, DRAINED) > 400_000 && it.is_whole());
 }
 
 #[test]
-fn a_drain_waits_for_room_but_a_full_node_stands_in_for_one_that_has_failed() {
+fn a_drain_waits_for_room_and_a_full_node_takes_only_the_log_for_one_that_has_failed() {
     let cluster = &mut Cluster::start();
     let moving = cluster.partition_on(DRAINED);
     cluster.transact(moving, cluster.putter(b"a", b"row"));
-    cluster.nodes[..DRAINED].iter().for_each(|node| node.set_memory_short(true));
+    cluster.nodes[..DRAINED].iter().for_each(|node| node.set_row_capacity(0));
     cluster.run(millis(1000));
     drain(cluster);
     cluster.run(millis(10_000));
     assert!(!cluster.is_whole() && bytes_on(cluster, DRAINED) > 0);
 
     cluster.paused = Some(DRAINED);
-    cluster.until(millis(10_000), |it| {
+    cluster.until(millis(10_000), |it| it.count("copy_waits_for_room") > 0);
+    cluster.nodes[..DRAINED].iter().for_each(|node| node.set_row_capacity(1 << 30));
+    cluster.until(millis(20_000), |it| {
         let copies = it.nodes[..DRAINED].iter().flat_map(|node| node.status().copies);
         copies.filter(|copy| copy.state == CopyState::Backup).count() == PARTITIONS as usize
     });

@@ -91,7 +91,10 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
                 (primaries, load) = (primaries + 1, load + u64::from(copy.load));
             }
             CopyState::Backup => backups += 1,
-            CopyState::Learning | CopyState::Retired | CopyState::Stalled { .. } => {}
+            CopyState::Learning
+            | CopyState::WaitsForRoom { .. }
+            | CopyState::Retired
+            | CopyState::Stalled { .. } => {}
         }
     }
     let known = |value: &dyn ToString| status.map_or("-".into(), |_| value.to_string());

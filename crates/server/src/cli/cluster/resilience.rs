@@ -46,8 +46,8 @@ fn sentence(unit: &str, Outlook { exposed, shortfall }: &Outlook) -> String {
             format!("It would survive the loss of any {unit}, and the rows would fit in memory.")
         }
         Some((node, bytes)) => format!(
-            "It would survive the loss of any {unit}, but {node} could go {} over its memory \
-             or disk, and refuse new rows.",
+            "It would survive the loss of any {unit}, but {node} lacks {} of memory \
+             or disk to rebuild its share.",
             ByteSize(*bytes)
         ),
     }

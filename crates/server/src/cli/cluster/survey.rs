@@ -223,7 +223,9 @@ impl Survey {
 
     fn copying(&self) -> Option<String> {
         let (mut copying, mut sent) = (0, 0);
-        for copy in self.copies() {
+        let waiting = self.copies().filter(|it| matches!(it.state, CopyState::WaitsForRoom { .. }));
+        let waiting = BTreeSet::from_iter(waiting.map(|it| it.partition));
+        for copy in self.copies().filter(|it| !waiting.contains(&it.partition)) {
             if let CopyState::Copying { sent_bytes, .. } = copy.state {
                 (copying, sent) = (copying + 1, sent + sent_bytes);
             }

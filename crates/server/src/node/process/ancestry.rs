@@ -47,8 +47,10 @@ fn compare(node: &Node, certs: Option<&Path>) -> Result<()> {
     let mut backed = BTreeSet::new();
     for status in &answers {
         let backups = status.copies.iter().filter(|copy| {
-            matches!(copy.state, CopyState::Backup | CopyState::Learning)
-                && copy.placement.backup == Some(status.profile.id())
+            matches!(
+                copy.state,
+                CopyState::Backup | CopyState::Learning | CopyState::WaitsForRoom { .. }
+            ) && copy.placement.backup == Some(status.profile.id())
         });
         backed.extend(backups.map(|copy| (copy.partition, copy.epoch)));
     }

@@ -10,10 +10,14 @@ pub struct Capacity {
     proven: (u64, u64),
     /// While resident memory is over the limit: the size of the rows when it got there.
     rows_at_limit: Option<u64>,
+    /// While memory is exhausted: the size of the rows when more of them last took more of it.
+    rows_without_holes: Option<u64>,
+    /// The rows and the resident memory at the last check.
+    last: (u64, u64),
 }
 
 impl Capacity {
-    pub fn next(self, rows: u64, resident: u64, limit: u64) -> Capacity {
+    pub fn next(self, rows: u64, resident: u64, limit: u64, is_exhausted: bool) -> Capacity {
         let returned = self.proven.1.saturating_sub(resident);
         let known = (self.proven.0.saturating_sub(returned), self.proven.1 - returned);
         let proven = if rows >= known.0 { (rows, resident) } else { known };
@@ -22,7 +26,12 @@ impl Capacity {
         let rows_at_limit = (resident > limit).then(|| self.rows_at_limit.unwrap_or(rows));
         // Whatever else takes the memory, deleting a tenth of the rows always lets writes resume.
         let bytes = rows_at_limit.map_or(estimate, |most| estimate.clamp(most / 10 * 9, most));
-        Capacity { bytes, proven, rows_at_limit }
+        // But not for long, if the new rows do not fit into the holes that the old ones left.
+        let have_grown = rows > self.last.0 && resident > self.last.1;
+        let rows_without_holes =
+            have_grown.then_some(rows).or(self.rows_without_holes).filter(|_| is_exhausted);
+        let bytes = rows_without_holes.map_or(bytes, |most| bytes.min(most / 10 * 9));
+        Capacity { bytes, proven, rows_at_limit, rows_without_holes, last: (rows, resident) }
     }
 }
 
@@ -30,9 +39,11 @@ impl Capacity {
 mod tests {
     use super::*;
 
-    /// Takes the rows and the resident memory at each check, under a limit of 1,000.
+    /// Takes the rows and the resident memory at each check, under a limit of 1,000. Memory is exhausted from 1,040.
     fn after(checks: &[(u64, u64)]) -> u64 {
-        let next = |it: Capacity, &(rows, resident): &(u64, u64)| it.next(rows, resident, 1000);
+        let next = |it: Capacity, &(rows, resident): &(u64, u64)| {
+            it.next(rows, resident, 1000, resident > 1040)
+        };
         checks.iter().fold(Capacity::default(), next).bytes
     }
 
@@ -51,5 +62,11 @@ mod tests {
     fn holes_that_are_not_reused_stop_counting() {
         assert_eq!(after(&[(805, 1005), (760, 1005), (790, 1035)]), 770);
         assert_eq!(after(&[(700, 900), (100, 900), (100, 1001)]), 100);
+    }
+
+    #[test]
+    fn rows_that_do_not_fit_the_holes_stop_once_memory_is_exhausted() {
+        assert_eq!(after(&[(800, 1005), (500, 1005), (540, 1045)]), 486);
+        assert_eq!(after(&[(800, 1005), (500, 1005), (540, 1045), (540, 1005)]), 795);
     }
 }

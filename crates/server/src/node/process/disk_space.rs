@@ -64,8 +64,6 @@ impl DiskWatch {
         let for_transactions = (for_log / 2).saturating_sub(rows) / 4;
         Room {
             row_capacity: room.row_capacity.min(capacity),
-            // The rows are all in the log, so those of a short one need not be counted.
-            wants_rows: room.wants_rows || allocated > capacity / 8,
             disk: DiskRoom { for_log, for_transactions, is_short },
             ..room
         }

@@ -13,7 +13,7 @@ use tokio::task::spawn_local;
 
 use super::cold_files::FileWorkers;
 use super::disk::Disk;
-use super::memory::Ledger;
+use super::memory::Readings;
 use super::{Server, background};
 use crate::node::shard::{Host, Jobs, Room, Shard, Usage};
 use crate::peers::Network;
@@ -21,12 +21,14 @@ use crate::tuning::affinity::{self, Affinity};
 
 /// A small disk can fill between two rounds of maintenance.
 const CHECKS_PER_DISK: u64 = 32;
+/// The same for the memory that is left.
+const CHECKS_PER_MEMORY: u64 = 32;
 
 pub struct Common {
     pub disk: Disk,
     pub(super) files: FileWorkers,
     pub(super) network: Arc<Network>,
-    pub(super) memory: Ledger,
+    pub(super) memory: Readings,
     /// As each shard has last measured it.
     pub(super) starvation: Mutex<Vec<f32>>,
     pub(super) shares_machine: bool,
@@ -39,10 +41,8 @@ struct ShardHost {
     /// On the first shard, which also does the process's chores.
     server: Option<Rc<Server>>,
     granted: Option<Room>,
-    /// On the first shard: what memory alone left at its last check.
-    memory_room: Option<Room>,
-    /// How much the node may have logged before the disk's room is worked out again.
-    disk_check_at: u64,
+    /// How much the node may have logged before its room is worked out again.
+    room_check_at: u64,
     files_done: (Sender<FileDone>, Receiver<FileDone>),
     /// How much work on files is under way. A turn looks for results only if there is some.
     files_awaited: usize,
@@ -64,8 +64,7 @@ pub async fn run(
         shard: shard.clone(),
         server,
         granted: None,
-        memory_room: None,
-        disk_check_at: u64::MAX,
+        room_check_at: u64::MAX,
         files_done: channel(),
         files_awaited: 0,
     };
@@ -80,7 +79,7 @@ impl Host for ShardHost {
 
     fn sync(&mut self) {
         self.common.disk.wake();
-        if self.bytes_written() >= self.disk_check_at {
+        if self.bytes_written() >= self.room_check_at {
             self.report_usage();
             self.grant_room();
         }
@@ -113,7 +112,7 @@ impl Host for ShardHost {
         if let Some(server) = &self.server {
             node.set_cpu_steal(worst);
             server.peers.maintain(now);
-            self.memory_room = Some(server.memory.check(disk.synced(), memory.usage()));
+            server.memory.check(disk.synced(), memory.usage());
         }
         self.grant_room();
     }
@@ -126,20 +125,26 @@ impl ShardHost {
 
     fn report_usage(&self) {
         let node = self.shard.node();
-        let usage = Usage::of(node, self.granted.is_none_or(|it| it.wants_rows));
+        let usage = Usage::of(node);
         self.common.memory.report(node.shard().index(), usage);
     }
 
     fn grant_room(&mut self) {
         let (Common { disk, memory, .. }, node) = (&*self.common, self.shard.node());
-        if let Some((server, room)) = self.server.as_ref().zip(self.memory_room) {
+        if let Some(server) = &self.server {
             let (usage, allocated) = (memory.usage(), disk.allocated_bytes());
-            memory.publish(server.disk_space.restrict(room, allocated, usage.rows.unwrap_or(0)));
+            memory.publish(server.disk_space.restrict(
+                server.memory.room(usage),
+                allocated,
+                usage.rows,
+            ));
         }
         if let Some(room) = memory.room() {
             room.grant_to(node, self.granted.replace(room));
-            let step = (room.disk.for_log / CHECKS_PER_DISK).max(1 << 20);
-            self.disk_check_at = self.bytes_written().saturating_add(step);
+            // A quick load would otherwise use up the last memory between two checks.
+            let of_memory = (room.for_rows as u64 / CHECKS_PER_MEMORY).max(256 << 10);
+            let step = (room.disk.for_log / CHECKS_PER_DISK).max(1 << 20).min(of_memory);
+            self.room_check_at = self.bytes_written().saturating_add(step);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Tells the node when it is at its memory limit, so that it refuses to grow instead of being killed.
 //!
 //! The limit is on resident memory, since that is what the kernel kills for. [`Capacity`] turns
-//! it into bytes of rows.
+//! it into bytes of rows, for the ledger in which rebuilds, moves and splits reserve their room.
 //!
 //! Big statements ask for the headroom as they grow, and what they free is returned when they end.
 
@@ -44,6 +44,8 @@ const TIGHT_BYTES: u64 = 256 << 20;
 const START_BYTES: u64 = 48 << 20;
 /// By up to so many times their size, new rows make a node grow, with their trees and their records.
 const GROWTH_BY_ROWS: u64 = 3;
+/// About so many times its size is what a retained record takes, with its undo data and spare room.
+const GROWTH_BY_LOG: u64 = 2;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
 const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
@@ -81,6 +83,8 @@ struct Gauge<P = ThisProcess> {
     at_rest: AtomicU64,
     /// Resident memory, following a rise only over several seconds, unless that is the rows'.
     settled: AtomicU64,
+    /// For rows that have yet to come. Statements may not take it.
+    reserved: AtomicU64,
     checks_since_asked: AtomicU32,
     checks_since_big: AtomicU32,
     is_purging: AtomicBool,
@@ -112,11 +116,11 @@ impl Sighting {
 }
 
 /// Where the shards leave their usage and find their room. So one that is stuck holds up no other.
-pub struct Ledger(Mutex<(Vec<Usage>, Option<Room>)>);
+pub struct Readings(Mutex<(Vec<Usage>, Option<Room>)>);
 
-impl Ledger {
-    pub fn new(shards: usize) -> Ledger {
-        Ledger(Mutex::new((vec![Usage::default(); shards], None)))
+impl Readings {
+    pub fn new(shards: usize) -> Readings {
+        Readings(Mutex::new((vec![Usage::default(); shards], None)))
     }
 
     pub fn report(&self, shard: usize, usage: Usage) {
@@ -191,26 +195,39 @@ impl MemoryWatch {
         }
     }
 
-    pub fn check(&self, written: WriteNumber, usage: Usage) -> Room {
+    pub fn check(&self, written: WriteNumber, usage: Usage) {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         self.stay_small(resident, written);
         self.keep_no_stock_if_tight(resident);
-        let Usage { rows, backlog, parked, retained, is_working } = usage;
+        let Usage { parked, retained, is_working, .. } = usage;
         let full = limit - limit / RESERVE;
-        if let Some(now) = rows {
-            self.gauge.note_rows(now.saturating_sub(self.rows.replace(now)), resident.min(full));
-        }
-        // Records that wait for the archive are no statement's either. They take only their own size.
-        let queued = backlog.saturating_sub(self.backlog.replace(backlog));
-        self.gauge.note_rows(queued / GROWTH_BY_ROWS, resident.min(full));
+        self.note_growth(usage, resident.min(full));
         self.gauge.tick(resident, parked.saturating_sub(WORKING_BYTES) + retained);
         if !is_working && resident + WORKING_BYTES > statements_limit(limit) {
             let ceiling = if self.is_short() { full.midpoint(limit) } else { full };
             self.gauge.note_lull(resident.saturating_sub(retained), ceiling);
         }
-        self.capacity.update(|it| it.next(rows.unwrap_or(0), resident, full));
-        let row_capacity = self.capacity.get().bytes;
-        let short = resident > full && rows >= Some(row_capacity);
+    }
+
+    fn note_growth(&self, Usage { rows, backlog, .. }: Usage, most_resident: u64) {
+        self.gauge.note_rows(rows.saturating_sub(self.rows.replace(rows)), most_resident);
+        // Records that wait for the archive are no statement's either. They take only their own size.
+        let queued = backlog.saturating_sub(self.backlog.replace(backlog));
+        self.gauge.note_rows(queued / GROWTH_BY_ROWS, most_resident);
+    }
+
+    /// Call it after each check, and whenever the node has logged much since.
+    pub fn room(&self, usage @ Usage { rows, log, reserved, .. }: Usage) -> Room {
+        let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
+        let full = limit - limit / RESERVE;
+        let is_exhausted = resident > full.midpoint(limit);
+        self.note_growth(usage, resident.min(full));
+        self.gauge.reserved.store(reserved, Relaxed);
+        // A retained log counts as rows, so that the holes which it leaves count as room.
+        let log = log * GROWTH_BY_LOG;
+        self.capacity.update(|it| it.next(rows + log, resident, full, is_exhausted));
+        let row_capacity = self.capacity.get().bytes.saturating_sub(log);
+        let short = resident > full && rows >= row_capacity;
         if self.short.replace(short) != short {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
@@ -220,10 +237,10 @@ impl MemoryWatch {
         }
         Room {
             for_connections: statements_limit(limit).saturating_sub(resident) as usize,
-            for_rows: limit.saturating_sub(resident) as usize,
+            for_rows: limit.saturating_sub(resident + reserved) as usize,
             row_capacity,
             is_short: short,
-            wants_rows: resident > limit / 8,
+            is_exhausted,
             heap: self.heap.get(),
             disk: DiskRoom::UNLIMITED,
         }
@@ -286,7 +303,7 @@ impl<P: Process + Default> Gauge<P> {
             self.checks_since_big.store(0, Relaxed);
         }
         let free_below = |ceiling| isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize;
-        let free = free_below(statements_limit(limit));
+        let free = free_below(statements_limit(limit).saturating_sub(self.reserved.load(Relaxed)));
         // What holds for one statement holds for all together, since the many small pieces of one
         // query may be copied at once: they may not have grown by more than is left.
         let recent_growth = used.saturating_sub(self.settled.load(Relaxed)) as isize;
@@ -304,7 +321,7 @@ impl<P: Process + Default> Gauge<P> {
             return self.headroom(limit);
         }
         let is_too_fast = recent_growth > free && !(is_purging && used >= LARGE);
-        (if is_too_fast { free.min(0) } else { free }).max(free_below(working_limit))
+        (if is_too_fast { free.min(0) } else { free }).max(free_below(working_limit.min(limit)))
     }
 
     /// Rows that have been stored are no statement's, however quickly they have come.

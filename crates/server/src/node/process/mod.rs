@@ -57,7 +57,7 @@ use disk::Disk;
 use disk_space::DiskWatch;
 use encryption::{Log, Storage};
 use host::Common;
-use memory::{Ledger, MemoryWatch};
+use memory::{MemoryWatch, Readings};
 use replay_watch::ReplayWatch;
 use restoring::{Restorer, Site};
 
@@ -173,7 +173,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         disk: Disk::start(log, (directory.log(), storage), queue, cpus.disk, wakers)?,
         files: cold_files::FileWorkers::new(directory.log(), count)?,
         network: peers.network.clone(),
-        memory: Ledger::new(count),
+        memory: Readings::new(count),
         starvation: vec![0.0; count].into(),
         shares_machine: args.nodes_on_disk > 1,
         cpus,

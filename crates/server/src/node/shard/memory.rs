@@ -1,6 +1,7 @@
 //! A shard's side of the memory limit: what it reports, and what it is told.
 
 use shardline_fiber::{Headroom, shard_share};
+use shardline_replication::MemoryUse;
 use shardline_transaction::{DiskRoom, Node};
 
 use crate::tuning::{allocator, huge_pages};
@@ -27,7 +28,11 @@ impl Budget {
 /// What a shard holds, in bytes.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    pub rows: Option<u64>,
+    pub rows: u64,
+    /// Of records that are kept until new backups have their rows.
+    pub log: u64,
+    /// In the whole node's ledger, for rows that have yet to come.
+    pub reserved: u64,
     /// Of records that wait for the archive.
     pub backlog: u64,
     /// By big statements that are waiting.
@@ -40,9 +45,12 @@ pub struct Usage {
 
 impl Usage {
     /// Call it on the shard's thread. Counting the rows visits every replica.
-    pub fn of(node: &Node, with_rows: bool) -> Usage {
+    pub fn of(node: &Node) -> Usage {
+        let MemoryUse { rows, retained: log, reserved } = node.memory_use();
         Usage {
-            rows: with_rows.then(|| node.status().copies.iter().map(|copy| copy.bytes).sum()),
+            rows,
+            log,
+            reserved,
             backlog: node.client().backlog_bytes(),
             parked: shardline_fiber::parked_bytes() as u64,
             retained: shardline_postgres::retained_excess() as u64,
@@ -53,7 +61,9 @@ impl Usage {
     /// Adds that of a later shard.
     pub fn merge(self, other: Usage) -> Usage {
         Usage {
-            rows: self.rows.zip(other.rows).map(|(own, other)| own + other),
+            rows: self.rows + other.rows,
+            log: self.log + other.log,
+            reserved: self.reserved,
             backlog: self.backlog + other.backlog,
             parked: self.parked + other.parked,
             retained: self.retained,
@@ -70,8 +80,8 @@ pub struct Room {
     /// How many bytes of rows in all would bring the node to its limit.
     pub row_capacity: u64,
     pub is_short: bool,
-    /// Whether the next [`Usage`] is to count them.
-    pub wants_rows: bool,
+    /// Whether it is about to pass its limit.
+    pub is_exhausted: bool,
     pub heap: Heap,
     pub disk: DiskRoom,
 }
@@ -91,6 +101,7 @@ impl Room {
         node.set_memory_room(shard_share(self.for_rows));
         node.set_row_capacity(self.row_capacity);
         node.set_memory_short(self.is_short);
+        node.set_memory_exhausted(self.is_exhausted);
         node.set_disk_room(self.disk);
         shardline_sql::set_uncommitted_bytes(node.bytes_held_by_big_transactions());
         shardline_sql::set_room_for_commits(self.for_rows, node.written_bytes());

@@ -12,6 +12,7 @@ mod cuts;
 mod deposed;
 mod gateways;
 mod groups;
+mod room;
 mod stamps;
 
 use shardline_transaction::PartitionId;
@@ -62,6 +63,7 @@ pub enum Race {
     BlockAcrossTickets,
     IdleReader,
     PostBehindGroup,
+    CopyWithoutRoom,
 }
 
 impl Race {
@@ -114,7 +116,7 @@ impl Race {
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
-            DelayedStamps => 2,
+            DelayedStamps | CopyWithoutRoom => 2,
             _ => 6,
         }
     }
@@ -163,6 +165,7 @@ impl Scenario {
                 // The cluster never becomes whole again.
                 Race::OldDisksDuringCopy => return self.put_disks_back_during_copy().await,
                 Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
+                Race::CopyWithoutRoom => self.fail_over_to_full_node().await?,
                 Race::ForgottenGateway => Some(self.wake_forgotten_gateway().await?),
             };
             if ended.is_some() {

@@ -1,0 +1,81 @@
+# A ledger of memory
+
+## The problem
+
+Only planned moves asked for room. In release 0.5, on three nodes of 1,024 MiB:
+
+| | 0.5 | With the ledger |
+|---|---|---|
+| The survivors of one crash, from about 925 MiB | 1,351 MiB; all inserts refused | 927 MiB; none refused |
+| A minute after the node's return | 75% of inserts refused | None |
+| One full node, after 60% of its rows are deleted at random | From 963 to 1,227 MiB | From 963 to 959 |
+
+The first two rows are the ledger's own gain. The third is that of [joining leaves](#deletes) alone.
+
+## The design
+
+`replication/src/ledger.rs` counts bytes of rows against a capacity, which the server derives from resident memory.
+A copy, a split, and the big commits that are coming to a backup each hold a lease in it.
+Statements, open transactions and the archive's backlog get what is left after the leases of copies and splits.
+
+A new backup that gets no lease keeps only the log, as in the grace after a failover. So no rule of commit or of epochs changed.
+Its primary offers the rows to other nodes, and one that reserves them replaces the backup by the steps of a readmission.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who looks for another node? | The primary | The placement driver hears of a failover's epoch only once its backup has filled. |
+| How does it ask? | By an offer, which the candidate reserves | Making it a learner first would send it the whole retained log, though it may be full. |
+| What happens once the retained log has no room? | Writes get 53200 | Holding them, as a slow rebuild does, would keep their locks for as long as the node is away. |
+| How far may a rebuild fill a node? | To a sixteenth below its capacity while the lost node may return. Then past it | See below. |
+| May a recovery's leader wait for room? | No | The partition would stay down though every disk is there. |
+
+The first three were decided by reasoning, and the alternatives were not built.
+
+### Three ceilings
+
+One ceiling was the plan. At the capacity, survivors at 90% would rebuild one partition in sixteen, and then refuse every payment.
+A sixteenth below it, a node that returns with an empty disk could not take back what it had held.
+
+Two ceilings passed the first soak, and left the second one with three partitions waiting for good.
+The emptied node had filled, partly with replicas that the others shed. Those had lost 20 to 30 MiB of 512 to holes and to the retained log, which only the rebuild would free.
+So a backup that has waited 10 s, with no node down, may overdraw. It gives up if resident memory reaches 31/32 of the limit.
+
+### The retained log leaves holes
+
+In the first soak, 55% of payments were refused while the cluster was whole. The log that had been freed stayed resident, and did not count as room.
+It now counts as rows while it is retained, so its holes count as theirs do. In the last soak, which was longer, 36% were refused. Each figure is of one run.
+
+Holes may be of the wrong size. So new rows stop if they make a node grow above 31/32 of its limit, whatever the estimate says.
+
+### Deletes
+
+A leaf that fell half empty moved to a smaller page. That took new memory, while the leaves that stayed kept the old in use.
+Now it keeps its page, and is joined with a neighbour into a page of the same size. Two neighbours are still at least 7/16 full between them.
+
+## The count
+
+| | Before | After |
+|---|---|---|
+| Ways in which a copy was admitted or stopped | 6: the driver's percentages; its list of full nodes, with a pause; two exemptions for partitions that lack a replica; one for moves under way; a learner's flag, for moves only | 2: the driver's percentages, which only advise; the ledger |
+| Tables of reservations | 1, for commits only | 1, for copies, splits and commits |
+| Thresholds deleted | 4: that pause, two below which rows were not counted, and the leaf's on a delete | |
+| Thresholds added | | 6: the slack, the overdraft, the log that one partition may retain, a move's least gain, the log's weight, and the bytes between readings |
+
+So there are fewer special cases, and not fewer numbers. The 31/32 and the 10 s were there already.
+
+## The soak
+
+Three nodes of 512 MiB and two cores, in a debug build, were filled to 90%. Payments, bulk updates and reports ran beside nine kills, of 1, 25 and 8 s in turn. Every third node returned with an empty disk.
+The peak was **504 MiB**, by `VmHWM`. The cluster was whole within 25 s of each restart, and no payment was lost or doubled.
+
+The nodes did not stay at 90%. They drifted to between 92% and 98%, where payments, which insert, get 53200: 66% of tries while a node was down, 58% while it caught up, and 36% afterwards.
+Without kills they stayed at 90% for the 90 s that were watched. So the limit holds at 90%, but a cluster that is to take every payment through failures needs more room.
+
+## What is left
+
+- A recovery's leader takes its rows without room. That happens if a primary's disk is lost while its new backup waits.
+- Until cluster version 6 nobody says how large a copy is. It then begins if there is any room, and is given up once the node is exhausted.
+- Statements, small commits, the archive's backlog and cold files' filters hold no lease. They lower the capacity once they are measured.
+- The balancer does not count cold files' bytes.
+- A sender rewinds its rows to the commit point, which copies the leaves that the retained log has touched. Nothing reserves that.
+- A node is about 4% larger after a replay than it was before. That is not traced.

@@ -60,6 +60,10 @@ const PROTOCOLS: [(&str, Protocol); 3] = [
     ("+extended", Protocol::Extended),
     ("+simple", Protocol::Simple),
 ];
+/// Kestrel's payments by a tenant's role. The two differ only in that the second has policies.
+const TENANCIES: [(&str, &str); 2] =
+    [("+tenant", ""), ("+policies", include_str!("../tenants/policies.sql"))];
+const TENANT: &str = include_str!("../tenants/tenant.sql");
 /// The statements that write no table of a variant's publication.
 const UNPUBLISHED: [&str; 3] = ["read", "update", BLOCK];
 const OTHERS: i64 = 10_000;
@@ -74,6 +78,8 @@ pub type Counts = BTreeMap<String, f64>;
 /// A case is a statement's name, with perhaps a variant's after a colon.
 pub async fn count(case: &str) -> Result<Counts> {
     let (case, is_archived) = case.strip_suffix("+archive").map_or((case, false), |it| (it, true));
+    let tenancy = TENANCIES.iter().find_map(|it| Some((case.strip_suffix(it.0)?, it.1)));
+    let (case, tenancy) = tenancy.map_or((case, None), |it| (it.0, Some(it.1)));
     let protocol = PROTOCOLS.iter().find_map(|it| Some((case.strip_suffix(it.0)?, it.1)));
     let (case, protocol) = protocol.unwrap_or((case, Protocol::Binary));
     let (name, variant) = case.split_once(':').map_or((case, None), |it| (it.0, Some(it.1)));
@@ -96,9 +102,18 @@ pub async fn count(case: &str) -> Result<Counts> {
             client.run(cluster, sql).await?;
         }
     }
+    if let Some(policies) = tenancy {
+        let mut client = Client::connect(cluster, 0).await?;
+        for sql in TENANT.split_terminator(END).chain(policies.split_terminator(END)) {
+            client.run(cluster, sql).await?;
+        }
+    }
     let mut clients = Vec::new();
     for rank in 0..CLIENTS {
         clients.push(Client::connect(cluster, rank).await?);
+        if tenancy.is_some() {
+            clients[rank].run(cluster, "SET ROLE tenant; SET app.city = 1").await?;
+        }
         clients[rank].prepare(cluster, &statements).await?;
         clients[rank].uses_blocks = name == BLOCK;
         clients[rank].protocol = protocol;

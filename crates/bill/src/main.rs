@@ -40,7 +40,7 @@ const ROWS: [&str; 9] = [
 #[derive(Parser)]
 struct Args {
     /// Each is tap, pay, transfer, wallet, read, update, block, new-order, payment, shuffle, wholesale-order or wholesale-payment,
-    /// with perhaps :VARIANT, one of pgbench's protocols (+prepared, +extended or +simple), and +archive
+    /// with perhaps :VARIANT, one of pgbench's protocols (+prepared, +extended or +simple), +tenant or +policies, and +archive
     #[arg(default_values = ["tap", "pay", "tap:production", "pay:production"])]
     cases: Vec<String>,
     /// Count instructions too, and leave a profile of each case here, for callgrind_annotate

@@ -15,5 +15,5 @@ mod reference;
 
 pub use anomaly::Anomaly;
 pub use comparison::{Report, compare};
-pub use generator::{Generator, count_pairs, pairs, records, routes};
+pub use generator::{Generator, count_pairs, pairs, policies, records, routes};
 pub use reference::Reference;

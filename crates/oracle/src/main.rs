@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use postgres::{Client, NoTls};
 use shardline_oracle::{
-    Generator, Reference, compare, count_pairs, logic_test, pairs, records, routes,
+    Generator, Reference, compare, count_pairs, logic_test, pairs, policies, records, routes,
 };
 
 #[derive(Parser)]
@@ -32,6 +32,9 @@ enum Command {
         /// Compare each feature of a table through each form of write, and not random statements
         #[arg(long = "pairs", conflicts_with_all = ["programs", "has_records"])]
         has_pairs: bool,
+        /// Compare random policies of row security, and not random statements
+        #[arg(long = "policies", conflicts_with_all = ["programs", "has_records", "has_pairs"])]
+        has_policies: bool,
         /// Print each statement
         #[arg(long)]
         verbose: bool,
@@ -51,6 +54,7 @@ fn main() -> Result<ExitCode> {
             programs,
             has_records,
             has_pairs,
+            has_policies,
             verbose,
         } => {
             let connect = |address| {
@@ -61,6 +65,7 @@ fn main() -> Result<ExitCode> {
                 (true, _) => routes,
                 (_, true) => records,
                 _ if has_pairs => pairs,
+                _ if has_policies => policies,
                 _ => Generator::scenario,
             };
             let end = (seed + scenarios).min(if has_pairs { count_pairs() } else { u64::MAX });

@@ -3,6 +3,7 @@
 mod audit;
 mod escalation;
 mod leaks;
+mod policies;
 mod snapshots;
 mod woken;
 

@@ -115,6 +115,27 @@ fn a_stream_ends_once_its_role_may_not_replicate() {
 }
 
 #[test]
+fn a_stream_gives_no_row_that_policies_could_hide_from_its_role() {
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t;
+        CREATE USER reader REPLICATION";
+    client.batch_execute(setup).unwrap();
+    create_slot(client, "p");
+    let changes = "INSERT INTO t VALUES (1); ALTER TABLE t ENABLE ROW LEVEL SECURITY";
+    client.batch_execute(changes).unwrap();
+    let first = || {
+        let mut reader = Reader::connect(&cluster, 1);
+        reader.query("SET SESSION AUTHORIZATION reader").unwrap();
+        eventually("the slot is free", || reader.start("p", 0).is_ok());
+        reader.next().map(|it| it.changes.len())
+    };
+    assert_eq!(first(), Err("42501".into()));
+    client.batch_execute("ALTER ROLE reader BYPASSRLS").unwrap();
+    assert_eq!(first(), Ok(1));
+}
+
+#[test]
 fn each_kind_of_write_arrives_as_it_was_made() {
     let cluster = Cluster::start_with(3, &["--partitions", "5"]);
     let client = &mut cluster.connect(0);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shardline_oracle::{Reference, compare, records, routes};
+use shardline_oracle::{Reference, compare, policies, records, routes};
 
 use crate::harness::{Cluster, succeed};
 
@@ -35,6 +35,16 @@ fn with_records_whose_columns_vary() {
     assert!(report.differences.is_empty(), "{report}");
     let is_expected = |refusal: &String| refusal.contains("depend on the path");
     assert!(report.unsupported.keys().all(is_expected), "{report}");
+    assert!(report.with_rows > report.statements / 4, "too little was compared: {report}");
+}
+
+#[test]
+fn under_random_policies() {
+    let Some(postgres) = Reference::start().unwrap() else { return };
+    let cluster = Cluster::start_with(3, &["--partitions", "7"]);
+    let mut nodes = Vec::from_iter((0..3).map(|node| cluster.connect(node)));
+    let report = compare(&mut nodes, &postgres, policies, SEEDS, |_| {}).unwrap();
+    assert!(report.differences.is_empty() && report.unsupported.is_empty(), "{report}");
     assert!(report.with_rows > report.statements / 4, "too little was compared: {report}");
 }
 

@@ -454,6 +454,36 @@ impl SqlEngine {
         self.database(catalog, DATABASE_ID)?.schema.access.require_replication(settings.user().id)
     }
 
+    /// The feed applies no policies. So this fails if any would hide rows of these tables from a
+    /// session's user. Each comes with whether it had row security when its rows were changed.
+    pub fn require_all_rows(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        tables: impl IntoIterator<Item = (u32, bool)>,
+    ) -> Result<()> {
+        let (schema, user) = (&self.database(catalog, settings.database)?.schema, settings.user());
+        for (id, was_secured) in tables {
+            let is_hidden = match schema.tables.contains_key(&Oid(id)) {
+                true => schema.hides_rows_from(Oid(id), user.id),
+                false => was_secured && !schema.bypasses_policies(user.id),
+            };
+            if is_hidden {
+                let table = schema.describe(crate::catalog::Object::Whole(Oid(id)));
+                let table = table.unwrap_or_else(|| "a dropped table".into());
+                return Err(crate::error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "permission denied to read the changes of {table}, which has row-level security"
+                )
+                .with_hint(format!(
+                    "The change feed applies no policies. Give role \"{}\" BYPASSRLS.",
+                    user.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// The table or index that a locked key belongs to, and the key as a condition: `id = 7`.
     pub fn describe_key(
         &self,
@@ -481,6 +511,7 @@ impl SqlEngine {
                 database.schema.describe_key(*space, key)?,
             );
             let may_see = database.rights(settings.role().id).has((table.id, Privilege::Select))
+                && !database.schema.hides_rows_from(table.id, settings.role().id)
                 && !key.is_empty();
             Some(if may_see { format!("({key}) in {name}") } else { format!("rows in {name}") })
         };

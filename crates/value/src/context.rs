@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_bytes::Bytes;
@@ -9,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{Put, Reader};
 use crate::time::UNIX_EPOCH;
-use crate::{Encoding, TimeZone};
+use crate::{Encoding, TimeZone, Value};
 
 /// How a date such as `03/04/05` is read.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -31,6 +32,9 @@ pub struct Context {
     /// These two are not serialised, since a job's settings have them.
     pub date_order: DateOrder,
     pub encoding: Encoding,
+    /// The application's own parameters, such as `app.city`, in order of their lower-case names.
+    /// A job's settings have these too.
+    pub parameters: Option<Arc<[(String, Value)]>>,
     random: Random,
     /// Whether a call that would make much work of small arguments should fail instead.
     pub(crate) is_planning: bool,
@@ -49,6 +53,7 @@ impl Context {
             has_iso_intervals: false,
             date_order: DateOrder::default(),
             encoding: Encoding::default(),
+            parameters: None,
             random,
             is_planning: false,
         }
@@ -154,6 +159,7 @@ impl<'de> Deserialize<'de> for Context {
         let random = Random { seed: u64::from_le_bytes(seed), draws };
         let (date_order, encoding) = Default::default();
         Ok(Self {
+            parameters: None,
             now,
             statement_start,
             time_zone,

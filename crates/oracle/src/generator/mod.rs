@@ -11,6 +11,7 @@ mod expression;
 mod grammar;
 mod meanings;
 mod pairs;
+mod policies;
 mod query;
 mod records;
 mod roles;
@@ -24,6 +25,7 @@ use std::fmt;
 use fastrand::Rng;
 
 pub use self::pairs::{count_pairs, pairs};
+pub use self::policies::policies;
 pub use self::records::records;
 pub use self::roles::SECRET;
 pub use self::routes::routes;

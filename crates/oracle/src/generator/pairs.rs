@@ -13,7 +13,8 @@ const MOST_FEATURES: usize = 10;
 const TABLES: &str = "
     CREATE TABLE t (id int, k int, n <n>, s text, a int[], p int, g <g>, <key>) <layout>;
     CREATE TABLE children (id int PRIMARY KEY, parent int <children>)";
-const USUAL_PARTS: [(&str, &str); 5] = [
+const USUAL_PARTS: [(&str, &str); 6] = [
+    ("<role>", ""),
     ("<n>", "int"),
     ("<g>", "int"),
     ("<key>", "PRIMARY KEY (id)"),
@@ -42,6 +43,9 @@ const SURROUNDINGS: &str = "
         'BEGIN INSERT INTO notes VALUES (TG_OP, coalesce(NEW.id, OLD.id), NEW.n); RETURN NULL; END';
     CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN INSERT INTO notes VALUES (TG_OP); RETURN NULL; END'";
+
+const ROLE: &str = "CREATE ROLE writer; GRANT USAGE ON SCHEMA writes TO PUBLIC;
+    GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC";
 
 const CLEAN_UP: &str = "DROP PUBLICATION IF EXISTS changes;
     DROP TABLE IF EXISTS whole, t, children, parents, kinds, zones, anchors, notes;
@@ -159,11 +163,22 @@ pub fn pairs(scenario: u64) -> Vec<Statement> {
     sql.push(format!("{fill}; INSERT INTO children SELECT i, i FROM {}", numbers("= 2")));
     let mut all = Vec::from_iter(sql.into_iter().map(plain));
 
+    // Statements go to each of up to three nodes in turn.
+    let in_every_session = |sql: &str| [sql; 3].map(|it| plain(it.into()));
+    let has_role = chosen.iter().any(|it| it.part("<role>").is_some());
+    if has_role {
+        all.push(plain(ROLE.into()));
+        all.extend(in_every_session("SET ROLE writer; SET app.hidden = 3"));
+    }
     let cases = writes.iter().enumerate().flat_map(|it| FORMS.map(|form| (it, form)));
     for (((number, write), form), base) in cases.zip((0..).step_by(10)) {
         all.extend(statements_for((number, write), form, base));
     }
 
+    if has_role {
+        all.extend(in_every_session("RESET ROLE"));
+        all.push(plain("DROP ROLE writer".into()));
+    }
     let contents = ["SELECT id, k, n, s, a, p FROM t", "TABLE children", "TABLE notes"];
     let every_number =
         format!("'{{{}}}'::int[]", Vec::from_iter((0..last).map(|it| it.to_string())).join(","));

@@ -32,6 +32,8 @@ pub struct Obsolete {
     pub redefined: BTreeSet<Oid>,
     /// Those, and all whose names may now mean others.
     pub replaced: BTreeSet<Oid>,
+    /// The tables with other policies by now, and the views that have become or ceased to be barriers.
+    pub guarded_otherwise: BTreeSet<Oid>,
 }
 
 impl Schema {
@@ -113,7 +115,10 @@ impl Schema {
         redefined.extend(self.views.values().filter(has_changed).map(|it| it.id));
         let mut replaced = &redefined | &self.displaced_by(later);
         replaced.extend(self.renamed_by(later));
-        Obsolete { superseded, with_last_rights, redefined, replaced }
+        let mut guarded_otherwise = self.security.changed_by(&later.security);
+        // Nobody knows which policies a table had when it was dropped.
+        guarded_otherwise.extend(superseded.iter().filter(|id| self.tables.contains_key(id)));
+        Obsolete { superseded, with_last_rights, redefined, replaced, guarded_otherwise }
     }
 
     pub fn obsolete(&self, id: Oid) -> SqlError {
@@ -130,7 +135,7 @@ impl Schema {
     pub(crate) fn with_rights_of(
         &self,
         later: &Schema,
-        Obsolete { superseded, with_last_rights, replaced, .. }: &Obsolete,
+        Obsolete { superseded, with_last_rights, replaced, guarded_otherwise, .. }: &Obsolete,
     ) -> Option<Schema> {
         let (old, mut access) = (&self.access, later.access.clone());
         let is_dropped =
@@ -144,9 +149,16 @@ impl Schema {
             .extend(old.owners.iter().filter(|it| superseded.contains(it.0) || is_dropped(*it.0)));
         access.secured.extend(old.secured.iter().filter(|&&id| is_dropped(id)));
         with_last_rights.iter().for_each(|id| access.revive(*id, &later.last_rights[id]));
-        (!replaced.is_empty() || codec::encode(&access) != codec::encode(old)).then(|| {
+        let bypassers = &later.security.bypassers;
+        let differs = !replaced.is_empty()
+            || !guarded_otherwise.is_empty()
+            || *bypassers != self.security.bypassers
+            || codec::encode(&access) != codec::encode(old);
+        differs.then(|| {
             let mut schema = self.clone();
-            schema.access = access;
+            (schema.access, schema.security.bypassers) = (access, bypassers.clone());
+            schema.security.forced.retain(|&id| !later.contains(id));
+            schema.security.forced.extend(&later.security.forced);
             schema
         })
     }

@@ -46,7 +46,7 @@ pub struct Access {
     /// The role that owns each object, unless that is the built-in superuser.
     pub owners: BTreeMap<Oid, Oid>,
     pub default_grants: BTreeSet<DefaultGrant>,
-    /// The tables with row-level security. There are no policies, so only their owners may use them.
+    /// The tables with row-level security. [`crate::catalog::RowSecurity`] has their policies.
     pub secured: BTreeSet<Oid>,
     /// The roles with the attribute `REPLICATION`, which may use slots and so read all that is published.
     pub replicators: BTreeSet<Oid>,
@@ -98,6 +98,9 @@ pub enum Privilege {
     AnyWrite,
     /// Never lacking. It only says that the statement uses the object.
     Nothing,
+    /// On a role, and held by that role alone. A plan needs it if it was made by the role's policies.
+    /// Only a statement's coordinator checks it, so it never travels. Since cluster version 6.
+    Identity,
 }
 
 /// A privilege that a statement cannot run without.
@@ -192,7 +195,7 @@ impl Privilege {
             Create => 'C',
             Connect => 'c',
             Temporary => 'T',
-            AnyChange | AnyWrite | Nothing => unreachable!("these are never granted"),
+            AnyChange | AnyWrite | Nothing | Identity => unreachable!("these are never granted"),
         }
     }
 
@@ -253,14 +256,10 @@ impl Access {
             Some((name, _)) => {
                 let groups = self.inherited_by(name);
                 let held = self.grants.iter().filter(|grant| groups.contains(&grant.role[..]));
-                let held = held.filter(|grant| !self.is_secured_from(grant.object, id));
-                Rights::Granted(held.map(|grant| (grant.object, grant.privilege)).collect())
+                let held = held.map(|grant| (grant.object, grant.privilege));
+                Rights::Granted(held.chain([(id, Privilege::Identity)]).collect())
             }
         }
-    }
-
-    fn is_secured_from(&self, table: Oid, role: Oid) -> bool {
-        self.secured.contains(&table) && !self.has_rights_of(role, self.owner_of(table))
     }
 
     /// Whether a role may take on another.
@@ -309,15 +308,16 @@ impl Rights {
     }
 
     pub fn require(&self, schema: &Schema, needs: &[Need]) -> Result<()> {
-        let Some((object, _)) = needs.iter().find(|&&need| !self.has(need)) else { return Ok(()) };
-        let (kind, name) = schema.kind_and_name(*object);
-        let error = error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}");
-        Err(match schema.access.secured.contains(object) {
-            true => error.with_detail(
-                "It has row-level security, and policies are not supported, so only its owner may use it.",
-            ),
-            false => error,
-        })
+        match needs.iter().find(|&&need| !self.has(need)) {
+            None => Ok(()),
+            Some((_, Privilege::Identity)) => Err(SqlError::unsupported(
+                "a change of role between planning a statement with row-level security and running it",
+            )),
+            Some((object, _)) => {
+                let (kind, name) = schema.kind_and_name(*object);
+                Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
+            }
+        }
     }
 }
 

@@ -57,7 +57,8 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         match self.callee(call)? {
             Callee::Scalar(value) | Callee::Inlined(value, _) => {
-                Ok(Typed { expr: self.hoist_if_stable(value.expr), location: None, ..value })
+                let call = self.in_policy(value.expr);
+                Ok(Typed { expr: self.hoist_if_stable(call), location: None, ..value })
             }
             Callee::Row(row, columns) => Ok(self.returned_row(&row.clone(), row, columns)),
             Callee::Set(set) => {

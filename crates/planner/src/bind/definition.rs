@@ -88,6 +88,7 @@ impl<'a> Binder<'a> {
         let tree = Tree::parse(&definition.source)?;
         let mut binder = Binder::new(self.database, Vec::new()).replaying(definition);
         (binder.slots.0, binder.depth) = (self.slots.0, self.depth);
+        binder.policing = self.policing.inherited();
         binder.is_rehearsal = self.is_defining() || self.is_rehearsal;
         let bound = binder.nested(|binder| bind(binder, tree.root()))?;
         self.slots = binder.slots;
@@ -149,31 +150,31 @@ impl<'a> Binder<'a> {
         let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
         self.is_stored = true;
         let node = select.target_list().first().map_or(Node::None, |target| target.val());
-        let names = table.map(|table| {
-            let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
-            let names = scope::table_names(table, name);
-            // What has been stored or placed by a whole row's old columns must go on by those.
-            let names = match [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause)
-            {
-                true => self.as_defined(table.id, names),
-                false => self.as_defined_in_from(table.id, names),
-            };
-            if clause == super::TRIGGER_CONDITION {
-                Binder::old_and_new(table, names)
-            } else {
-                names
-            }
-        });
+        let names = table.map(|table| self.names_in_definition(table, clause));
         let (typed, _) = self.in_level(|binder| {
             binder.level().names = names.unwrap_or_default();
             binder.in_clause(clause, node)
         })?;
-        if typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _))) {
+        if clause != super::POLICY
+            && typed.expr.contains(&|expr| matches!(expr, Expr::Apply(Op::Subquery(_), _)))
+        {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {clause}");
         } else if [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause) {
             return Ok(Typed { expr: self.inline(typed.expr)?, ..typed });
         }
         Ok(typed)
+    }
+
+    /// The columns of the table that an expression is over.
+    pub(super) fn names_in_definition(&mut self, table: &Table, clause: &str) -> Vec<Name> {
+        let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
+        let names = scope::table_names(table, name);
+        // What has been stored or placed by a whole row's old columns must go on by those.
+        let names = match [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause) {
+            true => self.as_defined(table.id, names),
+            false => self.as_defined_in_from(table.id, names),
+        };
+        if clause == super::TRIGGER_CONDITION { Binder::old_and_new(table, names) } else { names }
     }
 
     fn recorder(&mut self) -> Option<&mut Recorder<'a>> {

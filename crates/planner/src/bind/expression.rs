@@ -266,7 +266,7 @@ impl Binder<'_> {
             SVFOP_CURRENT_ROLE | SVFOP_CURRENT_USER | SVFOP_USER | SVFOP_SESSION_USER => {
                 let is_session = function.op == SVFOP_SESSION_USER;
                 let builtin = if is_session { Builtin::SessionUser } else { Builtin::CurrentUser };
-                let user = Expr::Apply(Op::Builtin(builtin), vec![]);
+                let user = self.in_policy(Expr::Apply(Op::Builtin(builtin), vec![]));
                 return Ok(Typed::new(user, Type::NAME));
             }
             SVFOP_CURRENT_CATALOG => {

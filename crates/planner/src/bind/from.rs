@@ -11,10 +11,10 @@ use shardline_value::{Coercion, Result, Type, resolve_aggregate};
 
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
-use crate::access::Privilege;
-use crate::catalog::{Binding, Oid, Schema, View, no_such_relation};
+use crate::access::{Need, Privilege};
+use crate::catalog::{Binding, Oid, PolicyCommand, Schema, Table, View, no_such_relation};
 use crate::parse::tree;
-use crate::plan::{AggregateCall, Expr, Join, JoinKind, Op, Operator, Plan, Scan, Slot, Window};
+use crate::plan::{AggregateCall, Expr, Join, JoinKind, Op, Operator, Plan, Slot, Window};
 use crate::{Column, bail, error, refuse, system};
 
 /// The alias under which `shardline backup` also sees the hidden columns that it saves.
@@ -203,11 +203,7 @@ impl Binder<'_> {
                 .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
             }
             self.add_lockable(id);
-            let plan = if relation.inh {
-                self.scan(table, Mode::Shared)
-            } else {
-                Scan::whole(table, Mode::Shared)
-            };
+            let plan = self.readable_rows(table, !relation.inh)?;
             let mut names = table_names(table, name);
             if schema.is_restoring
                 && relation.alias().and_then(|it| it.aliasname()) == Some(STORED)
@@ -235,7 +231,24 @@ impl Binder<'_> {
             Ok((binder.query(root, &[])?, take(&mut binder.lockables)))
         })?;
         self.add_lockable_view(view, lockables);
-        Ok(Rows { columns: view.columns.clone(), ..rows })
+        let plan = match self.is_barrier(view) {
+            true => rows.plan.then(Operator::Barrier(None)),
+            false => rows.plan,
+        };
+        Ok(Rows { columns: view.columns.clone(), plan })
+    }
+
+    pub(super) fn is_barrier(&self, view: &View) -> bool {
+        let schema = &self.database.schema;
+        let was_barrier = schema.security.barriers.contains(&view.id);
+        // A snapshot's view is a barrier if it has become one since.
+        was_barrier || self.database.obsolete.guarded_otherwise.contains(&view.id)
+    }
+
+    /// The rows of a table that the text which is being bound may read.
+    pub(super) fn readable_rows(&mut self, table: &Table, is_only: bool) -> Result<Plan> {
+        let policed = self.policed(table.id, self.policing.reader)?;
+        self.visible_rows((table, is_only), policed, PolicyCommand::Select, Mode::Shared)
     }
 
     /// Binds a view's query, and sees to the rights that this needs.
@@ -244,20 +257,33 @@ impl Binder<'_> {
         view: &View,
         bind: impl FnOnce(&mut Binder, Node) -> Result<T>,
     ) -> Result<T> {
-        let (bound, needs, mut invokers) = self.apart(&view.query, |binder, root| {
+        let owner = self.database.schema.access.owner_of(view.id);
+        let reader = (!view.is_invoker).then_some(owner);
+        let (bound, needs, invokers) = self.apart(&view.query, |binder, root| {
+            binder.policing.reader = reader;
             Ok((bind(binder, root)?, take(&mut binder.needs), take(&mut binder.invoker_needs)))
         })?;
-        let schema = &self.database.schema;
         // The statement relies on the roles that own the view and those beneath it.
-        let owner = (schema.access.owner_of(view.id), Privilege::Nothing);
-        self.needs
-            .extend(needs.iter().copied().filter(|it| it.1 == Privilege::Nothing).chain([owner]));
+        self.needs.push((owner, Privilege::Nothing));
+        self.need_as(reader, needs, invokers).map(|()| bound)
+    }
+
+    /// Takes the needs of a definition that is read with an owner's rights, or else with those of the
+    /// role that runs the statement. That role needs the `invokers` among them in any case.
+    pub(super) fn need_as(
+        &mut self,
+        owner: Option<Oid>,
+        mut needs: Vec<Need>,
+        mut invokers: Vec<Need>,
+    ) -> Result<()> {
+        self.needs.extend(needs.iter().copied().filter(|it| it.1 == Privilege::Nothing));
         self.needs.dedup();
-        if view.is_invoker {
+        if owner.is_none() {
             invokers = needs;
-        } else if !self.is_defining() {
+        } else if let Some(owner) = owner.filter(|_| !self.is_defining()) {
             // A plan lasts only as long as the grants do, so the owner's can be checked now.
-            self.database.require(schema.access.owner_of(view.id), &needs)?;
+            needs.retain(|it| it.1 != Privilege::Identity);
+            self.database.require(owner, &needs)?;
             self.needs.extend(self.database.audited_among(&needs));
             let redefined = &self.database.obsolete.redefined;
             let beneath = needs.iter().filter(|it| redefined.contains(&it.0));
@@ -265,7 +291,7 @@ impl Binder<'_> {
         }
         self.needs.extend(&invokers);
         self.invoker_needs.extend(invokers);
-        Ok(bound)
+        Ok(())
     }
 
     /// `TABLESAMPLE partition(n)`, by which a client reads a huge table a piece at a time. For smaller
@@ -434,9 +460,11 @@ fn never_null_column(schema: &Schema, plan: &Plan) -> Option<usize> {
         // A primary key's column, or else the row's id.
         Operator::Scan(scan) => schema.tables[&scan.table].key.last().copied(),
         Operator::Join(join) if join.kind == JoinKind::Full => None,
-        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) | Operator::Join(_) => {
-            never_null_column(schema, &plan.inputs[0])
-        }
+        Operator::Barrier(_)
+        | Operator::Filter(_)
+        | Operator::Order(_)
+        | Operator::Let(_)
+        | Operator::Join(_) => never_null_column(schema, &plan.inputs[0]),
         Operator::Project(exprs) => {
             let column = never_null_column(schema, &plan.inputs[0])?;
             exprs.iter().position(|expr| *expr == Expr::Column(column))

@@ -94,6 +94,9 @@ impl Binder<'_> {
             if !items.is_empty() && !name.is_some_and(|name| items.contains(name)) {
                 continue;
             }
+            for table in Vec::from_iter(self.lockables[first..].iter().map(|it| it.table)) {
+                self.narrow_for_locking(&mut source.plan, table)?;
+            }
             for lockable in &self.lockables[first..] {
                 if !self.is_defining() {
                     lockable.owners_may.clone()?;
@@ -196,9 +199,13 @@ fn lock_scans(plan: &mut Plan, table: &Table, mode: Mode, wait: Wait) {
             }
         }
     }
-    // A query of `WITH` may read the same table, and is never locked.
-    let skipped = usize::from(plan.is_fence() || matches!(plan.operator, Operator::With(_)));
+    let skipped = unlocked_inputs(plan);
     plan.inputs.iter_mut().skip(skipped).for_each(|input| lock_scans(input, table, mode, wait));
+}
+
+/// How many of its first inputs a locking clause does not reach. A query of `WITH` is never locked.
+pub(super) fn unlocked_inputs(plan: &Plan) -> usize {
+    usize::from(plan.is_fence() || matches!(plan.operator, Operator::With(_)))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -211,11 +218,12 @@ pub(super) enum Marks<'a> {
 
 /// Whether [`with_marks`] can take marks through it.
 fn passes_rows_on(operator: &Operator) -> bool {
-    use Operator::{Append, Expand, Filter, Join, Let, LockRows, Order, Project, With};
+    use Operator::{Append, Barrier, Expand, Filter, Join, Let, LockRows, Order, Project, With};
     streams_window(operator)
         || matches!(
             operator,
             Filter(_)
+                | Barrier(_)
                 | Order(_)
                 | Let(_)
                 | LockRows(_)
@@ -261,7 +269,11 @@ pub(super) fn with_marks(schema: &Schema, mut plan: Plan, marks: Marks) -> Resul
     plan.width += added.iter().sum::<usize>();
     let first_marks = before[0]..before[0] + added[0];
     match &mut plan.operator {
-        Operator::Filter(_) | Operator::Order(_) | Operator::Let(_) | Operator::LockRows(_) => {}
+        Operator::Barrier(_)
+        | Operator::Filter(_)
+        | Operator::Order(_)
+        | Operator::Let(_)
+        | Operator::LockRows(_) => {}
         Operator::With(_) if added[0] == 0 => {}
         Operator::Project(exprs) => exprs.extend(first_marks.map(Expr::Column)),
         Operator::Append => {

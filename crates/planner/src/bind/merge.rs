@@ -13,7 +13,7 @@ use super::target::Target;
 use super::write::as_target;
 use super::{Binder, Rows};
 use crate::access::Privilege;
-use crate::catalog::Operation;
+use crate::catalog::{Operation, PolicyCommand};
 use crate::plan::{
     Action, Expr, Join, JoinKind, Op, Operator, Plan, Slot, StatementTriggers, Write,
     calls_watch_writes,
@@ -39,7 +39,8 @@ impl Binder<'_> {
         let width = target.columns.len();
         let is_matched = Expr::Apply(Op::IsNull, vec![Expr::Column(width)]).negated();
         let marked = (0..width).map(Expr::Column).chain([Expr::constant(true)]);
-        let rows = self.rows_of(target)?.project(marked.collect());
+        self.need(target, &[Privilege::Select])?;
+        let rows = self.rows_of(target, PolicyCommand::Select)?.project(marked.collect());
         let source = self.source(merge.source_relation())?;
         let theirs = Vec::from_iter(source.names.into_iter().map(|name| name.shifted(width + 1)));
         let own =
@@ -66,8 +67,7 @@ impl Binder<'_> {
         };
 
         let (slot, choice) = (self.slots.take(), joined.width);
-        let (mut cases, mut writes, mut privileges) =
-            (Vec::new(), Vec::new(), vec![Privilege::Select]);
+        let (mut cases, mut writes, mut privileges) = (Vec::new(), Vec::new(), Vec::new());
         for (number, clause) in clauses.iter().enumerate() {
             let is_alike = |it: &&MergeWhenClause| it.match_kind == clause.match_kind;
             if clauses[..number]
@@ -94,8 +94,15 @@ impl Binder<'_> {
                 let holds =
                     |it| Expr::apply(Op::IsDistinct, vec![it, Expr::constant(true)]).negated();
                 let conditions = [test].into_iter().chain(conditions.into_iter().map(holds));
-                cases.extend([all_of(conditions.collect()), number]);
-                writes.extend(binder.merge_action(target, clause, chosen)?);
+                let (is_chosen, mut number) = (all_of(conditions.collect()), number);
+                let action = binder.merge_action(target, clause, chosen)?;
+                if let Some((_, write)) = &action {
+                    for demand in binder.merge_demands(target, write)?.into_iter().rev() {
+                        number = Expr::Apply(Op::Case, vec![demand, number, Expr::NULL]);
+                    }
+                }
+                cases.extend([is_chosen, number]);
+                writes.extend(action);
                 Ok(())
             })?;
         }

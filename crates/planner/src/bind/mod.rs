@@ -23,6 +23,7 @@ mod merge;
 mod operator;
 mod parameters;
 mod partition;
+mod policy;
 mod publication;
 mod recheck;
 mod routine;
@@ -54,6 +55,7 @@ pub use partition::{
     PARTITION_KEY, has_outdated_key, partition_condition, partition_key, partition_levels,
 };
 use pg_raw_parse::Node;
+pub use policy::{POLICY, Policed, as_policy};
 pub use publication::{ROW_FILTER, as_row_filter, row_filter};
 pub use recheck::streams_window;
 pub use row::record;
@@ -61,7 +63,9 @@ use scope::Level;
 pub use scope::{Precedence, Shape, Variable, shape_digest, without_domains};
 use shardline_value::{Cast, Coercion, Result, RowType, SqlError, Type, Value};
 use statement::Reading;
-pub use statement::{Bound, Digest, Origin, Planned, count_parameters, plan_statement};
+pub use statement::{
+    Bound, Digest, Origin, Planned, count_parameters, plan_for_key, plan_statement,
+};
 pub use subscript::WITH_PART;
 pub use system::names_for;
 pub use target::Target;
@@ -69,7 +73,7 @@ pub use trigger::{TRIGGER_CONDITION, trigger_condition};
 pub use types::unchecked_domain_array;
 use with::CommonTable;
 
-use crate::access::Need;
+use crate::access::{Need, Privilege};
 use crate::cache::Database;
 use crate::catalog::{Attribute, Oid, Presence};
 use crate::parse::tree;
@@ -125,6 +129,7 @@ pub struct Binder<'a> {
     pub named_records: std::cell::RefCell<std::collections::BTreeSet<Slot>>,
     /// Those of `security_invoker` views, which are the caller's even within another view.
     invoker_needs: Vec<Need>,
+    policing: policy::Policing,
     lockables: Vec<locking::Lockable>,
     /// Those of the query whose `FROM` is being bound.
     locking: Vec<locking::LockingClause>,
@@ -244,6 +249,7 @@ impl<'a> Binder<'a> {
             reads: Vec::new(),
             needs: Vec::new(),
             named_records: Default::default(),
+            policing: Default::default(),
             lockables: Vec::new(),
             invoker_needs: Vec::new(),
             locking: Vec::new(),
@@ -286,7 +292,8 @@ impl<'a> Binder<'a> {
     pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {
         let mut plan = plan::optimize(self.database, &mut self.slots, plan)?;
         let mut seen = rustc_hash::FxHashSet::default();
-        plan.require(&self.needs.iter().copied().filter(|&need| seen.insert(need)).collect());
+        let travels = |&need: &Need| need.1 != Privilege::Identity && seen.insert(need);
+        plan.require(&self.needs.iter().copied().filter(travels).collect());
         Ok(plan)
     }
 

@@ -429,7 +429,8 @@ impl Binder<'_> {
                 (Some(only), None) => {
                     only.check_reach()?;
                     let value = only.value.clone();
-                    self.use_column(only.origin, location);
+                    // A policy's subquery may read its own table, whose columns are not the row's.
+                    self.use_column(only.origin, if depth == 0 { location } else { -1 });
                     return Ok(Some(self.taken_from(depth, value)));
                 }
                 (Some(_), Some(_)) => {

@@ -225,10 +225,30 @@ pub fn plan_statement(
     declared: Vec<Type>,
     tables: Vec<Variable>,
 ) -> Result<Planned> {
+    plan(database, text, declared, tables, None)
+}
+
+/// See [`Database::plan_for_key`].
+pub fn plan_for_key(
+    database: &Database,
+    child: Oid,
+    text: &str,
+    types: Vec<Type>,
+) -> Result<Planned> {
+    plan(database, text, types, Vec::new(), Some(child))
+}
+
+fn plan(
+    database: &Database,
+    text: &str,
+    declared: Vec<Type>,
+    tables: Vec<Variable>,
+    exempt: Option<Oid>,
+) -> Result<Planned> {
     let tree = Tree::parse(text)?;
     let new_binder = |foreseen| {
         let mut binder = Binder::new(database, declared.clone());
-        binder.inference.foreseen = foreseen;
+        (binder.inference.foreseen, binder.policing.exempt) = (foreseen, exempt);
         Binder { text: Some(text), variables: tables.clone(), ..binder }
     };
     let mut binder = new_binder(Default::default());
@@ -521,6 +541,12 @@ impl Binder<'_> {
         };
         if table.relations.len() > 1 {
             bail!(WRONG_OBJECT_TYPE, "cannot copy to a view that has no INSTEAD OF INSERT trigger");
+        } else if table.policed.is_some() {
+            return Err(crate::error!(
+                FEATURE_NOT_SUPPORTED,
+                "COPY FROM not supported with row-level security"
+            )
+            .with_hint("Use INSERT statements instead."));
         }
         self.need(table, &[Privilege::Insert])?;
         let overriding = OverridingKind::OVERRIDING_SYSTEM_VALUE;
@@ -583,9 +609,13 @@ impl Binder<'_> {
         if table.partitioning.is_some() {
             bail!(WRONG_OBJECT_TYPE, "cannot copy from partitioned table \"{}\"", table.name);
         }
-        let plan = Scan::whole(table, Mode::Shared)
-            .project(positions.into_iter().map(Expr::Column).collect());
-        Ok(Rows { plan, columns })
+        self.with(None, |binder| {
+            let rows = binder.readable_rows(table, true)?;
+            Ok(Rows {
+                plan: rows.project(positions.into_iter().map(Expr::Column).collect()),
+                columns,
+            })
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 //! view's names and whose rows must meet the view's conditions.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::ops::Deref;
 
 use pg_raw_parse::Node;
@@ -13,14 +14,17 @@ use shardline_store::Mode;
 use shardline_value::Result;
 
 use super::grouping::has_aggregate;
+use super::policy::Policed;
 use super::scope::{Name, table_names};
 use super::sets::has_set;
 use super::window::has_window;
 use super::{Binder, Typed};
 use crate::access::Privilege;
-use crate::catalog::{CheckOption, Oid, Operation, Table, Timing, View, no_such_relation};
+use crate::catalog::{
+    CheckOption, Oid, Operation, PolicyCommand, Table, Timing, View, no_such_relation,
+};
 use crate::parse::tree;
-use crate::plan::{Expr, Op, Plan, Scan};
+use crate::plan::{Expr, Op, Operator, Plan};
 use crate::{bail, error, system};
 
 /// It dereferences to the relation that is really written.
@@ -34,10 +38,14 @@ pub struct Target<'a> {
     pub relations: Vec<Oid>,
     /// The columns of the one that it names, over the row of the last.
     exposed: Vec<Name>,
-    /// Of each view on the way, the innermost first.
-    conditions: Vec<Expr>,
+    /// Of each view on the way, the innermost first, with whether that is a barrier.
+    conditions: Vec<(Vec<Expr>, bool)>,
     /// Those that a new row must meet, each with its view.
     checks: Vec<(String, Expr)>,
+    /// Present if the write is under the table's policies.
+    pub(super) policed: Option<Policed>,
+    /// Whether the statement needs `SELECT` on it.
+    pub(super) is_read: Cell<bool>,
 }
 
 /// A simple view, over the row of the one relation in its `FROM`.
@@ -70,9 +78,12 @@ impl<'a> Target<'a> {
             exposed,
             conditions: Vec::new(),
             checks: Vec::new(),
+            policed: None,
+            is_read: Cell::new(false),
         }
     }
 
+    /// For the engine's own writes, which no policy binds. A statement's come from [`Binder::target`].
     pub fn of_table(table: &'a Table) -> Target<'a> {
         Target::new(Cow::Borrowed(table), false)
     }
@@ -130,7 +141,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
-        self.target_beneath((id, false), operation, false)
+        self.target_beneath((id, false, self.policing.reader), operation, false)
     }
 
     pub(super) fn named_target(
@@ -139,12 +150,13 @@ impl<'a> Binder<'a> {
         operation: Operation,
     ) -> Result<Target<'a>> {
         let is_only = relation.is_some_and(|relation| !relation.inh);
-        self.target_beneath((self.written_relation(relation)?, is_only), operation, false)
+        let id = self.written_relation(relation)?;
+        self.target_beneath((id, is_only, self.policing.reader), operation, false)
     }
 
     fn target_beneath(
         &mut self,
-        (id, is_only): (Oid, bool),
+        (id, is_only, reader): (Oid, bool, Option<Oid>),
         operation: Operation,
         is_checked: bool,
     ) -> Result<Target<'a>> {
@@ -154,7 +166,8 @@ impl<'a> Binder<'a> {
             bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"");
         }
         let Some(view) = schema.views.get(&id) else {
-            return Ok(Target { is_only, ..Target::of_table(schema.table_to_use(id)?) });
+            let (table, policed) = (schema.table_to_use(id)?, self.policed(id, reader)?);
+            return Ok(Target { is_only, policed, ..Target::of_table(table) });
         };
         if schema
             .triggers_for(id, operation, |_| true)
@@ -177,8 +190,9 @@ impl<'a> Binder<'a> {
             .with_hint(format!("Provide an INSTEAD OF {verb} trigger.")));
         };
         let cascades = is_checked || view.check_option == Some(CheckOption::Cascaded);
-        let mut target =
-            self.nested(|binder| binder.target_beneath((base, is_only), operation, cascades))?;
+        let reader = (!view.is_invoker).then(|| schema.access.owner_of(id));
+        let mut target = self
+            .nested(|binder| binder.target_beneath((base, is_only, reader), operation, cascades))?;
         let beneath = std::mem::take(&mut target.exposed);
         let lowered = |expr: Expr| match schema.views.contains_key(&base) {
             true => expr.with_columns(|column| beneath[column].value.expr.clone()),
@@ -189,12 +203,11 @@ impl<'a> Binder<'a> {
             let name = Name::new(Some(&view.name), &column.name, value);
             target.exposed.push(Name { relation: Some(id), ..name });
         }
-        for condition in conditions.into_iter().map(lowered) {
-            if (is_checked || view.check_option.is_some()) && operation != Operation::Delete {
-                target.checks.push((view.name.clone(), condition.clone()));
-            }
-            target.conditions.push(condition);
+        let conditions = Vec::from_iter(conditions.into_iter().map(lowered));
+        if (is_checked || view.check_option.is_some()) && operation != Operation::Delete {
+            target.checks.extend(conditions.iter().map(|it| (view.name.clone(), it.clone())));
         }
+        target.conditions.push((conditions, self.is_barrier(view)));
         target.relations.insert(0, id);
         Ok(target)
     }
@@ -238,13 +251,24 @@ impl<'a> Binder<'a> {
     }
 
     /// The rows that an update or a delete can reach.
-    pub(super) fn rows_of(&mut self, target: &Target) -> Result<Plan> {
-        let rows = match self.database.schema.views.get(&target.id) {
+    pub(super) fn rows_of(&mut self, target: &Target, command: PolicyCommand) -> Result<Plan> {
+        let mut rows = match self.database.schema.views.get(&target.id) {
             Some(view) => self.view_rows(view)?.plan,
-            None if target.is_only => Scan::whole(target, Mode::Exclusive),
-            None => self.scan(target, Mode::Exclusive),
+            None => self.visible_rows(
+                (target, target.is_only),
+                target.policed,
+                command,
+                Mode::Exclusive,
+            )?,
         };
-        Ok(rows.filter(target.conditions.clone()))
+        let mut pending = Vec::new();
+        for (conditions, is_barrier) in &target.conditions {
+            pending.extend_from_slice(conditions);
+            if *is_barrier {
+                rows = rows.filter(std::mem::take(&mut pending)).then(Operator::Barrier(None));
+            }
+        }
+        Ok(rows.filter(pending))
     }
 
     /// The caller needs these on the relation that it names, and each view's owner on the next.
@@ -252,6 +276,7 @@ impl<'a> Binder<'a> {
         let (schema, on) =
             (&self.database.schema, |id| Vec::from_iter(privileges.iter().map(|&it| (id, it))));
         self.needs.extend(on(target.relations[0]));
+        target.is_read.update(|is_read| is_read || privileges.contains(&Privilege::Select));
         if let Some(table) = target.relations.last().and_then(|id| schema.tables.get(id))
             && privileges.iter().any(|it| matches!(it, Privilege::Insert | Privilege::Update))
         {

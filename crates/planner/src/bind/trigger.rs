@@ -75,7 +75,7 @@ impl<'a> Binder<'a> {
     pub(super) fn written(
         &mut self,
         target: &Target,
-        input: Plan,
+        mut input: Plan,
         mut write: Write,
         around: &mut StatementTriggers,
     ) -> Result<Plan> {
@@ -108,6 +108,7 @@ impl<'a> Binder<'a> {
         write.triggers.need_coordinator |= !write.calling_checks(self.database).is_empty();
         self.allow_for_triggers(target, &mut write);
         self.list_derived(target, &mut write)?;
+        self.police(target, &mut input, &mut write)?;
         let width = input.width + usize::from(write.tells_updates);
         Ok(Plan { width, ..input.then(Operator::Write(Box::new(write))) })
     }

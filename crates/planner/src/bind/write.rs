@@ -12,7 +12,7 @@ use super::select::Targets;
 use super::target::Target;
 use super::{Binder, Rows, Typed};
 use crate::access::Privilege;
-use crate::catalog::{Attribute, Identity, Operation, Table};
+use crate::catalog::{Attribute, Identity, Operation, PolicyCommand, Table};
 use crate::parse::tree;
 use crate::plan::{Action, Expr, Operator, Plan, StatementTriggers, Write};
 use crate::{Column, bail, error, refuse};
@@ -41,7 +41,7 @@ impl Binder<'_> {
                 Node::InsertStmt(insert) => binder.insert(insert, table, names)?,
                 Node::UpdateStmt(update) => {
                     let mut input = binder.victims(
-                        table,
+                        (table, PolicyCommand::Update),
                         names,
                         update.from_clause(),
                         update.where_clause(),
@@ -58,7 +58,7 @@ impl Binder<'_> {
                 }
                 Node::DeleteStmt(delete) => {
                     let input = binder.victims(
-                        table,
+                        (table, PolicyCommand::Delete),
                         names,
                         delete.using_clause(),
                         delete.where_clause(),
@@ -74,11 +74,10 @@ impl Binder<'_> {
                 _ => Some(Expr::constant(0)),
             };
             let targets = returned.map_or_else(|| binder.returned_targets(returning), Ok)?;
-            let rows = binder.returning(table, input, write, targets)?;
             if binder.level().first_named.is_some_and(|column| column < table.columns.len()) {
                 binder.need(table, &[Privilege::Select])?;
             }
-            Ok(rows)
+            binder.returning(table, input, write, targets)
         })
     }
 
@@ -135,12 +134,12 @@ impl Binder<'_> {
     /// The rows to update or delete, each followed by the rows that it is joined with.
     fn victims(
         &mut self,
-        table: &Target,
+        (table, command): (&Target, PolicyCommand),
         names: Vec<Name>,
         others: &NodeList,
         filter: Node,
     ) -> Result<Plan> {
-        let target = Source { plan: self.rows_of(table)?, names };
+        let target = Source { plan: self.rows_of(table, command)?, names };
         let mut source = self.sources(Some(target), others)?;
         // A write tells by its input's width that a row may come more than once.
         if !others.is_empty() && source.plan.width == table.columns.len() {

@@ -18,7 +18,7 @@ use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
 use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
 use crate::code::Code;
-use crate::plan::{Piece, Row, RowPlan};
+use crate::plan::{Piece, Row, RowPlan, Write};
 use crate::plpgsql::Function;
 use crate::settings::Settings;
 use crate::{bail, codec, parse};
@@ -51,6 +51,8 @@ pub struct Database {
     /// Who is compiling what. One that has been set aside is nothing to the others.
     compiling: Rc<RefCell<Vec<Compilation>>>,
     statements: Cache<Rc<Planned>>,
+    /// See [`Database::plan_for_key`].
+    key_statements: Cache<Rc<Planned>>,
     pieces: Cache<CompiledPiece>,
     /// By their digests.
     named_pieces: Cache<CompiledPiece>,
@@ -91,6 +93,7 @@ impl Database {
             compiling,
             statements,
             pieces,
+            key_statements: Cache::default(),
             named_pieces: Cache::default(),
             rights,
             audited: Default::default(),
@@ -256,6 +259,13 @@ impl Database {
         self.plan(&parse::statement_key(text, types))
     }
 
+    /// Plans a foreign key's check or action on its `child` table, whose policies do not apply.
+    pub fn plan_for_key(&self, child: Oid, text: &str, types: &[Type]) -> Result<Rc<Planned>> {
+        self.key_statements.get_or_make(&parse::statement_key(text, types), || {
+            Ok(Rc::new(bind::plan_for_key(self, child, text, types.to_vec())?))
+        })
+    }
+
     /// Plans a statement that may have more parameters than are declared.
     pub fn plan_with_inference(&self, text: &str, declared: &[Type]) -> Result<Rc<Planned>> {
         let mut types = declared.to_vec();
@@ -321,9 +331,11 @@ impl Database {
     pub fn may_write(&self, user: Oid) -> bool {
         let (schema, access) = (&self.schema, &self.schema.access);
         let lets_write = |&(id, privilege): &(Oid, Privilege)| match privilege {
-            Privilege::Select | Privilege::Connect | Privilege::Temporary | Privilege::Nothing => {
-                false
-            }
+            Privilege::Select
+            | Privilege::Connect
+            | Privilege::Temporary
+            | Privilege::Nothing
+            | Privilege::Identity => false,
             Privilege::Usage => schema.sequences.contains_key(&id),
             Privilege::Execute => schema.routines.get(&id).is_some_and(|it| it.is_definer),
             _ => !schema.is_temporary(id),
@@ -403,6 +415,12 @@ impl Database {
         Ok(self.row_plans.borrow_mut().entry(table).or_insert(plan).clone())
     }
 
+    /// That of a write's table, with the checks of the policies that the write is under.
+    #[inline]
+    pub fn row_plan_of(&self, write: &Write) -> Result<Rc<RowPlan>> {
+        Ok(self.row_plan(write.table)?.under_policies_of(write))
+    }
+
     /// A routine, or the function of a trigger.
     /// Fails if it is asked for while it is being compiled, which is how recursion shows.
     pub fn function(&self, routine: impl Into<FunctionId>) -> Result<Rc<Function>> {
@@ -437,6 +455,7 @@ impl Database {
             match (name.to_ascii_lowercase().as_str(), value.as_str()) {
                 ("datestyle", "ISO, DMY") => scope.is_day_first = true,
                 ("datestyle", "ISO, MDY") => scope.is_day_first = false,
+                ("row_security", value) => scope.refuses_policies = value == "off",
                 _ => {}
             }
             if let ("role" | "session_authorization", Some(role)) =

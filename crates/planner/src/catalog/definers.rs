@@ -121,6 +121,7 @@ impl Redefinition<'_> {
             .chain(old.namespaces.0.iter().filter(has_moved).map(|(_, &id)| id))
             .chain(changed(&access.owners, &later.owners))
             .chain(changed(&later.owners, &access.owners))
+            .chain(old.security.changed_by(&new.security))
             .chain(later.secured.symmetric_difference(&access.secured).copied());
         self.objects.extend(all);
         for (namespace, &id) in old.namespaces.0.iter().filter(has_moved) {
@@ -224,6 +225,9 @@ impl Redefinition<'_> {
             self.objects.push(grant.object);
             self.add(Definer::public_right(grant.object));
         }
+        for &role in old.security.bypassers.symmetric_difference(&new.security.bypassers) {
+            self.add(Definer::Object(role));
+        }
         if revoked.is_empty() && codec::encode(&access.roles) == codec::encode(&later.roles) {
             return;
         }
@@ -242,6 +246,10 @@ impl Redefinition<'_> {
                 (access.inherited_by(name), later.inherited_by(name));
             if !later_groups.is_subset(&groups) || !later_inherited.is_subset(&inherited) {
                 self.add(Definer::Anything);
+            }
+            // Its groups decide which policies apply, and one more may be restrictive.
+            if inherited != later_inherited && !access.secured.is_empty() {
+                self.add(Definer::Object(role.id));
             }
             let has_left = !inherited.is_subset(&later_inherited);
             let is_concerned =
@@ -274,6 +282,11 @@ impl Redefinition<'_> {
             old.owner_of(view.id) == role && used.any(|it| lost.contains(&it.oid()))
         });
         self.objects.extend(views.map(|view| view.id));
+        // So has whatever is read by the policies beneath its views.
+        let policies = old.security.policies.values().filter(|policy| {
+            policy.definitions().flat_map(|it| &it.dependencies).any(|it| lost.contains(&it.oid()))
+        });
+        self.objects.extend(policies.map(|policy| policy.id));
         lost.into_iter().for_each(|object| self.add(Definer::Right { object, role }));
     }
 

@@ -188,6 +188,18 @@ impl Printer<'_> {
                 schema.type_with_oid(id.0).map(|ty| schema.type_name(ty)).unwrap_or_default()
             }
             Binding::RegClass(id) => self.literal(first, &schema.show(*id), Type::REGCLASS),
+            Binding::Column(table, column) if self.has_subquery() => {
+                // A bare name could mean a column of the subquery, and so could a bare table's.
+                let table = &schema.tables[table];
+                let is_item = |at: usize| {
+                    self.tokens[at].name().as_ref() == Some(&table.name) && !self.is(at + 1, ".")
+                };
+                let qualifier = match (0..self.tokens.len()).any(is_item) {
+                    true => schema.qualify(table.namespace, &table.name),
+                    false => quote_identifier(&table.name).into_owned(),
+                };
+                format!("{qualifier}.{}", quote_identifier(&table.columns[*column].name))
+            }
             Binding::Column(table, column) => {
                 let name = quote_identifier(&schema.tables[table].columns[*column].name);
                 let qualifier = self.tokens[first..last].iter().rev().find_map(Token::name);
@@ -316,6 +328,11 @@ impl Printer<'_> {
 
     fn is(&self, position: usize, text: &str) -> bool {
         self.tokens.get(position).is_some_and(|token| token.is(text))
+    }
+
+    /// Of the expressions that are kept, only a policy's can.
+    fn has_subquery(&self) -> bool {
+        self.tokens[1..].iter().any(|it| it.is_any(&["select", "table", "values"]))
     }
 
     fn mentions(&self, name: &str) -> bool {

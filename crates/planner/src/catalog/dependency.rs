@@ -208,6 +208,10 @@ impl Schema {
             trigger.columns.iter().for_each(|&it| edges.uses(object, Column(trigger.relation, it)));
             trigger.condition.iter().for_each(|condition| edges.is_defined_by(object, condition));
         }
+        for policy in self.security.policies.values() {
+            edges.belongs_to(Whole(policy.id), Whole(policy.table));
+            policy.definitions().for_each(|it| edges.is_defined_by(Whole(policy.id), it));
+        }
         for (&id, member) in &self.feed.members {
             edges.belongs_to(Whole(id), Whole(member.publication));
             edges.belongs_to(Whole(id), Whole(member.object));
@@ -287,6 +291,10 @@ impl Schema {
                     let relation = self.describe(Object::Whole(trigger.relation))?;
                     ("trigger", format!("{} on {relation}", trigger.name))
                 }
+                _ if let Some(policy) = self.security.policies.get(&id) => {
+                    let table = self.describe(Object::Whole(policy.table))?;
+                    ("policy", format!("{} on {table}", policy.name))
+                }
                 (_, (kind, _)) if kind != "extension" && self.namespace_of(id).is_some() => {
                     (kind, self.show(id))
                 }
@@ -310,6 +318,7 @@ impl Schema {
             }
             _ if let Some(ty) = self.types.get(&id) => ("type", &ty.name),
             _ if let Some(trigger) = self.triggers.get(&id) => ("trigger", &trigger.name),
+            _ if let Some(policy) = self.security.policies.get(&id) => ("policy", &policy.name),
             _ if self.casts.contains_key(&id) => ("cast", ""),
             _ if let Some(it) = self.feed.publications.get(&id) => ("publication", &it.name),
             _ if self.is_materialized(id) => relation("materialized view"),
@@ -327,9 +336,15 @@ impl Schema {
         id == self.database || !["", "database"].contains(&self.kind_and_name(id).0)
     }
 
+    /// The relation that a trigger or a policy is on. Any other object stands for itself.
+    pub fn holder_of(&self, id: Oid) -> Oid {
+        let of_policy = || self.security.policies.get(&id).map(|it| it.table);
+        self.triggers.get(&id).map(|it| it.relation).or_else(of_policy).unwrap_or(id)
+    }
+
     /// Whether an object is a temporary namespace, or in one.
     pub fn is_temporary(&self, id: Oid) -> bool {
-        let id = self.triggers.get(&id).map_or(id, |trigger| trigger.relation);
+        let id = self.holder_of(id);
         let namespace = self.namespace_of(id).or_else(|| Some(self.constraint(id)?.0.namespace));
         self.temporaries.contains_key(&namespace.unwrap_or(id))
     }

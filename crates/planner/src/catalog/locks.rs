@@ -14,7 +14,7 @@ use shardline_store::Mode;
 use shardline_value::Result;
 
 use super::rows::{CLUSTER, Part, RowChange, split_key};
-use super::{Member, Object, Oid, Schema, TypeBody};
+use super::{Member, Object, Oid, Policy, Schema, TypeBody};
 use crate::access::{DefaultGrant, Grant, Role};
 use crate::codec;
 
@@ -172,13 +172,25 @@ impl Locker<'_> {
             | Part::Publication
             | Part::WithoutTickets
             | Part::ReplicaIdentity
+            | Part::Forced
+            | Part::Barrier
             | Part::Secured => self.object(codec::decode(key)?, Mode::Exclusive),
             Part::PublicationMember => {
                 for member in row.old.iter().chain(&row.new) {
                     self.object(codec::decode::<Member>(member)?.publication, Mode::Exclusive);
                 }
             }
-            Part::Replicator => _ = self.locks.0.insert(Lock::Roles, Mode::Exclusive),
+            Part::Policy => {
+                self.object(codec::decode(key)?, Mode::Exclusive);
+                for policy in row.old.iter().chain(&row.new) {
+                    let Policy { table, roles, .. } = codec::decode(policy)?;
+                    self.object(table, Mode::Exclusive);
+                    roles.into_iter().for_each(|role| self.object(role, Mode::Shared));
+                }
+            }
+            Part::Replicator | Part::Bypasser => {
+                _ = self.locks.0.insert(Lock::Roles, Mode::Exclusive)
+            }
             Part::Owner => {
                 self.object(codec::decode(key)?, Mode::Exclusive);
                 if let Some(owner) = &row.new {

@@ -19,6 +19,7 @@ mod locks;
 mod namespace;
 mod partition;
 mod placement;
+mod policy;
 mod publication;
 mod routine;
 mod rows;
@@ -47,6 +48,7 @@ pub use locks::Locks;
 pub use namespace::*;
 pub use partition::*;
 pub use placement::Placement;
+pub use policy::{Policy, PolicyCommand, RowSecurity};
 pub use publication::*;
 pub use routine::{FunctionId, Language, Parameter, Returns, Routine, Support, UserAggregate};
 pub use rows::{Load, RowChange, SCHEMA_SPACE, SchemaRows};
@@ -91,6 +93,10 @@ pub struct Schema {
     pub is_replica: bool,
     /// Whether the session is that of `shardline backup` or `shardline restore`.
     pub is_restoring: bool,
+    /// The role whose statements are bound against it, if it [has row security](Self::has_row_security).
+    pub role: Oid,
+    /// Whether `row_security` is off, so that a statement fails rather than be filtered.
+    pub refuses_policies: bool,
     /// Which of the cluster's databases this is.
     pub database: Oid,
     pub namespaces: Namespaces,
@@ -112,6 +118,7 @@ pub struct Schema {
     /// For each index, constraint or trigger that a partition has from its parent, the parent's own.
     pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
+    pub security: RowSecurity,
     pub feed: Feed,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
     pub being_rewritten: BTreeSet<Oid>,
@@ -183,6 +190,8 @@ impl Schema {
         let (mut altered, is_feed_altered) = (Vec::new(), !self.feed.is_same_as(&later.feed));
         // Each family is listed once, though all its members may name it.
         let mut families = BTreeSet::new();
+        let guarded = self.security.changed_by(&later.security).into_iter();
+        altered.extend(guarded.filter(|id| self.tables.contains_key(id)));
         let mut touched = self.tables.unshared_with(&later.tables);
         for (one, other) in [(self, later), (later, self)] {
             let triggers = definers::changed(&one.triggers, &other.triggers);

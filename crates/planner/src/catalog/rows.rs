@@ -14,7 +14,7 @@ use shardline_fiber as fiber;
 use shardline_store::{Batch, FIRST_ENGINE_SPACE, Space, Tree};
 use shardline_value::{Result, SqlError};
 
-use super::{Feed, Oid, Schema, Scope, Table, Tables};
+use super::{Feed, Oid, Policy, RowSecurity, Schema, Scope, Table, Tables};
 use crate::access::Access;
 use crate::{bail, codec};
 
@@ -71,6 +71,14 @@ pub(super) enum Part {
     Tracked,
     /// Since cluster version 6.
     SendingVersion,
+    /// Since cluster version 6.
+    Policy,
+    /// Since cluster version 6.
+    Forced,
+    /// Since cluster version 6.
+    Barrier,
+    /// Since cluster version 6.
+    Bypasser,
 }
 
 /// A row that differs between two schemas.
@@ -99,6 +107,10 @@ impl RowChange {
             | Part::LastRights
             | Part::Tracked
             | Part::SendingVersion
+            | Part::Policy
+            | Part::Forced
+            | Part::Barrier
+            | Part::Bypasser
             | Part::KeyGeneration => return false,
             // Those of the database itself are its publications' former names.
             Part::Departure => return key.starts_with(&codec::encode(&database)),
@@ -138,13 +150,14 @@ macro_rules! parts {
         #[rustfmt::skip]
         let Schema {
             path: _, barred: _, borrowed: _, lent_path: _, is_replica: _, temporary: _,
-            is_restoring: _, locked_range: _, others: _,
+            is_restoring: _, role: _, refuses_policies: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
             casts, extensions, comments, inherited, being_rewritten, builders, authors, enabled_keys,
-            last_rights, key_generations, access, used, feed,
+            last_rights, key_generations, access, security, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, departures, versions, history, without_tickets } = feed;
+        let RowSecurity { policies, forced, barriers, bypassers } = security;
         let (own, super::Namespaces(namespaces)) = (*database, namespaces);
         [
             (own, Part::Namespace, namespaces as $entries),
@@ -171,6 +184,10 @@ macro_rules! parts {
             (own, Part::Departure, departures),
             (own, Part::SendingVersion, versions),
             (own, Part::WithoutTickets, without_tickets),
+            (own, Part::Policy, policies),
+            (own, Part::Forced, forced),
+            (own, Part::Barrier, barriers),
+            (CLUSTER, Part::Bypasser, bypassers),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),
             (CLUSTER, Part::Role, roles),
@@ -389,6 +406,14 @@ impl Schema {
             let Ok(((database, Part::Table), _)) = split_key(key) else { return None };
             Some((database, postcard::from_bytes(row).expect("a table is as it was written")))
         })
+    }
+
+    /// Those of every database.
+    pub fn all_policies(&self) -> Result<Vec<Policy>> {
+        let others = self.others.iter();
+        let others = others.filter(|it| matches!(split_key(it.0), Ok(((_, Part::Policy), _))));
+        let own = self.security.policies.values().cloned().map(Ok);
+        own.chain(others.map(|(_, row)| codec::decode(row))).collect()
     }
 
     pub(super) fn from_rows(rows: Rows, database: Oid) -> Result<Schema> {

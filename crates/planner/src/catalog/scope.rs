@@ -29,6 +29,8 @@ pub struct Scope {
     pub is_restoring: bool,
     /// Whether it is that of a sweep of expired rows, with a search path.
     pub is_sweep: bool,
+    /// Whether `row_security` is off.
+    pub refuses_policies: bool,
 }
 
 /// A session's namespace for temporary objects.
@@ -49,6 +51,7 @@ impl Scope {
         // The tools set a search path, and so never share the default scope.
         let is_restoring = settings.is_restoring && search_path.is_some() && acting.is_none();
         Scope {
+            refuses_policies: settings.refuses_policies,
             is_sweep: settings.is_sweep && search_path.is_some(),
             role,
             search_path,
@@ -68,6 +71,7 @@ impl Default for Scope {
         Scope {
             role: SUPERUSER_ID,
             is_day_first: false,
+            refuses_policies: false,
             search_path,
             temporary,
             borrowed,
@@ -79,12 +83,13 @@ impl Default for Scope {
 }
 
 impl Schema {
-    /// Whether a search path means the same to every role, which lets them share their plans.
+    /// Whether a search path and a table mean the same to every role, which lets them share plans.
     pub fn is_same_for_all_roles(&self) -> bool {
-        self.namespaces.0.iter().all(|(name, &object)| {
-            let usage = Grant { object, privilege: Privilege::Usage, role: PUBLIC.into() };
-            self.access.grants.contains(&usage) && !self.access.roles.contains_key(name)
-        })
+        !self.has_row_security()
+            && self.namespaces.0.iter().all(|(name, &object)| {
+                let usage = Grant { object, privilege: Privilege::Usage, role: PUBLIC.into() };
+                self.access.grants.contains(&usage) && !self.access.roles.contains_key(name)
+            })
     }
 
     pub fn tables_with_commit_actions(&self) -> impl Iterator<Item = &Table> {
@@ -119,6 +124,8 @@ impl Schema {
         let is_restoring = scope.is_restoring && self.access.is_superuser(scope.role);
         Schema {
             path: SearchPath(path),
+            role: scope.role,
+            refuses_policies: scope.refuses_policies,
             barred,
             borrowed,
             lent_path,
@@ -177,6 +184,7 @@ impl Schema {
             && table.partition_of.is_none()
             && table.materialized.is_none()
             && table.expiry.is_none()
+            && !self.access.secured.contains(&relation)
             && keys.all(|key| key.parent != relation)
             && self.triggers.values().all(|it| it.relation != relation)
             && (is_qualified || !has_namesake())

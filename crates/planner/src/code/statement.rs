@@ -67,7 +67,7 @@ impl<'p> Point<'p> {
 
 impl<'p> Source<'p> {
     fn of_write(database: &Database, write: &'p Write, input: &'p Plan) -> Option<Source<'p>> {
-        let plan = database.row_plan(write.table).ok().filter(|it| it.may_compile(write))?;
+        let plan = database.row_plan_of(write).ok().filter(|it| it.may_compile(write))?;
         match (&write.action, &input.operator) {
             (Action::UpdateInPlace, Operator::Scan(scan))
                 if scan.is_point(&plan.relation.table) =>

@@ -103,10 +103,8 @@ impl Builder<'_> {
             builder.emit(Instruction::Jump(done));
         };
         if let Action::Upsert(_) = write.action {
-            let scan = Scan {
-                conditions: write.conditions.clone(),
-                ..Scan::of_table(table, Mode::Update)
-            };
+            let scan =
+                Scan { conditions: write.guards().to_vec(), ..Scan::of_table(table, Mode::Update) };
             let lookup = Lookup::new(plan.relation.clone(), scan, both);
             let (old, added) = (both.operands(), self.label());
             if write.escrow.is_some() {
@@ -115,7 +113,7 @@ impl Builder<'_> {
             }
             lock(self, Mode::Update);
             self.emit(Instruction::Decode { lookup, absent: skipped });
-            write.conditions.iter().for_each(|it| self.unless_true(it, &old, skipped));
+            write.guards().iter().for_each(|it| self.unless_true(it, &old, skipped));
             let new = self.patch(plan, write, &old);
             finish(self, &new);
             self.place(added);
@@ -141,7 +139,7 @@ impl Builder<'_> {
     /// Gives a new row its generated columns, and checks it.
     fn check_new(&mut self, plan: &Rc<RowPlan>, row: &mut [Operand]) {
         self.relabel(plan, row);
-        for (column, value) in &plan.generated {
+        for (column, value) in &*plan.generated {
             row[*column] = self.value(value, row);
         }
         let not_null = self.checks(plan.checks_for(ChangeKind::Insert), row);
@@ -151,7 +149,7 @@ impl Builder<'_> {
 
     /// Gives a new row the values that its indexes need, once it is known that it will be stored.
     fn finish_new(&mut self, plan: &Rc<RowPlan>, row: &mut [Operand]) -> Box<Insert> {
-        for (column, value) in &plan.index_values {
+        for (column, value) in &*plan.index_values {
             let (to, end) = (self.temporary(), self.label());
             if let Some(condition) = plan.relation.condition_of(*column) {
                 self.assign(&Expr::NULL, &[], to);

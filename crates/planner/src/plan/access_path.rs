@@ -49,7 +49,7 @@ pub fn find_key_first(database: &Database, slots: &mut Slots, plan: &mut Plan) -
     else {
         return Ok(());
     };
-    let row_plan = database.row_plan(write.table)?;
+    let row_plan = database.row_plan_of(write)?;
     let (relation, table) = (&row_plan.relation, &row_plan.relation.table);
     let is_simple =
         write.action == Action::Update && !write.is_row_by_row && row_plan.updates_only_row(write);

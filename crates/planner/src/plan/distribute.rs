@@ -163,6 +163,7 @@ pub(super) fn place_over(
         | Operator::With(_)
         | Operator::CommonTable(_)
         | Operator::Append
+        | Operator::Barrier(_)
         | Operator::Guard(_)
         | Operator::Measure(_)
         | Operator::Repartition(_)
@@ -322,7 +323,7 @@ pub(super) fn join_locus(join: &Join, inputs: &[Placed]) -> Locus {
 }
 
 fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Result<Placed> {
-    let plan = database.row_plan(write.table)?;
+    let plan = database.row_plan_of(&write)?;
     let (table, updates_only_row) = (&plan.relation.table, plan.updates_only_row(&write));
     write.obstacle = match write.action {
         Action::Upsert(_) | Action::Update if !write.triggers.before.is_empty() => {
@@ -365,7 +366,7 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         && input.plan.as_row().is_some()
         && plan.upserts_in_place(&write)
     {
-        write.set_escrow(Escrow::recognize(&plan, &write, &write.conditions));
+        write.set_escrow(Escrow::recognize(&plan, &write, write.guards()));
     }
     let top = Plan::leaf(Operator::Write(Box::new(write)), input.plan.width);
     Ok(if is_with_rows { input.under(top, Some) } else { at_coordinator(top, vec![input]) })

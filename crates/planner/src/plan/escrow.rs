@@ -146,6 +146,7 @@ impl Escrow {
                 return Err(Obstacle::Check(match *violation {
                     Violation::Check(position) => relation.table.checks[position].name.clone(),
                     Violation::MovedByUpsert => String::new(),
+                    Violation::Policy(_) => "of a policy".into(),
                 }));
             }
         }

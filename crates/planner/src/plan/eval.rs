@@ -201,6 +201,15 @@ impl<'a> Evaluator<'a> {
                 WITH_CHECK_OPTION_VIOLATION,
                 "new row violates check option for view \"{view}\""
             ),
+            (Op::Setting { name, may_be_missing }, _) => {
+                let context = self.context.borrow();
+                let all = context.parameters.as_deref().unwrap_or_default();
+                match all.binary_search_by(|it| it.0.cmp(name)) {
+                    Ok(at) => all[at].1.clone(),
+                    Err(_) if *may_be_missing => Value::Null,
+                    Err(_) => return Err(crate::settings::unrecognized(name)),
+                }
+            }
             (Op::Assign(slot), [value]) => {
                 self.set(*slot, value.clone());
                 value.clone()

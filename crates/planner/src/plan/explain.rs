@@ -155,6 +155,7 @@ impl Explainer<'_> {
             Operator::CommonTable(_) => "CTE Scan",
             Operator::Expand(..) => "Generate",
             Operator::Filter(_) => "Filter",
+            Operator::Barrier(_) => "Barrier",
             Operator::Guard(_) => "Prune Partition",
             Operator::Project(_) => "Project",
             Operator::Distinct(_) => "Distinct",

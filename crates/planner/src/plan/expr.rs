@@ -123,6 +123,22 @@ pub enum Op {
     Window(Box<(Window, Vec<SortKey>)>),
     /// The same, for a set-returning function in a select list.
     Set(Generator),
+
+    /// `current_setting` of an application's own parameter, in a policy. Since cluster version 6.
+    Setting {
+        name: String,
+        may_be_missing: bool,
+    },
+    /// Marks its argument as a check in [`Write::conditions`](super::Write). Since cluster version 6.
+    PolicyCheck(Box<PolicyCheck>),
+}
+
+/// Since cluster version 6.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct PolicyCheck {
+    pub violation: SqlError,
+    /// It is for the row that an upsert has updated, and not the one that it proposes.
+    pub is_after_conflict: bool,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -239,7 +255,9 @@ impl Op {
             Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
             Op::Aggregate(_) | Op::Grouping | Op::Window(_) | Op::Set(_) => Volatility::Stable,
-            Op::Once(_) | Op::Fold { .. } => Volatility::Stable,
+            Op::Once(_) | Op::Fold { .. } | Op::Setting { .. } | Op::PolicyCheck(_) => {
+                Volatility::Stable
+            }
             Op::Assign(_) | Op::CheckOption(_) => Volatility::Volatile,
             Op::Subquery(subquery) if subquery.plan.is_repeatable() => Volatility::Stable,
             Op::Builtin(builtin) if !builtin.writes() => Volatility::Stable,

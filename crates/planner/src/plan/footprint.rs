@@ -219,6 +219,9 @@ impl Footprint {
                 }
                 self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
             }
+            Expr::Apply(Op::Setting { name, .. }, _) => {
+                self.session_use.settings.insert(Some(name.clone()));
+            }
             // It goes only where its scans have been.
             Expr::Apply(Op::Builtin(Builtin::AreUnchanged { .. }), _) => {}
             Expr::Apply(Op::Builtin(builtin), arguments) => {

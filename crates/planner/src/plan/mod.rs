@@ -11,6 +11,7 @@
 //! There are no statistics. A plan is judged only by how much of each key it names.
 
 mod access_path;
+mod barrier;
 mod command;
 mod conditions;
 mod distribute;
@@ -147,6 +148,9 @@ pub enum Operator {
     },
     /// Since cluster version 4.
     Repartition(Box<Repartition>),
+    /// Its input hides rows, from conditions too. It is gone once those are placed; see `barrier`.
+    /// Since cluster version 6.
+    Barrier(#[serde(skip)] Option<crate::bind::Policed>),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -556,6 +560,7 @@ macro_rules! list_exprs {
                     _ => vec![],
                 },
                 Operator::System(_)
+                | Operator::Barrier(_)
                 | Operator::Aggregate(_)
                 | Operator::Window(_)
                 | Operator::Distinct(_)
@@ -605,6 +610,7 @@ pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Resul
 
 fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<Plan> {
     let mut plan = pushdown::push_down(database, slots, plan);
+    barrier::remove_barriers(&mut plan);
     access_path::find_key_first(database, slots, &mut plan)?;
     partial::choose_at_run_time(database, &mut plan);
     optimize_subqueries(database, slots, &mut plan)?;

@@ -63,6 +63,7 @@ pub fn prune(plan: &mut Plan, mut wanted: Vec<bool>) {
             return prune(&mut plan.inputs[1], wanted);
         }
         Operator::Append
+        | Operator::Barrier(_)
         | Operator::Guard(_)
         | Operator::Triggers(_)
         | Operator::Command

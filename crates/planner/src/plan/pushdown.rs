@@ -22,7 +22,7 @@ pub fn push_down(database: &Database, slots: &mut Slots, plan: Plan) -> Plan {
 
 pub(super) struct Pusher<'a> {
     database: &'a Database,
-    slots: &'a mut Slots,
+    pub slots: &'a mut Slots,
 }
 
 impl Pusher<'_> {
@@ -46,6 +46,7 @@ impl Pusher<'_> {
                 conditions.splice(0..0, movable);
                 return self.filter(plan.inputs.remove(0), conditions, fixed);
             }
+            Operator::Barrier(_) => return self.push_at_barrier(plan.inputs.remove(0), conditions),
             Operator::Join(join) => {
                 let join = std::mem::replace(&mut **join, Join::new(JoinKind::Inner, vec![]));
                 let (right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));

@@ -96,6 +96,7 @@ fn visit_own_slots(operator: &mut Operator, visitor: &mut dyn FnMut(&mut Slot, b
         | Operator::Intersect { .. }
         | Operator::Except { .. }
         | Operator::Triggers(_)
+        | Operator::Barrier(_)
         | Operator::Command => {}
     }
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 use shardline_store::Mode;
 
-use super::{ChangeKind, Credit, Escrow, Expr, Obstacle, RowTriggers};
+use super::{ChangeKind, Credit, Escrow, Expr, Obstacle, Op, PolicyCheck, RowTriggers};
 use crate::cache::Database;
 use crate::catalog::{Oid, Operation, Schema};
 
@@ -27,7 +27,7 @@ pub struct Write {
     pub action: Action,
     /// For an update, over the input row. For an upsert, over the old row and the refused one.
     pub assignments: Vec<(usize, Expr)>,
-    /// When an upsert updates.
+    /// Its [guards](Self::guards), and then its [policies' checks](Self::policy_checks).
     pub conditions: Vec<Expr>,
     /// The columns of its rows that anyone reads.
     pub returned: Vec<usize>,
@@ -81,6 +81,13 @@ pub enum Action {
     Delete,
 }
 
+impl Leaf {
+    /// Its own column for one of the parent's.
+    pub fn column_for(&self, column: usize) -> Option<usize> {
+        self.columns.iter().find(|(own, _)| *own == column).map(|(_, its)| *its)
+    }
+}
+
 impl Write {
     pub fn new(table: Oid, action: Action, assignments: Vec<(usize, Expr)>) -> Write {
         let (conditions, returned, credit) = Default::default();
@@ -112,6 +119,20 @@ impl Write {
     pub fn parts(&self) -> impl Iterator<Item = &Write> {
         let leaves = self.leaves.iter().flatten();
         [self].into_iter().chain(leaves.flat_map(|it| it.moves.iter().flatten().chain([&it.write])))
+    }
+
+    /// When an upsert updates.
+    pub fn guards(&self) -> &[Expr] {
+        let is_guard = |it: &&Expr| !matches!(it, Expr::Apply(Op::PolicyCheck(_), _));
+        &self.conditions[..self.conditions.iter().take_while(is_guard).count()]
+    }
+
+    /// What its new rows must meet. [`Database::row_plan_of`] lists these among their checks.
+    pub fn policy_checks(&self) -> impl Iterator<Item = (&PolicyCheck, &Expr)> {
+        self.conditions.iter().filter_map(|it| match it {
+            Expr::Apply(Op::PolicyCheck(check), condition) => Some((&**check, &condition[0])),
+            _ => None,
+        })
     }
 
     /// The checks with calls in them that its rows must pass.

@@ -8,13 +8,14 @@ mod parameters;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Context, DateOrder, Encoding, Result, SqlState, TimeZone};
+use shardline_value::{Context, DateOrder, Encoding, Result, SqlState, TimeZone, Value};
 
-use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE, unrecognized};
-pub use self::parameters::{on_or_off, parameters};
+use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE};
+pub use self::parameters::{on_or_off, parameters, unrecognized};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
 use crate::catalog::Definer;
 use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, PG_TEMP, Temporary};
@@ -82,6 +83,10 @@ pub struct Parsed {
     pub is_sweep: bool,
     /// Whether [`AS_EXPIRY`] is on.
     pub deletes_as_expiry: bool,
+    /// Whether `row_security` is off.
+    pub refuses_policies: bool,
+    /// See [`Context::parameters`].
+    pub own_parameters: Option<Arc<[(String, Value)]>>,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
@@ -116,6 +121,7 @@ impl Parsed {
         context.time_zone = self.time_zone.clone();
         context.has_iso_intervals = self.has_iso_intervals;
         (context.date_order, context.encoding) = (self.date_order, self.encoding);
+        context.parameters = self.own_parameters.clone();
     }
 
     pub fn writes_values_as(&self, other: &Parsed) -> bool {
@@ -454,7 +460,12 @@ impl Settings {
             let count = parameters::milliseconds(self.get(name));
             count.filter(|&count| count > 0).map(Duration::from_millis)
         };
+        // A later value replaces that from the login.
+        let own = self.at_login.iter().chain(&self.values).filter(|it| it.0.contains('.'));
+        let own = BTreeMap::from_iter(own.map(|(name, it)| (name.clone(), Value::from(&**it))));
         Parsed {
+            refuses_policies: self.get("row_security") == "off",
+            own_parameters: (!own.is_empty()).then(|| own.into_iter().collect()),
             time_zone: TimeZone::parse(self.get("timezone")).unwrap_or_default(),
             search_path: Some(self.get("search_path"))
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)

@@ -73,6 +73,7 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("lc_monetary", "C", Kind::Limited(c_locale)),
     quiet("lc_numeric", "C", Kind::Limited(c_locale)),
     quiet("lc_time", "C", Kind::Limited(c_locale)),
+    quiet("row_security", "on", Kind::Boolean),
     quiet("lock_timeout", "0", Kind::Timeout),
     quiet("log_lock_waits", "off", Kind::Boolean),
     quiet("log_min_duration_statement", "-1", Kind::Timeout),
@@ -141,7 +142,7 @@ const WITHOUT_EFFECT: &str = "
     max_parallel_workers_per_gather=2 max_stack_depth=2MB min_parallel_index_scan_size=512kB
     min_parallel_table_scan_size=8MB parallel_leader_participation=on parallel_setup_cost=1000
     parallel_tuple_cost=0.1 plan_cache_mode=auto random_page_cost=4 recursive_worktable_factor=10
-    row_security=on seq_page_cost=1 stats_fetch_consistency=cache synchronize_seqscans=on
+    seq_page_cost=1 stats_fetch_consistency=cache synchronize_seqscans=on
     temp_buffers=8MB temp_file_limit=-1 temp_tablespaces= vacuum_cost_delay=0 vacuum_cost_limit=200
     vacuum_cost_page_dirty=20 vacuum_cost_page_hit=1 vacuum_cost_page_miss=2
     vacuum_failsafe_age=1600000000 vacuum_freeze_min_age=50000000 vacuum_freeze_table_age=150000000

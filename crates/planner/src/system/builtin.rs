@@ -132,7 +132,7 @@ impl Builtin {
         match self {
             Builtin::Lookup(position) => {
                 let name = lookup::get(position).name;
-                name.starts_with("has_") || name == "pg_has_role"
+                name.starts_with("has_") || ["pg_has_role", "row_security_active"].contains(&name)
             }
             _ => matches!(self, Builtin::CurrentUser | Builtin::SessionUser),
         }
@@ -141,9 +141,10 @@ impl Builtin {
     /// Whether a call with so many arguments is about `current_user`, and not about a role that it names.
     pub fn asks_current_role(self, arguments: usize) -> bool {
         match self {
-            Builtin::Lookup(position) if self.asks_role() => {
-                arguments == 2 + usize::from(lookup::get(position).name == "has_column_privilege")
-            }
+            Builtin::Lookup(position) if self.asks_role() => match lookup::get(position).name {
+                "row_security_active" => true,
+                name => arguments == 2 + usize::from(name == "has_column_privilege"),
+            },
             _ => self == Builtin::CurrentUser,
         }
     }

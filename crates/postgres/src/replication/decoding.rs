@@ -3,9 +3,11 @@
 //! One slot takes the whole cluster's commits. On a shard that work would slow the partitions there,
 //! and so every payment that touches one. The shard only fetches the pages and writes the socket.
 
+use std::collections::BTreeSet;
+
 use futures_util::{Stream, stream};
 use shardline_fiber::guard;
-use shardline_sql::{FeedPages, FeedRound, FeedStart, FeedStream, Timeline};
+use shardline_sql::{FeedMessage, FeedPages, FeedRound, FeedStart, FeedStream, Timeline};
 use shardline_transaction::Client;
 use shardline_value::{Context, Lsn, Result, SqlError};
 use tokio::sync::{mpsc, oneshot};
@@ -27,6 +29,8 @@ pub struct Decoding {
 
 pub struct Chunk {
     pub messages: Output,
+    /// The tables whose rows those have, each with whether it had row security.
+    pub tables: BTreeSet<(u32, bool)>,
     /// That of a consumer who has dealt with them.
     pub position: Lsn,
     /// That of the stream's last message so far.
@@ -73,8 +77,13 @@ impl Decoding {
         );
         feed.takes_messages = self.has_messages;
         let (mut output, mut last_message) = (Output::default(), Lsn::default());
+        let mut tables = BTreeSet::new();
         loop {
             let batch = feed.next_batch()?;
+            tables.extend(batch.messages.iter().filter_map(|(_, message)| match message {
+                FeedMessage::Row { relation, .. } => Some((relation.id, relation.was_secured)),
+                _ => None,
+            }));
             guard(|| {
                 batch.messages.iter().for_each(|(lsn, it)| encoder.write(&mut output, *lsn, it))
             })?;
@@ -87,6 +96,7 @@ impl Decoding {
             {
                 let chunk = Chunk {
                     messages: std::mem::take(&mut output),
+                    tables: std::mem::take(&mut tables),
                     position: batch.position,
                     last_message,
                 };

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt};
 use shardline_sql::{FeedStart, HeldSlot, Timeline};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState, Value};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -98,6 +99,10 @@ pub async fn stream_changes(
         if !chunk.messages.bytes().is_empty() {
             let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
             engine.require_replication(&catalog, settings)?;
+            // Before the upgrade is finalized there are no policies, and no role can have `BYPASSRLS`.
+            if client.cluster_version() >= ClusterVersion::RELEASE_0_6 {
+                engine.require_all_rows(&catalog, settings, chunk.tables.iter().copied())?;
+            }
             Box::pin(slot.note_use()).await?;
         }
         if let Some(signature) = slot.signature().filter(|_| chunk.last_message > position) {
@@ -191,7 +196,7 @@ impl Sender<'_> {
             if self.poll_send(cx)?.is_ready()
                 && let Poll::Ready(Some(batch)) = batches.poll_next_unpin(cx)
             {
-                let Chunk { messages, position, last_message } = batch?;
+                let Chunk { messages, position, last_message, .. } = batch?;
                 self.link.output.append(messages);
                 self.position = position;
                 self.quiet.update(|[start, _]| [start.max(last_message), position]);

@@ -146,6 +146,20 @@ CREATE TABLE guarded (n int PRIMARY KEY, twice int GENERATED ALWAYS AS (doubled(
 CREATE UNIQUE INDEX ON guarded (doubled(abs(n)));
 ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 INSERT INTO guarded VALUES (1), (2);
+CREATE ROLE lodger;
+CREATE ROLE inspector BYPASSRLS;
+CREATE TABLE rooms (n int PRIMARY KEY, lodger text);
+CREATE TABLE leases (n int PRIMARY KEY);
+INSERT INTO rooms VALUES (1, 'lodger'), (2, 'lodger'), (3, 'other');
+INSERT INTO leases VALUES (1), (3);
+CREATE POLICY own ON rooms FOR SELECT TO lodger, inspector USING (lodger = current_user);
+CREATE POLICY leased ON rooms AS RESTRICTIVE USING (EXISTS (SELECT FROM leases WHERE n = rooms.n))
+    WITH CHECK (doubled(n) < 9);
+COMMENT ON POLICY own ON rooms IS 'By name';
+ALTER TABLE rooms ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+ALTER TABLE rooms RENAME TO flats;
+CREATE VIEW own_flats WITH (security_barrier, security_invoker) AS TABLE flats;
+GRANT SELECT ON flats, own_flats, leases TO lodger;
 CREATE VIEW outer_sum AS SELECT 0::bigint AS total;
 CREATE MATERIALIZED VIEW outermost AS TABLE outer_sum;
 CREATE MATERIALIZED VIEW "Sum" (total) AS SELECT sum(twice) FROM guarded;

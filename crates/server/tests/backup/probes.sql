@@ -49,6 +49,9 @@ SELECT *, (SELECT count(*) FROM split_early), (SELECT count(*) FROM pg_inherits)
 /* fails */ INSERT INTO split VALUES (1, '2021-01-01', 1)
 /* fails */ INSERT INTO split VALUES (3, '2021-01-01', 9)
 SELECT *, (SELECT relrowsecurity FROM pg_class WHERE relname = 'guarded') FROM outermost
+SET ROLE lodger; TABLE own_flats; RESET ROLE
+SELECT policyname, permissive, roles, cmd, (SELECT rolbypassrls FROM pg_roles WHERE rolname = 'inspector') FROM pg_policies ORDER BY 1
+SELECT relforcerowsecurity, reloptions FROM pg_class WHERE relname LIKE '%flats' ORDER BY relname
 /* fails */ INSERT INTO guarded VALUES (-1)
 /* fails */ TABLE unfilled
 UPDATE typed SET stage = stage::varchar WHERE n = 5 RETURNING n

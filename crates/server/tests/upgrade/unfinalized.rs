@@ -47,3 +47,33 @@ fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
     holder.batch_execute("ROLLBACK").unwrap();
     waiters.into_iter().for_each(|it| drop(it.join().unwrap()));
 }
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
+    let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
+    cluster.kill(1);
+    restart(&cluster, 1, Path::new(PROGRAM));
+    cluster.wait();
+    let client = &mut cluster.connect(1);
+    let setup = "CREATE ROLE keeper; CREATE ROLE tenant; CREATE TABLE t (id int PRIMARY KEY);
+        INSERT INTO t SELECT generate_series(1, 24); GRANT ALL ON t TO tenant;
+        ALTER TABLE t OWNER TO keeper, ENABLE ROW LEVEL SECURITY";
+    client.batch_execute(setup).unwrap();
+    for sql in [
+        "CREATE POLICY own ON t USING (true)",
+        "ALTER TABLE t FORCE ROW LEVEL SECURITY",
+        "ALTER ROLE tenant BYPASSRLS",
+        "CREATE VIEW v WITH (security_barrier) AS TABLE t",
+    ] {
+        assert_eq!(ask(client, sql), "0A000", "{sql}");
+    }
+    assert_eq!(ask(client, "SET ROLE keeper; SELECT count(*) FROM t"), "24");
+    client.batch_execute("SET ROLE tenant").unwrap();
+    for id in 1..=24 {
+        let seen = ask(client, &format!("SELECT id FROM t WHERE id = {id}"));
+        assert!(["", "42501"].contains(&&*seen), "{seen}");
+        assert_eq!(ask(client, &format!("BEGIN; INSERT INTO t VALUES (-{id})")), "42501");
+        client.batch_execute("ROLLBACK").unwrap();
+    }
+}

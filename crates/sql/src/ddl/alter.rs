@@ -189,8 +189,11 @@ impl Editor<'_> {
             }
             (Command::AT_EnableRowSecurity, _) => _ = self.schema.access.secured.insert(id),
             (Command::AT_DisableRowSecurity, _) => _ = self.schema.access.secured.remove(&id),
-            (Command::AT_NoForceRowSecurity, _) => {}
-            (Command::AT_ForceRowSecurity, _) => refuse!("row-level security for a table's owner"),
+            (Command::AT_NoForceRowSecurity, _) => _ = self.schema.security.forced.remove(&id),
+            (Command::AT_ForceRowSecurity, _) => {
+                self.require_row_security("FORCE ROW LEVEL SECURITY")?;
+                self.schema.security.forced.insert(id);
+            }
             _ => refuse!("this form of ALTER TABLE"),
         }
         Ok(())

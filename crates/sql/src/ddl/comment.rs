@@ -29,7 +29,7 @@ impl Editor<'_> {
             }
             (other, _) => {
                 let id = self.find(self.kind(other)?, statement.object())?;
-                self.owned(self.schema.triggers.get(&id).map_or(id, |trigger| trigger.relation))?;
+                self.owned(self.schema.holder_of(id))?;
                 (id, None)
             }
         };

@@ -45,6 +45,9 @@ impl Editor<'_> {
                     let name = &self.schema.routines[&id].name;
                     bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an aggregate function");
                 }
+                Ok(id) if let Some(policy) = self.schema.security.policies.get(&id) => {
+                    targets.push(self.owned(policy.table).map(|_| Object::Whole(id))?);
+                }
                 Ok(id) if let Some(cast) = self.schema.casts.get(&id) => {
                     targets.push(self.owned_cast(cast).map(|()| Object::Whole(id))?);
                 }
@@ -176,6 +179,7 @@ impl Editor<'_> {
             }
             Object::Whole(id) => {
                 schema.access.forget(id);
+                schema.security.forget(id);
                 schema.inherited.remove(&id);
                 schema.builders.remove(&id);
                 schema.key_generations.remove(&id);

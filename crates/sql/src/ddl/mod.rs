@@ -33,6 +33,7 @@ mod outdated;
 mod owner;
 mod partition;
 mod placement;
+mod policy;
 mod provenance;
 mod publication;
 mod query;
@@ -205,6 +206,8 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             Node::CreateTrigStmt(create) => {
                 editor.create_trigger(create).map(|()| "CREATE TRIGGER")?
             }
+            Node::CreatePolicyStmt(it) => editor.create_policy(it).map(|()| "CREATE POLICY")?,
+            Node::AlterPolicyStmt(it) => editor.alter_policy(it).map(|()| "ALTER POLICY")?,
             Node::CreatePublicationStmt(it) => {
                 editor.create_publication(it).map(|()| "CREATE PUBLICATION")?
             }

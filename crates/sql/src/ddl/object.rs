@@ -41,6 +41,7 @@ static KINDS: &[ObjectKind] = kinds! {
     OBJECT_DOMAIN "type" "DOMAIN",
     OBJECT_CAST "cast" "CAST",
     OBJECT_TRIGGER "trigger" "TRIGGER",
+    OBJECT_POLICY "policy" "POLICY",
     OBJECT_PUBLICATION "publication" "PUBLICATION",
     OBJECT_SCHEMA "schema" "SCHEMA",
     OBJECT_DATABASE "database" "DATABASE",
@@ -73,6 +74,10 @@ impl Editor<'_> {
             _ if let (OBJECT_TRIGGER, [relation @ .., name]) = (kind.ty, &words(object)[..]) => {
                 let relation = self.schema.relation_named(QualifiedName::new(relation)?)?;
                 Ok(self.schema.trigger_named(relation, name)?.id)
+            }
+            _ if let (OBJECT_POLICY, [table @ .., name]) = (kind.ty, &words(object)[..]) => {
+                let table = self.schema.relation_named(QualifiedName::new(table)?)?;
+                Ok(self.schema.policy_named(table, name)?.id)
             }
             _ if matches!(kind.ty, OBJECT_TYPE | OBJECT_DOMAIN) => {
                 let parts = match object {

@@ -25,6 +25,8 @@ pub fn checks_own_rights(statement: Node) -> bool {
             | IndexStmt(_)
             | ViewStmt(_)
             | CreateTrigStmt(_)
+            | CreatePolicyStmt(_)
+            | AlterPolicyStmt(_)
             | CreateSeqStmt(_)
             | CreateFunctionStmt(_)
             | DefineStmt(_)
@@ -202,6 +204,7 @@ impl Editor<'_> {
         self.drop_all(&objects, statement.behavior == DropBehavior::DROP_CASCADE)?;
         let mut access = self.schema.access.clone();
         for role in roles {
+            self.remove_from_policies(role);
             self.schema.forget_last_rights_of(Some(role));
             access.revoke_all(role, |id| {
                 self.schema.contains(id) || self.schema.grant_kind(id) == GrantKind::Database

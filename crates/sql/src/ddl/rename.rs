@@ -23,6 +23,9 @@ impl Editor<'_> {
                 self.owned(self.schema.relation_named(tree::relation_name(rename.relation())?)?)?;
             return self.rename_trigger(relation, part, new).map(|()| "ALTER TRIGGER");
         }
+        if rename.rename_type == OBJECT_POLICY {
+            return self.rename_policy(rename.relation(), part, new).map(|()| "ALTER POLICY");
+        }
         let kind = self.kind(match rename.rename_type {
             OBJECT_COLUMN => rename.relation_type,
             OBJECT_TABCONSTRAINT => OBJECT_TABLE,

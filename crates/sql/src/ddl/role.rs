@@ -85,6 +85,17 @@ impl Editor<'_> {
                     bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to make replication roles")
                 }
             }
+            "bypassrls" => {
+                let id = self.role(name).id;
+                if !tree::option_is_on(option)? {
+                    self.schema.security.bypassers.remove(&id);
+                } else if self.schema.access.is_superuser(self.caller) {
+                    self.require_row_security("BYPASSRLS")?;
+                    self.schema.security.bypassers.insert(id);
+                } else {
+                    bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to change bypassrls attribute")
+                }
+            }
             "createrole" => self.role(name).creates_roles = tree::option_is_on(option)?,
             "password" => {
                 let password = tree::scalar_text(option.arg()).filter(|text| !text.is_empty());
@@ -110,7 +121,6 @@ impl Editor<'_> {
             }
             // These say what is so anyway.
             "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
-            "bypassrls" if !tree::option_is_on(option)? => {}
             other => refuse!("the role option {other}"),
         }
         Ok(())
@@ -145,14 +155,16 @@ impl Editor<'_> {
         if in_use.contains(&self.role(name).id) {
             bail!(OBJECT_IN_USE, "role \"{name}\" cannot be dropped");
         }
-        let access = &mut self.schema.access;
-        if access.is_depended_on(name) {
+        let id = self.role(name).id;
+        if self.schema.access.is_depended_on(name) || self.is_in_policy(id)? {
             return Err(error!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "role \"{name}\" cannot be dropped because some objects depend on it"
             )
             .with_hint("Use REASSIGN OWNED and DROP OWNED first."));
         }
+        self.schema.security.bypassers.remove(&id);
+        let access = &mut self.schema.access;
         access.roles.remove(name).into_iter().for_each(|it| _ = access.replicators.remove(&it.id));
         access.roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
         Ok(())
@@ -196,13 +208,16 @@ impl Editor<'_> {
     }
 
     /// Fails unless the caller may change a role and its members. Whoever may can become that role, so
-    /// unlike in PostgreSQL 15 it must not even be a member of a superuser, a replication role or a predefined one.
+    /// unlike in PostgreSQL 15 it must not even be a member of a superuser, of a role with
+    /// `REPLICATION` or `BYPASSRLS`, or of a predefined one.
     pub(super) fn administered(&self, name: &str) -> Result<()> {
         self.require_creator_of_roles()?;
         let access = &self.schema.access;
         let is_privileged = |group: &&str| {
             is_predefined(group)
-                || access.roles.get(*group).is_some_and(|it| access.may_replicate(it.id))
+                || access.roles.get(*group).is_some_and(|it| {
+                    access.may_replicate(it.id) || self.schema.bypasses_policies(it.id)
+                })
         };
         if is_predefined(name) {
             bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
@@ -211,7 +226,7 @@ impl Editor<'_> {
         {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
-                "must be superuser to alter superusers or replication roles"
+                "must be superuser to alter superusers, replication roles or roles with BYPASSRLS"
             );
         }
         Ok(())

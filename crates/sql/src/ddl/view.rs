@@ -82,6 +82,7 @@ impl Editor<'_> {
         if self.schema.views.insert(id, view).is_none() {
             self.adopt(id, self.caller);
         }
+        self.schema.security.barriers.remove(&id);
         self.set_view_options(id, tree::options(create.options()), false)
     }
 
@@ -91,6 +92,7 @@ impl Editor<'_> {
         options: impl Iterator<Item = &'n DefElem>,
         resets: bool,
     ) -> Result<()> {
+        let may_be_barrier = self.require_row_security("security_barrier");
         let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
         for option in if resets { options.collect() } else { tree::distinct_parameters(options)? } {
             let value = tree::scalar_text(option.arg());
@@ -103,7 +105,13 @@ impl Editor<'_> {
                 ("security_invoker", _) => {
                     view.is_invoker = !resets && tree::parameter_is_on(option)?
                 }
-                ("security_barrier", _) if resets || !tree::parameter_is_on(option)? => {}
+                ("security_barrier", _) if resets || !tree::parameter_is_on(option)? => {
+                    self.schema.security.barriers.remove(&id);
+                }
+                ("security_barrier", _) => {
+                    may_be_barrier.clone()?;
+                    self.schema.security.barriers.insert(id);
+                }
                 (other, _) => refuse!("the view option {other}"),
             }
         }

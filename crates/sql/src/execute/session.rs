@@ -28,6 +28,7 @@ impl SessionState {
     #[inline]
     pub(super) fn new(mut context: Context, current: Rc<Settings>) -> SessionState {
         (context.date_order, context.encoding) = (current.date_order, current.encoding);
+        context.parameters = current.own_parameters.clone();
         SessionState {
             pid: 0,
             backend: None,

@@ -75,7 +75,7 @@ pub fn check_as_expiry(client: &Client, parameter: &str) -> Result<()> {
     Ok(())
 }
 
-fn needs_finalizing(what: &str) -> SqlError {
+pub fn needs_finalizing(what: &str) -> SqlError {
     SqlError::unsupported(format!("{what} before the upgrade is finalized"))
         .with_hint("Run shardline cluster finalize.")
 }

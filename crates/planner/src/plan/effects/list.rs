@@ -9,6 +9,7 @@ use super::ChangeKind::{self, ConflictUpdate, Delete, Insert, Update};
 use super::{Condition, Due, Locality, ParentKey, RowCheck, RowEffect, RowPlan, Site, Violation};
 use crate::cache::{Database, Relation};
 use crate::catalog::{BucketWidth, Check, ForeignKey, Index, KeyEnd, Operation, Schema, Table};
+use crate::plan::Write;
 
 const ANY_CHANGE: &[ChangeKind] = &[Insert, Update, ConflictUpdate, Delete];
 const NEW_ROW: &[ChangeKind] = &[Insert, Update, ConflictUpdate];
@@ -72,6 +73,23 @@ impl RowPlan {
             relation,
         }
     }
+
+    /// Policies depend on the role and on the statement, so each write has its own copy of the checks.
+    #[inline]
+    pub fn under_policies_of(self: Rc<Self>, write: &Write) -> Rc<RowPlan> {
+        if write.policy_checks().next().is_none() {
+            return self;
+        }
+        let policies = write.policy_checks().map(|(check, expr)| {
+            let kind = if check.is_after_conflict { ConflictUpdate } else { write.kinds()[0] };
+            let (expr, violation) = (expr.clone(), Violation::Policy(check.violation.clone()));
+            let condition = Condition { waits: expr.waits(), expr, is_valid: false, violation };
+            Due::on(&[kind], RowCheck::Condition(condition))
+        });
+        let mut checks = Vec::from_iter(policies.chain(self.checks.iter().cloned()));
+        put_waits_last(&mut checks);
+        Rc::new(RowPlan { checks: checks.into(), ..RowPlan::clone(&self) })
+    }
 }
 
 fn kinds_of(operation: Operation) -> &'static [ChangeKind] {
@@ -108,8 +126,12 @@ fn list_checks(relation: &Relation) -> Vec<Due<RowCheck>> {
             checks.push(due(NEW_ROW, Violation::Check(position)));
         }
     }
-    checks.sort_by_key(|it| it.what.condition().is_some_and(|it| it.waits));
+    put_waits_last(&mut checks);
     checks
+}
+
+fn put_waits_last(checks: &mut [Due<RowCheck>]) {
+    checks.sort_by_key(|it| it.what.condition().is_some_and(|it| it.waits));
 }
 
 fn index_effects(table: &Table, index: usize) -> Vec<Due<RowEffect>> {

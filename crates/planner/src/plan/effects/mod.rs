@@ -5,7 +5,8 @@
 //! the list out. A faster route handles some effects itself, and is chosen only if no other is due.
 //!
 //! Each node derives the list from its own catalog, so it is in no plan that travels. Triggers are not
-//! in it, since they depend on the session; [`Write`](super::Write) has those.
+//! in it, since they depend on the session; [`Write`](super::Write) has those. It has the checks of
+//! policies too, which [`RowPlan::under_policies_of`] adds to the list.
 
 mod list;
 mod route;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 
 pub use route::Locality;
 use shardline_store::Space;
+use shardline_value::SqlError;
 
 use super::Expr;
 use crate::cache::Relation;
@@ -21,21 +23,22 @@ use crate::catalog::{BucketWidth, ForeignKey};
 
 /// A new row goes through the steps in the order of these fields, which is PostgreSQL's. So a row
 /// that breaks several rules gets the same error there.
+#[derive(Clone)]
 pub struct RowPlan {
     pub relation: Rc<Relation>,
     /// The generated columns, each with its value.
-    pub generated: Box<[(usize, Expr)]>,
+    pub generated: Rc<[(usize, Expr)]>,
     /// Those that may wait come last.
-    pub checks: Box<[Due<RowCheck>]>,
+    pub checks: Rc<[Due<RowCheck>]>,
     /// The hidden columns that hold the conditions and expressions of indexes. They are worked out
     /// only for a row that is stored, or for an index that an upsert searches.
-    pub index_values: Box<[(usize, Expr)]>,
-    pub effects: Box<[Due<RowEffect>]>,
+    pub index_values: Rc<[(usize, Expr)]>,
+    pub effects: Rc<[Due<RowEffect>]>,
     /// The effects of any update that have [`Locality::Row`]. An update in place has only these.
-    pub effects_in_place: Box<[RowEffect]>,
+    pub effects_in_place: Rc<[RowEffect]>,
     /// The derived columns that may not hold what their expressions give, because an index is being
     /// built or an old release wrote them. An update that works them out again may alter them.
-    unsettled: Box<[usize]>,
+    unsettled: Rc<[usize]>,
 }
 
 /// What becomes of one row.
@@ -49,6 +52,7 @@ pub enum ChangeKind {
 }
 
 /// A check or an effect, with the changes that call for it.
+#[derive(Clone)]
 pub struct Due<T> {
     pub what: T,
     /// A bit for each [`ChangeKind`].
@@ -83,12 +87,14 @@ impl<T> Due<T> {
 }
 
 /// A rule that a new row must keep by itself.
+#[derive(Clone)]
 pub enum RowCheck {
     NotNull(usize),
     Condition(Condition),
 }
 
 /// It passes unless it is false.
+#[derive(Clone)]
 pub struct Condition {
     pub expr: Expr,
     /// Whether it calls a function or has a subquery. Only the general write can run such a one.
@@ -99,12 +105,13 @@ pub struct Condition {
 }
 
 /// Which error a false [`Condition`] is.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Violation {
     /// By its position among the table's checks, which include a partition's bound.
     Check(usize),
     /// Unlike an `UPDATE`, an upsert may not move a row to another partition of its table.
     MovedByUpsert,
+    Policy(SqlError),
 }
 
 /// Something that is read or written for a changed row. An index or a foreign key is named by its

@@ -120,7 +120,7 @@ impl RowPlan {
             checks: _, unsettled: _, effects_in_place: _, relation: _,
         } = self;
         write.leaves.is_none()
-            && !generated.iter().chain(index_values).any(|it| write.assigns_any(&[it.0]))
+            && !generated.iter().chain(&**index_values).any(|it| write.assigns_any(&[it.0]))
             && !self.has_waiting_checks()
             && due_in_place(effects, write).all(|it| it.locality() == Locality::Row)
     }

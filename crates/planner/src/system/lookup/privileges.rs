@@ -45,6 +45,10 @@ pub(super) fn lookups() -> Vec<Lookup> {
     // reader may see, and is not refused as one that asks for its role.
     let body = |call: &Call| Ok(call.role.into());
     all.push(Lookup { name: "_pg_viewer", arguments: &[], result: Type::OID, body });
+    let is_active = lookup("row_security_active", |call| {
+        Ok(call.schema().is_policed(call.relation(0)?, call.role).into())
+    });
+    all.extend([&[Type::TEXT], &[Type::OID]].map(|arguments| Lookup { arguments, ..is_active }));
     all
 }
 

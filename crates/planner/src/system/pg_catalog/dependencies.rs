@@ -18,6 +18,7 @@ const PG_DATABASE: Oid = Oid(1262);
 pub(super) const PG_EXTENSION: Oid = Oid(3079);
 const PG_NAMESPACE: Oid = Oid(2615);
 pub(super) const PG_PROC: Oid = Oid(1255);
+const PG_POLICY: Oid = Oid(3256);
 const PG_PUBLICATION: Oid = Oid(6104);
 const PG_PUBLICATION_NAMESPACE: Oid = Oid(6237);
 const PG_PUBLICATION_REL: Oid = Oid(6106);
@@ -35,6 +36,7 @@ fn classes(schema: &Schema) -> BTreeMap<Oid, Oid> {
     classes.extend(constraints(schema).map(|(_, it)| (it.id(), PG_CONSTRAINT)));
     classes.extend(schema.routines.keys().map(|&id| (id, PG_PROC)));
     classes.extend(schema.triggers.keys().map(|&id| (id, PG_TRIGGER)));
+    classes.extend(schema.security.policies.keys().map(|&id| (id, PG_POLICY)));
     classes.extend(schema.casts.keys().map(|&id| (id, PG_CAST)));
     classes.extend(schema.feed.publications.keys().map(|&id| (id, PG_PUBLICATION)));
     for (&id, member) in &schema.feed.members {

@@ -8,6 +8,7 @@
 mod dependencies;
 pub mod extension_rights;
 mod partitions;
+mod policies;
 mod publications;
 mod relations;
 mod roles;
@@ -82,6 +83,7 @@ pub fn tables() -> Vec<SystemTable> {
             types::operator_families,
         ),
         catalog("pg_partitioned_table", "", partitions::partitioned_tables),
+        catalog("pg_policy", "", policies::policies),
         catalog("pg_proc", routines::DEFAULTS, routines::routines),
         catalog("pg_publication", "", publications::publications),
         catalog("pg_publication_namespace", "", publications::listed_namespaces),
@@ -111,7 +113,6 @@ pub fn tables() -> Vec<SystemTable> {
 }
 
 const EMPTY_VIEWS: &[&str] = &[
-    "pg_policies",
     "pg_prepared_xacts",
     "pg_rules",
     "pg_seclabels",

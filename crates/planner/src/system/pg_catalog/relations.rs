@@ -95,11 +95,13 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
                 relhasrules: table.materialized.is_some(), reltype: id, relam: HEAP, relfilenode: id, relreplident: schema.replica_identity(id).letter(),
                 relchecks: table.checks.len(), relhasindex: table.all_indexes().count() > 0,
                 relhastriggers: has_keys || has_triggers, relrowsecurity: schema.access.secured.contains(&id),
+                relforcerowsecurity: schema.security.forced.contains(&id),
             }
         } else if let Some(view) = schema.views.get(&id) {
             let check = view.check_option.map(|it| format!("check_option={}", it.sql()));
             let security = view.is_invoker.then(|| "security_invoker=true".into());
-            let options = Vec::from_iter(check.into_iter().chain(security).map(|it| it.to_lowercase()));
+            let barrier = schema.security.barriers.contains(&id).then(|| "security_barrier=true".into());
+            let options = Vec::from_iter(check.into_iter().chain(barrier).chain(security).map(|it| it.to_lowercase()));
             record! {
                 relkind: "v", reltype: id, relhasrules: true, relhastriggers: has_triggers,
                 reloptions: Some(options).filter(|options| !options.is_empty()),

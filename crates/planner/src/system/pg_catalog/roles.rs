@@ -120,11 +120,12 @@ pub fn databases(schema: &Schema) -> Vec<Record> {
     rows.collect()
 }
 
-fn role_row(access: &Access, name: &str, role: &Role) -> Record {
+fn role_row(schema: &Schema, name: &str, role: &Role) -> Record {
+    let access = &schema.access;
     record! {
         oid: role.id, rolname: name, rolsuper: role.superuser, rolcanlogin: role.can_login,
         rolvaliduntil: role.valid_until.map(Value::TimestampTz),
-        rolinherit: role.inherits, rolreplication: access.may_replicate(role.id), rolbypassrls: role.superuser,
+        rolinherit: role.inherits, rolreplication: access.may_replicate(role.id), rolbypassrls: schema.bypasses_policies(role.id),
         rolcreaterole: role.superuser || role.creates_roles, rolcreatedb: role.superuser || role.creates_databases,
     }
 }
@@ -137,7 +138,7 @@ pub(super) fn spell_settings(settings: &[(String, String)]) -> Option<Vec<String
 pub fn roles(schema: &Schema) -> Vec<Record> {
     let rows = schema.access.roles.iter().map(|(name, role)| {
         let rest = record! { rolpassword: "********", rolconfig: spell_settings(&role.settings) };
-        [role_row(&schema.access, name, role), rest].concat()
+        [role_row(schema, name, role), rest].concat()
     });
     rows.collect()
 }
@@ -145,7 +146,7 @@ pub fn roles(schema: &Schema) -> Vec<Record> {
 pub fn with_passwords(schema: &Schema) -> Vec<Record> {
     let rows = schema.access.roles.iter().map(|(name, role)| {
         let password = role.verifier.as_ref().map(|verifier| verifier.spell());
-        [role_row(&schema.access, name, role), record! { rolpassword: password }].concat()
+        [role_row(schema, name, role), record! { rolpassword: password }].concat()
     });
     rows.collect()
 }

@@ -309,8 +309,8 @@ impl Run {
         let _path = if clauses.is_empty() { None } else { self.override_with(&clauses)? };
         let _owner = self.act_as(owner);
         let database = self.database();
-        let planned =
-            database.plan_text(&action.statement(&database.schema, child, key, &values), &types)?;
+        let statement = action.statement(&database.schema, child, key, &values);
+        let planned = database.plan_for_key(child.id, &statement, &types)?;
         let Some(plan) = &planned.plan else { return Ok(false) };
         let plan = if plan.operator == Operator::Command { &plan.inputs[0] } else { plan };
         if crate::audit::is_on() && !matches!(action, Action::Find) {

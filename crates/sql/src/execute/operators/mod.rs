@@ -79,6 +79,7 @@ impl Run {
             Operator::Distinct(columns) => {
                 Box::pin(self.distinct(frame, &inputs[0], columns, sink))
             }
+            Operator::Barrier(_) => unreachable!("the planner removes it"),
             Operator::Guard(conditions) => Box::pin(async move {
                 if frame.holds(conditions, &[])? {
                     return self.stream(frame, &inputs[0], sink).await;

@@ -8,7 +8,7 @@ use crate::cache::{Database, Relation};
 use crate::catalog::Oid;
 use crate::error;
 use crate::execute::{Frame, Run};
-use crate::plan::{Operator, Plan, RowPlan};
+use crate::plan::{Operator, Plan, RowPlan, Write};
 
 impl Run {
     /// As the current role sees it, by the current search path.
@@ -70,6 +70,11 @@ impl Run {
     pub(crate) fn row_plan(&self, frame: &Frame, table: Oid) -> Result<Rc<RowPlan>> {
         self.check_current(frame, table)?;
         self.view.database.borrow().row_plan(table)
+    }
+
+    /// See [`Database::row_plan_of`].
+    pub(crate) fn row_plan_of(&self, frame: &Frame, write: &Write) -> Result<Rc<RowPlan>> {
+        Ok(self.row_plan(frame, write.table)?.under_policies_of(write))
     }
 
     /// A change of the catalog waits as it commits, and only a gateway can limit that wait.

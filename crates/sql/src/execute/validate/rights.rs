@@ -323,7 +323,10 @@ impl Run {
     /// Whether an error may quote a table's values. It goes to the client, whoever's rights caused it.
     pub fn may_show_rows_of(&self, table: Oid) -> bool {
         let roles = [self.current_role(), self.session_role()];
-        roles.into_iter().all(|role| self.role_has(role, (table, Privilege::Select)))
+        roles.into_iter().all(|role| {
+            self.role_has(role, (table, Privilege::Select))
+                && !self.view.unscoped().schema.hides_rows_from(table, role)
+        })
     }
 
     fn role_has(&self, role: Oid, need: Need) -> bool {

@@ -75,7 +75,7 @@ impl Run {
             purposes: Vec::with_capacity(plan.effects.len()),
             bytes: self.engine.pool().bytes(),
         };
-        for listed in &plan.effects {
+        for listed in &*plan.effects {
             let effect = &listed.what;
             // A big batch may have no change that an effect is about, so looking counts as work.
             let all = changes.iter().inspect(|_| shardline_fiber::step(ITEM_STEPS));

@@ -19,7 +19,7 @@ fn is_waived_by_restore(table: &Table, condition: &Condition) -> bool {
     match condition.violation {
         // Only with a user's function can a partition's bound refuse a row that it once admitted.
         Violation::Check(position) => !table.checks[position].name.is_empty() || has_call(),
-        Violation::MovedByUpsert => false,
+        Violation::MovedByUpsert | Violation::Policy(_) => false,
     }
 }
 
@@ -82,7 +82,7 @@ impl Run {
                         Ok(Some(true) | None) => {}
                         _ if self.is_restoring() && is_waived_by_restore(table, condition) => {}
                         Ok(Some(false)) => {
-                            return Err(self.violation(table, condition.violation, row));
+                            return Err(self.violation(table, &condition.violation, row));
                         }
                         Err(error) => return Err(error),
                     }
@@ -119,7 +119,7 @@ impl Run {
     ) -> Result<()> {
         for &at in positions {
             if frame.eval(&relation.checks[at], row)?.as_bool() == Some(false) {
-                return Err(self.violation(&relation.table, Violation::Check(at), row));
+                return Err(self.violation(&relation.table, &Violation::Check(at), row));
             }
         }
         Ok(())
@@ -134,14 +134,22 @@ impl Run {
         row: &'a [Value],
     ) -> Boxed<'a, ()> {
         Box::pin(async move {
-            self.check_row(frame, plan, kind, row)?;
             let conditions = plan.checks_for(kind).filter_map(RowCheck::condition);
-            for Condition { expr, violation, .. } in conditions.filter(|it| it.waits) {
-                if self.evaluate(frame, expr, row).await?.as_bool() == Some(false) {
-                    return Err(self.violation(&plan.relation.table, *violation, row).into());
+            let (policies, others): (Vec<_>, Vec<_>) = conditions
+                .filter(|it| it.waits)
+                .partition(|it| matches!(it.violation, Violation::Policy(_)));
+            let run = async |conditions: Vec<&Condition>| {
+                for Condition { expr, violation, .. } in conditions {
+                    if self.evaluate(frame, expr, row).await?.as_bool() == Some(false) {
+                        return Err(self.violation(&plan.relation.table, violation, row).into());
+                    }
                 }
-            }
-            Ok(())
+                Flow::Ok(())
+            };
+            // As in PostgreSQL, policies come before constraints.
+            run(policies).await?;
+            self.check_row(frame, plan, kind, row)?;
+            run(others).await
         })
     }
 
@@ -154,9 +162,10 @@ impl Run {
         self.about_row(table, row, error.with_column(column))
     }
 
-    fn violation(&self, table: &Table, violation: Violation, row: &[Value]) -> SqlError {
+    fn violation(&self, table: &Table, violation: &Violation, row: &[Value]) -> SqlError {
         let check = match violation {
-            Violation::Check(position) => &table.checks[position],
+            Violation::Check(position) => &table.checks[*position],
+            Violation::Policy(error) => return error.clone(),
             Violation::MovedByUpsert => {
                 return error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
                     "The result tuple would appear in a different partition than the original tuple.",

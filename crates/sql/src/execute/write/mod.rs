@@ -148,7 +148,7 @@ impl Run {
         if let Some(leaves) = &write.leaves {
             return self.write_leaves(frame, (write, leaves), rows, sink).await;
         }
-        let plan = self.row_plan(frame, write.table)?;
+        let plan = self.row_plan_of(frame, write)?;
         let mut batch = self.propose(frame, write, &plan.relation, rows).await?;
         self.complete(frame, write, &plan, &mut batch).await?;
         match &write.action {

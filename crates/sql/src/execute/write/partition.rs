@@ -3,6 +3,7 @@
 //! A leaf is given the row in its own layout, followed by the parent's new row and whatever that
 //! was joined with. So its assignments only copy, and `RETURNING` finds the rest again.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_transaction::Mode;
@@ -66,13 +67,18 @@ impl Run {
                 let (at, leaf) = (batch[0].0, &leaves[batch[0].0]);
                 let rows = batch.iter().map(|(_, old, new)| (&old[..], &new[..]));
                 let written = match write.action {
-                    Action::Update => self.update_leaf(frame, &parent, (leaves, at), rows).await?,
+                    Action::Update => {
+                        self.update_leaf(frame, &parent, (write, leaves, at), rows).await?
+                    }
                     Action::Upsert(_) => {
                         let width = self.relation(frame, leaf.write.table)?.width();
                         let upsert = upsert_of(leaf, write, [parent.width(), width]);
                         self.write_leaf(frame, &parent, (leaf, &upsert), rows).await?
                     }
-                    _ => self.write_leaf(frame, &parent, (leaf, &leaf.write), rows).await?,
+                    _ => {
+                        let own = under_policies(leaf, &leaf.write, write);
+                        self.write_leaf(frame, &parent, (leaf, &own), rows).await?
+                    }
                 };
                 if write.is_row_by_row && write.action != Action::Delete {
                     let changes = Vec::from_iter(written.iter().map(Change::insert));
@@ -91,11 +97,12 @@ impl Run {
         &self,
         frame: &Frame<'_>,
         parent: &Relation,
-        (leaves, at): (&[Leaf], usize),
+        (update, leaves, at): (&Write, &[Leaf], usize),
         rows: impl Iterator<Item = (&'r [Value], &'r [Value])>,
     ) -> Flow<Vec<Row>> {
-        let (leaf, write) = (&leaves[at], &leaves[at].write);
-        let plan = self.row_plan(frame, write.table)?;
+        let leaf = &leaves[at];
+        let write = &*under_policies(leaf, &leaf.write, update);
+        let plan = self.row_plan_of(frame, write)?;
         let relation = plan.relation.clone();
         let (input, width) =
             (self.handed_over(frame, &relation, (leaf, write), rows).await?, relation.width());
@@ -122,7 +129,8 @@ impl Run {
             self.store(frame, delete, &plan, &mut gone, WriteMode::Move).await?;
             let rows =
                 gone.iter().flat_map(|[old, _]| old).map(|row| (&row[width..], &row[width..]));
-            written.extend(self.write_leaf(frame, parent, (&leaves[to], insert), rows).await?);
+            let insert = under_policies(&leaves[to], insert, update);
+            written.extend(self.write_leaf(frame, parent, (&leaves[to], &insert), rows).await?);
         }
         self.complete(frame, write, &plan, &mut staying).await?;
         self.store(frame, write, &plan, &mut staying, WriteMode::Statement).await?;
@@ -244,10 +252,20 @@ fn handed_back(parent: &Relation, leaf: &Leaf, width: usize, row: &[Value]) -> R
     whole
 }
 
+/// A leaf's rows are held to the policies of the table that the statement names, and not to its own.
+fn under_policies<'w>(leaf: &Leaf, write: &'w Write, whole: &Write) -> Cow<'w, Write> {
+    if whole.conditions.is_empty() {
+        return Cow::Borrowed(write);
+    }
+    let own = |column| leaf.column_for(column).map_or(Expr::NULL, Expr::Column);
+    let conditions = whole.conditions.iter().map(|it| it.clone().with_columns(own)).collect();
+    Cow::Owned(Write { conditions, ..write.clone() })
+}
+
 /// An upsert's expressions are over the old row and the refused one, which only the leaf has. They
 /// are moved to its layout here and not by the binder, since their subqueries are planned after that.
 fn upsert_of(leaf: &Leaf, whole: &Write, [parent_width, width]: [usize; 2]) -> Write {
-    let own = |column| leaf.columns.iter().find(|(own, _)| *own == column).map(|(_, its)| *its);
+    let own = |column| leaf.column_for(column);
     let moved = |expr: &Expr| {
         expr.clone().with_columns(|column| {
             let side = column / parent_width * width;

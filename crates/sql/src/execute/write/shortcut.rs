@@ -188,7 +188,7 @@ impl Run {
         (key, lock): (&[u8], &RowHandle),
         change: InPlace,
     ) -> Flow<bool> {
-        for effect in &plan.effects_in_place {
+        for effect in &*plan.effects_in_place {
             match (effect, change) {
                 (RowEffect::Row, InPlace::Replace { new, .. }) => self.txn.put_row(lock, new),
                 (RowEffect::Row, InPlace::Add(claims)) => {

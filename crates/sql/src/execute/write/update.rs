@@ -22,7 +22,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_writable("UPDATE")?;
-        let plan = self.row_plan(frame, write.table)?;
+        let plan = self.row_plan_of(frame, write)?;
         if !scan.is_point(&plan.relation.table) {
             return Box::pin(self.update_listed(frame, &plan, write, scan, sink)).await;
         }

@@ -23,7 +23,7 @@ impl Run {
         arbiters: &[usize],
         mut proposed: Batch,
     ) -> Flow<Batch> {
-        let plan = &*self.row_plan(frame, write.table)?;
+        let plan = &*self.row_plan_of(frame, write)?;
         let relation = &*plan.relation;
         let mut rows = Bulk(Vec::from_iter(proposed.take().into_iter().filter_map(|[_, new]| new)));
         if !relation.outdated.is_empty() {
@@ -37,7 +37,7 @@ impl Run {
             self.check_row(frame, plan, ChangeKind::Insert, new)?;
             let (key, mut both) = (relation.key(new), [&new[..], new].concat());
             let tried = self
-                .add_in_escrow(frame, plan, (escrow, &write.conditions), &key, |_| true, &mut both)
+                .add_in_escrow(frame, plan, (escrow, write.guards()), &key, |_| true, &mut both)
                 .await?;
             if let Tried::Done = tried {
                 both.truncate(relation.width());
@@ -121,7 +121,7 @@ impl Run {
                 None if !is_repeat => Bulk(vec![[None, Some(row.clone())]]),
                 Some(old) if updates => {
                     let both = [&old[..], row].concat();
-                    if !self.holds(frame, &write.conditions, &both).await? {
+                    if !self.holds(frame, write.guards(), &both).await? {
                         continue;
                     }
                     let mut new = self.assign(frame, write, &both).await?;

@@ -13,6 +13,7 @@
 //! function can stand in for a built-in one.
 
 mod objects;
+mod policies;
 mod publications;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,6 +108,7 @@ pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
     rows.extend(comments(schema, true).into_iter().map(|sql| row("after", sql)));
     rows.extend(validations.into_iter().map(|sql| row("after", sql)));
     rows.extend(triggers(schema).into_iter().map(|sql| row("after", sql)));
+    rows.extend(policies::statements(schema).into_iter().map(|sql| row("after", sql)));
     // A materialized view whose rows are not saved is refreshed, which may no longer work.
     // Each is tried twice, since it may read a later one through a function.
     for table in order.iter().chain(&order).filter_map(|id| schema.tables.get(id)) {
@@ -360,8 +362,11 @@ fn comments(schema: &Schema, is_late: bool) -> BTreeSet<String> {
         Some(Constraint::Foreign(_)) => is_late,
         Some(Constraint::Check(check)) => check.is_valid != is_late,
         Some(Constraint::Key(_)) => !is_late,
-        // The first two have theirs beside them. A database may have been dropped from another.
-        None => !is_late && !["trigger", "publication", ""].contains(&schema.kind_and_name(id).0),
+        // The first three have theirs beside them. A database may have been dropped from another.
+        None => {
+            !is_late
+                && !["trigger", "policy", "publication", ""].contains(&schema.kind_and_name(id).0)
+        }
     };
     let due = schema.comments.iter().filter(|((id, _), _)| is_due(*id));
     due.map(|(&subject, text)| comment(schema, subject, text)).collect()
@@ -427,6 +432,9 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
     for (member, role) in &schema.access.roles {
         if schema.access.replicators.contains(&role.id) {
             sql.push(format!("ALTER ROLE {} REPLICATION", name(member)));
+        }
+        if schema.security.bypassers.contains(&role.id) {
+            sql.push(format!("ALTER ROLE {} BYPASSRLS", name(member)));
         }
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));

@@ -411,7 +411,12 @@ fn extension_grants(schema: &Schema, id: Oid) -> Vec<String> {
 fn view(schema: &Schema, view: &View, verb: &str) -> String {
     let columns = column_list(view.columns.iter().map(|column| &*column.name));
     let option = view.check_option.map(|it| format!(" WITH {} CHECK OPTION", it.sql()));
-    let security = if view.is_invoker { " WITH (security_invoker)" } else { "" };
+    let security = match (view.is_invoker, schema.security.barriers.contains(&view.id)) {
+        (false, false) => "",
+        (false, true) => " WITH (security_barrier)",
+        (true, false) => " WITH (security_invoker)",
+        (true, true) => " WITH (security_barrier, security_invoker)",
+    };
     let (own, query) = (schema.show(view.id), view.query.sql(schema));
     format!("{verb} VIEW {own}{columns}{security} AS {query}{}", option.unwrap_or_default())
 }

@@ -13,7 +13,6 @@ const REFUSALS: &[&str] = &[
     "invalid ON UPDATE specification",
     "unique constraint on partitioned table must include",
     "exclusion constraints are not supported on partitioned tables",
-    "COPY FROM not supported with row-level security",
     // Only Shardline does.
     "moving a row to another partition when a foreign key to it has an action",
     "ON CONFLICT for an exclusion constraint",

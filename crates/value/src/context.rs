@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{Put, Reader};
 use crate::time::UNIX_EPOCH;
-use crate::{Encoding, TimeZone, Value};
+use crate::{Cast, Encoding, Result, TimeZone, Type, Value};
 
 /// How a date such as `03/04/05` is read.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -34,10 +34,39 @@ pub struct Context {
     pub encoding: Encoding,
     /// The application's own parameters, such as `app.city`, in order of their lower-case names.
     /// A job's settings have these too.
-    pub parameters: Option<Arc<[(String, Value)]>>,
+    pub parameters: Option<Arc<[Parameter]>>,
     random: Random,
     /// Whether a call that would make much work of small arguments should fail instead.
     pub(crate) is_planning: bool,
+}
+
+/// One of an application's own parameters.
+#[derive(Debug)]
+pub struct Parameter {
+    pub name: String,
+    text: Value,
+    /// What it was first cast to. A policy asks for the same for each row.
+    reading: OnceLock<(Type, Value)>,
+}
+
+impl Parameter {
+    pub fn new(name: &str, text: &str) -> Parameter {
+        Parameter { name: name.into(), text: text.into(), reading: OnceLock::new() }
+    }
+
+    /// The cast must be immutable.
+    #[inline]
+    pub fn value(&self, cast: Option<&Cast>, context: &Context) -> Result<Value> {
+        match (cast, self.reading.get()) {
+            (None, _) => Ok(self.text.clone()),
+            (Some(cast), Some((ty, value))) if *ty == cast.target() => Ok(value.clone()),
+            (Some(cast), _) => {
+                let value = cast.apply(self.text.clone(), context)?;
+                _ = self.reading.set((cast.target(), value.clone()));
+                Ok(value)
+            }
+        }
+    }
 }
 
 impl Context {

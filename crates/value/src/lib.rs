@@ -43,7 +43,7 @@ mod work;
 pub use crate::encoding::Encoding;
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use cast::{Cast, Coercion};
-pub use context::{Context, DateOrder};
+pub use context::{Context, DateOrder, Parameter};
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
     EXTENSIONS, Extension, Function, IntegerOperator, Volatility, function_signatures, is_function,

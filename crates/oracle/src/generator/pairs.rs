@@ -172,7 +172,10 @@ pub fn pairs(scenario: u64) -> Vec<Statement> {
     }
     let cases = writes.iter().enumerate().flat_map(|it| FORMS.map(|form| (it, form)));
     for (((number, write), form), base) in cases.zip((0..).step_by(10)) {
-        all.extend(statements_for((number, write), form, base));
+        // Both servers refuse `COPY FROM` under a policy, and the client library then loses its place.
+        if !(has_role && write.contains("COPY")) {
+            all.extend(statements_for((number, write), form, base));
+        }
     }
 
     if has_role {

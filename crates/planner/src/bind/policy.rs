@@ -12,7 +12,7 @@ use std::mem::{replace, take};
 
 use pg_raw_parse::Node;
 use shardline_store::Mode;
-use shardline_value::{Result, SqlError, Type, Value};
+use shardline_value::{Result, SqlError, Type, Value, Volatility};
 
 use super::expression::all_of;
 use super::target::Target;
@@ -20,7 +20,9 @@ use super::{Binder, Typed};
 use crate::access::Privilege;
 use crate::catalog::PolicyCommand::{self, Delete, Insert, Select, Update};
 use crate::catalog::{Definition, Oid, Policy, Table};
-use crate::plan::{Action, DomainConstraint, Expr, Op, Operator, Plan, PolicyCheck, Scan, Write};
+use crate::plan::{
+    Action, DomainConstraint, Expr, Op, Operator, Plan, PolicyCheck, Scan, Setting, Write,
+};
 use crate::system::Builtin;
 use crate::{bail, error};
 
@@ -269,21 +271,30 @@ impl<'a> Binder<'a> {
                 table.name
             );
         }
-        let (condition, hoisted, needs, invokers) = self.apart(definition, |binder, root| {
-            let Node::SelectStmt(select) = root else { bail!(SYNTAX_ERROR, "invalid expression") };
-            let node = select.target_list().first().map_or(Node::None, |target| target.val());
-            binder.policing.open.push(policy.id);
-            binder.policing.reader = Some(role);
-            let names = binder.names_in_definition(table, POLICY);
-            let (condition, level) = binder.in_level(|binder| {
-                (binder.level().names, binder.level().has_rows) = (names, true);
-                let value = binder.in_clause("WHERE", node)?;
-                as_policy(binder, value)
+        let (mut condition, hoisted, needs, invokers) =
+            self.apart(definition, |binder, root| {
+                let Node::SelectStmt(select) = root else {
+                    bail!(SYNTAX_ERROR, "invalid expression")
+                };
+                let node = select.target_list().first().map_or(Node::None, |target| target.val());
+                binder.policing.open.push(policy.id);
+                binder.policing.reader = Some(role);
+                let names = binder.names_in_definition(table, POLICY);
+                let (condition, level) = binder.in_level(|binder| {
+                    (binder.level().names, binder.level().has_rows) = (names, true);
+                    let value = binder.in_clause("WHERE", node)?;
+                    as_policy(binder, value)
+                })?;
+                Ok((
+                    condition,
+                    level.hoisted,
+                    take(&mut binder.needs),
+                    take(&mut binder.invoker_needs),
+                ))
             })?;
-            Ok((condition, level.hoisted, take(&mut binder.needs), take(&mut binder.invoker_needs)))
-        })?;
         self.need_as((role != schema.role).then_some(role), needs, invokers)?;
         self.level().hoisted.extend(hoisted);
+        condition.visit_mut(&mut fuse_cast_of_setting);
         Ok(condition)
     }
 
@@ -307,11 +318,27 @@ impl<'a> Binder<'a> {
         };
         match name.contains('.') {
             true => Expr::Apply(
-                Op::Setting { name: name.as_str().to_ascii_lowercase(), may_be_missing },
+                Op::Setting(Box::new(Setting {
+                    name: name.as_str().to_ascii_lowercase(),
+                    may_be_missing,
+                    cast: None,
+                })),
                 Vec::new(),
             ),
             false => call,
         }
+    }
+}
+
+/// A session's parameter is then parsed once, and not for each row.
+fn fuse_cast_of_setting(expr: &mut Expr) {
+    if let Expr::Apply(Op::Cast(cast), operands) = expr
+        && let [Expr::Apply(Op::Setting(setting), _)] = &mut operands[..]
+        && setting.cast.is_none()
+        && cast.volatility() == Volatility::Immutable
+    {
+        setting.cast = Some(*cast);
+        *expr = operands.remove(0);
     }
 }
 

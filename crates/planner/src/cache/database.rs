@@ -4,7 +4,7 @@
 //! Sessions to which names mean something else each get a copy, with plans of its own.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -44,6 +44,8 @@ pub struct Database {
     scope: Scope,
     is_same_for_all_roles: bool,
     other_scopes: Memo<Scope, Rc<Database>>,
+    /// Those of them that differ from the default only in their role, for a quicker look-up.
+    role_scopes: RefCell<FxHashMap<Oid, Weak<Database>>>,
     /// Shared by all scopes, as are `row_plans`, `compiling` and `audited`.
     relations: Rc<RefCell<FxHashMap<Oid, Rc<Relation>>>>,
     row_plans: Rc<RefCell<FxHashMap<Oid, Rc<RowPlan>>>>,
@@ -87,6 +89,7 @@ impl Database {
             scope,
             is_same_for_all_roles,
             other_scopes,
+            role_scopes: RefCell::default(),
             relations,
             row_plans: Rc::default(),
             functions,
@@ -148,15 +151,28 @@ impl Database {
     #[inline(always)]
     pub fn seen_by(self: &Rc<Self>, acting: Option<Oid>, settings: &Settings) -> Rc<Database> {
         let (search_path, temporary) = (&settings.search_path, settings.temporary);
-        if self.is_same_for_all_roles
-            && search_path.is_none()
+        let is_plain = search_path.is_none()
             && temporary.is_none()
             && !settings.is_replica
-            && settings.date_order == DateOrder::Mdy
-        {
-            return self.clone();
+            && settings.date_order == DateOrder::Mdy;
+        if is_plain && self.is_same_for_all_roles {
+            self.clone()
+        } else if is_plain && !settings.refuses_policies {
+            self.seen_by_role(acting.unwrap_or(settings.role().id), settings)
+        } else {
+            self.seen_in_scope(acting, settings)
         }
-        self.seen_in_scope(acting, settings)
+    }
+
+    fn seen_by_role(self: &Rc<Self>, role: Oid, settings: &Settings) -> Rc<Database> {
+        let known = self.role_scopes.borrow().get(&role).and_then(Weak::upgrade);
+        known.unwrap_or_else(|| {
+            let database = self.seen_in_scope(Some(role), settings);
+            let mut all = self.role_scopes.borrow_mut();
+            all.retain(|_, it| it.strong_count() > 0);
+            all.insert(role, Rc::downgrade(&database));
+            database
+        })
     }
 
     /// `None` for a draft, which serves any session.

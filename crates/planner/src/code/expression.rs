@@ -162,6 +162,10 @@ impl Builder<'_> {
     fn branch(&mut self, condition: &Expr, row: &[Operand], (truth, is): (bool, bool), to: Label) {
         let instruction = match condition {
             Expr::Apply(Op::Not, inner) => return self.branch(&inner[0], row, (!truth, is), to),
+            // It is false unless its first operand is true.
+            Expr::Apply(Op::Coalesce, choices) if choices[1..] == [Expr::constant(false)] => {
+                return self.branch(&choices[0], row, (true, is == truth), to);
+            }
             Expr::Apply(Op::Compare(comparison), sides) => {
                 let of = [self.value(&sides[0], row), self.value(&sides[1], row)];
                 let when = Orderings::of(*comparison, |it| (it == Some(truth)) == is);

@@ -5,7 +5,7 @@ use std::cell::{Ref, RefCell};
 use shardline_fiber::step;
 use shardline_value::{Context, Function, Record, Result, SqlError, Value, array, partition_hash};
 
-use super::{Expr, Op, ShortRow, Slot};
+use super::{Expr, Op, Setting, ShortRow, Slot};
 use crate::{bail, refuse};
 
 /// What any operation costs, beyond what is charged for the size of its values.
@@ -201,11 +201,12 @@ impl<'a> Evaluator<'a> {
                 WITH_CHECK_OPTION_VIOLATION,
                 "new row violates check option for view \"{view}\""
             ),
-            (Op::Setting { name, may_be_missing }, _) => {
+            (Op::Setting(setting), _) => {
+                let Setting { name, may_be_missing, cast } = &**setting;
                 let context = self.context.borrow();
                 let all = context.parameters.as_deref().unwrap_or_default();
-                match all.binary_search_by(|it| it.0.cmp(name)) {
-                    Ok(at) => all[at].1.clone(),
+                match all.binary_search_by(|it| it.name.cmp(name)) {
+                    Ok(at) => all[at].value(cast.as_ref(), &context)?,
                     Err(_) if *may_be_missing => Value::Null,
                     Err(_) => return Err(crate::settings::unrecognized(name)),
                 }

@@ -124,13 +124,20 @@ pub enum Op {
     /// The same, for a set-returning function in a select list.
     Set(Generator),
 
-    /// `current_setting` of an application's own parameter, in a policy. Since cluster version 6.
-    Setting {
-        name: String,
-        may_be_missing: bool,
-    },
+    /// `current_setting` of an application's own parameter, in a policy, perhaps with an immutable
+    /// cast of it. Since cluster version 6.
+    Setting(Box<Setting>),
     /// Marks its argument as a check in [`Write::conditions`](super::Write). Since cluster version 6.
     PolicyCheck(Box<PolicyCheck>),
+}
+
+/// Since cluster version 6.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Setting {
+    /// In lower case.
+    pub name: String,
+    pub may_be_missing: bool,
+    pub cast: Option<Cast>,
 }
 
 /// Since cluster version 6.
@@ -255,7 +262,7 @@ impl Op {
             Op::Template(template) if !template.is_immutable() => Volatility::Stable,
             Op::Quantified { test, .. } => test.volatility(),
             Op::Aggregate(_) | Op::Grouping | Op::Window(_) | Op::Set(_) => Volatility::Stable,
-            Op::Once(_) | Op::Fold { .. } | Op::Setting { .. } | Op::PolicyCheck(_) => {
+            Op::Once(_) | Op::Fold { .. } | Op::Setting(_) | Op::PolicyCheck(_) => {
                 Volatility::Stable
             }
             Op::Assign(_) | Op::CheckOption(_) => Volatility::Volatile,

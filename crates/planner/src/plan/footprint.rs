@@ -219,8 +219,8 @@ impl Footprint {
                 }
                 self.reads_clock |= ["clock_timestamp", "uuid_generate_v1", "uuid_generate_v1mc"].contains(&function.name())
             }
-            Expr::Apply(Op::Setting { name, .. }, _) => {
-                self.session_use.settings.insert(Some(name.clone()));
+            Expr::Apply(Op::Setting(setting), _) => {
+                self.session_use.settings.insert(Some(setting.name.clone()));
             }
             // It goes only where its scans have been.
             Expr::Apply(Op::Builtin(Builtin::AreUnchanged { .. }), _) => {}

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_value::{Context, DateOrder, Encoding, Result, SqlState, TimeZone, Value};
+use shardline_value::{Context, DateOrder, Encoding, Parameter, Result, SqlState, TimeZone};
 
 use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE};
 pub use self::parameters::{on_or_off, parameters, unrecognized};
@@ -86,7 +86,7 @@ pub struct Parsed {
     /// Whether `row_security` is off.
     pub refuses_policies: bool,
     /// See [`Context::parameters`].
-    pub own_parameters: Option<Arc<[(String, Value)]>>,
+    pub own_parameters: Option<Arc<[Parameter]>>,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub deadlock_timeout: Duration,
@@ -462,10 +462,10 @@ impl Settings {
         };
         // A later value replaces that from the login.
         let own = self.at_login.iter().chain(&self.values).filter(|it| it.0.contains('.'));
-        let own = BTreeMap::from_iter(own.map(|(name, it)| (name.clone(), Value::from(&**it))));
+        let own = BTreeMap::from_iter(own).into_iter().map(|(name, it)| Parameter::new(name, it));
         Parsed {
             refuses_policies: self.get("row_security") == "off",
-            own_parameters: (!own.is_empty()).then(|| own.into_iter().collect()),
+            own_parameters: (own.len() > 0).then(|| own.collect()),
             time_zone: TimeZone::parse(self.get("timezone")).unwrap_or_default(),
             search_path: Some(self.get("search_path"))
                 .filter(|&it| it != DEFAULT_SEARCH_PATH)

@@ -79,6 +79,7 @@ fn no_error_tells_of_a_hidden_row_whatever_the_form_of_the_policy() {
     let mut copied = String::new();
     tenant.copy_out("COPY wallets (id) TO STDOUT").unwrap().read_to_string(&mut copied).unwrap();
     assert_eq!(copied, "1\n");
+    assert_eq!(ask(&mut tenant, "COPY wallets FROM STDIN"), "0A000");
     assert_eq!(ask(&mut tenant, "SELECT * FROM wallets TABLESAMPLE partition(0)"), "0A000");
 }
 

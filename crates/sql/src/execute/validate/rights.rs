@@ -32,7 +32,8 @@ impl Drop for Acting<'_> {
 #[inline]
 pub(super) fn definers_of(role: Oid, needs: &[Need]) -> impl Iterator<Item = Definer<'static>> {
     let granted = if role == SUPERUSER_ID { &[] } else { needs };
-    let rights = granted.iter().map(move |&(object, _)| Definer::Right { object, role });
+    let rights = granted.iter().filter(|it| it.1 != Privilege::Identity);
+    let rights = rights.map(move |&(object, _)| Definer::Right { object, role });
     let objects = needs.iter().map(|&(object, _)| Definer::Object(object));
     objects.chain(rights).chain(granted.first().map(|_| Definer::Object(role)))
 }

@@ -74,7 +74,8 @@ impl Run {
     #[inline(never)]
     pub(crate) fn audit_uses(&self, needs: &[Need]) -> Result<()> {
         let database = self.database();
-        for &need in needs.iter().filter(|&&need| database.is_audited(need)) {
+        let uses = needs.iter().map(|&(object, privilege)| (object, privilege.whole()));
+        for need in uses.filter(|&need| database.is_audited(need)) {
             let state = self.audit.get_or_init(Box::default);
             if state.logged.borrow().contains(&need) {
                 continue;

@@ -23,7 +23,7 @@ pub struct LastRights {
 }
 
 impl Access {
-    pub(super) fn grants_on(&self, object: Oid) -> impl Iterator<Item = &Grant> {
+    pub fn grants_on(&self, object: Oid) -> impl Iterator<Item = &Grant> {
         let first = Grant { object, privilege: Privilege::Select, role: String::new() };
         self.grants.range(first..).take_while(move |it| it.object == object)
     }

@@ -3,6 +3,7 @@
 //!
 //! A view, a foreign key's action and a `SECURITY DEFINER` function act with their owner's rights.
 
+mod column;
 mod last_rights;
 mod lending;
 mod owner;
@@ -10,6 +11,7 @@ mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use column::ColumnUse;
 pub use last_rights::LastRights;
 pub use lending::Obsolete;
 pub use owner::{DefaultGrant, GrantKind};
@@ -101,6 +103,10 @@ pub enum Privilege {
     /// On a role, and held by that role alone. A plan needs it if it was made by the role's policies.
     /// Only a statement's coordinator checks it, so it never travels. Since cluster version 6.
     Identity,
+    /// On the column at this position. Since cluster version 6.
+    OnColumn(ColumnUse, u16),
+    /// Needed but never granted. Since cluster version 6.
+    OnAnyColumn(ColumnUse),
 }
 
 /// A privilege that a statement cannot run without.
@@ -174,7 +180,7 @@ impl Role {
 impl Privilege {
     pub fn is_for_rows(self) -> bool {
         matches!(
-            self,
+            self.whole(),
             Privilege::Select | Privilege::Insert | Privilege::Update | Privilege::Delete
         )
     }
@@ -195,12 +201,13 @@ impl Privilege {
             Create => 'C',
             Connect => 'c',
             Temporary => 'T',
+            OnColumn(how, _) | OnAnyColumn(how) => how.on_table().letter(),
             AnyChange | AnyWrite | Nothing | Identity => unreachable!("these are never granted"),
         }
     }
 
     pub fn name(self) -> String {
-        format!("{self:?}").to_ascii_uppercase()
+        format!("{:?}", self.whole()).to_ascii_uppercase()
     }
 }
 
@@ -303,6 +310,13 @@ impl Rights {
             (Rights::Superuser, _) | (_, Nothing) => true,
             (_, AnyChange) => has_any(&[Update, Delete, Truncate]),
             (_, AnyWrite) => has_any(&[Insert, AnyChange]),
+            (Rights::Granted(held), OnColumn(how, _)) => {
+                held.contains(&need) || held.contains(&(need.0, how.on_table()))
+            }
+            (Rights::Granted(held), OnAnyColumn(how)) => {
+                let columns = (need.0, OnColumn(how, 0))..=(need.0, OnColumn(how, u16::MAX));
+                held.range(columns).next().is_some() || held.contains(&(need.0, how.on_table()))
+            }
             (Rights::Granted(held), _) => held.contains(&need),
         }
     }

@@ -9,6 +9,7 @@ use shardline_value::{Result, Value};
 use super::scope::Name;
 use super::target::Target;
 use super::{Binder, Typed};
+use crate::access::ColumnUse;
 use crate::bail;
 use crate::cache::Relation;
 use crate::catalog::Index;
@@ -33,6 +34,10 @@ impl Binder<'_> {
             .collect();
         if let Some(target) = clause.infer() {
             self.keep_meant(table, target, &mut arbiters)?;
+            let relation = self.database.relation(table.id)?;
+            let elements = arbiters.iter().flat_map(|&index| &table.indexes[index].columns);
+            let read = Vec::from_iter(elements.flat_map(|&it| relation.value_of(it).columns()));
+            self.need_columns(table, ColumnUse::Select, &read);
         }
         if clause.action == OnConflictAction::ONCONFLICT_NOTHING {
             let write = Write::new(table.id, Action::InsertOrSkip(arbiters), Vec::new());

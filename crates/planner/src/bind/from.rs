@@ -11,7 +11,7 @@ use shardline_value::{Coercion, Result, Type, resolve_aggregate};
 
 use super::scope::{Name, table_names};
 use super::{Binder, Rows, Typed};
-use crate::access::{Need, Privilege};
+use crate::access::{ColumnUse, Need, Privilege};
 use crate::catalog::{Binding, Oid, PolicyCommand, Schema, Table, View, no_such_relation};
 use crate::parse::tree;
 use crate::plan::{AggregateCall, Expr, Join, JoinKind, Op, Operator, Plan, Slot, Window};
@@ -185,7 +185,7 @@ impl Binder<'_> {
         self.record(relation.location, Binding::Relation(id));
         self.record_item(relation.location, [id, id], name, relation.alias());
         self.reads.push(id);
-        self.needs.push((id, Privilege::Select));
+        self.needs.push(schema.access.at_least(id, Privilege::Select));
         let source = if let Some(view) = schema.views.get(&id) {
             Source::new(self.view_rows(view)?, Some(name))
         } else if schema.sequences.contains_key(&id) {
@@ -223,7 +223,11 @@ impl Binder<'_> {
             }
             Source { plan, names }
         };
-        Ok(Source { names: self.as_defined_in_from(id, source.names), ..source }.of_relation(id))
+        let mut names = self.as_defined_in_from(id, source.names);
+        if schema.access.has_column_grants(id) {
+            names.iter_mut().for_each(|name| name.granted = name.origin);
+        }
+        Ok(Source { names, ..source }.of_relation(id))
     }
 
     pub(super) fn view_rows(&mut self, view: &View) -> Result<Rows> {
@@ -402,6 +406,7 @@ impl Binder<'_> {
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());
             let sides = [merge(on_left, &column, "left")?, merge(on_right, &column, "right")?];
+            self.needs.extend(sides.iter().filter_map(|side| side.need(ColumnUse::Select)));
             sides.iter().for_each(|side| self.use_column(side.origin, -1));
             let sides = Vec::from(sides.map(|side| side.value));
             conditions.push(self.binary("=", sides[0].clone(), sides[1].clone())?.expr);

@@ -101,7 +101,8 @@ impl Binder<'_> {
                 if !self.is_defining() {
                     lockable.owners_may.clone()?;
                 }
-                self.needs.push((lockable.named, Privilege::Update));
+                let access = &self.database.schema.access;
+                self.needs.push(access.at_least(lockable.named, Privilege::Update));
                 for table in self.database.schema.family(lockable.table) {
                     lock_scans(
                         &mut source.plan,

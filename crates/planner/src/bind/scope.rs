@@ -9,6 +9,7 @@ use shardline_value::{Result, Type};
 
 use super::system::SYSTEM_COLUMNS;
 use super::{Binder, Typed};
+use crate::access::{ColumnUse, Need, Privilege};
 use crate::catalog::{Binding, Oid, Table};
 use crate::parse::{QualifiedName, tree};
 use crate::plan::{Expr, Op, Plan, Slot};
@@ -79,6 +80,8 @@ pub struct Name {
     pub determinants: Vec<Expr>,
     /// The relation and the position of the column that it is, if it is one.
     pub origin: Option<(Oid, usize)>,
+    /// The same for the relation that the statement names, if that has grants on columns.
+    pub granted: Option<(Oid, usize)>,
     /// In a definition, whose names are those that its relation then had: the whole row as it is now.
     pub current_row: Option<Rc<Typed>>,
 }
@@ -154,8 +157,13 @@ impl Name {
             is_whole: false,
             determinants: Vec::new(),
             origin: None,
+            granted: None,
             current_row: None,
         }
+    }
+
+    pub fn need(&self, how: ColumnUse) -> Option<Need> {
+        self.granted.map(|(relation, position)| (relation, how.on(position)))
     }
 
     pub fn shifted(mut self, count: usize) -> Name {
@@ -352,7 +360,11 @@ impl Binder<'_> {
         let mut fields = self.columns_at(depth, Some(table), -1);
         let mut row = match &names[..] {
             [only] if only.is_whole => return Ok(fields.remove(0).1),
-            [Name { current_row: Some(row), origin, .. }, ..] if self.are_as_defined(&names) => {
+            [Name { current_row: Some(row), origin, granted, .. }, ..]
+                if self.are_as_defined(&names) =>
+            {
+                // It has the columns that were added since, too.
+                self.needs.extend(granted.map(|(relation, _)| (relation, Privilege::Select)));
                 let value = self.taken_from(depth, Typed::clone(row));
                 Typed::new(value.expr, Type::composite(origin.unwrap_or_default().0.0))
             }
@@ -429,6 +441,7 @@ impl Binder<'_> {
                 (Some(only), None) => {
                     only.check_reach()?;
                     let value = only.value.clone();
+                    self.needs.extend(only.need(ColumnUse::Select));
                     // A policy's subquery may read its own table, whose columns are not the row's.
                     self.use_column(only.origin, if depth == 0 { location } else { -1 });
                     return Ok(Some(self.taken_from(depth, value)));
@@ -525,6 +538,7 @@ impl Binder<'_> {
         let names = self.levels[depth].names.iter().filter(|name| name.is_in(table));
         let names: Vec<Name> = names.cloned().collect();
         self.record_star(location, &names);
+        self.needs.extend(names.iter().filter_map(|name| name.need(ColumnUse::Select)));
         names.iter().for_each(|name| self.use_column(name.origin, -1));
         names.into_iter().map(|name| (name.name, self.taken_from(depth, name.value))).collect()
     }

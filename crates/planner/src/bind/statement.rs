@@ -12,7 +12,7 @@ use shardline_value::{Cast, Coercion, Context, Encoding, Layout, Result, Type, V
 
 use super::target::Target;
 use super::{Binder, Rows, Typed, Variable, names_for};
-use crate::access::{Need, Privilege};
+use crate::access::{ColumnUse, Need, Privilege};
 use crate::cache::Database;
 use crate::catalog::{Oid, Operation, Schema, Table};
 use crate::code::Code;
@@ -595,8 +595,11 @@ impl Binder<'_> {
             };
         }
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
-        self.needs.push((table.id, Privilege::Select));
-        let positions = copied_columns(table, copy, &[])?;
+        let (access, positions) = (&self.database.schema.access, copied_columns(table, copy, &[])?);
+        self.needs.push(access.at_least(table.id, Privilege::Select));
+        if access.has_column_grants(table.id) {
+            self.needs.extend(positions.iter().map(|&it| (table.id, ColumnUse::Select.on(it))));
+        }
         // This refuses a column that is named twice.
         self.filler(
             &Target::of_table(table),

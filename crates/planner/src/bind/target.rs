@@ -19,7 +19,7 @@ use super::scope::{Name, table_names};
 use super::sets::has_set;
 use super::window::has_window;
 use super::{Binder, Typed};
-use crate::access::Privilege;
+use crate::access::{ColumnUse, Privilege};
 use crate::catalog::{
     CheckOption, Oid, Operation, PolicyCommand, Table, Timing, View, no_such_relation,
 };
@@ -141,7 +141,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn target(&mut self, id: Oid, operation: Operation) -> Result<Target<'a>> {
-        self.target_beneath((id, false, self.policing.reader), operation, false)
+        self.target_named((id, false), operation)
     }
 
     pub(super) fn named_target(
@@ -150,8 +150,29 @@ impl<'a> Binder<'a> {
         operation: Operation,
     ) -> Result<Target<'a>> {
         let is_only = relation.is_some_and(|relation| !relation.inh);
-        let id = self.written_relation(relation)?;
-        self.target_beneath((id, is_only, self.policing.reader), operation, false)
+        self.target_named((self.written_relation(relation)?, is_only), operation)
+    }
+
+    fn target_named(
+        &mut self,
+        (id, is_only): (Oid, bool),
+        operation: Operation,
+    ) -> Result<Target<'a>> {
+        let mut target =
+            self.target_beneath((id, is_only, self.policing.reader), operation, false)?;
+        if self.database.schema.access.has_column_grants(id) {
+            for (position, name) in target.exposed.iter_mut().enumerate() {
+                name.granted = Some(name.origin.unwrap_or((id, position)));
+            }
+        }
+        Ok(target)
+    }
+
+    /// Notes a use of some columns of the table that a write is aimed at.
+    pub(super) fn need_columns(&mut self, target: &Target, how: ColumnUse, columns: &[usize]) {
+        let is_used =
+            |it: &&Name| it.value.expr.as_column().is_some_and(|at| columns.contains(&at));
+        self.needs.extend(target.exposed.iter().filter(is_used).filter_map(|it| it.need(how)));
     }
 
     fn target_beneath(
@@ -241,7 +262,7 @@ impl<'a> Binder<'a> {
         self.level().names = self.sources(None, select.from_clause())?.names;
         // What the owner needs of the relation itself depends on the write.
         let Some(&base) = self.reads.last() else { return Ok(None) };
-        self.needs.retain(|&need| need != (base, Privilege::Select));
+        self.needs.retain(|need| (need.0, need.1.whole()) != (base, Privilege::Select));
         let conditions = self.conditions("WHERE", select.where_clause())?;
         let columns = self.targets(select.target_list())?.into_iter();
         let columns = Vec::from_iter(columns.map(|(_, value)| value.expr));
@@ -275,7 +296,8 @@ impl<'a> Binder<'a> {
     pub(super) fn need(&mut self, target: &Target, privileges: &[Privilege]) -> Result<()> {
         let (schema, on) =
             (&self.database.schema, |id| Vec::from_iter(privileges.iter().map(|&it| (id, it))));
-        self.needs.extend(on(target.relations[0]));
+        let named = target.relations[0];
+        self.needs.extend(privileges.iter().map(|&it| schema.access.at_least(named, it)));
         target.is_read.update(|is_read| is_read || privileges.contains(&Privilege::Select));
         if let Some(table) = target.relations.last().and_then(|id| schema.tables.get(id))
             && privileges.iter().any(|it| matches!(it, Privilege::Insert | Privilege::Update))

@@ -11,7 +11,7 @@ use super::scope::Name;
 use super::select::Targets;
 use super::target::Target;
 use super::{Binder, Rows, Typed};
-use crate::access::Privilege;
+use crate::access::{ColumnUse, Privilege};
 use crate::catalog::{Attribute, Identity, Operation, PolicyCommand, Table};
 use crate::parse::tree;
 use crate::plan::{Action, Expr, Operator, Plan, StatementTriggers, Write};
@@ -222,6 +222,8 @@ impl Binder<'_> {
         }
         // PostgreSQL works them out in the table's order, which a volatile function can tell.
         assignments.sort_by_key(|(position, _)| *position);
+        let assigned = Vec::from_iter(assignments.iter().map(|(position, _)| *position));
+        self.need_columns(table, ColumnUse::Update, &assigned);
         Ok(assignments)
     }
 
@@ -329,6 +331,7 @@ impl Binder<'_> {
         if values.len() < filler.columns.len() && filler.is_listed {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
+        self.need_columns(filler.table, ColumnUse::Insert, &filler.columns[..values.len()]);
         let mut given = vec![None; filler.table.columns.len()];
         for (&column, value) in filler.columns.iter().zip(values) {
             // A view may show one column twice.
@@ -398,7 +401,7 @@ fn privileges(node: Node, write: &Write) -> &'static [Privilege] {
 
 /// Makes whole rows of a table from values for some of its columns.
 pub struct Filler<'t> {
-    table: &'t Table,
+    table: &'t Target<'t>,
     pub columns: Vec<usize>,
     is_listed: bool,
     overriding: OverridingKind::Type,

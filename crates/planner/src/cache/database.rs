@@ -113,7 +113,7 @@ impl Database {
     /// A use of no certain kind is, if any use of the same object is.
     #[inline]
     pub fn is_audited(&self, need: Need) -> bool {
-        self.audited.get_or_init(|| self.audited_uses()).contains(&need)
+        self.audited.get_or_init(|| self.audited_uses()).contains(&(need.0, need.1.whole()))
     }
 
     #[cold]
@@ -123,7 +123,7 @@ impl Database {
         roles.remove(PUBLIC);
         for grant in schema.access.grants.iter().filter(|it| roles.contains(it.role.as_str())) {
             let mut kinds = vec![
-                grant.privilege,
+                grant.privilege.whole(),
                 Privilege::Nothing,
                 Privilege::AnyChange,
                 Privilege::AnyWrite,
@@ -346,7 +346,7 @@ impl Database {
     /// `SECURITY DEFINER` function.
     pub fn may_write(&self, user: Oid) -> bool {
         let (schema, access) = (&self.schema, &self.schema.access);
-        let lets_write = |&(id, privilege): &(Oid, Privilege)| match privilege {
+        let lets_write = |&(id, privilege): &(Oid, Privilege)| match privilege.whole() {
             Privilege::Select
             | Privilege::Connect
             | Privilege::Temporary

@@ -7,7 +7,8 @@ SELECT c.oid AS relid, relkind, relpersistence, relowner, relacl, reloptions,
     current_database() AS table_catalog, nspname AS table_schema, relname AS table_name
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'v', 'p') AND NOT pg_is_other_temp_schema(relnamespace) AND (pg_has_role(_pg_viewer(), relowner, 'USAGE')
-    OR has_table_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER'));
+    OR has_table_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    OR has_any_column_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema._constraints AS
 SELECT c.*, r.*, table_catalog AS constraint_catalog, table_schema AS constraint_schema,

@@ -160,6 +160,7 @@ ALTER TABLE rooms ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 ALTER TABLE rooms RENAME TO flats;
 CREATE VIEW own_flats WITH (security_barrier, security_invoker) AS TABLE flats;
 GRANT SELECT ON flats, own_flats, leases TO lodger;
+GRANT SELECT (n), UPDATE (lodger) ON flats, own_flats TO inspector;
 CREATE VIEW outer_sum AS SELECT 0::bigint AS total;
 CREATE MATERIALIZED VIEW outermost AS TABLE outer_sum;
 CREATE MATERIALIZED VIEW "Sum" (total) AS SELECT sum(twice) FROM guarded;

@@ -100,6 +100,7 @@ ALTER TABLE sealed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE POLICY own ON sealed USING (id < 9) WITH CHECK (id > 0);
 CREATE POLICY listed ON sealed AS RESTRICTIVE FOR SELECT USING (salt IS NOT NULL);
 COMMENT ON POLICY own ON sealed IS 'By id';
+GRANT SELECT (id), UPDATE (flags) ON sealed TO PUBLIC;
 CREATE VIEW unsealed WITH (security_barrier) AS SELECT id FROM sealed;
 CREATE FUNCTION app.earlier(anyelement, anyelement) RETURNS anyelement STRICT LANGUAGE sql AS 'SELECT $1';
 CREATE AGGREGATE app.earliest(anyelement) (SFUNC = app.earlier, STYPE = anyelement);

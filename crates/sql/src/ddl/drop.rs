@@ -168,6 +168,10 @@ impl Editor<'_> {
                 (column.default, column.identity) = (None, None);
             }
             Object::Column(id, column) => {
+                schema
+                    .access
+                    .grants
+                    .retain(|it| (it.object, it.privilege.column()) != (id, Some(column)));
                 let table = self.table(id);
                 table.columns[column].retire();
                 if matches!(table.distribution, Distribution::By(own, _) if own == column) {

@@ -8,7 +8,7 @@ use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 
 use super::object::words;
 use super::{Editor, count_item};
-use crate::access::{DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
+use crate::access::{ColumnUse, DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
 use crate::catalog::{Oid, SYSTEM_NAMESPACES};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
@@ -41,12 +41,12 @@ impl Editor<'_> {
         }
         for object in self.granted_objects(statement, noun)? {
             if self.schema.extensions.contains_key(&object) {
-                privileges(statement, noun, GrantKind::Routine)?;
+                self.privileges(statement, (noun, GrantKind::Routine), None)?;
                 self.grant_extensions(vec![object], &roles, statement.is_grant)?;
                 continue;
             }
             let kind = self.schema.grant_kind(object);
-            let privileges = privileges(statement, noun, kind)?;
+            let privileges = self.privileges(statement, (noun, kind), Some(object))?;
             if is_from_public && is_system(&object) && privileges.contains(&Privilege::Usage) {
                 refuse!("revoking the right to a system schema");
             }
@@ -59,6 +59,12 @@ impl Editor<'_> {
             {
                 count_item();
                 let grant = Grant { object, privilege, role: role.clone() };
+                // To revoke a privilege on a table is to revoke it on each column too.
+                if !statement.is_grant && self.schema.access.has_column_grants(object) {
+                    self.schema.access.grants.retain(|it| {
+                        (it.object, it.privilege.whole(), &it.role) != (object, privilege, role)
+                    });
+                }
                 match statement.is_grant {
                     true => self.schema.access.grants.insert(grant),
                     false => self.schema.access.grants.remove(&grant),
@@ -161,7 +167,7 @@ impl Editor<'_> {
             }
         }
         let ((noun, kind), roles) = (kind_of(action)?, self.grantees(action)?);
-        let privileges = privileges(action, noun, kind)?;
+        let privileges = self.privileges(action, (noun, kind), None)?;
         for (&creator, &within) in creators.iter().flat_map(|c| places.iter().map(move |p| (c, p)))
         {
             self.require_membership(creator)?;
@@ -313,20 +319,42 @@ fn kind_of(statement: &GrantStmt) -> Result<(&'static str, GrantKind)> {
     })
 }
 
-fn privileges(statement: &GrantStmt, noun: &str, kind: GrantKind) -> Result<Vec<Privilege>> {
-    if statement.privileges().is_empty() {
-        return Ok(kind.privileges().to_vec());
-    }
-    let privileges = statement.privileges().iter().map(|named| {
-        if !named.cols().is_empty() {
-            refuse!("a privilege on a column");
+impl Editor<'_> {
+    /// Those that a statement lists. Without an `object`, none can be on columns.
+    fn privileges(
+        &self,
+        statement: &GrantStmt,
+        (noun, kind): (&str, GrantKind),
+        object: Option<Oid>,
+    ) -> Result<Vec<Privilege>> {
+        if statement.privileges().is_empty() {
+            return Ok(kind.privileges().to_vec());
         }
-        let name = named.priv_name().unwrap_or_default().to_ascii_uppercase();
-        let name = if name == "TEMP" { "TEMPORARY" } else { &name };
-        let found = kind.privileges().iter().find(|privilege| privilege.name() == name);
-        found.copied().ok_or_else(|| {
-            error!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {noun}")
-        })
-    });
-    privileges.collect()
+        let mut all = Vec::new();
+        for named in statement.privileges() {
+            // Only `ALL` with a list of columns has no name.
+            let name = named.priv_name().map(str::to_ascii_uppercase);
+            let name = name.as_deref().map(|it| if it == "TEMP" { "TEMPORARY" } else { it });
+            let is_meant = |it: &Privilege| name.is_none_or(|name| it.name() == name);
+            let (meant, before) = (kind.privileges().iter().copied().filter(is_meant), all.len());
+            if named.cols().is_empty() {
+                all.extend(meant);
+            } else if let Some(relation) = object.filter(|_| kind == GrantKind::Table) {
+                self.require_version_6("a privilege on a column")?;
+                for column in named.cols().iter().filter_map(|it| it.sval()) {
+                    let position = self.column_of(relation, column)?;
+                    if ColumnUse::Select.on(position).column().is_none() {
+                        refuse!("a privilege on a column beyond position {}", u16::MAX);
+                    }
+                    all.extend(meant.clone().filter_map(ColumnUse::of).map(|it| it.on(position)));
+                }
+            }
+            if all.len() == before {
+                let noun = if named.cols().is_empty() { noun } else { "column" };
+                let name = name.unwrap_or("ALL");
+                bail!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {noun}");
+            }
+        }
+        Ok(all)
+    }
 }

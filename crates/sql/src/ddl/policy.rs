@@ -15,7 +15,7 @@ use crate::parse::tree;
 
 impl Editor<'_> {
     /// A node of release 0.5 would ignore what this stores.
-    pub(super) fn require_row_security(&self, what: &str) -> Result<()> {
+    pub(super) fn require_version_6(&self, what: &str) -> Result<()> {
         match self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_6 {
             true => Ok(()),
             false => Err(crate::expiry::needs_finalizing(what)),
@@ -23,7 +23,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn create_policy(&mut self, create: &CreatePolicyStmt) -> Result<()> {
-        self.require_row_security("CREATE POLICY")?;
+        self.require_version_6("CREATE POLICY")?;
         let table = self.owned_table(create.table())?;
         let (name, command) = (create.policy_name().unwrap_or_default(), create.cmd_name());
         let is_meant =

@@ -90,7 +90,7 @@ impl Editor<'_> {
                 if !tree::option_is_on(option)? {
                     self.schema.security.bypassers.remove(&id);
                 } else if self.schema.access.is_superuser(self.caller) {
-                    self.require_row_security("BYPASSRLS")?;
+                    self.require_version_6("BYPASSRLS")?;
                     self.schema.security.bypassers.insert(id);
                 } else {
                     bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to change bypassrls attribute")

@@ -92,7 +92,7 @@ impl Editor<'_> {
         options: impl Iterator<Item = &'n DefElem>,
         resets: bool,
     ) -> Result<()> {
-        let may_be_barrier = self.require_row_security("security_barrier");
+        let may_be_barrier = self.require_version_6("security_barrier");
         let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
         for option in if resets { options.collect() } else { tree::distinct_parameters(options)? } {
             let value = tree::scalar_text(option.arg());

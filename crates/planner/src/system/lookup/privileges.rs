@@ -3,9 +3,9 @@
 use shardline_value::{Result, Type, Value};
 
 use super::{Call, Lookup, array};
-use crate::access::{Grant, GrantKind, PUBLIC, Privilege, is_predefined};
+use crate::access::{ColumnUse, GrantKind, PUBLIC, Privilege, Rights, is_predefined};
 use crate::catalog::{Oid, SYSTEM_NAMESPACES};
-use crate::system::pg_catalog::{columns_of, default_acl};
+use crate::system::pg_catalog::{column_at, columns_of, default_acl};
 use crate::system::table_with_oid;
 use crate::{bail, error};
 
@@ -18,7 +18,7 @@ pub(super) fn lookups() -> Vec<Lookup> {
     }
     let functions = [
         lookup("has_table_privilege", |call| call.has_privilege(Table, 2)),
-        lookup("has_any_column_privilege", |call| call.has_privilege(Table, 2)),
+        lookup("has_any_column_privilege", |call| call.has_privilege_on(Table, 2, true)),
         lookup("has_column_privilege", |call| call.has_privilege(Table, 3)),
         lookup("has_sequence_privilege", |call| call.has_privilege(Sequence, 2)),
         lookup("has_function_privilege", |call| call.has_privilege(Routine, 2)),
@@ -70,6 +70,10 @@ impl Call<'_> {
     }
 
     fn has_privilege(&self, kind: GrantKind, count: usize) -> Result<Value> {
+        self.has_privilege_on(kind, count, false)
+    }
+
+    fn has_privilege_on(&self, kind: GrantKind, count: usize, any_column: bool) -> Result<Value> {
         if self.arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
@@ -81,11 +85,17 @@ impl Call<'_> {
             GrantKind::Namespace => self.object(at, |name| schema.namespace_named(name))?,
             GrantKind::Database => self.object(at, |name| schema.access.database_named(name))?,
         };
-        if let Some(name) = self.arguments[at + 1].as_str().filter(|_| count == 3)
-            && columns_of(schema, object).iter().all(|column| column.name != name)
-        {
-            bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
-        }
+        let number = match (count, self.arguments[at + 1].as_str()) {
+            (3, Some(name)) => {
+                match columns_of(schema, object).iter().position(|it| it.name == name) {
+                    Some(before) => Some(before as i64 + 1),
+                    None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+                }
+            }
+            (3, None) => self.arguments[at + 1].as_int(),
+            _ => None,
+        };
+        let column = number.and_then(|number| column_at(schema, object, number));
         let open = self.open_privilege(kind, object);
         if open.is_none() && !object.is_built_in() && schema.kind_and_name(object).0.is_empty() {
             return Ok(Value::Null);
@@ -98,14 +108,20 @@ impl Call<'_> {
             let unknown =
                 || error!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
             let privilege = *kind.privileges().iter().find(is_meant).ok_or_else(unknown)?;
+            let need = match (ColumnUse::of(privilege), column) {
+                (Some(how), Some(position)) => (object, how.on(position)),
+                (Some(how), None) if any_column => (object, Privilege::OnAnyColumn(how)),
+                _ => (object, privilege),
+            };
             has_any |= match role {
                 // Only an owner can grant.
                 _ if name != word => role
                     .is_some_and(|role| schema.access.has_rights_of(role, schema.owner_of(object))),
                 _ if open == Some(privilege) => true,
-                Some(role) => self.database.rights(role).has((object, privilege)),
+                Some(role) => self.database.rights(role).has(need),
                 None => {
-                    schema.access.grants.contains(&Grant { object, privilege, role: PUBLIC.into() })
+                    let open = schema.access.grants_on(object).filter(|it| it.role == PUBLIC);
+                    Rights::Granted(open.map(|it| (object, it.privilege)).collect()).has(need)
                 }
             };
         }

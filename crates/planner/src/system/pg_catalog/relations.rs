@@ -135,6 +135,9 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
     for id in relations {
         let columns = columns_of(schema, id);
         let mut own: Vec<_> = columns.iter().zip(1..).map(|(it, n)| attribute(id, n, it)).collect();
+        for (position, list) in super::roles::column_acls(schema, id) {
+            own[column_number(schema, id, position) - 1].extend(record! { attacl: list });
+        }
         if let Some((position, hints)) = schema.tables.get(&id).and_then(|it| hints(schema, it)) {
             own[column_number(schema, id, position) - 1].extend(record! { attoptions: hints });
         }

@@ -58,6 +58,7 @@ pub(super) fn acl(schema: &Schema, object: Oid, kind: GrantKind) -> Option<Vec<S
     let (access, owner) = (&schema.access, schema.access.owner_of(object));
     let first = Grant { object, privilege: Privilege::Select, role: String::new() };
     let grants = access.grants.range(first..).take_while(|grant| grant.object == object);
+    let grants = grants.filter(|grant| grant.privilege.column().is_none());
     let mut holdings: Holdings = grants.map(|grant| (&*grant.role, grant.privilege)).collect();
     if schema.extensions.contains_key(&object) && !holdings.remove(&(PUBLIC, Privilege::Nothing)) {
         holdings.insert((PUBLIC, Privilege::Execute));
@@ -66,6 +67,18 @@ pub(super) fn acl(schema: &Schema, object: Oid, kind: GrantKind) -> Option<Vec<S
         holdings.extend(kind.privileges().iter().map(|&it| (name_of(access, owner), it)));
     }
     (holdings != usual_holdings(access, kind, owner)).then(|| spell(access, &holdings, kind, owner))
+}
+
+/// That of each of a relation's columns that has one, by its position.
+pub(super) fn column_acls(schema: &Schema, relation: Oid) -> BTreeMap<usize, Vec<String>> {
+    let (access, mut all) = (&schema.access, BTreeMap::<_, Holdings>::new());
+    for grant in access.grants_on(relation) {
+        if let Some(position) = grant.privilege.column() {
+            all.entry(position).or_default().insert((&grant.role, grant.privilege.whole()));
+        }
+    }
+    let owner = access.owner_of(relation);
+    all.into_iter().map(|(at, it)| (at, spell(access, &it, GrantKind::Table, owner))).collect()
 }
 
 pub fn default_acls(schema: &Schema) -> Vec<Record> {

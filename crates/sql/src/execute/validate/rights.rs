@@ -9,7 +9,7 @@ use std::rc::Rc;
 use shardline_transaction::{Abort, Catalog};
 use shardline_value::Result;
 
-use crate::access::{Access, Need, Privilege, SUPERUSER_ID};
+use crate::access::{Access, ColumnUse, Need, Privilege, SUPERUSER_ID};
 use crate::cache::Database;
 use crate::catalog::{CALLER, Definer, Oid, Routine, Trigger};
 use crate::execute::{Flow, Run};
@@ -359,7 +359,7 @@ impl Run {
             let owner = self.view.database.borrow().schema.sequences.get(&sequence)?.owner;
             self.rely_on(owner.map(|(object, _)| Definer::Right { object, role }));
             self.rely_on(owner.map(|(table, _)| Definer::public_right(table)));
-            owner.filter(|&(table, _)| self.may(table, Privilege::Insert))
+            owner.filter(|&(table, _)| self.may(table, Privilege::OnAnyColumn(ColumnUse::Insert)))
         };
         if privileges.iter().any(|&privilege| self.may(sequence, privilege))
             || privileges.contains(&Privilege::Usage) && may_insert().is_some()

@@ -178,8 +178,8 @@ impl Run {
         let has_lost_right = used.objects.rights.iter().any(|&(role, object)| {
             match (&*used.database.rights(role), &*now.rights(role)) {
                 (Rights::Granted(had), has) => {
-                    let all = (object, Privilege::Select)..=(object, Privilege::Nothing);
-                    had.range(all).any(|&need| !has.has(need))
+                    let all = had.range((object, Privilege::Select)..);
+                    all.take_while(|it| it.0 == object).any(|&need| !has.has(need))
                 }
                 (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
             }

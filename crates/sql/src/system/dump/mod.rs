@@ -504,7 +504,12 @@ fn grants(schema: &Schema, sql: &mut Vec<String>) {
         privileges.push(format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_name(owner)));
         let grants = access.grants.iter().filter(|grant| grant.object == id);
         privileges.extend(grants.map(|it| {
-            format!("GRANT {} ON {object} TO {}", it.privilege.name(), grantee(&it.role))
+            let column = it
+                .privilege
+                .column()
+                .map(|at| format!(" ({})", name(&column_name(schema, id, at))));
+            let (privilege, column) = (it.privilege.name(), column.unwrap_or_default());
+            format!("GRANT {privilege}{column} ON {object} TO {}", grantee(&it.role))
         }));
     }
     sql.extend(privileges);
@@ -625,11 +630,15 @@ fn bare_table(schema: &Schema, table: &Table) -> String {
     )
 }
 
+fn column_name(schema: &Schema, id: Oid, position: usize) -> String {
+    match schema.tables.get(&id) {
+        Some(table) => table.columns[position].name.clone(),
+        None => schema.fields_of(id).map(|all| all[position].name.clone()).unwrap_or_default(),
+    }
+}
+
 fn comment(schema: &Schema, (id, column): (Oid, Option<usize>), text: &str) -> String {
-    let column = column.map(|column| match schema.tables.get(&id) {
-        Some(table) => table.columns[column].name.clone(),
-        None => schema.fields_of(id).map(|all| all[column].name.clone()).unwrap_or_default(),
-    });
+    let column = column.map(|position| column_name(schema, id, position));
     let relation = schema
         .types
         .get(&id)

@@ -154,7 +154,8 @@ impl Startup<'_> {
         }
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
-        let seat = seat.ok_or_else(too_many_clients)?;
+        let mut seat = seat.ok_or_else(too_many_clients)?;
+        engine.count_session(&catalog, &scopes.current, &mut seat)?;
         audit(&[
             ("event", "login".into()),
             ("user", role.into()),

@@ -38,6 +38,26 @@ fn with_gate() -> (Cluster, Client, Client) {
 }
 
 #[test]
+fn a_role_and_a_database_keep_to_their_connection_limits() {
+    let (cluster, mut admin, gate) = with_gate();
+    let again = || log_in(&cluster, "gate", PASSWORD);
+    admin.batch_execute("ALTER ROLE gate CONNECTION LIMIT 2").unwrap();
+    let _second = again().unwrap();
+    assert_eq!(code(again()), "53300");
+    drop(gate);
+    harness::eventually("a closed session makes room", || again().is_ok());
+
+    let limits =
+        "ALTER ROLE gate CONNECTION LIMIT -1;  ALTER DATABASE shardline CONNECTION LIMIT 1";
+    admin.batch_execute(limits).unwrap();
+    assert_eq!(code(again()), "53300");
+    let shown = "SELECT concat(rolconnlimit, datconnlimit) FROM pg_roles, pg_database
+        WHERE rolname = 'gate' AND datname = 'shardline'";
+    assert_eq!(harness::ask(&mut cluster.connect(1), shown), "-11");
+    assert_eq!(harness::ask(&mut admin, "ALTER ROLE gate CONNECTION LIMIT -2"), "22023");
+}
+
+#[test]
 fn a_login_needs_the_current_password() {
     let (cluster, mut admin, mut gate) = with_gate();
     assert_eq!(code(log_in(&cluster, "gate", "a guess")), "28P01");

@@ -441,6 +441,26 @@ impl SqlEngine {
         Ok(schema.access.database_settings.get(&id).cloned().unwrap_or_default())
     }
 
+    /// Counts a new session for its role and its database, unless that would pass a `CONNECTION LIMIT`.
+    pub fn count_session(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        seat: &mut crate::Seat,
+    ) -> Result<()> {
+        let (schema, login) = (&self.database(catalog, DATABASE_ID)?.schema, settings.login());
+        let database = schema.kind_and_name(settings.database).1;
+        for (kind, name, id) in
+            [("role", &*login.name, login.id), ("database", database, settings.database)]
+        {
+            let limit = schema.connection_limits.get(&id).copied();
+            if !seat.count_for(id, limit.filter(|_| !schema.access.is_superuser(login.id))) {
+                crate::bail!(TOO_MANY_CONNECTIONS, "too many connections for {kind} \"{name}\"");
+            }
+        }
+        Ok(())
+    }
+
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
         Ok(self.database(catalog, DATABASE_ID)?.schema.access.roles.get(name).cloned())
     }

@@ -211,9 +211,10 @@ impl Locker<'_> {
             }
             Part::Comment => self.attachment(row, codec::decode::<(Oid, Option<usize>)>(key)?.0),
             Part::Departure => self.attachment(row, codec::decode::<(Oid, String)>(key)?.0),
-            Part::DatabaseSettings | Part::Tracked | Part::SendingVersion => {
-                self.attachment(row, codec::decode(key)?)
-            }
+            Part::DatabaseSettings
+            | Part::ConnectionLimit
+            | Part::Tracked
+            | Part::SendingVersion => self.attachment(row, codec::decode(key)?),
             Part::Grant => {
                 let grant: Grant = codec::decode(key)?;
                 self.attachment(row, grant.object);

@@ -119,6 +119,8 @@ pub struct Schema {
     pub inherited: BTreeMap<Oid, Oid>,
     pub access: Access,
     pub security: RowSecurity,
+    /// The cluster's roles and databases that have a `CONNECTION LIMIT`. Each node counts its own.
+    pub connection_limits: BTreeMap<Oid, u32>,
     pub feed: Feed,
     /// The tables whose rows are being copied to a new layout, and so are not all there.
     pub being_rewritten: BTreeSet<Oid>,

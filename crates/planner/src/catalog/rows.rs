@@ -79,6 +79,8 @@ pub(super) enum Part {
     Barrier,
     /// Since cluster version 6.
     Bypasser,
+    /// Since cluster version 6.
+    ConnectionLimit,
 }
 
 /// A row that differs between two schemas.
@@ -111,6 +113,7 @@ impl RowChange {
             | Part::Forced
             | Part::Barrier
             | Part::Bypasser
+            | Part::ConnectionLimit
             | Part::KeyGeneration => return false,
             // Those of the database itself are its publications' former names.
             Part::Departure => return key.starts_with(&codec::encode(&database)),
@@ -153,7 +156,7 @@ macro_rules! parts {
             is_restoring: _, role: _, refuses_policies: _, locked_range: _, others: _,
             database, namespaces, temporaries, tables, views, sequences, routines, triggers, types,
             casts, extensions, comments, inherited, being_rewritten, builders, authors, enabled_keys,
-            last_rights, key_generations, access, security, used, feed,
+            last_rights, key_generations, access, security, connection_limits, used, feed,
         } = $schema;
         let Access { roles, databases, database_settings, grants, owners, default_grants, secured, replicators } = access;
         let Feed { publications, members, identities, departures, versions, history, without_tickets } = feed;
@@ -188,6 +191,7 @@ macro_rules! parts {
             (own, Part::Forced, forced),
             (own, Part::Barrier, barriers),
             (CLUSTER, Part::Bypasser, bypassers),
+            (CLUSTER, Part::ConnectionLimit, connection_limits),
             (CLUSTER, Part::History, history),
             (CLUSTER, Part::Replicator, replicators),
             (CLUSTER, Part::Role, roles),

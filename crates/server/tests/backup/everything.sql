@@ -146,7 +146,7 @@ CREATE TABLE guarded (n int PRIMARY KEY, twice int GENERATED ALWAYS AS (doubled(
 CREATE UNIQUE INDEX ON guarded (doubled(abs(n)));
 ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 INSERT INTO guarded VALUES (1), (2);
-CREATE ROLE lodger;
+CREATE ROLE lodger CONNECTION LIMIT 3;
 CREATE ROLE inspector BYPASSRLS;
 CREATE TABLE rooms (n int PRIMARY KEY, lodger text);
 CREATE TABLE leases (n int PRIMARY KEY);

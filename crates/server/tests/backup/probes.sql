@@ -52,6 +52,7 @@ SELECT *, (SELECT relrowsecurity FROM pg_class WHERE relname = 'guarded') FROM o
 SET ROLE lodger; TABLE own_flats; RESET ROLE
 SELECT policyname, permissive, roles, cmd, (SELECT rolbypassrls FROM pg_roles WHERE rolname = 'inspector') FROM pg_policies ORDER BY 1
 SELECT attname, attacl FROM pg_attribute WHERE attacl IS NOT NULL ORDER BY 1
+SELECT rolconnlimit FROM pg_roles WHERE rolname = 'lodger'
 SELECT relforcerowsecurity, reloptions FROM pg_class WHERE relname LIKE '%flats' ORDER BY relname
 /* fails */ INSERT INTO guarded VALUES (-1)
 /* fails */ TABLE unfilled

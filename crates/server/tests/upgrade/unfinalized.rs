@@ -64,6 +64,7 @@ fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
         "CREATE POLICY own ON t USING (true)",
         "ALTER TABLE t FORCE ROW LEVEL SECURITY",
         "ALTER ROLE tenant BYPASSRLS",
+        "ALTER ROLE tenant CONNECTION LIMIT 1",
         "GRANT SELECT (id) ON t TO tenant",
         "CREATE VIEW v WITH (security_barrier) AS TABLE t",
     ] {

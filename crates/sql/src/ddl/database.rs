@@ -23,12 +23,14 @@ impl Editor<'_> {
     pub(super) fn create_database(&mut self, create: &CreatedbStmt) -> Result<()> {
         let (name, mut owner) = (create.dbname().unwrap_or_default(), self.caller);
         self.check_database_name(name)?;
+        let mut limit = None;
         for option in create.options() {
             match (tree::option_name(option), tree::scalar_text(option.arg())) {
                 ("owner", Some(name)) => {
                     owner =
                         self.schema.access.roles.get(&name).ok_or_else(|| no_such_role(&name))?.id
                 }
+                ("connection_limit", _) => limit = Some(option),
                 _ => check_is_so_anyway(option)?,
             }
         }
@@ -44,7 +46,7 @@ impl Editor<'_> {
             privilege: Privilege::Usage,
             role: PUBLIC.into(),
         });
-        Ok(())
+        limit.map_or(Ok(()), |option| self.limit_connections(id, option))
     }
 
     pub(super) fn require_creator_of_databases(&self) -> Result<()> {
@@ -92,6 +94,7 @@ impl Editor<'_> {
         }
         access.databases.retain(|_, own| *own != id);
         access.database_settings.remove(&id);
+        self.schema.connection_limits.remove(&id);
         Ok(())
     }
 
@@ -137,8 +140,12 @@ impl Editor<'_> {
     }
 
     pub(super) fn alter_database(&mut self, alter: &AlterDatabaseStmt) -> Result<()> {
-        self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
-        alter.options().iter().try_for_each(check_is_so_anyway)
+        let id =
+            self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
+        alter.options().iter().try_for_each(|option| match tree::option_name(option) {
+            "connection_limit" => self.limit_connections(id, option),
+            _ => check_is_so_anyway(option),
+        })
     }
 
     pub(super) fn set_for_database(&mut self, alter: &AlterDatabaseSetStmt) -> Result<()> {
@@ -163,11 +170,9 @@ fn check_is_so_anyway(option: &DefElem) -> Result<()> {
         | ("strategy", "wal_log" | "file_copy") => Ok(()),
         (
             "owner" | "template" | "encoding" | "locale" | "lc_collate" | "lc_ctype"
-            | "locale_provider" | "tablespace" | "allow_connections" | "is_template" | "strategy"
-            | "connection_limit",
+            | "locale_provider" | "tablespace" | "allow_connections" | "is_template" | "strategy",
             _,
         ) if tree::is_absent(option.arg()) => Ok(()),
-        ("connection_limit", _) if value == "-1" => Ok(()),
         (option, _) => refuse!("a database with {option} {value}"),
     }
 }

@@ -119,10 +119,25 @@ impl Editor<'_> {
                     self.add_member(&self.role_named(group)?, name)?;
                 }
             }
-            // These say what is so anyway.
-            "connectionlimit" if tree::scalar_text(option.arg()).as_deref() == Some("-1") => {}
+            "connectionlimit" => {
+                self.limit_connections(self.schema.access.roles[name].id, option)?
+            }
             other => refuse!("the role option {other}"),
         }
+        Ok(())
+    }
+
+    /// For a role or a database. -1 is no limit.
+    pub(super) fn limit_connections(&mut self, id: Oid, option: &DefElem) -> Result<()> {
+        let text = tree::scalar_text(option.arg()).unwrap_or_else(|| "-1".into());
+        match text.parse() {
+            Ok(limit @ 0..=0x7fff_ffff) => {
+                self.require_version_6("CONNECTION LIMIT")?;
+                self.schema.connection_limits.insert(id, limit)
+            }
+            _ if text == "-1" => self.schema.connection_limits.remove(&id),
+            _ => bail!(INVALID_PARAMETER_VALUE, "invalid connection limit: {text}"),
+        };
         Ok(())
     }
 
@@ -164,6 +179,7 @@ impl Editor<'_> {
             .with_hint("Use REASSIGN OWNED and DROP OWNED first."));
         }
         self.schema.security.bypassers.remove(&id);
+        self.schema.connection_limits.remove(&id);
         let access = &mut self.schema.access;
         access.roles.remove(name).into_iter().for_each(|it| _ = access.replicators.remove(&it.id));
         access.roles.values_mut().for_each(|role| _ = role.member_of.remove(name));

@@ -1,11 +1,12 @@
 //! The pids of a node, which all its shards draw from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shardline_transaction::replication::NodeId;
 
 use super::backend::now;
+use crate::catalog::Oid;
 
 /// A pid is a hash of its node's id above this many bits that the node counts. So any node can tell
 /// where to look for a session, and a login needs no message.
@@ -16,6 +17,8 @@ pub const MOST_SESSIONS: usize = 1 << (LOCAL_BITS - 1);
 pub struct Roster {
     pub(crate) started_at: i64,
     pids: Mutex<Pids>,
+    /// How many sessions each role and each database has.
+    counts: Mutex<BTreeMap<Oid, u32>>,
 }
 
 struct Pids {
@@ -27,6 +30,7 @@ struct Pids {
 pub struct Seat {
     pub pid: u32,
     roster: Arc<Roster>,
+    counted_for: Vec<Oid>,
 }
 
 fn tag_of(node: NodeId) -> u32 {
@@ -40,7 +44,7 @@ pub(super) fn may_be_on(pid: u32, node: NodeId) -> bool {
 impl Default for Roster {
     fn default() -> Roster {
         let pids = Pids { next: rand::random_range(0..1 << LOCAL_BITS), taken: BTreeSet::new() };
-        Roster { started_at: now(), pids: Mutex::new(pids) }
+        Roster { started_at: now(), pids: Mutex::new(pids), counts: Mutex::default() }
     }
 }
 
@@ -56,7 +60,7 @@ impl Roster {
             *next = (*next + 1) % (1 << LOCAL_BITS);
             let pid = tag_of(node) << LOCAL_BITS | *next;
             if taken.insert(pid) {
-                return Some(Seat { pid, roster: self.clone() });
+                return Some(Seat { pid, roster: self.clone(), counted_for: Vec::new() });
             }
         }
         None
@@ -67,8 +71,29 @@ impl Roster {
     }
 }
 
+impl Seat {
+    /// Counts it for a role or a database. False if that has `limit` sessions already.
+    pub(crate) fn count_for(&mut self, id: Oid, limit: Option<u32>) -> bool {
+        let mut counts = self.roster.counts.lock().expect("counting does not panic");
+        let count = counts.get(&id).copied().unwrap_or(0);
+        let has_room = limit.is_none_or(|limit| count < limit);
+        if has_room {
+            counts.insert(id, count + 1);
+            self.counted_for.push(id);
+        }
+        has_room
+    }
+}
+
 impl Drop for Seat {
     fn drop(&mut self) {
+        let mut counts = self.roster.counts.lock().expect("counting does not panic");
+        for &id in &self.counted_for {
+            if let Some(count @ 2..) = counts.remove(&id) {
+                counts.insert(id, count - 1);
+            }
+        }
+        drop(counts);
         self.roster.pids().taken.remove(&self.pid);
     }
 }

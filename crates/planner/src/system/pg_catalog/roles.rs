@@ -8,8 +8,7 @@ use crate::access::{Access, Grant, GrantKind, PUBLIC, Privilege, Role, SUPERUSER
 use crate::catalog::{Oid, SYSTEM_NAMESPACES, Schema};
 use crate::system::table::{Record, record};
 
-pub const ROLE_DEFAULTS: &str = "rolconnlimit=-1";
-pub const DATABASE_DEFAULTS: &str = "encoding=6 datlocprovider=c datallowconn=t datconnlimit=-1 \
+pub const DATABASE_DEFAULTS: &str = "encoding=6 datlocprovider=c datallowconn=t \
     dattablespace=1663 datcollate=C datctype=C";
 
 /// Who holds which privilege.
@@ -127,16 +126,22 @@ pub fn databases(schema: &Schema) -> Vec<Record> {
     let rows = schema.access.databases.iter().map(|(name, &id)| {
         record! {
             oid: id, datname: name, datdba: schema.access.owner_of(id),
+            datconnlimit: connection_limit(schema, id),
             datacl: acl(schema, id, GrantKind::Database),
         }
     });
     rows.collect()
 }
 
+fn connection_limit(schema: &Schema, id: Oid) -> i64 {
+    schema.connection_limits.get(&id).map_or(-1, |&limit| limit.into())
+}
+
 fn role_row(schema: &Schema, name: &str, role: &Role) -> Record {
     let access = &schema.access;
     record! {
         oid: role.id, rolname: name, rolsuper: role.superuser, rolcanlogin: role.can_login,
+        rolconnlimit: connection_limit(schema, role.id),
         rolvaliduntil: role.valid_until.map(Value::TimestampTz),
         rolinherit: role.inherits, rolreplication: access.may_replicate(role.id), rolbypassrls: schema.bypasses_policies(role.id),
         rolcreaterole: role.superuser || role.creates_roles, rolcreatedb: role.superuser || role.creates_databases,

@@ -351,6 +351,12 @@ fn databases(schema: &Schema, sql: &mut Vec<String>) {
     };
     let added = schema.access.databases.iter().filter(is_added);
     sql.extend(added.map(|(database, _)| format!("CREATE DATABASE {}", name(database))));
+    for (database, id) in &schema.access.databases {
+        let limit = schema.connection_limits.get(id);
+        sql.extend(
+            limit.map(|it| format!("ALTER DATABASE {} CONNECTION LIMIT {it}", name(database))),
+        );
+    }
 }
 
 /// Those on the constraints that are added after the rows, or else those on what is made before them.
@@ -436,6 +442,8 @@ fn roles(schema: &Schema, sql: &mut Vec<String>) {
         if schema.security.bypassers.contains(&role.id) {
             sql.push(format!("ALTER ROLE {} BYPASSRLS", name(member)));
         }
+        let limit = schema.connection_limits.get(&role.id);
+        sql.extend(limit.map(|it| format!("ALTER ROLE {} CONNECTION LIMIT {it}", name(member))));
         let groups = role.member_of.iter();
         sql.extend(groups.map(|group| format!("GRANT {} TO {}", name(group), name(member))));
         sql.extend(

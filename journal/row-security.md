@@ -41,6 +41,25 @@ So `balance <> 777 OR 1 / (SELECT 0) = 1` tells whether a hidden balance is 777.
 Every job already carries its session's settings. Within a policy, `current_setting('app.city')` becomes `Op::Setting`, which reads them from the context as the time zone is read. `current_user` becomes a constant.
 Other statements keep the old forms, since release 0.5 could not decode the new one.
 
+## What it costs
+
+Instructions for one payment, by `shardline-bill --profiles DIR pay+tenant pay+policies` in the tests' build (opt-level 1). Both cases run as a role with `app.city` set. The second has a policy on each of the four tables.
+
+| | No policy | Policies | Added |
+|---|--:|--:|--:|
+| `pay`, at first | 150,767 | 164,333 | 9.0% |
+| `pay` | 150,861 | 157,245 | 4.2% |
+| `tap` | 79,131 | 80,380 | 1.6% |
+
+The guess was that reading a parameter would be cheap. But each of five tests of a policy parsed it again. Four changes followed, and were counted only together. Their shares are read from the first profile.
+
+| Change | Instructions, about |
+|---|--:|
+| A parameter keeps the value that it was first cast to | 4,000 |
+| A role's plans are found by its id, and not by hashing a whole scope | 1,500 |
+| `coalesce(condition, false)` compiles to one branch | 1,000 |
+| `Identity` adds nothing to what a transaction relies on | 500 |
+
 ## The change feed
 
 PostgreSQL streams every published row to a replication role. Filtering here would need policies with subqueries to be evaluated long after the commit, and an update could cross the policy.
@@ -49,6 +68,7 @@ So a stream is refused if policies bind its role on a table whose rows it is abo
 ## What comparing with PostgreSQL found
 
 - PostgreSQL 15 went on using a prepared statement's plan after `ALTER ROLE … NOBYPASSRLS`, and showed all rows. We do not follow it.
+- `pairs::` showed that an update tests its partition bound before its policies. We had policies first.
 - A stored expression was printed with bare column names. In `EXISTS (SELECT FROM leases WHERE n = rooms.n)` that gives `n = n`, so a restore would have opened the policy. This was found by reading, and the backup's test has the case.
 
 ## Not built

@@ -86,7 +86,10 @@ impl RowPlan {
             let condition = Condition { waits: expr.waits(), expr, is_valid: false, violation };
             Due::on(&[kind], RowCheck::Condition(condition))
         });
-        let mut checks = Vec::from_iter(policies.chain(self.checks.iter().cloned()));
+        // As in PostgreSQL, only an update's partition bound comes before them.
+        let mut checks = self.checks.to_vec();
+        let first = checks.iter().take_while(|it| !it.is_for(Insert)).count();
+        checks.splice(first..first, policies);
         put_waits_last(&mut checks);
         Rc::new(RowPlan { checks: checks.into(), ..RowPlan::clone(&self) })
     }

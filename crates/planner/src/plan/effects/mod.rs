@@ -161,6 +161,12 @@ pub struct ParentKey {
     pub site: Site,
 }
 
+impl Condition {
+    pub fn is_policy(&self) -> bool {
+        matches!(self.violation, Violation::Policy(_))
+    }
+}
+
 impl RowCheck {
     pub fn condition(&self) -> Option<&Condition> {
         match self {
@@ -175,6 +181,16 @@ impl RowPlan {
     #[inline]
     pub fn checks_for(&self, kind: ChangeKind) -> impl Iterator<Item = &RowCheck> {
         self.checks.iter().filter(move |it| it.is_for(kind)).map(|it| &it.what)
+    }
+
+    /// Those of them that come before the constraints, even if they wait: an update's partition
+    /// bound, and policies.
+    pub fn first_checks(&self, kind: ChangeKind) -> impl Iterator<Item = &Condition> {
+        let is_first = |it: &Due<RowCheck>| {
+            !it.is_for(ChangeKind::Insert) || it.what.condition().is_some_and(Condition::is_policy)
+        };
+        let first = self.checks.iter().filter(move |it| it.is_for(kind) && is_first(it));
+        first.filter_map(|it| it.what.condition())
     }
 
     /// The foreign keys that its new rows are held to.

@@ -135,9 +135,6 @@ impl Run {
     ) -> Boxed<'a, ()> {
         Box::pin(async move {
             let conditions = plan.checks_for(kind).filter_map(RowCheck::condition);
-            let (policies, others): (Vec<_>, Vec<_>) = conditions
-                .filter(|it| it.waits)
-                .partition(|it| matches!(it.violation, Violation::Policy(_)));
             let run = async |conditions: Vec<&Condition>| {
                 for Condition { expr, violation, .. } in conditions {
                     if self.evaluate(frame, expr, row).await?.as_bool() == Some(false) {
@@ -146,10 +143,9 @@ impl Run {
                 }
                 Flow::Ok(())
             };
-            // As in PostgreSQL, policies come before constraints.
-            run(policies).await?;
+            run(plan.first_checks(kind).collect()).await?;
             self.check_row(frame, plan, kind, row)?;
-            run(others).await
+            run(conditions.filter(|it| it.waits && !it.is_policy()).collect()).await
         })
     }
 

@@ -223,6 +223,8 @@ impl<'a> Connection<'a> {
                     (self.is_in_doubt, error) = (true, refusal::before_closing(error));
                 }
                 self.pipeline.session.backend.take_cancel();
+                let session = &self.pipeline.session;
+                session.backend.audit_error(&error, &session.settings.current);
                 self.pipeline.link.output.error(&error);
                 self.pipeline.session.fail();
                 self.skipping = true;

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::OnceLock;
 
-use shardline_value::{Context, Result, Value};
+use shardline_value::{Context, Result, SqlError, SqlState, Value};
 
 use crate::access::{Need, Privilege};
 use crate::catalog::Oid;
@@ -51,6 +51,19 @@ pub fn audit(fields: &[(&str, Value)]) -> Result<()> {
 }
 
 impl Backend {
+    /// A use is logged before its rights are checked, so this is what tells a refusal from a success.
+    pub fn audit_error(&self, error: &SqlError, settings: &Settings) {
+        if error.code == SqlState::INSUFFICIENT_PRIVILEGE {
+            // It is refused in any case. The message is left out, since a function may have written it.
+            _ = audit(&[
+                ("event", "denied".into()),
+                ("user", (*settings.login().name).into()),
+                ("role", (*settings.role().name).into()),
+                ("pid", Value::Int(self.pid.into())),
+            ]);
+        }
+    }
+
     /// For what can cost a consumer its changes, or give another a slot to read.
     pub fn audit_slot(&self, event: &str, slot: &str, settings: &Settings) -> Result<()> {
         audit(&[

@@ -62,6 +62,22 @@ fn what_is_logged_but_cannot_be_synced_is_refused() {
 }
 
 #[test]
+fn a_refusal_is_told_from_a_success() {
+    let (cluster, mut admin) = audited_cluster();
+    admin
+        .batch_execute(
+            "CREATE ROLE clerk;  CREATE ROLE guest;  GRANT SELECT (id) ON cards TO clerk",
+        )
+        .unwrap();
+    for (role, answer, is_denied) in [("clerk", "1", false), ("guest", "42501", true)] {
+        admin.batch_execute(&format!("SET ROLE {role}")).unwrap();
+        assert_eq!(ask(&mut admin, "SELECT id FROM cards"), answer);
+        assert!(has_line(&cluster, &["select", role, "public.cards"]));
+        assert_eq!(has_line(&cluster, &["denied", role]), is_denied);
+    }
+}
+
+#[test]
 fn a_long_definition_is_logged_whole() {
     let (cluster, mut admin) = audited_cluster();
     let rights = ["SELECT"; 6000].join(", ");

@@ -43,13 +43,14 @@ Other statements keep the old forms, since release 0.5 could not decode the new 
 
 ## What it costs
 
-Instructions for one payment, by `shardline-bill --profiles DIR pay+tenant pay+policies` in the tests' build (opt-level 1). Both cases run as a role with `app.city` set. The second has a policy on each of the four tables.
+Instructions for one payment, by `shardline-bill --profiles DIR pay+tenant pay+policies`. Both cases run as a role with `app.city` set. The second has a policy on each of the four tables.
 
 | | No policy | Policies | Added |
 |---|--:|--:|--:|
-| `pay`, at first | 150,767 | 164,333 | 9.0% |
-| `pay` | 150,861 | 157,245 | 4.2% |
-| `tap` | 79,131 | 80,380 | 1.6% |
+| `pay` at first, in the tests' build | 150,767 | 164,333 | 9.0% |
+| `pay` now, in the tests' build | 150,861 | 157,245 | 4.2% |
+| `pay` now, in the release build | 97,212 | 101,626 | 4.5% |
+| `tap` now, in the release build | 50,820 | 52,515 | 3.3% |
 
 The guess was that reading a parameter would be cheap. But each of five tests of a policy parsed it again. Four changes followed, and were counted only together. Their shares are read from the first profile.
 
@@ -66,6 +67,8 @@ PostgreSQL streams every published row to a replication role. Filtering here wou
 So a stream is refused if policies bind its role on a table whose rows it is about to send. That goes by today's schema, so it covers changes from before row security was enabled.
 
 ## What comparing with PostgreSQL found
+
+80 scenarios of random policies, with 19,200 random statements, gave no difference.
 
 - PostgreSQL 15 went on using a prepared statement's plan after `ALTER ROLE … NOBYPASSRLS`, and showed all rows. We do not follow it.
 - `pairs::` showed that an update tests its partition bound before its policies. We had policies first.

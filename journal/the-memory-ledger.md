@@ -71,6 +71,9 @@ The peak was **504 MiB**, by `VmHWM`. The cluster was whole within 25 s of each 
 The nodes did not stay at 90%. They drifted to between 92% and 98%, where payments, which insert, get 53200: 66% of tries while a node was down, 58% while it caught up, and 36% afterwards.
 Without kills they stayed at 90% for the 90 s that were watched. So the limit holds at 90%, but a cluster that is to take every payment through failures needs more room.
 
+Four nodes of 384 MiB, filled to 78%, peaked at 360 over three such kills. None of 8,361 payments was refused while a node was down, and 71 of 5,287 while it caught up.
+The survivors came within 4 MiB of refusing, though. By reading, the balancer took a node's waiting rebuilds for rows, and relieved it into the others' slack. It no longer does. The soak was not run again.
+
 ## What is left
 
 - A recovery's leader takes its rows without room. That happens if a primary's disk is lost while its new backup waits.

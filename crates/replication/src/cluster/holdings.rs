@@ -84,6 +84,8 @@ fn share(capacity: u64, percent: u64) -> u64 {
 pub(crate) struct Occupancy {
     sizes: Vec<u64>,
     held: BTreeMap<NodeId, u64>,
+    /// The part of that which has arrived.
+    stored: BTreeMap<NodeId, u64>,
     capacities: BTreeMap<NodeId, u64>,
 }
 
@@ -98,8 +100,10 @@ impl Occupancy {
             }
         }
         let capacities = holdings.iter().filter_map(|(&node, it)| Some((node, it.capacity?)));
-        let mut occupancy =
-            Occupancy { sizes, held: BTreeMap::new(), capacities: capacities.collect() };
+        let stored =
+            holdings.iter().map(|(&node, it)| (node, it.replicas.iter().map(|it| it.bytes).sum()));
+        let (stored, capacities) = (stored.collect(), capacities.collect());
+        let mut occupancy = Occupancy { sizes, held: BTreeMap::new(), stored, capacities };
         for (partition, route) in (0..).map(PartitionId).zip(routes) {
             route.copies().for_each(|peer| occupancy.add(peer.node, partition));
         }
@@ -145,9 +149,32 @@ impl Occupancy {
         let size = self.size(partition);
         let relieves = |leaver| {
             let margin = (size / 4).max(self.held(leaver) / 100);
-            self.room(taker, 100) - self.room(leaver, 100) > i128::from(size + margin)
+            // Rebuilds that wait take no memory, and are no reason to fill another node.
+            let awaited =
+                self.held(leaver).saturating_sub(self.stored.get(&leaver).copied().unwrap_or(0));
+            self.room(taker, 100) - self.room(leaver, 100) - i128::from(awaited)
+                > i128::from(size + margin)
         };
         self.fits(taker, partition, ADMIT_PERCENT)
             || self.fits(taker, partition, 100) && leaver.is_some_and(relieves)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nearly_full_node_relieves_another_only_of_rows_that_have_arrived() {
+        let [leaver, taker] = [NodeId(1), NodeId(2)];
+        for (stored, is_admitted) in [(1200, true), (850, false)] {
+            let occupancy = Occupancy {
+                sizes: vec![50],
+                held: [(leaver, 1200), (taker, 900)].into(),
+                stored: [(leaver, stored), (taker, 900)].into(),
+                capacities: [(leaver, 1000), (taker, 1000)].into(),
+            };
+            assert_eq!(occupancy.admits(PartitionId(0), Some(leaver), taker), is_admitted);
+        }
     }
 }

@@ -38,6 +38,19 @@ Without that term a latency of 0.2 s would hold a gateway to 320 a second.
 Two changes together made that 102%: a simple query waits before it is parsed, and a tick refuses only so many before the longest wait. Parsing fell from 9% of the thread's samples to 1%. Their separate gains were not measured.
 A busy thread ticks less often, so the second paces itself. But slow refusals keep the retries alive after a surge: with 4 a tick, recovery took 4 to 6 s, with 32 it took 3, and with 64 or 128 it took 2.
 
+With 64 a tick and the growing window, seed 4 of `thrice-capacity` missed the recovery, with 97%. With 96, seeds 0 to 4 of both surges pass: they serve 88% to 91% at twice the capacity, and 86% to 89% at three times.
+`convoy` and `login-storm` passed on those five seeds with 64, and refused nobody on seed 0.
+
+Three real nodes, debug builds, on a host with three times as many runnable threads as cores, with 64 a tick. The capacity moved by up to half within a run, so the shares are rough.
+
+| Offered, times the capacity | 2 | 3 | 10 |
+|---|--:|--:|--:|
+| Served in time, in 0.5 | 9% | 5% | 2% |
+| Now | 85% | 90% | 84% |
+| Well again after, s | 2 | 2 | 3 |
+
+Run beside the old build at the same moment, 1,500 clients of Kestrel committed 96,000 in 5 s against 91,000. At 8,000 a second the p99 was 69 ms against 97. Both differences are within that host's noise.
+
 **Priority.** A query that reads every partition and writes nothing waits behind all others, and has one slot in 32. `priority` in `postgres/src/dispatch/pass.rs` is the one place that decides it.
 Expiry and rebuilds do not pass the gateway, and were left as they are. Expiry rests for at least as long as each transaction took, unless writers outrun it, when slowing it would fill the memory. A rebuild restores the second copy.
 
@@ -58,6 +71,9 @@ And it refused all who waited 0.7 s, also behind an idle transaction, where Post
 
 The counts include the four that a row may have before it has a queue. So turns alone cure this convoy only if they are few and fixed, which the hot row's fast paths cannot afford. **We kept the earned turns:** 12, and those of two commit times.
 With gaps every variant served all, with a p99 near 90 ms. So they did at 26,000 a second, with or without turns. What turns add is a bound on a crowd at one row, from any number of gateways.
+
+400 clients of one row whose commits go in groups had 7,300 and 6,800 a second with turns, and 7,400 and 7,700 without. Only 1.4% waited for a turn, about as many as there were clients at the start.
+Where every commit held that row across the network, turns raised the rate from 550 and 640 to 840 and 850.
 
 A request waits after its slot's saved reply has been looked for, and before its first attempt. So a refusal or a cancel there is an ordinary answer without a record, and a failover only makes the gateway send it again.
 A move waits for the queued requests that are older than it, as it does for those in a lock's queue.

@@ -36,7 +36,7 @@ const OUTLIER: u32 = 4;
 const OVERLOAD_WAIT_DIVISOR: u32 = 4;
 /// Clients resend at once, so refusals cost the thread time. It ticks less often the busier it is, so this
 /// limit on those that come before the longest wait leaves most of it for the admitted work.
-const EARLY_REFUSALS_PER_TICK: u32 = 64;
+const EARLY_REFUSALS_PER_TICK: u32 = 96;
 /// Low priority gets one slot in this many while both wait, so that it does not starve.
 const LOW_PRIORITY_SHARE: u64 = 32;
 

@@ -41,13 +41,13 @@ A busy thread ticks less often, so the second paces itself. But slow refusals ke
 With 64 a tick and the growing window, seed 4 of `thrice-capacity` missed the recovery, with 97%. With 96, seeds 0 to 4 of both surges pass: they serve 88% to 91% at twice the capacity, and 86% to 89% at three times.
 `convoy` and `login-storm` passed on those five seeds with 64, and refused nobody on seed 0.
 
-Three real nodes, debug builds, on a host with three times as many runnable threads as cores, with 64 a tick. The capacity moved by up to half within a run, so the shares are rough.
+Three real nodes, debug builds, on a host with three times as many runnable threads as cores. Each row is one run. The capacity moved by up to half within a run, so the shares are rough.
 
 | Offered, times the capacity | 2 | 3 | 10 |
 |---|--:|--:|--:|
 | Served in time, in 0.5 | 9% | 5% | 2% |
-| Now | 85% | 90% | 84% |
-| Well again after, s | 2 | 2 | 3 |
+| With 64 a tick; well again after | 85%; 2 s | 90%; 2 s | 84%; 3 s |
+| With 96, as now | 113%; 2 s | 91%; 2 s | **81%**; 2 s |
 
 Run beside the old build at the same moment, 1,500 clients of Kestrel committed 96,000 in 5 s against 91,000. At 8,000 a second the p99 was 69 ms against 97. Both differences are within that host's noise.
 

@@ -131,9 +131,6 @@ while its successor restarted.
 
 | Part | Today | Next |
 |---|---|---|
-| The archive | Knows nothing of files | Store each once, and hold a `Run` for as long as the backlog names it. `Stock::watch` must see that run. Make the archive the last source in `start_fetches` |
-| Restores, standbys | The same | Fetch files before the log names them. Rule 2 deletes any file that arrives earlier, once an epoch has begun |
-| Splits | A file belongs to one partition | The child needs an open job of its own before its files exist, or they are deleted as unused |
 | Keys | In the log, in the clear | Encrypt the log |
 | Damage | A restarted node counts its files as held without reading them, even if it found its log damaged. The scrub takes a week. So `cluster wait` can succeed with one sound copy, and [a read got 58030](promise-checks.md#the-promises-under-faults) | Check every file before it counts, at least after a damaged log |
 | Many small files | With `tiny`, a node fetched about 50 files a second on a crowded host, and [was not whole in 90 s](promise-checks.md#the-promises-under-faults) | Fetch and fsync small files in batches. Try `real` under the checker |

@@ -61,6 +61,22 @@ A model of one space found eleven rules that this needs. Building it found the l
 - **A wrong guess: that the lock table's limits would bound warms.** One read through an index, in a transaction that had locks, took a node with a limit
   of 256 MiB to 465 MB. A branch may now warm only as much as there is room left.
 
+## Splits
+
+The first plan rewrote each run into two, and sent the child its files. That needs files that change partitions, with jobs, holds for the archive and
+pruning to match. Instead the cold rows go the way that the others do: they are read, sorted by their hash and logged, and the shadows and the child flush by the usual policy.
+No format or message is new. The price is that the parent's history goes through both logs and the archive once more, uncompressed, and that any fault begins the split again.
+
+| Rule | Why | Mutant |
+|---|---|---|
+| Each piece is read from the rows as they then are, after the tail so far | A pinned view and a whole copy's tail would stay in memory for many minutes | `cold-split-pieces` |
+| The child's flushes ignore the split's lock | It has no readers, and the lock would keep every row | |
+| The commit forgets which keys were absent | The shadow may have flushed a key that the parent had only in its tree | `cold-split-absent` |
+| It breaks the pins that are still paused | A pin swaps only as it is read, so it would take later warms into the old layers | `cold-split-pins` |
+| A copy pauses 40 ms at each step while its half outruns the flushes | A longer wait could come under the parent's lock | |
+
+Files count for an eighth of their size towards `--split-size`, so by default a partition splits at 16 GiB of them.
+
 ## What was measured
 
 One node with `--memory-limit 256MiB` and 2 cores, on an overloaded host, once. The rows are 2 kB and compress 30 times, so this says nothing of disks.
@@ -87,7 +103,7 @@ Nothing was measured with the flag on and data that fits, nor any rate or p99 of
 ## Tests
 
 ```sh
-simulator run --first 1600000000000          # add any other kind of seed, but for the archived
+simulator run --first 1600000000000          # add any other kind of seed
 cargo test -p shardline-transaction cold::   # orders of events that seeds seldom reach
 cargo test --test sql_files with_cold_rows
 cargo test --test cluster cold_rows::
@@ -97,12 +113,10 @@ The black-box checker, the random comparisons with PostgreSQL and the scale simu
 
 ## What comes next
 
-[The files' own list](cold-files.md#what-is-left) has the archive, keys and full disks. In order of need:
+[The files' own list](cold-files.md#what-is-left) has keys and full disks. [The archive](files-in-the-archive.md) has its own. In order of need:
 
 | Part | Today | Next |
 |---|---|---|
-| Splits | A cluster with the flag never doubles its partitions. If it was already doubling, `Split::catch_up` refuses a parent with cold layers, and `cluster wait` never ends. No test reaches that refusal | Rewrite each run into two. `Swap` already moves all layers and their open jobs. It must also empty `ColdRows::absent`, and paused pins need the shadows' runs |
-| The archive | Setting one is refused. Nothing is flushed while one is set. A partition with files gives no base, and logs an error | Remove those three checks: `http/archive.rs`, `may_run_jobs` with `begin_cold_jobs`, and `pin_for_archive` |
 | Many rows by key | One read of a file at a time, and each is logged as a warm. 200,000 rows through an index took over 40 s | `Work::Get` takes many keys: warm a job's accesses together. Let a shared lock keep its row in the handle, unlogged |
 | Room for statements | After that read, and after a restart, a sum of 20,000 such rows through the index got 53200 while it held 2 to 6 MiB | Not looked into. Such a read should be run on a snapshot |
 | Expiry | Right, but each sweep reads every file | Sweep files daily, and skip those whose earliest time is not due |

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use object_store::path::Path;
 use object_store::{
-    ListResult, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode,
+    ListResult, OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     coalesce_ranges,
 };
 use serde::{Deserialize, Serialize};
@@ -164,6 +164,15 @@ impl Archive {
         read(&self.client, &self.place, name, self.patience).await
     }
 
+    /// None if there is no such object.
+    pub(crate) async fn length_of(&self, name: &str) -> Result<Option<u64>> {
+        let path = Path::from(name);
+        match self.retry(name, || self.client.reader.objects.head(&path)).await {
+            Err(error) if error.is::<Lost>() => Ok(None),
+            found => Ok(Some(found?.size)),
+        }
+    }
+
     /// Up to so many bytes from its start, and its size.
     pub(crate) async fn get_head(&self, name: &str, bytes: u64) -> Result<(Bytes, u64)> {
         let path = Path::from(name);
@@ -204,19 +213,19 @@ impl Archive {
         folder: &str,
         pick: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>> {
-        Ok(self.list_tagged(folder, pick).await?.into_iter().map(|(it, _)| it).collect())
+        Ok(self.list_described(folder, pick).await?.into_iter().map(|(it, _)| it).collect())
     }
 
-    /// The same, each with a tag that changes whenever its object does.
-    pub(crate) async fn list_tagged<T>(
+    /// The same, each with its length, and a tag that changes whenever its object does.
+    pub(crate) async fn list_described<T>(
         &self,
         folder: &str,
         pick: impl Fn(&str) -> Option<T>,
-    ) -> Result<Vec<(T, Option<String>)>> {
+    ) -> Result<Vec<(T, ObjectMeta)>> {
         let mut picked = Vec::new();
         let take = |page: ListResult| {
             let objects = page.objects.into_iter();
-            picked.extend(objects.filter_map(|it| Some((pick(it.location.as_ref())?, it.e_tag))));
+            picked.extend(objects.filter_map(|it| Some((pick(it.location.as_ref())?, it))));
         };
         self.for_each_page(folder, Depth::AllObjects, take).await.map(|()| picked)
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use futures_util::future::{OptionFuture, try_join_all};
 use serde::{Deserialize, Serialize};
-use shardline_replication::{ClusterVersion, PartitionId, RecordId};
-use shardline_store::{clock_of, varint};
+use shardline_replication::{ClusterVersion, PartitionId, RecordId, files_added_by};
+use shardline_store::{File, clock_of, varint};
 
 use crate::format::base::Base;
 use crate::format::segment::{self, Segment};
@@ -46,6 +46,13 @@ impl Advance {
     pub fn bytes(&self) -> u64 {
         self.records.iter().map(|(_, records)| records.0.len() as u64).sum()
     }
+
+    /// Those that its records are the first to name.
+    pub fn files(&self) -> impl Iterator<Item = (PartitionId, File)> {
+        self.records.iter().flat_map(|(partition, records)| {
+            records.iter().flat_map(|it| files_added_by(it.1)).map(|file| (*partition, file))
+        })
+    }
 }
 
 impl Records {
@@ -56,15 +63,19 @@ impl Records {
         }
     }
 
-    /// The offset and the clock of each.
-    fn clocks(&self) -> impl Iterator<Item = (usize, Option<u64>)> {
+    /// Each with its offset.
+    fn iter(&self) -> impl Iterator<Item = (usize, &[u8])> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
             let (offset, record);
             offset = self.0.len() - rest.len();
             (record, rest) = varint::split_field(rest)?;
-            Some((offset, clock_of(record)))
+            Some((offset, record))
         })
+    }
+
+    fn clocks(&self) -> impl Iterator<Item = (usize, Option<u64>)> {
+        self.iter().map(|(offset, record)| (offset, clock_of(record)))
     }
 
     /// Those after one clock, up to another.

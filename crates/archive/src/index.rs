@@ -125,7 +125,8 @@ impl Index {
         let folders = archive.folders_in(SEGMENTS).await?;
         let mut volumes =
             BTreeMap::from_iter(folders.iter().filter_map(|it| Some((number_in(it)?, None))));
-        volumes.extend(archive.list_tagged(MANIFESTS, number_in).await?);
+        let listed = archive.list_described(MANIFESTS, number_in).await?;
+        volumes.extend(listed.into_iter().map(|(volume, object)| (volume, object.e_tag)));
         let mut known = std::mem::take(&mut cache.0);
         let read = |(volume, tag): (u64, Option<String>)| {
             let known = known.remove(&volume).filter(|it| Some(&it.0) == tag.as_ref());

@@ -33,8 +33,8 @@ pub use follow::{Advance, Bookmark, Outlook, Position, Records, Step};
 pub use index::{Cache, Index, Point};
 pub use moment::Moment;
 pub use place::Place;
-pub use reading::{Keep, Progress, Reading};
-pub use ship::{Contents, Cursors, Monitor, Report, Setting, Shards, ship_for_ever};
+pub use reading::{FileStore, Keep, Progress, Reading};
+pub use ship::{Contents, Cursors, Monitor, Report, Setting, Shards, recall, ship_for_ever};
 
 /// The name of the threads that use a store. They own none of a node's data, and catch their panics.
 pub const THREAD: &str = "archive";

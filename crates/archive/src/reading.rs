@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shardline_replication::PartitionId;
-use shardline_store::{Rows, clock_header, clock_of};
+use shardline_replication::{PartitionId, restored_runs};
+use shardline_store::{File, Rows, Run, clock_header, clock_of};
 
+use crate::format::files;
 use crate::format::manifest::Span;
 use crate::format::segment::{self, Part, Segment};
 use crate::index::Route;
@@ -19,6 +20,7 @@ use crate::{Archive, Bookmark, Index, Records, Source};
 
 const CALLED_OFF: &str = "the restore has been called off";
 const SEGMENTS_AT_ONCE: usize = 8;
+const FILES_AT_ONCE: usize = 2;
 /// A piece of a base counts for as much progress as so many of a partition's parts.
 const PIECE_STEPS: u64 = 100;
 
@@ -70,7 +72,7 @@ impl Progress {
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Keep {
-    /// The pieces are only checked.
+    /// The pieces are only checked. The rows that are given name their files, and have nothing else.
     Nothing,
     Rows,
     Records,
@@ -81,6 +83,36 @@ pub struct Reading<'a> {
     pub keeps: Keep,
     pub memory_limit: u64,
     pub progress: &'a Progress,
+}
+
+/// Where the files of cold rows go that are read from an archive.
+pub trait FileStore {
+    /// If it has the file, or can get it by some cheaper way, that is not fetched.
+    fn obtain(&self, _partition: PartitionId, _file: &File) -> bool {
+        false
+    }
+
+    /// The bytes have been checked.
+    fn put(&self, partition: PartitionId, file: &File, bytes: Vec<u8>) -> Result<()>;
+}
+
+impl Archive {
+    /// It fails with [`crate::Lost`] if one is missing or damaged. `note_done` is called for each.
+    pub async fn copy_files(
+        &self,
+        wanted: impl Iterator<Item = (PartitionId, File)>,
+        store: &impl FileStore,
+        note_done: impl Fn(),
+    ) -> Result<()> {
+        let copy = async |(partition, file): (PartitionId, File)| {
+            if !store.obtain(partition, &file) {
+                store.put(partition, &file, files::read(self, partition, &file).await?)?;
+            }
+            note_done();
+            Ok(())
+        };
+        stream::iter(wanted).map(copy).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
 }
 
 /// A partition on its way.
@@ -133,6 +165,25 @@ impl Reading<'_> {
             anyhow::Ok(())
         })?;
         failure.into_inner().map_or(Ok(bookmarks.into_inner()), Err)
+    }
+
+    /// Copies the files that some rows name. It blocks, so `take` can call it.
+    pub fn copy_files(
+        &self,
+        source: &Source,
+        (partition, rows): (PartitionId, &Rows),
+        store: &impl FileStore,
+    ) -> Result<()> {
+        let files = Vec::from_iter(restored_runs(rows).flat_map(Run::files));
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.progress.total.fetch_add(files.len() as u64 * PIECE_STEPS, Relaxed);
+        let note_done = || _ = self.progress.done.fetch_add(PIECE_STEPS, Relaxed);
+        let wanted = files.into_iter().map(|file| (partition, file.clone()));
+        self.progress.block_on(async {
+            Archive::open(source).await?.copy_files(wanted, store, note_done).await
+        })
     }
 
     fn routes(&self, index: &Index, partitions: &[PartitionId]) -> Result<Vec<Route>> {
@@ -223,7 +274,7 @@ impl Reading<'_> {
         steps: u64,
     ) -> Result<()> {
         if self.keeps == Keep::Nothing {
-            *rows = Rows::default();
+            *rows = rows.files_only();
         }
         let Progress { done, row_bytes, is_canceled, .. } = self.progress;
         done.fetch_add(steps, Relaxed);

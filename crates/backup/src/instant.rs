@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use shardline_archive::{Archive, Index, Keep, Moment, Point, Progress, Reading, Source};
-use shardline_store::Rows;
+use shardline_archive::{
+    Archive, FileStore, Index, Keep, Moment, Point, Progress, Reading, Source,
+};
+use shardline_store::{File, Rows};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{ClusterId, ClusterVersion};
 
@@ -20,6 +22,14 @@ pub struct Instant {
     /// The cluster that it is of.
     pub origin: ClusterId,
     index: Index,
+}
+
+struct Discard;
+
+impl FileStore for Discard {
+    fn put(&self, _: PartitionId, _: &File, _: Vec<u8>) -> Result<()> {
+        Ok(())
+    }
 }
 
 impl Instant {
@@ -45,14 +55,16 @@ impl Instant {
 
     /// Reads all that a restore would, and keeps none of it.
     pub fn check(&self) -> Result<()> {
-        self.read("checking", false, |_, _| Ok(()))
+        self.read("checking", false, |reading, partition, rows| {
+            reading.copy_files(&self.source, (partition, &rows), &Discard)
+        })
     }
 
     pub(crate) fn read(
         &self,
         doing: &'static str,
         keeps_rows: bool,
-        take: impl Fn(PartitionId, Rows) -> Result<()> + Sync,
+        take: impl Fn(&Reading, PartitionId, Rows) -> Result<()> + Sync,
     ) -> Result<()> {
         let (index, clock, progress) = (&self.index, self.point.clock, &Progress::default());
         let keeps = if keeps_rows { Keep::Rows } else { Keep::Nothing };
@@ -63,7 +75,11 @@ impl Instant {
         let (bar, begun) = (crate::progress(doing, 0), AtomicU64::new(0));
         let read = |some: &[PartitionId]| {
             begun.fetch_add(some.len() as u64, Relaxed);
-            reading.run((&self.source, index), some, threads, &take).map(drop)
+            reading
+                .run((&self.source, index), some, threads, |partition, rows| {
+                    take(&reading, partition, rows)
+                })
+                .map(drop)
         };
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| partitions.chunks(at_once).try_for_each(read));

@@ -4,6 +4,7 @@
 //! in any cluster, and nobody can connect to it. No role's code is run. Rows are loaded a batch at a
 //! time and rolled back, so they need no room.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::BufRead;
 use std::pin::pin;
@@ -16,7 +17,7 @@ use shardline_sql::{
     Control, CopyPiece, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement,
 };
 use shardline_transaction::replication::{
-    Config, Incarnation, Member, MemberState, Profile, Replay, Status, Time,
+    Config, Incarnation, Member, MemberState, MemoryFiles, Profile, Replay, Status, Time,
 };
 use shardline_transaction::{Client, Failure, Interactive, Node};
 use shardline_value::copy::Decoder;
@@ -42,7 +43,7 @@ pub enum Extent {
 
 /// Takes out of the archive the statements that would fail, and names all that cannot be restored.
 pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
-    let (stage, mut flaws) = (Stage::new(Replay::default(), extent)?, Vec::new());
+    let (stage, mut flaws) = (Stage::new(Default::default(), extent)?, Vec::new());
     let manifest = &archive.manifest;
     let has_roles = manifest.is_of_cluster() || manifest.only.is_some();
     for role in &manifest.roles {
@@ -55,6 +56,7 @@ pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
 pub struct Stage {
     engine: SqlEngine,
     node: Node,
+    files: RefCell<MemoryFiles>,
     _sessions: Rc<Sessions>,
     began: Instant,
     extent: Extent,
@@ -68,8 +70,8 @@ impl Stage {
     }
 
     /// From the log of a cluster with only that member.
-    pub fn recover(log: Replay) -> Result<Stage> {
-        let stage = Stage::new(log, Extent::Schema)?;
+    pub fn recover(log: Replay, files: MemoryFiles) -> Result<Stage> {
+        let stage = Stage::new((log, files), Extent::Schema)?;
         // A change of the catalog that was in doubt has then been settled.
         while stage.client().settled_catalog().is_none() {
             std::thread::sleep(stage.turn());
@@ -77,17 +79,17 @@ impl Stage {
         Ok(stage)
     }
 
-    fn new(log: Replay, extent: Extent) -> Result<Stage> {
+    fn new((log, files): (Replay, MemoryFiles), extent: Extent) -> Result<Stage> {
         let (engine, began) = (SqlEngine::new(), Instant::now());
         let profile = Stage::member().profile;
         let config = Config { split_bytes: None, ..Config::new(profile, Incarnation(1)) };
-        let config = Config { checkpoint_bytes: 1 << 40, ..config };
+        let config = Config { checkpoint_bytes: 1 << 40, files: files.inventory(), ..config };
         let node = Node::new(config, log, Rc::new(engine.clone()), Time(0));
         if node.hello().cluster.is_none() {
             node.bootstrap(1).map_err(|refusal| anyhow!("could not start a node: {refusal:?}"))?;
         }
         let _sessions = Sessions::start(&engine, node.client(), Default::default(), drop);
-        let stage = Stage { engine, node, _sessions, began, extent };
+        let stage = Stage { engine, node, files: files.into(), _sessions, began, extent };
         while !Status::problems(&[stage.node.status()]).is_empty() {
             stage.turn();
         }
@@ -275,6 +277,11 @@ impl Stage {
         let mut next = self.node.turn(now);
         while let Some(write) = self.node.poll_write() {
             self.node.synced(now, write.number);
+            next = now;
+        }
+        while let Some(work) = self.node.poll_file_work() {
+            // It builds no file, so it needs no random seed.
+            self.node.file_done(now, self.files.borrow_mut().run(work, 0));
             next = now;
         }
         (next - now).min(LONGEST_SLEEP)

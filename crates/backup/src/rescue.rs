@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use shardline_archive::FileStore;
 use shardline_client::{RetryingConnection, Target};
 use shardline_planner::catalog::{Oid, Schema, Table};
 use shardline_sql::Settings;
-use shardline_store::Space;
-use shardline_transaction::replication::{ClusterId, Genesis, Replay};
-use shardline_transaction::thin_out;
+use shardline_store::{File, Space};
+use shardline_transaction::replication::{ClusterId, Genesis, MemoryFiles, Replay};
+use shardline_transaction::{PartitionId, thin_out};
 use shardline_value::{Context, Value, copy, quote_literal};
 
 use crate::Instant;
@@ -46,6 +47,34 @@ pub fn rescue(
     })
 }
 
+/// All that is kept in memory for a table, which must stay within a limit.
+struct Loaded<'a> {
+    table: &'a str,
+    /// With the bytes that are left.
+    parts: Mutex<(Replay, MemoryFiles, u64)>,
+}
+
+impl Loaded<'_> {
+    fn add<T>(
+        &self,
+        bytes: u64,
+        add: impl FnOnce(&mut Replay, &mut MemoryFiles) -> T,
+    ) -> Result<T> {
+        let (replay, files, room) = &mut *self.parts.lock().expect("no reader has panicked");
+        ensure!(bytes <= *room, "{} would not fit in this machine's memory", self.table);
+        *room -= bytes;
+        Ok(add(replay, files))
+    }
+}
+
+impl FileStore for Loaded<'_> {
+    fn put(&self, partition: PartitionId, file: &File, bytes: Vec<u8>) -> Result<()> {
+        self.add(file.bytes, |_, files| {
+            files.partitions.entry(partition).or_default().files.insert(file.id, bytes);
+        })
+    }
+}
+
 /// A table as it was.
 struct Past {
     stage: Stage,
@@ -69,16 +98,18 @@ impl Past {
             .founding(Stage::member().profile.id(), instant.version())
             .iter()
             .try_for_each(|it| replay.replay(it))?;
-        let loaded = Mutex::new((replay, 0));
-        instant.read("reading", true, |partition, rows| {
+        let loaded =
+            Loaded { table, parts: Mutex::new((replay, MemoryFiles::default(), memory_limit)) };
+        instant.read("reading", true, |reading, partition, rows| {
             let rows = thin_out(rows, |space| spaces.contains(&space));
-            let (replay, bytes) = &mut *loaded.lock().expect("no reader has panicked");
-            *bytes += rows.bytes() as u64;
-            ensure!(*bytes <= memory_limit, "{table} would not fit in this machine's memory");
-            Ok(Genesis::replica(partition, rows, instant.version())
-                .try_for_each(|write| replay.replay(&write))?)
+            reading.copy_files(&instant.source, (partition, &rows), &loaded)?;
+            Ok(loaded.add(rows.bytes() as u64, |replay, _| {
+                Genesis::replica(partition, rows, instant.version())
+                    .try_for_each(|write| replay.replay(&write))
+            })??)
         })?;
-        let stage = Stage::recover(loaded.into_inner().expect("no reader has panicked").0)?;
+        let (replay, files, _) = loaded.parts.into_inner().expect("no reader has panicked");
+        let stage = Stage::recover(replay, files)?;
         let mut past = Past { settings: stage.enter(database)?, stage, id: 0, leaves: Vec::new() };
 
         let id = past.text(&format!("SELECT to_regclass({})::oid::text", quote_literal(table)))?;

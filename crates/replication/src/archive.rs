@@ -1,27 +1,33 @@
 //! What the archive's shipper needs of a shard: its durable records, and now and then its rows.
 //!
-//! Writers that outrun the store wait for it: bulk ones first, and at last all. Records are dropped only if the
-//! store is away and the node has no more room for them. The shipper finds that out from their ids.
+//! Writers that outrun the store wait for it: bulk ones first, and at last all. While it is away their records go
+//! to files, and are dropped only if the node has no more room for those. The shipper finds that out from their ids.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shardline_store::{Batch, Rows};
+use shardline_runs::Work;
+use shardline_store::{Batch, Rows, Run};
 
 use crate::epoch::recovery::spans_a_loss;
+use crate::files::archived::{HELD, drop_held_files};
+use crate::files::spill::{file_bytes_for_archive, scan_after};
 use crate::log::Entry;
-use crate::log::backlog::{Backlog, MARK, SharedRun, is_marked, mark_in};
+use crate::log::backlog::{
+    Backlog, MARK, STALL, SharedRun, is_archived_job, is_marked, mark_in, spilled_in,
+};
 use crate::log::run::RecordRun;
 
 use crate::net::packet::encode;
 use crate::replica::{Replica, Replicas};
 use crate::shard::Local;
+use crate::shard::summaries::Summaries;
 use crate::timeouts::GRACE;
-use crate::{ClusterVersion, History, Incarnation, PartitionId, RecordId, Replication, Time};
+use crate::{History, Incarnation, Lsn, PartitionId, RecordId, Replication, Time};
 
-/// An archive that has taken nothing of a backlog for so long is away, as seen from that partition's primary.
-const STALL: Duration = Duration::from_mins(1);
+/// A log is left this much room for each byte of rows, a little more than it takes to have writes refused.
+const LOG_ROOM_A_BYTE: u64 = 5;
 /// A store that has answered nothing for so long, besides twice its last round, may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
 
@@ -89,7 +95,14 @@ impl ReplayRoom {
 /// What decides whether a shard drops records.
 #[derive(Default)]
 pub(crate) struct Pressure {
-    is_outage: bool,
+    pub is_outage: bool,
+    /// That, or the shipper has not come for long.
+    pub is_away: bool,
+    /// What the whole node keeps in files for the archive, and whether it has room for more.
+    pub file_bytes: u64,
+    pub has_disk: bool,
+    /// How long the node's log could get, once that is known.
+    pub log_room: Option<u64>,
     congestion: Congestion,
     /// Whether this shard's own primaries have much to ship. If not, their writers are not the cause.
     is_behind: bool,
@@ -98,13 +111,13 @@ pub(crate) struct Pressure {
     /// How long the store took for the round before.
     last_round: Duration,
     /// What the whole node has left, once that is known.
-    memory_room: Option<u64>,
+    pub memory_room: Option<u64>,
     /// The first tick since the shipper last came.
     unvisited_since: Option<Time>,
     /// When the store last answered a request that only asks whether it is there.
     answered_at: Time,
     /// This shard's, at the last tick.
-    bytes: u64,
+    pub bytes: u64,
     /// The bytes that are left from an outage. They do not show that writers outrun the store.
     from_outage: u64,
 }
@@ -122,6 +135,12 @@ pub struct Unarchived {
     pub runs: Vec<SharedRun>,
     pub has_more: bool,
     pub row_bytes: u64,
+    /// The new files of each `Finish` after the mark, oldest first. Those of any other may have been deleted.
+    pub held: Vec<Run>,
+    /// The same for each job that is about to finish.
+    pub offered: Vec<Run>,
+    /// If its next records are in files, it has no runs until it is given the result of this.
+    pub scan: Option<Work>,
 }
 
 impl Unarchived {
@@ -188,7 +207,9 @@ impl Replication {
         let (mut batch, mut row) = (Batch::new(), Vec::new());
         encode(&through, &mut row);
         row.extend_from_slice(notes);
+        self.release_spilled(partition, through, &mut batch);
         batch.put(MARK, &[], &row);
+        self.release_files(partition, through.lsn, &mut batch);
         self.append_lazily(partition, batch);
     }
 
@@ -203,7 +224,8 @@ impl Replication {
     pub fn stop_archiving(&mut self, partition: PartitionId) {
         if self.is_archived(partition) {
             let mut batch = Batch::new();
-            batch.delete(MARK, &[]);
+            batch.clear_space(MARK);
+            self.release_files(partition, Lsn(u64::MAX), &mut batch);
             self.append(partition, batch);
         }
     }
@@ -218,9 +240,14 @@ impl Replication {
         self.local.backlogs.unvisited_since = None;
         let (least, mut left) = (room.div_ceil(self.replicas.len().max(1)), room);
         let take = |replica: &mut Replica| {
-            let taken =
-                replica.take_unarchived(archived(replica.partition), least.max(left / 2))?;
-            left = left.saturating_sub(taken.bytes());
+            let share = least.max(left / 2);
+            let mut taken = replica.take_unarchived(archived(replica.partition), share)?;
+            let offers = self.local.files.offers(taken.partition, replica.durable()?.lsn);
+            let rows = replica.rows()?;
+            let is_wanted =
+                |run: &&Run| run.files().iter().any(|it| is_archived_job(rows, it.id.job));
+            taken.offered = offers.filter(is_wanted).cloned().collect();
+            left = left.saturating_sub(if taken.scan.is_some() { share } else { taken.bytes() });
             Some(taken)
         };
         let all = Vec::from_iter(
@@ -228,7 +255,7 @@ impl Replication {
         );
         let (now, pressure) = (self.local.now, &mut self.local.backlogs);
         pressure.last_round = now - pressure.hurried_at.unwrap_or(now);
-        pressure.hurried_at = all.iter().any(|it| it.has_more).then_some(now);
+        pressure.hurried_at = all.iter().any(|it| it.has_more || it.scan.is_some()).then_some(now);
         all
     }
 
@@ -237,6 +264,7 @@ impl Replication {
         self.replicas.values().filter_map(|it| {
             let history = it.history.as_ref()?;
             let (marked, _) = mark_in(history.rows()?)?;
+            let marked = spilled_in(history.rows()?).map_or(marked, |it| it.0.max(marked));
             let unkept = history.backlog.unbroken_since(history.base());
             (unkept > marked).then_some((it.partition, unkept))
         })
@@ -245,7 +273,9 @@ impl Replication {
     /// On the primary: the rows as of its last durable record.
     pub fn pin_durable(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         let replica = self.replicas.get(&partition).filter(|it| it.leader.is_some())?;
-        replica.history.as_ref()?.pin(replica.durable()?)
+        let (at, mut rows) = replica.history.as_ref()?.pin(replica.durable()?)?;
+        drop_held_files(&mut rows);
+        Some((at, rows))
     }
 }
 
@@ -269,11 +299,7 @@ fn is_unfilled(rows: &Rows) -> bool {
 impl History {
     /// What a log that begins at `base` must be given besides.
     /// Those that have it may all be gone before their next round, as when a node is drained and stopped.
-    pub(crate) fn unarchived_through(
-        &self,
-        base: RecordId,
-        version: ClusterVersion,
-    ) -> impl Iterator<Item = SharedRun> {
+    pub(crate) fn unarchived_through(&self, base: RecordId) -> impl Iterator<Item = SharedRun> {
         let archived = match self.rows() {
             Some(rows) if is_unfilled(rows) => (self.backlog.bytes() > 0
                 || self.base() == RecordId::default())
@@ -282,7 +308,7 @@ impl History {
             None => (self.backlog.bytes() > 0).then(RecordId::default),
         };
         let is_own = self.contains(base) || base < self.base();
-        let archived = archived.filter(|_| is_own && version >= ClusterVersion::RELEASE_0_4);
+        let archived = archived.filter(|_| is_own);
         // What is archived may have been erased since, and must not be logged again.
         let unarchived = move |it| kept_runs(self, it, base).map(move |run| run.since(it));
         let runs = archived.into_iter().flat_map(unarchived);
@@ -311,14 +337,21 @@ impl Replica {
     fn take_unarchived(&mut self, archived: RecordId, mut room: usize) -> Option<Unarchived> {
         let leads = self.leader.is_some();
         self.owes_archive = leads;
+        // Or a former primary would have records whose files its rows do not yet hold.
+        self.apply_tail();
         let (history, durable) = (self.history.as_ref()?, self.durable()?);
         let (marked, notes) = mark_in(history.rows()?)?;
         let archived = archived.max(marked);
 
-        let start = Some(archived).filter(|&it| history.contains(it)).unwrap_or(history.base());
+        let scan = scan_after(history.rows()?.view(MARK), archived, room);
+        // Its successor has those files, or will fetch them.
+        (leads || scan.is_none()).then_some(())?;
+        let has_sequel = |&it: &RecordId| scan.is_some() || history.contains(it);
+        let start = Some(archived).filter(has_sequel).unwrap_or(history.base());
         let mut all = kept_runs(history, archived, durable);
         let mut runs = Vec::new();
         while room > 0
+            && scan.is_none()
             && let Some(run) = all.next()
         {
             room = room.saturating_sub(run.bytes());
@@ -334,15 +367,30 @@ impl Replica {
             runs,
             has_more,
             row_bytes: history.bytes(),
+            held: history.rows()?.view(HELD).runs().to_vec(),
+            offered: Vec::new(),
+            scan,
         })
     }
 }
 
+/// Files for the archive may take a third as much of the disk as they leave to spare.
+fn weigh_files(cx: &mut Local, replicas: &Replicas, summaries: &mut Summaries) {
+    let own = replicas.values().filter_map(Replica::rows).map(file_bytes_for_archive).sum();
+    summaries.backlog_file_bytes[cx.shard.index()] = own;
+    let [bytes, rows] =
+        [&summaries.backlog_file_bytes, &summaries.row_bytes].map(|it| it.iter().sum::<u64>());
+    let spare = cx.backlogs.log_room.unwrap_or(u64::MAX).saturating_sub(LOG_ROOM_A_BYTE * rows);
+    let has_disk = spare > 0 && bytes < cx.config.backlog_file_bytes.unwrap_or(spare / 3);
+    (cx.backlogs.file_bytes, cx.backlogs.has_disk) = (bytes, has_disk);
+}
+
 /// At each tick: frees what has been archived, and then a backlog if the node has no room. One that
 /// the archive is taking is kept, since its writers wait instead.
-/// `by_shard` has each shard's bytes.
-pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: &mut [u64]) {
-    let (now, mut own, mut owed) = (cx.now, 0, 0);
+pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, summaries: &mut Summaries) {
+    weigh_files(cx, replicas, summaries);
+    let (now, mut own, mut owed, mut is_moving) = (cx.now, 0, 0, false);
+    let by_shard = &mut summaries.backlog_bytes;
     let histories = replicas
         .values_mut()
         .filter_map(|it| Some((it.history.as_mut()?, it.entered_at, it.owes_archive)));
@@ -353,7 +401,7 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
         {
             history.backlog = Backlog::default();
         }
-        history.backlog.waits_since.get_or_insert(now);
+        is_moving |= now - *history.backlog.waits_since.get_or_insert(now) < GRACE && is_owed;
         own += history.backlog.bytes();
         owed += if is_owed { history.backlog.bytes() } else { 0 };
     }
@@ -364,11 +412,16 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     let room = room_for_backlogs(usual, cx.backlogs.memory_room);
     let from_outage = if is_away { bytes } else { bytes.min(cx.backlogs.from_outage) };
     cx.backlogs.from_outage = from_outage;
+    // Bulk writers wait for the spills, while those get anywhere. Payments never do.
+    let is_spilling = is_moving && cx.backlogs.has_disk && cx.may_have_files();
+    cx.backlogs.is_away = is_away;
     cx.backlogs.congestion = match is_away {
+        true if is_spilling => Congestion::of(bytes, room).min(Congestion::Some),
         true => Congestion::None,
         false => Congestion::of(bytes - from_outage, room.saturating_sub(from_outage)),
     };
-    cx.backlogs.is_behind = !is_away && owed * u64::from(cx.shard_count) > usual / 8;
+    cx.backlogs.is_behind =
+        (!is_away || is_spilling) && owed * u64::from(cx.shard_count) > usual / 8;
     // A gap in the archive is better than payments that are refused for long.
     // Writes are refused in the last sixteenth of the memory, and shipping takes about another once the store is back.
     let limit = match cx.backlogs.memory_room {
@@ -379,11 +432,11 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, by_shard: 
     if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
         return;
     }
-    let has_stalled = |it: &Backlog| it.waits_since.is_some_and(|since| now - since > STALL);
+
     let backlogs = replicas
         .values_mut()
         .filter_map(|it| Some((!it.owes_archive, it.partition, &mut it.history.as_mut()?.backlog)));
-    let droppable = backlogs.filter(|(.., it)| it.bytes() > 0 && (is_away || has_stalled(it)));
+    let droppable = backlogs.filter(|(.., it)| it.bytes() > 0 && (is_away || it.has_stalled(now)));
     // A backup's goes first, since that leaves a gap only if it comes to lead.
     if let Some((is_backup, partition, backlog)) = droppable.max_by_key(|it| (it.0, it.2.bytes())) {
         cx.count("archive_backlog_dropped");

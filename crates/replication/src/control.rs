@@ -288,7 +288,7 @@ impl Control<'_> {
         });
         self.cx.all_take_writes = self.replicas.values().all(Replica::takes_writes);
         self.release_vacated();
-        limit_backlogs(&mut self.cx, self.replicas, &mut self.summaries.backlog_bytes);
+        limit_backlogs(&mut self.cx, self.replicas, self.summaries);
         busy |= self.tick_files();
         busy |= self.even_out();
         busy |= self.spread_route_news();

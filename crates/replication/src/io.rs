@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardline_runs::Sizes;
 
 use crate::{
     EpochNumber, Incarnation, NodeId, PartitionId, Peer, Profile, ShardId, Unsupported, WriteNumber,
@@ -29,6 +30,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// How many bytes of records the node's replicas may keep for an archive that is behind.
     pub backlog_bytes: u64,
+    /// How many may go to its disk while the archive is away. By default, a quarter of what its rows leave.
+    pub backlog_file_bytes: Option<u64>,
     /// How long an fsync can queue behind those of other nodes that share a healthy disk.
     pub disk_queue: Duration,
     /// How long a healthy node can wait for a CPU that it shares with other nodes.
@@ -56,8 +59,8 @@ pub struct Config {
     /// Partitions split when they outgrow this, or are too few for the nodes. With none, they never do.
     pub split_bytes: Option<usize>,
     /// With any, rows may be flushed to files of these sizes, so that history can outgrow memory. It is off by
-    /// default until the archive and splits can handle files. Only tests turn it on; see `journal/cold-files.md`.
-    pub cold_rows: Option<shardline_runs::Sizes>,
+    /// default until full disks and long runs under faults have been dealt with. Only tests turn it on; see `journal/cold-files.md`.
+    pub cold_rows: Option<Sizes>,
     /// The files of cold rows that the disk has at the start.
     pub files: crate::Inventory,
     /// How much memory their indexes and filters may take, on all shards together.
@@ -75,6 +78,17 @@ pub struct Marks {
 }
 
 impl Config {
+    /// A file is in memory while it is built or fetched, and a dozen may be at once.
+    pub fn sizes_for(memory_limit: u64) -> Sizes {
+        let file_bytes = (memory_limit as usize / 256).clamp(1 << 20, Sizes::REAL.file_bytes);
+        Sizes { file_bytes, ..Sizes::REAL }
+    }
+
+    /// The archive's backlog goes to files even if no rows do.
+    pub(crate) fn file_sizes(&self) -> Sizes {
+        self.cold_rows.unwrap_or_else(|| Config::sizes_for(self.backlog_bytes.saturating_mul(16)))
+    }
+
     pub fn new(profile: Profile, incarnation: Incarnation) -> Config {
         Config {
             profile,
@@ -86,6 +100,7 @@ impl Config {
             marks: Marks::default(),
             checkpoint_bytes: 64 << 20,
             backlog_bytes: 256 << 20,
+            backlog_file_bytes: None,
             disk_queue: Duration::ZERO,
             cpu_queue: Duration::ZERO,
             chunk_bytes: 64 << 10,

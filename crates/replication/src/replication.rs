@@ -524,6 +524,12 @@ impl Replication {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
     }
 
+    /// Of a partition that it leads.
+    pub(crate) fn history(&self, partition: PartitionId) -> &History {
+        let history = self.replicas.get(&partition).and_then(|it| it.history.as_ref());
+        history.expect("a primary has a history")
+    }
+
     #[inline]
     fn led(&mut self, partition: PartitionId) -> (&mut Leader, &mut History) {
         let replica = self.replicas.get_mut(&partition);

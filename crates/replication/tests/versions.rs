@@ -24,6 +24,8 @@ mod latecomers;
 mod ledger;
 #[path = "versions/node.rs"]
 mod node;
+#[path = "versions/pruning.rs"]
+mod pruning;
 #[path = "versions/raises.rs"]
 mod raises;
 #[path = "versions/random_losses.rs"]

@@ -2,13 +2,13 @@
 
 use std::ops::ControlFlow;
 
-use shardline_store::{JobId, Run, varint};
+use shardline_store::{FileId, JobId, Run, varint};
 
 use crate::block::Block;
 use crate::build::{build, successor};
 use crate::cursor::Span;
 use crate::filter::KeyHash;
-use crate::{Cache, Disk, FileError, Layers, Sizes, section};
+use crate::{Cache, Disk, FileError, Layers, Sizes, is_intact, section};
 
 /// Every list of runs is oldest first.
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub enum Work {
     /// Gives [`Done::Run`], to take the place of these layers. `older` must be all the space's runs
     /// below them, because a tombstone is dropped if none of those can have its key.
     Build { job: JobId, layers: Layers, older: Vec<Run> },
+    /// Gives [`Done::Bytes`]: one of the run's files, whole and checked.
+    Copy { run: Run, file: FileId },
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -30,6 +32,7 @@ pub enum Done {
     Piece(Piece),
     /// It may be empty, and may have some of its inputs' files.
     Run(Run),
+    Bytes(Vec<u8>),
 }
 
 /// A part of a scan. It may have no rows, even if it is not the last.
@@ -74,6 +77,7 @@ impl Work {
             Work::Build { job, layers, older } => {
                 build(*job, layers, older, disk, sizes).map(Done::Run)
             }
+            Work::Copy { run, file } => copy(run, *file, disk).map(Done::Bytes),
         }
     }
 
@@ -81,9 +85,16 @@ impl Work {
     pub fn runs(&self) -> &[Run] {
         match self {
             Work::Get { runs, .. } => runs,
+            Work::Copy { run, .. } => std::slice::from_ref(run),
             Work::Scan { layers, .. } | Work::Build { layers, .. } => &layers.runs,
         }
     }
+}
+
+fn copy(run: &Run, id: FileId, disk: &mut dyn Disk) -> Result<Vec<u8>, FileError> {
+    let file = run.files().iter().find(|it| it.id == id).expect("the file is one of the run's");
+    let bytes = disk.read(id, 0..file.bytes).map_err(|error| FileError::of_read(id, &error))?;
+    if is_intact(file, bytes.clone()) { Ok(bytes) } else { Err(FileError::damaged(id, 0)) }
 }
 
 fn get(

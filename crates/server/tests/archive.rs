@@ -4,6 +4,7 @@ mod backlogs;
 mod bad_stores;
 mod bucket;
 mod clones;
+mod cold;
 mod copies;
 mod crossings;
 mod faults;

@@ -2,12 +2,20 @@
 
 use postgres::error::SqlState;
 
-use crate::harness::{Cluster, Payments, ask, eventually, fail, shardline, succeed};
+use crate::harness::{Cluster, Payments, ask, eventually, succeed};
 
 fn count(cluster: &Cluster, node: u16, event: &str) -> u64 {
     let metrics = cluster.metrics(node);
     let line = metrics.lines().find(|line| line.contains(event));
     line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+/// A load may outrun the flushes for a moment.
+fn insert(client: &mut postgres::Client, sql: &str) {
+    eventually("there is room", || match client.batch_execute(sql) {
+        Err(error) if error.code() == Some(&SqlState::OUT_OF_MEMORY) => false,
+        result => result.map(|()| true).unwrap(),
+    });
 }
 
 #[test]
@@ -30,10 +38,6 @@ fn payments_on_cold_rows_survive_a_failover_and_a_restart_and_cannot_be_made_twi
         let error = client.execute("INSERT INTO ledger VALUES ($1)", &[id]).unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::UNIQUE_VIOLATION));
     }
-    let mut archive = shardline();
-    archive.args(["backup", &cluster.sql_address(0), "--continuous", "--to"]);
-    let refusal = fail(archive.arg(cluster.dir().join("archive")));
-    assert!(refusal.contains("cold rows cannot be archived"), "{refusal}");
 }
 
 #[test]
@@ -44,12 +48,10 @@ fn a_table_grows_to_twice_the_memory_limit() {
     client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int, note text)").unwrap();
     for first in (0..256_000).step_by(2000) {
         let rows = format!("generate_series({first}, {first} + 1999) i");
-        let insert = format!("INSERT INTO t SELECT i, -i, repeat(md5(i::text), 66) FROM {rows}");
-        // A load may outrun the flushes for a moment.
-        eventually("there is room", || match client.batch_execute(&insert) {
-            Err(error) if error.code() == Some(&SqlState::OUT_OF_MEMORY) => false,
-            result => result.map(|()| true).unwrap(),
-        });
+        insert(
+            client,
+            &format!("INSERT INTO t SELECT i, -i, repeat(md5(i::text), 66) FROM {rows}"),
+        );
     }
     client.batch_execute("CREATE INDEX ON t (n)").unwrap();
     assert_eq!(ask(client, "SELECT sum(length(note)) FROM t"), (256_000 * 66 * 32).to_string());
@@ -61,4 +63,29 @@ fn a_table_grows_to_twice_the_memory_limit() {
     let error =
         client.batch_execute("SELECT sum(length(note)) FROM t WHERE n BETWEEN -150000 AND 0");
     assert_eq!(error.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
+}
+
+#[test]
+fn partitions_split_under_load_once_their_files_are_large() {
+    let flags = ["--cold-rows", "real", "--memory-limit", "256MiB", "--split-size", "8MiB"];
+    let cluster = Cluster::start_with(2, &[&["--partitions", "1", "--"], &flags[..]].concat());
+    let client = &mut cluster.connect(0);
+    Payments::create_tables(&cluster);
+    let payments = Payments::start(&cluster, &[0]);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE, note text)").unwrap();
+    let note = "(SELECT string_agg(md5((i * 100 + k)::text), '') FROM generate_series(1, 60) k)";
+    for first in (0..80_000).step_by(2000) {
+        let rows = format!("generate_series({first}, {first} + 1999) i");
+        insert(client, &format!("INSERT INTO t SELECT i, -i, {note} FROM {rows}"));
+    }
+    eventually("cold rows have been split", || {
+        (0..2).any(|node| count(&cluster, node, "split_read_cold_rows") > 0)
+    });
+    cluster.wait();
+    payments.finish().check(&cluster, 1);
+    let sums = "SELECT count(DISTINCT id) || ' ' || sum(length(note)) FROM t";
+    assert_eq!(ask(client, sums), format!("80000 {}", 80_000 * 60 * 32));
+    for id in (0..80_000).step_by(997) {
+        assert_eq!(ask(client, &format!("SELECT id FROM t WHERE n = -{id}")), id.to_string());
+    }
 }

@@ -247,6 +247,20 @@ fn every_promise_holds_with_nearly_every_row_in_a_file() {
 }
 
 #[test]
+fn partitions_split_with_their_cold_rows() {
+    let paths = ["split_finished", "split_read_cold_rows"];
+    run_theme(COLD_SEEDS + FIRST_SPLIT_SEED, 16, &paths);
+    run_theme(COLD_SEEDS + ARCHIVED_SEEDS + FIRST_SPLIT_SEED, 4, &paths);
+}
+
+#[test]
+fn an_archive_has_every_file_that_a_restore_needs() {
+    let paths = ["archive_backlog_merged", "archive_backlog_read_back", "restored with files"];
+    run_theme(COLD_SEEDS + ARCHIVED_SEEDS, 30, &paths);
+    run_theme(COLD_SEEDS + ARCHIVED_SEEDS + SHARDED_SEEDS, 10, &["restored with files"]);
+}
+
+#[test]
 fn after_two_lost_disks_data_is_refused_or_right() {
     let paths = ["refused after two lost disks", "served after two lost disks"];
     run_theme(FIRST_TWO_DISKS_SEED, 300, &paths);

@@ -34,7 +34,7 @@ pub enum Change<'a> {
     Swap(Space, Space),
     /// Since cluster version 4.
     Slot(Slot, SlotChange<'a>),
-    /// All the keys below this one, in a space that never has cold layers. Since cluster version 4.
+    /// All the keys below this one in a space's tree. It leaves no tombstones. Since cluster version 4.
     DeleteBelow(Space, &'a [u8]),
     /// An encoded [`LayerChange`]. Since cluster version 6.
     Layers(Space, &'a [u8]),

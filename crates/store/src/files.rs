@@ -15,7 +15,7 @@ use crate::varint;
 pub struct JobId {
     /// The partition's epoch when the job began. It has one primary, so no two nodes make the same id.
     pub epoch: u64,
-    /// Rises within the epoch.
+    /// The LSN of its `Begin`, so that a record's id tells which jobs had begun by then.
     pub number: u64,
 }
 
@@ -195,6 +195,11 @@ pub struct WeakRun(Weak<[File]>);
 impl WeakRun {
     pub fn upgrade(&self) -> Option<Run> {
         self.0.upgrade().map(Run)
+    }
+
+    /// The same for all that were made from one run, and for no other while this one exists.
+    pub fn address(&self) -> usize {
+        self.0.as_ptr().addr()
     }
 
     /// Whether it was made from this run or from a clone of it.

@@ -62,7 +62,7 @@ pub enum LayerChange<'a> {
     /// Puts a run, which may be empty, in the place of a job's inputs.
     Finish(JobId, Run),
     Cancel(JobId),
-    /// Adds a newest run. Only an [`Image`](crate::Image) has these.
+    /// Adds a newest run. A table's space gets these only from an [`Image`](crate::Image).
     AddRun(Run),
     /// Adds a tombstone, and leaves the tree alone. Only an image has these.
     AddTombstone(&'a [u8]),
@@ -219,6 +219,16 @@ impl View {
             (rows + run.rows() as usize, tombstones + run.tombstones() as usize)
         });
         self.tree.len() + rows.saturating_sub(tombstones + self.tombstones().len())
+    }
+
+    /// Its runs and open jobs, without any row or tombstone that is in memory.
+    pub(crate) fn files_only(&self) -> View {
+        let strip = |cold: &Arc<Cold>| {
+            let (rows, tombstones) = Default::default();
+            let frozen = cold.frozen.as_ref().map(|it| Frozen { rows, tombstones, job: it.job });
+            Arc::new(Cold { tombstones: Tree::new(), frozen, ..Cold::clone(cold) })
+        };
+        View { tree: Tree::new(), cold: self.cold.as_ref().map(strip) }
     }
 
     /// Roughly how much of its memory is not shared with a later view.

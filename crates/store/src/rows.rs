@@ -135,6 +135,13 @@ impl Rows {
         Rows { trees: self.trees.clone(), slots: Default::default(), clock: self.clock }
     }
 
+    /// Just enough for later records to give the same runs as they would with all the rows.
+    pub fn files_only(&self) -> Rows {
+        let mut rows = Rows::default();
+        self.views().for_each(|(space, view)| rows.set_tree(space, view.files_only()));
+        rows
+    }
+
     /// Roughly how much memory the rows and slots take.
     pub fn bytes(&self) -> usize {
         let trees = self.trees.0.iter().map(|(_, tree)| tree.bytes());

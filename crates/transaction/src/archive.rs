@@ -7,18 +7,19 @@ pub(crate) mod throttle;
 
 use std::collections::BTreeMap;
 
+use futures_util::future::join_all;
 use shardline_replication::{
-    Barrier, ClusterId, ClusterVersion, EpochNumber, Incarnation, PartitionId, RecordId, Time,
-    Unarchived,
+    Barrier, ClusterId, ClusterVersion, EpochNumber, HELD, Incarnation, PartitionId, RecordId,
+    Time, Unarchived,
 };
-use shardline_store::{Batch, Change, Rows, SlotChange, Space, Tree, changes};
+use shardline_store::{Batch, Change, Rows, Run, SlotChange, Space, Tree, changes};
 
 use crate::bookkeeping::prepared::StoredBranches;
 use crate::bookkeeping::{DECISION_SLOTS, PREPARED_SLOTS};
 use crate::ids::{ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, REPLIES};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, encode};
-use crate::split::copy::SHADOWS;
+use crate::split::copy::original_of;
 use crate::state::State;
 use crate::timeouts::{FAILOVER, TICK};
 use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
@@ -59,7 +60,7 @@ const MOST_TERMS: usize = 4096;
 pub fn thin_out(all: Rows, is_wanted: impl Fn(Space) -> bool) -> Rows {
     let (mut rows, mut locked) = (all.clone(), Batch::new());
     let tables = all.spaces().filter(|&space| space > FIRST_ENGINE_SPACE);
-    let unwanted = tables.filter(|space| !is_wanted(Space(space.0 & !SHADOWS)));
+    let unwanted = tables.filter(|&space| !is_wanted(original_of(space)));
     unwanted.for_each(|space| rows.set_tree(space, Tree::new()));
     // A prepared branch may add to a row as it commits.
     for (target, ..) in StoredBranches::all(&all).flat_map(|(_, branch, _)| branch.locks) {
@@ -85,7 +86,7 @@ pub fn may_commit(record: &[u8]) -> bool {
         | Change::Delete(space, _)
         | Change::Clear(space)
         | Change::DeleteBelow(space, _) => {
-            ![ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, REPLIES].contains(&space)
+            ![ARCHIVE, COMMITS, EVENTS, FEED, FORGOTTEN_REPLIES, HELD, REPLIES].contains(&space)
         }
         Change::Swap(..) => true,
         Change::Layers(..) => false,
@@ -105,11 +106,6 @@ impl crate::Node {
 }
 
 impl Client {
-    /// Whether this node may move rows to files, or leads a partition that has. Those cannot be archived.
-    pub fn has_cold_rows(&self) -> bool {
-        self.0.state().has_cold_rows()
-    }
-
     /// By the latest catalog that this shard has seen.
     pub fn archive_setting(&self) -> (CatalogVersion, Option<Vec<u8>>) {
         let state = self.0.state();
@@ -164,6 +160,14 @@ impl Client {
         while is_waiting(&self.0.state()) {
             self.sleep(TICK).await;
         }
+        let mut shipment = self.take_shipment(marks, room);
+        join_all(shipment.partitions.iter_mut().map(|it| self.0.read_spilled(it))).await;
+        let bytes = shipment.partitions.iter().map(Unarchived::bytes).sum();
+        self.0.state().throttle.note_shipped(bytes);
+        shipment
+    }
+
+    fn take_shipment(&self, marks: &ArchiveMarks, room: usize) -> Shipment {
         let state = &mut *self.0.state();
         let archived = |partition| marks.get(&partition).map(|it| it.0).unwrap_or_default();
         let partitions = state.replication.take_unarchived(archived, room);
@@ -173,7 +177,7 @@ impl Client {
             let by_age = state.physical_time().micros().saturating_sub(state.now().0 - began.0);
             *wall_micros = by_age.min(*wall_micros);
         }
-        state.throttle.note_shipped(partitions.iter().map(Unarchived::bytes).sum());
+
         Shipment { partitions, partition_count: state.partitions_logged(), version, terms }
     }
 
@@ -186,6 +190,11 @@ impl Client {
         self.0.state().replication.backlog_bytes()
     }
 
+    /// For the whole node.
+    pub fn backlog_file_bytes(&self) -> u64 {
+        self.0.state().replication.backlog_file_bytes()
+    }
+
     pub fn set_archive_outage(&self, is_away: bool) {
         let state = &mut *self.0.state();
         state.replication.set_archive_outage(is_away, state.memory.room() as u64);
@@ -195,17 +204,12 @@ impl Client {
         self.0.state().replication.note_store_answers();
     }
 
-    /// None for a partition with cold rows, since a base would lack their files.
+    pub fn note_offer_stored(&self, partition: PartitionId, files: &Run) {
+        self.0.state().replication.note_offer_stored(partition, files);
+    }
+
     pub fn pin_for_archive(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
-        let pin = self.0.state().replication.pin_durable(partition)?;
-        if pin.1.has_cold_layers() {
-            tracing::error!(
-                partition = partition.0,
-                "a partition with cold rows cannot be archived"
-            );
-            return None;
-        }
-        Some(pin)
+        self.0.state().replication.pin_durable(partition)
     }
 
     /// Takes the mark off each of this shard's partitions whose own catalog has no archive.

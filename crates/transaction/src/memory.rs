@@ -90,6 +90,11 @@ impl State {
         if self.memory.is_short || is_backup_short { 0 } else { self.memory.room }
     }
 
+    /// On this node, or on the partition's backup.
+    pub fn is_disk_short_for(&self, partition: PartitionId) -> bool {
+        self.memory.disk.is_short || self.shortage_of_backup(partition) == Some(Shortage::Disk)
+    }
+
     pub fn set_memory_short(&mut self, is_short: bool) {
         let was_short = std::mem::replace(&mut self.memory.is_short, is_short);
         if is_short && !was_short {

@@ -40,16 +40,19 @@ impl Base {
         Some((PartitionId(partition.parse().ok()?), u64::from_str_radix(clock, 16).ok()?))
     }
 
+    /// One that has yet to be written.
+    pub fn new(partition: PartitionId, (at, rows): &(RecordId, Rows), sequel: (u64, u64)) -> Base {
+        let (clock, id) = (rows.clock().unwrap_or(0), crate::random_id());
+        Base { partition, at: *at, clock, id, pieces: 0, sequel }
+    }
+
     /// Also returns how many bytes it has stored. `pace` is awaited with the size of each piece.
     pub async fn write(
+        self,
         archive: &Archive,
-        partition: PartitionId,
-        (at, rows): (RecordId, Rows),
-        sequel: (u64, u64),
+        rows: Rows,
         pace: &impl AsyncFn(usize),
     ) -> Result<(Base, u64)> {
-        let (clock, id) = (rows.clock().unwrap_or(0), crate::random_id());
-        let base = Base { partition, at, clock, id, pieces: 0, sequel };
         let cut = |(mut image, piece): (Image, u32)| {
             let next = move || {
                 let batch = (!image.is_finished()).then(|| image.next_chunk(PIECE_BYTES))?;
@@ -59,7 +62,7 @@ impl Base {
         };
         let store = |(piece, batch): (u32, Vec<u8>)| async move {
             pace(batch.len()).await;
-            let name = base.name(piece);
+            let name = self.name(piece);
             let seal = archive.seal(&name);
             let block = spawn_blocking(move || seal.close(0, &batch)).await?;
             let bytes = block.len() as u64;
@@ -67,7 +70,7 @@ impl Base {
         };
         let stored = stream::try_unfold((Image::new(rows), 0), cut).map_ok(store);
         let sizes: Vec<u64> = stored.try_buffer_unordered(PIECES_AT_ONCE).try_collect().await?;
-        Ok((Base { pieces: sizes.len() as u32, ..base }, sizes.iter().sum()))
+        Ok((Base { pieces: sizes.len() as u32, ..self }, sizes.iter().sum()))
     }
 
     /// Fetches one byte of it.

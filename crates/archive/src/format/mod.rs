@@ -5,6 +5,8 @@
 //! | `label` | The format, whose archive it is, and a way to tell the right key |
 //! | `segments/VOLUME/NUMBER` | About a second of one node's records |
 //! | `bases/PARTITION/CLOCK-ID-PIECE` | A piece of one partition's rows |
+//! | `files/PARTITION/NAME` | A file of cold rows. Since cluster version 6 |
+//! | `lists/PARTITION/CLOCK-ID` | Which of those a base names. A partition without files has none |
 //! | `manifests/VOLUME` | What is in those segments, and the bases that the node has finished |
 //! | `floors/CLOCK` | Nothing. What only an earlier instant would need may have been deleted |
 //!
@@ -12,6 +14,7 @@
 //! Only its manifest is ever written twice, and nothing counts until a manifest lists it.
 
 pub mod base;
+pub mod files;
 pub mod label;
 pub mod manifest;
 pub mod seal;

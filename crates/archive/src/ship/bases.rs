@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use anyhow::Result;
 use futures_util::future::select_all;
-use shardline_replication::PartitionId;
+use shardline_replication::{FileList, PartitionId, restored_runs};
+use shardline_store::Rows;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::monitor::Task;
 use super::{PERIOD, Shards, Shipper};
 use crate::format::base::Base;
+use crate::format::files::{self, ListId};
 
 const AT_ONCE: usize = 2;
 /// Bytes of rows a second, from one node: while some partition cannot be restored for want of a base,
@@ -78,9 +81,7 @@ impl<S: Shards> Shipper<'_, S> {
             self.archive.check_presence().await?;
             let sequel = self.position.get();
             let Some(pinned) = self.shards.pin(partition).await else { return Ok(None) };
-            let pace = async |bytes| self.pace(bytes).await;
-            let (base, bytes) = Base::write(self.archive, partition, pinned, sequel, &pace).await?;
-            self.monitor.note_stored(bytes);
+            let base = self.store_base(Base::new(partition, &pinned, sequel), pinned.1).await?;
             self.archive.check_presence().await.map(|()| Some(base))
         };
         let base = self.monitor.note(Task::Bases, write.await).flatten();
@@ -92,7 +93,21 @@ impl<S: Shards> Shipper<'_, S> {
         base.is_some()
     }
 
-    async fn pace(&self, bytes: usize) {
+    async fn store_base(&self, base: Base, rows: Rows) -> Result<Base> {
+        let runs = Vec::from_iter(restored_runs(&rows).cloned());
+        // An empty list lets the last files be pruned. It comes first, so that a pruner spares what it names.
+        if !runs.is_empty() || !files::stored(self.archive, base.partition).await?.is_empty() {
+            ListId::of(&base).write(self.archive, &FileList::of(base.at, &rows)).await?;
+        }
+        let (base, bytes) = base.write(self.archive, rows, &async |it| self.pace(it).await).await?;
+        self.monitor.note_stored(bytes);
+        if !runs.is_empty() {
+            self.store_missing_files(base.partition, &runs).await?;
+        }
+        Ok(base)
+    }
+
+    pub(super) async fn pace(&self, bytes: usize) {
         let is_urgent = self.cursors.borrow().0.values().any(|it| it.lacks_base());
         let start = self.bases.borrow_mut().reserve(bytes, is_urgent, Instant::now());
         sleep_until(start).await;

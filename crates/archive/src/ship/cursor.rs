@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, RecordId, Unarchived};
 use shardline_transaction::{ArchiveMarks, Shipment};
 
+use super::files::{Files, Standing};
 use crate::Moment;
 use crate::format::base::Base;
 use crate::format::encode;
@@ -30,7 +31,7 @@ impl Cursors {
     pub(super) fn advance(
         &mut self,
         shipments: Vec<Shipment>,
-        bases: &[Base],
+        (bases, files): (&[Base], &Files),
         run: u64,
         now: Instant,
     ) -> Vec<Part> {
@@ -41,7 +42,7 @@ impl Cursors {
         for (partition, replica) in replicas {
             let mut cursor = Cursor::resume(known.get(&partition), &replica, run, now);
             bases.iter().filter(|it| it.partition == partition).for_each(|it| cursor.note_base(it));
-            parts.extend(cursor.advance(&replica, now));
+            parts.extend(cursor.advance(&replica, files, now));
             self.0.extend((replica.leads || replica.has_more).then_some((partition, cursor)));
         }
         parts
@@ -49,7 +50,7 @@ impl Cursors {
 
     /// The segment that a round would store, for those who count its cost and have no archive.
     pub fn dry_run(&mut self, shipments: Vec<Shipment>) -> Vec<u8> {
-        let parts = self.advance(shipments, &[], u64::MAX, Instant::now());
+        let parts = self.advance(shipments, (&[], &Files::default()), u64::MAX, Instant::now());
         segment::assemble(&Seal::new(0, "", None), &[], &parts)
     }
 }
@@ -91,17 +92,26 @@ impl Cursor {
         (self.through, encode(&self.notes))
     }
 
-    /// Moves past a replica's records, and returns those that are new.
-    fn advance(&mut self, replica: &Unarchived, now: Instant) -> Option<Part> {
+    /// Moves past a replica's records, as far as their files are stored, and returns those that are new.
+    fn advance(&mut self, replica: &Unarchived, files: &Files, now: Instant) -> Option<Part> {
         let mut part = Part::new(replica.partition, self.through.max(replica.after));
+        let mut has_more = replica.has_more;
         for (id, record) in replica.runs.iter().flat_map(|it| it.records()) {
             if id <= part.through {
                 continue;
-            } else if id.lsn.0 == part.through.lsn.0 + 1 && !id.follows_a_loss_since(part.through) {
-                part.push(id, record);
-                self.notes.bytes_since_base += record.len() as u64;
-            } else {
-                part = Part::new(replica.partition, id);
+            }
+            let follows =
+                id.lsn.0 == part.through.lsn.0 + 1 && !id.follows_a_loss_since(part.through);
+            match files.standing(replica.partition, record) {
+                Standing::Stored if follows => {
+                    part.push(id, record);
+                    self.notes.bytes_since_base += record.len() as u64;
+                }
+                Standing::Stored | Standing::Lost => part = Part::new(replica.partition, id),
+                Standing::Awaited => {
+                    has_more = true;
+                    break;
+                }
             }
         }
         if part.after != self.through {
@@ -109,7 +119,7 @@ impl Cursor {
         }
         self.through = part.through;
         let has_records = part.through != part.after;
-        if has_records && !replica.has_more {
+        if has_records && !has_more {
             self.current_at = now;
         }
         has_records.then_some(part)

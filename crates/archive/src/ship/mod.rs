@@ -5,6 +5,7 @@
 
 mod bases;
 mod cursor;
+mod files;
 mod monitor;
 mod rounds;
 mod samples;
@@ -20,9 +21,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shardline_replication::runs::FileError;
 use shardline_replication::{EpochNumber, Incarnation, PartitionId, RecordId};
-use shardline_store::Rows;
+use shardline_store::{FileId, Rows, Run};
 use shardline_transaction::{ArchiveMarks, ClockReading, Shipment};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 pub use cursor::Cursors;
@@ -31,6 +34,7 @@ pub use monitor::{Contents, Monitor, Report};
 use crate::format::manifest::{MANIFESTS, Writer};
 use crate::{Archive, Moment, Source};
 use bases::Bases;
+use files::Files;
 
 use monitor::Task;
 use samples::Samples;
@@ -94,6 +98,13 @@ pub trait Shards {
     fn set_outage(&self, is_away: bool) -> impl Future<Output = ()>;
     fn note_store_answers(&self) -> impl Future<Output = ()>;
     fn pin(&self, partition: PartitionId) -> impl Future<Output = Option<(RecordId, Rows)>>;
+    fn read_file(
+        &self,
+        partition: PartitionId,
+        run: Run,
+        file: FileId,
+    ) -> impl Future<Output = Result<Vec<u8>, FileError>>;
+    fn note_offer_stored(&self, partition: PartitionId, files: Run) -> impl Future<Output = ()>;
 }
 
 struct Shipper<'a, S> {
@@ -112,6 +123,8 @@ struct Shipper<'a, S> {
     /// Where its first round takes up the system partition, if that fits the archive's history.
     resumed_at: Cell<Option<RecordId>>,
     bases: RefCell<Bases>,
+    files: RefCell<Files>,
+    files_wanted: Notify,
     writer: RefCell<Writer>,
     /// Those that no manifest has yet.
     terms: RefCell<Vec<(PartitionId, EpochNumber, Moment)>>,
@@ -181,6 +194,15 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path
     }
 }
 
+/// The archive's copy of a file that no node can supply, unchecked. It blocks.
+pub fn recall(monitor: &Monitor, partition: PartitionId, file: FileId) -> Result<Option<Vec<u8>>> {
+    let Some(Report { setting, .. }) = monitor.report() else { return Ok(None) };
+    crate::block_on(async {
+        let archive = Archive::open_impatiently(&setting.source).await?;
+        Ok(Some(archive.get(&crate::format::files::name(partition, file)).await?.into()))
+    })
+}
+
 /// One failed request is no outage.
 async fn report_outages(shards: &impl Shards, monitor: &Monitor) -> Infallible {
     let is_away = |it: Report| {
@@ -220,10 +242,13 @@ async fn ship(
         bases,
         writer,
         terms,
+        files: RefCell::default(),
+        files_wanted: Notify::new(),
     };
     tokio::select! {
         never = shipper.ship_records() => never,
         never = shipper.ship_bases() => never,
+        never = shipper.ship_files() => never,
         never = shipper.watch_peers() => never,
         never = shipper.watch_store() => never,
         never = shipper.keep_up() => never,

@@ -48,6 +48,8 @@ pub enum Task {
     Records,
     Bases,
     Upkeep,
+    /// Since cluster version 6.
+    Files,
 }
 
 /// With the instant from which the lag is counted. None while the cluster has no archive.

@@ -70,7 +70,9 @@ impl<S: Shards> Shipper<'_, S> {
         let terms = shipments.iter().flat_map(|it| &it.terms);
         let terms = terms.map(|it| (it.partition, it.epoch, Moment(it.wall_micros as i64)));
         self.terms.borrow_mut().extend(terms);
-        let parts = cursors.advance(shipments, &bases, self.setting.run, now);
+        self.want_files(&shipments).await;
+        let parts =
+            cursors.advance(shipments, (&bases, &self.files.borrow()), self.setting.run, now);
         if !parts.is_empty() || !bases.is_empty() {
             self.require_same_history(found, &parts).await;
             let system = parts.iter().find(|it| it.partition == PartitionId::SYSTEM);

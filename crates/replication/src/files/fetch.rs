@@ -1,4 +1,4 @@
-//! Gets a sound copy of a file from any node that has one, and checks the node's own files now and then.
+//! Gets a sound copy of a file from any node that has one, or else from the archive. It also checks the node's own files now and then.
 //!
 //! Nobody records who has which file, so nodes are asked in turn, the likeliest first. A file comes a part at
 //! a time, within the rates that snapshots keep to, and is checked whole before it is stored.
@@ -64,6 +64,8 @@ struct Fetch {
     need: Need,
     /// The first is being asked. This node stands for a check of its own copy.
     sources: VecDeque<NodeId>,
+    /// Whether the archive is still to be asked, after those.
+    may_recall: bool,
     bytes: Vec<u8>,
     step: Step,
     part_bytes: u64,
@@ -196,8 +198,21 @@ impl Control<'_> {
             }
             let (bytes, part_bytes, next_at) = Default::default();
             let (step, fastest) = (Step::Resting, Duration::MAX);
-            stock.fetching.current =
-                Some(Fetch { file, need, sources, bytes, step, part_bytes, fastest, next_at });
+            // A silent store would hold up the partition's other fetches, and a file that no node has at the
+            // first try has usually just been merged away.
+            let may_recall =
+                need == Need::Read || need == Need::Stock && stock.failure_of(file.id).is_some();
+            stock.fetching.current = Some(Fetch {
+                file,
+                need,
+                sources,
+                may_recall,
+                bytes,
+                step,
+                part_bytes,
+                fastest,
+                next_at,
+            });
             self.drive_fetch(partition);
         }
     }
@@ -212,6 +227,13 @@ impl Control<'_> {
         stock.fetching.urgent = urgent;
         let Some(fetch) = &mut stock.fetching.current else { return false };
         let Some(&source) = fetch.sources.front() else {
+            if fetch.step == Step::OnDisk {
+                return false;
+            } else if std::mem::take(&mut fetch.may_recall) {
+                fetch.step = Step::OnDisk;
+                self.cx.files.submit(partition, Operation::Recall(fetch.file.clone(), Vec::new()));
+                return false;
+            }
             let (file, failures) = (fetch.file.id, &mut stock.fetching.failures);
             failures.retain(|_, it| now - it.last < 2 * LONG_HOLD_DOWN);
             failures.entry(file).or_insert(Failure { first: now, last: now }).last = now;
@@ -316,19 +338,23 @@ impl Control<'_> {
     ) {
         let fetching = &mut self.stocks.of(partition).fetching;
         let fetch = fetching.current.as_mut().expect("it waits for its disk");
-        let source = fetch.sources[0];
+        // None is the archive.
+        let source = fetch.sources.front().copied();
         match result {
             Ok(()) => {
-                fetching.last_source = Some(source);
-                self.cx.count("file_fetched");
+                fetching.last_source = source;
+                self.cx.count(if source.is_some() { "file_fetched" } else { "file_recalled" });
                 return self.end_fetch(partition, file);
             }
             Err(FileError::Unreadable(..)) => {
-                self.tell_of_files(source, partition, FileTopic::Damaged(file.id))
+                if let Some(source) = source {
+                    self.tell_of_files(source, partition, FileTopic::Damaged(file.id));
+                }
             }
             Err(error @ (FileError::DiskFull | FileError::Failed(_))) => {
                 tracing::warn!(%partition, %error, "could not store a file from another node");
                 fetch.sources.clear();
+                fetch.may_recall = false;
             }
         }
         self.try_next_source(partition);

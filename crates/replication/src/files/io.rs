@@ -27,6 +27,8 @@ pub(super) enum Operation {
     Serve(NodeId, FileId, Range<u64>),
     /// Checks a file that has been fetched, mends it from any copy here, and then stores it.
     Store(File, Vec<u8>),
+    /// The same with the archive's copy, which the driver supplies.
+    Recall(File, Vec<u8>),
     Check(File),
     Delete(Vec<FileId>),
 }
@@ -97,7 +99,10 @@ impl FileWork {
         match &self.operation {
             Operation::Run(_, request) => !matches!(request.work, Work::Build { .. }),
             Operation::Serve(..) => true,
-            Operation::Store(..) | Operation::Check(_) | Operation::Delete(_) => false,
+            Operation::Store(..)
+            | Operation::Recall(..)
+            | Operation::Check(_)
+            | Operation::Delete(_) => false,
         }
     }
 
@@ -106,6 +111,14 @@ impl FileWork {
         match &self.operation {
             Operation::Run(_, it) if !self.is_read() => it.work.runs().iter().map(Run::bytes).sum(),
             _ => 0,
+        }
+    }
+
+    /// If it wants the archive's copy of a file, with where to put that. Work that is run without one fails.
+    pub fn wanted_from_archive(&mut self) -> Option<(FileId, &mut Vec<u8>)> {
+        match &mut self.operation {
+            Operation::Recall(file, bytes) => Some((file.id, bytes)),
+            _ => None,
         }
     }
 
@@ -120,7 +133,7 @@ impl FileWork {
             Operation::Serve(to, file, bytes) => {
                 Outcome::Served(to, file, bytes.start, disk.read(file, bytes).ok())
             }
-            Operation::Store(file, mut bytes) => {
+            Operation::Store(file, mut bytes) | Operation::Recall(file, mut bytes) => {
                 let result =
                     match mend(&file, &mut bytes, |section| disk.read(file.id, section).ok()) {
                         true => disk.create(file.id, &bytes).map_err(|it| FileError::of_write(&it)),
@@ -151,7 +164,9 @@ impl Replication {
     /// The shard is then owed a turn.
     pub fn file_done(&mut self, FileDone { partition, outcome }: FileDone) {
         // A read that succeeds takes no lock.
-        if let Outcome::Ran(id, Ok(done @ (Done::Values(_) | Done::Piece(_))), _) = outcome {
+        if let Outcome::Ran(id, Ok(done @ (Done::Values(_) | Done::Piece(_) | Done::Bytes(_))), _) =
+            outcome
+        {
             return self.local.answer(id, Ok(done));
         }
         self.control(|node| {

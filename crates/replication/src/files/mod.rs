@@ -14,13 +14,15 @@
 //!
 //! No file is deleted while anything on the node holds a run that names it, such as a snapshot.
 //!
-//! A file that is missing or damaged is fetched from any node that has it ([`fetch`]). That one path fills a
-//! new backup, repairs damage, and serves the reads of a primary that is not yet stocked ([`requests`]).
+//! A file that is missing or damaged is fetched from any node that has it, or else from the archive ([`fetch`]).
+//! That one path fills a new backup, repairs damage, and serves the reads of a primary that is not yet stocked ([`requests`]).
 //! All this state is soft. After a restart it is rebuilt from the log and a listing of the disk.
 
+pub(crate) mod archived;
 pub(crate) mod fetch;
 mod io;
 pub(crate) mod requests;
+pub(crate) mod spill;
 pub(crate) mod stock;
 
 use std::fmt;

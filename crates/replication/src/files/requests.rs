@@ -6,19 +6,25 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use shardline_runs::{Cache, Done, FileError, Sizes, Work};
+use shardline_runs::{Cache, Done, FileError, Work};
 use shardline_store::{File, FileId, JobId, Run};
 
 use super::FileWork;
 use super::io::{Operation, Request};
 use crate::control::Control;
+use crate::log::backlog::is_archived_job;
 use crate::shard::Local;
 use crate::timeouts::RESTART;
 use crate::{EpochNumber, Event, Lsn, PartitionId, Replication, Time};
 
 /// A disk that keeps damaging a file is not repaired for ever.
 const MOST_REPAIRS_OF_A_FILE: usize = 3;
+/// The archive takes no record after a `Finish` until it has the files. So a merge that has written this much
+/// waits for it first, unless it is away or takes too long. A flush cannot wait, since memory would fill.
+const LARGE_MERGE_BYTES: u64 = 16 << 20;
+const LONGEST_UPLOAD: Duration = Duration::from_mins(10);
 
 /// Names a request on one shard.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -33,7 +39,6 @@ pub(crate) struct Requests {
     pub unseen_runs: Vec<PartitionId>,
     open: BTreeMap<WorkId, Open>,
     last_id: u64,
-    last_job: u64,
 }
 
 struct Open {
@@ -60,15 +65,16 @@ enum Stage {
         run: Run,
         new_files: Run,
         since: Time,
+        awaits_archive: bool,
     },
     Done(Result<Done, FileError>),
 }
 
 impl Requests {
     pub fn new(cache_bytes: usize) -> Requests {
-        let (queue, cached, unseen_runs, open, last_id, last_job) = Default::default();
+        let (queue, cached, unseen_runs, open, last_id) = Default::default();
         let cache = Cache::new(cache_bytes);
-        Requests { queue, cache, cached, unseen_runs, open, last_id, last_job }
+        Requests { queue, cache, cached, unseen_runs, open, last_id }
     }
 
     pub(super) fn submit(&mut self, partition: PartitionId, operation: Operation) {
@@ -113,12 +119,10 @@ impl Replication {
         self.local.files.cache.bytes()
     }
 
-    /// For a primary's next `Begin`.
-    pub fn new_job(&mut self, partition: PartitionId) -> JobId {
+    /// For a `Begin` in a primary's next record.
+    pub fn new_job(&self, partition: PartitionId) -> JobId {
         let (_, epoch) = self.term(partition).expect("only a primary begins a job");
-        // A primary changes shards only between epochs.
-        self.local.files.last_job += 1;
-        JobId { epoch: epoch.0, number: self.local.files.last_job }
+        JobId { epoch: epoch.0, number: self.history(partition).next_lsn().0 }
     }
 
     /// [`Event::FileWorkDone`] follows. A build is for a primary, which must have appended the job's `Begin`.
@@ -127,8 +131,7 @@ impl Replication {
         let term = self.term(partition).map(|(first, _)| first);
         let history = self.replicas.get(&partition).and_then(|it| it.history.as_ref());
         let asked_at = history.map_or(Lsn::default(), |it| it.applied());
-        let (sizes, files) =
-            (self.config().cold_rows.unwrap_or(Sizes::REAL), &mut self.local.files);
+        let (sizes, files) = (self.config().file_sizes(), &mut self.local.files);
         let (cache, is_abandoned) = (files.cache.clone(), false.into());
         let request = Arc::new(Request { work, cache, sizes, is_abandoned });
         files.last_id += 1;
@@ -168,6 +171,15 @@ impl Replication {
         }
     }
 
+    /// The archive has these files, which a build has offered.
+    pub fn note_offer_stored(&mut self, partition: PartitionId, stored: &Run) {
+        for open in self.local.files.open.values_mut().filter(|it| it.partition == partition) {
+            if let Stage::Offered { new_files, awaits_archive, .. } = &mut open.stage {
+                *awaits_archive &= new_files != stored;
+            }
+        }
+    }
+
     /// Any files that it has made are deleted once its job is no longer open.
     pub fn abandon_file_work(&mut self, id: WorkId) {
         if let Some(open) = self.local.files.open.remove(&id) {
@@ -201,10 +213,12 @@ impl Control<'_> {
         self.cx.count_by("file_bytes_built", created.iter().map(|it| it.1).sum());
         let Some(open) = self.cx.files.open.get_mut(&id) else { return };
         match (result, &open.request.work) {
-            (Ok(Done::Run(run)), &Work::Build { job, .. }) => {
+            (Ok(Done::Run(run)), work @ &Work::Build { job, .. }) => {
                 let is_new = |file: &&File| created.iter().any(|it| it.0 == file.id);
                 let new_files = Run::new(run.files().iter().filter(is_new).cloned().collect());
-                open.stage = Stage::Offered { job, run, new_files, since: now };
+                let awaits_archive =
+                    !work.runs().is_empty() && new_files.bytes() > LARGE_MERGE_BYTES;
+                open.stage = Stage::Offered { job, run, new_files, since: now, awaits_archive };
                 let leader = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut());
                 leader.into_iter().for_each(|it| it.hasten_notices());
             }
@@ -227,7 +241,10 @@ impl Control<'_> {
     /// Returns whether the build can be taken. If it never can, its result becomes an error.
     fn judge_offer(&mut self, id: WorkId) -> bool {
         let Some(Open {
-            partition, term, stage: Stage::Offered { job, new_files, since, .. }, ..
+            partition,
+            term,
+            stage: Stage::Offered { job, new_files, since, awaits_archive, .. },
+            ..
         }) = self.cx.files.open.get(&id)
         else {
             return false;
@@ -240,7 +257,14 @@ impl Control<'_> {
             leader.filter(|_| is_open),
             new_files.files().iter().find(|it| !stock.holds(it)),
         ) {
-            (Some(leader), None) => return leader.may_finish(new_files, self.cx.now - *since),
+            (Some(leader), None) => {
+                let age = self.cx.now - *since;
+                let awaits_archive = *awaits_archive
+                    && age < LONGEST_UPLOAD
+                    && !self.cx.backlogs.is_outage
+                    && replica.and_then(|it| it.rows()).is_some_and(|it| is_archived_job(it, *job));
+                return !awaits_archive && leader.may_finish(new_files, age);
+            }
             (Some(_), Some(file)) => {
                 FileError::Unreadable(file.id, "it was written wrongly".into())
             }

@@ -21,7 +21,7 @@ pub(crate) struct Stocks(pub(super) BTreeMap<PartitionId, Stock>);
 pub(crate) struct Stock {
     on_disk: BTreeMap<FileId, OnDisk>,
     /// Every run that the node's rows have had, and that something may still hold.
-    watched: Vec<WeakRun>,
+    watched: BTreeMap<usize, WeakRun>,
     /// What the next two were worked out from.
     surveyed: Option<Survey>,
     /// The files that its rows name, and that it has no sound copy of.
@@ -122,11 +122,7 @@ impl Stock {
     }
 
     pub(super) fn watch<'a>(&mut self, runs: impl Iterator<Item = &'a Run>) {
-        for run in runs {
-            if !self.watched.iter().any(|it| it.is(run)) {
-                self.watched.push(run.downgrade());
-            }
-        }
+        self.watched.extend(runs.map(Run::downgrade).map(|it| (it.address(), it)));
     }
 
     /// Works out what is lacking and what is unused, unless nothing has changed.
@@ -145,7 +141,10 @@ impl Stock {
         let earlier =
             if last.is_some() { std::mem::take(&mut self.unused) } else { BTreeMap::new() };
         let named = || runs().flat_map(Run::files);
-        self.lacking = named().filter(|file| !self.holds(file)).cloned().collect();
+        // One that is held for the archive may be named twice.
+        let mut seen = BTreeSet::new();
+        self.lacking =
+            named().filter(|it| !self.holds(it) && seen.insert(it.id)).cloned().collect();
         let named = BTreeSet::from_iter(named().map(|file| file.id));
         let is_unused = |file: &&FileId| !named.contains(file) && !jobs.contains(&file.job);
         let mut from_now = || {
@@ -170,7 +169,7 @@ impl Stock {
         });
         let mut garbage = BTreeSet::from_iter(ripe.map(|it| *it.0));
         if !garbage.is_empty() {
-            for run in self.watched.iter().filter_map(WeakRun::upgrade) {
+            for run in self.watched.values().filter_map(WeakRun::upgrade) {
                 run.files().iter().for_each(|file| _ = garbage.remove(&file.id));
             }
         }
@@ -200,7 +199,7 @@ impl Control<'_> {
         let mut replica = self.replicas.get_mut(&partition).filter(|it| it.history.is_some());
         replica.iter_mut().for_each(|it| it.apply_tail());
         stock.watch(replica.iter().flat_map(|it| it.runs()));
-        stock.watched.retain(|it| it.upgrade().is_some());
+        stock.watched.retain(|_, it| it.upgrade().is_some());
         let basis = match &replica {
             Some(replica) => replica.basis(),
             None => {

@@ -2,19 +2,25 @@
 //!
 //! A partition is archived while it has a *mark*: a row in which its primary notes how far the archive
 //! has got. Being a row, that reaches the backup, a learner and a replay by no means of its own, so
-//! whichever replica leads next has kept the records after it.
+//! whichever replica leads next has kept the records after it. In an outage they go on from memory to files
+//! ([`crate::files::spill`]).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use shardline_store::{Rows, Space, varint};
+use shardline_store::{JobId, Rows, Space, varint};
 
 use super::run::RecordRun;
 use crate::{Lsn, RecordId, Time};
 
 /// Has the mark, under the empty key: the last archived record's id, and then the shipper's own notes.
 /// Since cluster version 4.
-pub(crate) const MARK: Space = Space(14);
+pub const MARK: Space = Space(14);
+/// Since cluster version 6. The key of the last record that is in the space's files, and of the LSN that put it there.
+pub(crate) const SPILLED: &[u8] = b"spilled";
+/// An archive that has taken nothing of a backlog for so long is away, as seen from that partition's primary.
+pub(crate) const STALL: Duration = Duration::from_mins(1);
 const RUN_BYTES: usize = 16 << 10;
 /// A new partition keeps so much without a mark, since its node may have yet to hear of the archive.
 const NEWBORN_BYTES: usize = 4 << 20;
@@ -28,6 +34,15 @@ pub(crate) fn mark_in(rows: &Rows) -> Option<(RecordId, &[u8])> {
     postcard::take_from_bytes(rows.get(MARK, &[])?).ok()
 }
 
+pub(crate) fn spilled_in(rows: &Rows) -> Option<(RecordId, Lsn)> {
+    postcard::from_bytes(rows.get(MARK, SPILLED)?).ok()
+}
+
+/// Whether the archive will want the files of an open job.
+pub(crate) fn is_archived_job(rows: &Rows, job: JobId) -> bool {
+    is_marked(rows) && rows.view(MARK).jobs().all(|it| it != job)
+}
+
 /// Consecutive records of one epoch, which another thread can be given without a copy.
 #[derive(Clone)]
 pub struct SharedRun {
@@ -37,8 +52,12 @@ pub struct SharedRun {
 }
 
 impl SharedRun {
+    pub(crate) fn new(after: RecordId, through: RecordId, records: &[u8]) -> SharedRun {
+        SharedRun { after, through, records: Arc::new(records.to_vec()) }
+    }
+
     pub(crate) fn copy(run: RecordRun, through: RecordId) -> SharedRun {
-        SharedRun { after: run.after, through, records: Arc::new(run.records.to_vec()) }
+        SharedRun::new(run.after, through, run.records)
     }
 
     /// Without the records after this one, if that leaves any.
@@ -83,13 +102,18 @@ impl SharedRun {
 pub(crate) struct Backlog {
     runs: VecDeque<SharedRun>,
     bytes: usize,
-    /// The first tick since the archive last took any of it.
+    /// The first tick since the archive or a spill last took any of the partition's records.
     pub waits_since: Option<Time>,
+    marked: Option<RecordId>,
 }
 
 impl Backlog {
     pub fn bytes(&self) -> u64 {
         self.bytes as u64
+    }
+
+    pub fn has_stalled(&self, now: Time) -> bool {
+        self.waits_since.is_some_and(|since| now - since > STALL)
     }
 
     pub fn runs_after(&self, after: RecordId) -> impl Iterator<Item = &SharedRun> {
@@ -102,8 +126,8 @@ impl Backlog {
         self.runs.iter().rev().fold(end, extend)
     }
 
-    /// `rows` are the replica's.
-    pub fn push(&mut self, run: RecordRun, through: RecordId, rows: Option<&Rows>) {
+    /// It is given the replica's rows and commit point.
+    pub fn push(&mut self, run: RecordRun, through: RecordId, state: Option<(&Rows, Lsn)>) {
         self.bytes += run.records.len();
         if let Some(last) = self.runs.back_mut()
             && (last.through, last.through.epoch) == (run.after, run.epoch)
@@ -115,7 +139,7 @@ impl Backlog {
             last.through = through;
         } else {
             self.runs.push_back(SharedRun::copy(run, through));
-            rows.into_iter().for_each(|rows| self.trim(rows));
+            state.into_iter().for_each(|(rows, commit_point)| self.trim(rows, commit_point));
         }
     }
 
@@ -133,13 +157,19 @@ impl Backlog {
         true
     }
 
-    /// Frees what the mark in these rows says is archived, or everything if they will have none.
-    pub fn trim(&mut self, rows: &Rows) {
+    /// Frees what the mark in these rows says is archived or in files, or everything if they will have none.
+    pub fn trim(&mut self, rows: &Rows, commit_point: Lsn) {
         let archived = mark_in(rows).map(|(archived, _)| archived);
         let is_whole = self.runs.front().is_some_and(|run| run.after == RecordId::default());
         if archived.is_none() && is_whole && self.bytes <= NEWBORN_BYTES {
             return;
         }
+        if std::mem::replace(&mut self.marked, archived) != archived {
+            self.waits_since = None;
+        }
+        // A mark stays true if its record is taken back, but a spill's files would be deleted.
+        let spilled = spilled_in(rows).filter(|it| it.1 <= commit_point).map(|it| it.0);
+        let archived = archived.max(spilled);
         let is_needless = |run: &mut SharedRun| archived.is_none_or(|it| run.through <= it);
         while let Some(run) = self.runs.pop_front_if(is_needless) {
             self.bytes -= run.bytes();

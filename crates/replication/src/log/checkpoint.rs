@@ -279,6 +279,7 @@ impl Replication {
     /// Checkpoints come more often if the log would otherwise grow beyond this.
     pub fn set_log_room(&mut self, bytes: u64) {
         self.checkpointer.disk_bytes = Some(bytes);
+        self.local.backlogs.log_room = Some(bytes);
     }
 }
 

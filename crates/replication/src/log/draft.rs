@@ -3,13 +3,14 @@
 //! It has replicas, but no directory and no epochs, so no cluster can start on it before it is finished.
 //! Records are numbered on from the genesis, and both replicas of a partition must be given the same.
 
-use shardline_store::{Batch, Rows, clock_header, varint};
+use shardline_store::{Batch, Rows, Run, clock_header, varint};
 
 use super::backlog::MARK;
 use super::genesis::{Genesis, chunks, write_of};
 use super::history::History;
 use super::run::RecordRun;
 use super::{Entry, RedoPoint};
+use crate::files::archived::{HELD, restored_runs};
 use crate::{ClusterVersion, Lsn, NodeId, PartitionId, Replay};
 
 pub struct Draft {
@@ -85,6 +86,19 @@ impl Draft {
         self.history(partition).backlog = Default::default();
     }
 
+    /// Those that a promotion to the last record would need.
+    pub fn runs(&mut self) -> Vec<(PartitionId, Run)> {
+        let mut runs = Vec::new();
+        for (&partition, replica) in &mut self.replay.partitions {
+            if let Some(history) = replica.as_mut().and_then(|it| it.history.as_mut()) {
+                history.apply_all();
+                let own = history.rows().into_iter().flat_map(restored_runs);
+                runs.extend(own.map(|run| (partition, run.clone())));
+            }
+        }
+        runs
+    }
+
     /// Makes it the log of a node of this cluster, whose clocks start from that reading.
     pub fn finish(
         &mut self,
@@ -97,7 +111,7 @@ impl Draft {
             let history = self.history(partition);
             let (_, rows) = history.pin(history.tip()).expect("a draft's replicas are complete");
             let (mut change, mut last) = (change(&rows), Vec::new());
-            change.delete(MARK, &[]);
+            [MARK, HELD].into_iter().for_each(|space| change.clear_space(space));
             varint::push_field(&mut last, &[&clock_header(clock), change.as_bytes()].concat());
             self.append(partition, &last);
         }

@@ -15,7 +15,7 @@ use shardline_store::FileId;
 
 use crate::control::Control;
 use crate::log::RedoPoint;
-use crate::{CopyState, LogQueue, Lsn, PartitionId, Replication, WriteNumber};
+use crate::{CopyState, LogQueue, Lsn, MARK, PartitionId, Replication, WriteNumber};
 
 const ORDERS_REMEMBERED: usize = 1000;
 
@@ -166,10 +166,11 @@ impl Shedding {
             // A failover may have undone its last records.
             *end = history.tip().lsn.min(*end);
             let commit_point = history.commit_point();
-            let oldest = history.unarchived_through(commit_point, node.cx.log.version()).next();
+            let oldest = history.unarchived_through(commit_point).next();
+            let has_spilled = history.rows().is_some_and(|it| it.view(MARK).has_cold_layers());
             if commit_point.lsn < *end {
                 obstacle = Some(format!("partition {} has yet to commit", partition.0));
-            } else if oldest.is_some_and(|run| run.after.lsn < *end) {
+            } else if has_spilled || oldest.is_some_and(|run| run.after.lsn < *end) {
                 obstacle = Some(format!("the archive lacks records of partition {}", partition.0));
             }
         }

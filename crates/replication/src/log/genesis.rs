@@ -11,6 +11,7 @@ use super::Entry;
 use super::backlog::MARK;
 use super::snapshot::SnapshotReader;
 use crate::cluster::directory::{Delta, Founding};
+use crate::files::archived::drop_held_files;
 use crate::net::packet::encode;
 use crate::{
     ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Lsn, Member, MemberState, NodeId,
@@ -107,6 +108,7 @@ impl Genesis {
         version: ClusterVersion,
     ) -> impl Iterator<Item = Vec<u8>> {
         rows.set_tree(MARK, Tree::new());
+        drop_held_files(&mut rows);
         [write_of(&Entry::Open(partition, START), version)].into_iter().chain(chunks(
             partition,
             (START, rows),

@@ -77,7 +77,7 @@ impl History {
     }
 
     pub(crate) fn trim_backlog(&mut self) {
-        self.rows.iter().for_each(|rows| self.backlog.trim(rows));
+        self.rows.iter().for_each(|rows| self.backlog.trim(rows, self.commit_point));
     }
 
     pub fn base(&self) -> RecordId {
@@ -91,6 +91,11 @@ impl History {
     /// The last record that the rows reflect, which on a primary may be a pending one.
     pub fn applied(&self) -> Lsn {
         self.applied
+    }
+
+    /// That of a primary's next record.
+    pub(crate) fn next_lsn(&self) -> Lsn {
+        Lsn(self.base.lsn.0 + self.tail.len() as u64 + 1)
     }
 
     pub fn tip(&self) -> RecordId {
@@ -288,8 +293,7 @@ impl History {
         if lsn > self.base.lsn {
             self.apply_committed();
             let base = self.id_at(lsn).expect("the commit point is in the tail");
-            let is_newborn = self.base == RecordId::default();
-            if is_newborn || self.backlog.bytes() > 0 || self.rows.as_ref().is_some_and(is_marked) {
+            if self.keeps_backlog() {
                 self.add_to_backlog(lsn);
             }
             self.tail.drop_front(self.count_through(lsn));
@@ -297,11 +301,18 @@ impl History {
         }
     }
 
+    /// Whether it is archived, or is so new that its node may have yet to hear of an archive.
+    #[inline]
+    pub(crate) fn keeps_backlog(&self) -> bool {
+        let is_newborn = self.base == RecordId::default();
+        is_newborn || self.backlog.bytes() > 0 || self.rows.as_ref().is_some_and(is_marked)
+    }
+
     #[inline(never)]
     fn add_to_backlog(&mut self, through: Lsn) {
         let mut backlog = std::mem::take(&mut self.backlog);
         for (run, end) in self.runs_between(self.base, through) {
-            backlog.push(run, end, self.rows());
+            backlog.push(run, end, self.rows().zip(Some(self.commit_point)));
         }
         self.backlog = backlog;
     }

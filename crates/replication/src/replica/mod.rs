@@ -336,7 +336,7 @@ impl Replica {
         cx.log.append_tail(self.partition, history, commit_point);
         self.log_inherited_backlog(cx);
         let mut reader = SnapshotReader::new(cx.rng.u64(..), history.pin(commit_point)?);
-        reader.backlog = history.unarchived_through(commit_point, cx.log.version()).collect();
+        reader.backlog = history.unarchived_through(commit_point).collect();
         Some(reader)
     }
 

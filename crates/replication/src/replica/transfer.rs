@@ -353,7 +353,7 @@ impl Transfer {
             Source::Rewinding(pinned) => {
                 if history?.rewind(pinned, self.want.base, slice_bytes(cx))? {
                     // The receiver may have begun its log again since it asked, at any record up to the rows'.
-                    let backlog = history?.unarchived_through(pinned.0, cx.log.version());
+                    let backlog = history?.unarchived_through(pinned.0);
                     let mut reader = SnapshotReader::new(self.snapshot, std::mem::take(pinned));
                     reader.backlog = backlog.collect();
                     self.source = Source::Reading(reader);

@@ -24,6 +24,7 @@ pub(crate) struct Summaries {
     pub tail_bytes: Vec<u64>,
     /// What each shard keeps for the archive.
     pub backlog_bytes: Vec<u64>,
+    pub backlog_file_bytes: Vec<u64>,
     /// When each shard's timers are next due.
     pub tick_at: Vec<Time>,
     heard_at: FxHashMap<NodeId, Time>,
@@ -47,6 +48,7 @@ impl Summaries {
             row_bytes: vec![0; shards],
             tail_bytes: vec![0; shards],
             backlog_bytes: vec![0; shards],
+            backlog_file_bytes: vec![0; shards],
             tick_at: vec![now; shards],
             heard_at: FxHashMap::default(),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardline_replication::runs::{Done, FileError, Layers, Memory, Sizes, Work, next_merge};
 use shardline_replication::{
-    ClusterVersion, Config, EpochNumber, Incarnation, MemberState, MemoryFiles, PartitionId,
+    ClusterVersion, Config, EpochNumber, Incarnation, MARK, MemberState, MemoryFiles, PartitionId,
     Replication, Status, WorkId,
 };
 use shardline_store::{Batch, FileId, JobId, LayerChange, Run, Space};
@@ -188,6 +188,10 @@ impl Site {
     /// Returns whether the job has ended.
     fn try_to_finish(&mut self, job: Job) -> bool {
         match self.primary().take_file_work(job.work) {
+            Some(Ok(Done::Run(run))) if self.primary().is_archived(PARTITION) => {
+                let record = self.primary().finish_of(PARTITION, SPACE, job.id, run);
+                self.primary().append(PARTITION, record);
+            }
             Some(Ok(Done::Run(run))) => self.change(LayerChange::Finish(job.id, run)),
             Some(_) => self.change(LayerChange::Cancel(job.id)),
             None => return false,
@@ -308,6 +312,31 @@ fn the_files_of_an_open_job_stay_and_those_of_a_canceled_one_go() {
 }
 
 #[test]
+fn replaced_files_stay_and_reach_new_replicas_until_the_mark_has_passed_their_records() {
+    let mut site = Site::of(3);
+    site.primary().begin_archiving(PARTITION);
+    site.flush(1);
+    let (first, (marked, _)) = (site.named(), site.primary().pin_durable(PARTITION).unwrap());
+    site.flush(1);
+    let second = &site.named() - &first;
+    site.merge();
+    site.run(SECOND);
+    let [primary, _] = site.pair();
+    site.wipe(primary);
+    site.settle();
+    site.run(15 * SECOND);
+    let all = &(&site.named() | &first) | &second;
+    assert_eq!(site.pair().map(|it| site.files_on(it)), [all.clone(), all]);
+
+    site.primary().mark_archived(PARTITION, marked, &[]);
+    site.run(5 * SECOND);
+    let rest = &site.named() | &second;
+    assert_eq!(site.pair().map(|it| site.files_on(it)), [rest.clone(), rest]);
+    site.primary().stop_archiving(PARTITION);
+    site.assert_tidy();
+}
+
+#[test]
 fn a_build_on_a_full_disk_fails_and_can_be_done_again() {
     let mut site = Site::of(3);
     let [primary, _] = site.pair();
@@ -335,6 +364,37 @@ fn files_stay_until_the_end_of_their_job_is_committed() {
     assert_eq!(site.files_on(primary), built);
     site.cluster.processes[backup].node.is_disk_full = false;
     site.assert_tidy();
+}
+
+#[test]
+fn spilled_records_stay_in_memory_until_the_end_of_their_job_is_committed() {
+    let mut site = Site::of(3);
+    let [primary, backup] = site.pair();
+    site.primary().begin_archiving(PARTITION);
+    let write = |site: &mut Site, bytes| {
+        let mut batch = Batch::new();
+        batch.put(SPACE, &[], &vec![7; bytes]);
+        site.primary().append(PARTITION, batch);
+        site.run(SECOND / 2);
+    };
+    [20_000, 1].into_iter().for_each(|bytes| write(&mut site, bytes));
+    let (id, mut begin) = (site.primary().new_job(PARTITION), Batch::new());
+    begin.change_layers(MARK, &LayerChange::BeginFlush(id));
+    site.primary().append(PARTITION, begin);
+    let memory = vec![site.primary().records_to_spill(PARTITION)];
+    let job = site.start(id, Layers { runs: vec![], memory }, vec![]);
+    site.run(SECOND);
+    let Some(Ok(Done::Run(run))) = site.primary().take_file_work(job.work) else { panic!() };
+
+    site.cluster.processes[backup].node.is_disk_full = true;
+    let finish = site.primary().finish_of(PARTITION, MARK, id, run);
+    site.primary().append(PARTITION, finish);
+    site.run(SECOND / 2);
+    assert!(site.shard(primary).backlog_bytes() > 20_000);
+    site.cluster.processes[backup].node.is_disk_full = false;
+    [1, 1].into_iter().for_each(|bytes| write(&mut site, bytes));
+    assert!([primary, backup].into_iter().all(|it| site.shard(it).backlog_bytes() < 20_000));
+    assert!(site.primary().is_archived(PARTITION));
 }
 
 #[test]

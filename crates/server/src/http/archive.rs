@@ -84,11 +84,6 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
             )?)
         }
         ArchiveOrder::Set(setting) => {
-            let has_cold_rows = node.ask(|it| it.shard.node().client().has_cold_rows()).await;
-            ensure!(
-                setting.is_none() || !has_cold_rows,
-                "a cluster with cold rows cannot be archived yet"
-            );
             let place = setting.as_ref().map(|it| it.source.place.to_string());
             let object = ("object", place.map_or(shardline_value::Value::Null, Into::into));
             shardline_sql::audit(&[("event", "archive".into()), object])

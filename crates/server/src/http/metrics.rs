@@ -180,9 +180,10 @@ impl Snapshot {
                 (Gauge, "archive_lag_seconds", "Age of the oldest commit that may not be archived", archive.lag_seconds as u64),
                 (Gauge, "archive_failing", "1 while the archive cannot be used", (!archive.errors.is_empty()).into()),
                 (Gauge, "archive_partitions_awaiting_base", "Primaries that may not be restorable to the present", archive.awaiting_base as u64),
+                (Gauge, "archive_backlog_disk_bytes", "Files that the node keeps because the archive lacks them or their records", server.shard.node().client().backlog_file_bytes()),
                 (Gauge, "archive_gaps", "Gaps and unreadable manifests, as counted by one node for the cluster", gaps as u64),
                 (Gauge, "archive_restorable_age_seconds", "Age of the latest instant that can be restored, as last read by one node for the cluster", age),
-                (Counter, "archive_written_bytes_total", "Bytes of segments and bases stored", archive.stored_bytes),
+                (Counter, "archive_written_bytes_total", "Bytes of segments, bases and files stored", archive.stored_bytes),
             ]);
         }
         // An alert on these should find a zero, not a gap.

@@ -79,6 +79,10 @@ pub struct Args {
     /// dropped, and the slots that still needed them are invalidated [default: an eighth of --memory-limit]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub max_feed_bytes: Option<ByteSize>,
+    /// How much of its disk the node fills with changes for an archive that is away. Beyond it the archive gets
+    /// a gap [default: a quarter of the space that its rows leave]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    pub max_archive_backlog: Option<ByteSize>,
     /// How many bytes a second the node receives, or sends, to rebuild and move replicas [default: 100MB]
     #[arg(long, value_name = "SIZE", value_parser = rebuild_rate, help_heading = "Limits")]
     pub rebuild_rate: Option<u64>,
@@ -118,7 +122,7 @@ pub struct Args {
     pub share_threshold: Option<u32>,
     /// Lets old rows leave memory for files. Not ready for use: see `journal/cold-files.md`.
     #[arg(long, hide = true, value_name = "SIZES", env = "SHARDLINE_COLD_ROWS")]
-    // It lets history outgrow memory. It is off until the archive and splits can handle files.
+    // It lets history outgrow memory. It is off until full disks and long runs under faults have been dealt with.
     pub cold_rows: Option<ColdSizes>,
     /// Leaves the terminal's session, so that closing the terminal does not end the node.
     #[arg(long, hide = true)]

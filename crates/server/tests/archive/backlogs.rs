@@ -1,7 +1,7 @@
 //! Records that wait for the archive are not dropped within its limits.
 
-use super::{archive, await_success, check, gauge, lull, place, run};
-use crate::harness::{Cluster, eventually, succeed};
+use super::{archive, await_success, check, files, gauge, lull, place, restore, run, start};
+use crate::harness::{Cluster, ask, eventually, succeed};
 
 fn archived(nodes: u16, partitions: &str, memory: &str) -> Cluster {
     let flags = ["--memory-limit", memory, "--checkpoint-bytes", "64KiB", "--no-splits"];
@@ -90,4 +90,34 @@ fn an_outage_leaves_no_gap_while_the_records_have_room() {
     lull();
     super::faults::put_back(&away, &source);
     assert_no_gap(&source);
+}
+
+/// It writes more than a node may keep in memory.
+#[test]
+fn a_long_outage_with_a_lost_disk_and_a_power_cut_leaves_no_gap() {
+    let (source, target) = (archived(3, "3", "300MB"), start(1));
+    let away = source.dir().join("away");
+    std::fs::rename(place(&source), &away).unwrap();
+    let write = |rounds: std::ops::Range<u32>| {
+        for round in rounds {
+            run(&source, &format!("UPDATE t SET padding = repeat('{round}', 1500)"));
+        }
+    };
+    write(100..140);
+    let during = lull();
+    source.kill(2);
+    std::fs::remove_dir_all(source.node_dir(2)).unwrap();
+    source.restart(2);
+    source.wait();
+    write(140..160);
+    (0..3).for_each(|node| source.kill(node));
+    succeed(&mut source.start_command());
+    write(160..180);
+    assert!(gauge(&source, 0, "backlog_disk_bytes") > Some(0));
+    super::faults::put_back(&away, &source);
+    run(&source, "CHECKPOINT");
+    assert!((0..3).all(|node| files(&source.node_dir(node).join("log/cold")).is_empty()));
+    assert_no_gap(&source);
+    succeed(&mut restore(&source, &target, during));
+    assert_eq!(ask(&mut target.connect(0), "SELECT DISTINCT left(padding, 3) FROM t"), "139");
 }

@@ -333,7 +333,15 @@ fn a_full_store_is_pruned_even_after_dropped_records_and_a_restart() {
 }
 
 fn prune_a_full_store(meanwhile: impl FnOnce(&Cluster)) {
-    let flags = ["--", "--memory-limit", "300MB", "--checkpoint-bytes", "1MB"];
+    let flags = [
+        "--",
+        "--memory-limit",
+        "300MB",
+        "--checkpoint-bytes",
+        "1MB",
+        "--max-archive-backlog",
+        "0",
+    ];
     let (bucket, source) = archived(1, &flags);
     let old = bucket.names("bases");
     succeed(&mut bucket.tool("backup", &source, &["--stop"]));

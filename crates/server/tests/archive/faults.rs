@@ -294,8 +294,9 @@ pub fn put_back(away: &std::path::Path, source: &Cluster) {
 }
 
 #[test]
-fn an_outage_that_outlasts_the_memory_leaves_a_gap_that_is_reported() {
-    let source = Cluster::start_with(1, &["--partitions", "4", "--", "--memory-limit", "400MB"]);
+fn an_outage_that_outlasts_the_memory_and_the_disk_leaves_a_gap_that_is_reported() {
+    let flags = ["--memory-limit", "400MB", "--max-archive-backlog", "10kB"];
+    let source = Cluster::start_with(1, &[&["--partitions", "4", "--"], &flags[..]].concat());
     run(&source, "CREATE TABLE t (n int PRIMARY KEY, round int, padding text)");
     run(&source, "INSERT INTO t SELECT n, 0, '' FROM generate_series(1, 1000) n");
     succeed(&mut archive(&source));

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use shardline_store::Rows;
-use shardline_transaction::replication::{ClusterId, Genesis, Incarnation, Member, MemberState};
+use shardline_transaction::replication::{
+    ClusterId, Genesis, Incarnation, Member, MemberState, MemoryFiles,
+};
 use shardline_transaction::{Node, PartitionId};
 
 use super::{PATIENCE, Scenario};
@@ -33,7 +35,11 @@ impl Scenario {
         self.world().spawn_on_first_shard(host, Box::pin(set));
         let answer = self.within(PATIENCE, replied).await.and_then(Result::ok);
         answer.ok_or(Stuck("the archive could not be set".into()))?;
-        self.await_archive().await
+        let first = self.await_archive().await?;
+        // Only cold seeds have files that are small enough for a backlog to fill.
+        self.workload.archive.borrow_mut().has_outages =
+            self.world().parameters.cold_rows.is_some();
+        Ok(first)
     }
 
     /// Returns a clock that it has, from after all that has happened so far. The first may be in a gap.
@@ -54,6 +60,7 @@ impl Scenario {
     }
 
     pub(super) async fn check_restores(&self, first: u64) -> Result<(), Violation> {
+        self.workload.archive.borrow_mut().has_outages = false;
         let last = self.await_archive().await;
         let (archive, history) = (self.workload.archive.borrow(), self.workload.history.borrow());
         archive.complaint.clone().map_or_else(|| archive.check_clocks(), Err).map_err(Wrong)?;
@@ -63,7 +70,11 @@ impl Scenario {
         for clock in (0..RESTORES).filter_map(|_| self.rng.pick_any(&clocks)).chain([last]) {
             let Some(partitions) = archive.rows_at(clock) else { continue };
             tracing::info!("restoring to {clock}");
-            let restored = self.restore(&partitions);
+            let files = archive.files_at(clock, &partitions).map_err(Wrong)?;
+            if !files.partitions.is_empty() {
+                self.count("restored with files");
+            }
+            let restored = self.restore(&partitions, &files);
             let audit = restored.play(restored.audit_restored())?;
             if restored.world().all_counts().get("prepared_locks_restored") > 0 {
                 self.count("restored with a transaction in doubt");
@@ -75,7 +86,7 @@ impl Scenario {
     }
 
     /// A cluster of any size, with no clients.
-    fn restore(&self, partitions: &[Rows]) -> Scenario {
+    fn restore(&self, partitions: &[Rows], files: &MemoryFiles) -> Scenario {
         let repertoire = Repertoire { onlookers: false, ..self.workload.repertoire.clone() };
         let founded_with = repertoire.founded_with.unwrap_or(repertoire.partitions);
         let workload = Workload::new(repertoire, 0, Duration::ZERO, Duration::ZERO);
@@ -98,6 +109,8 @@ impl Scenario {
                 |it: PartitionId| Genesis::replica(it, partitions[it.index()].clone(), version);
             let replicas = genesis.replicas_on(host.id).into_iter().flat_map(replica);
             host.disk.contents = Contents::of(replicas.chain(genesis.founding(host.id, version)));
+            host.disk.contents.files.clone_from(files);
+            host.disk.contents.files.partitions.retain(|&it, _| genesis.has_copy_on(it, host.id));
         }
         hosts.into_iter().for_each(|host| world.start(host));
         Scenario::new(world)

@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use shardline_store::{Rows, clock_header, clock_of};
-use shardline_transaction::replication::{RecordId, Unarchived};
+use futures::future::join_all;
+use shardline_store::{FileId, Rows, Run, clock_header, clock_of};
+use shardline_transaction::replication::{
+    FileList, MemoryFiles, RecordId, Retention, Unarchived, files_added_by, restored_runs,
+};
 use shardline_transaction::{ArchiveMarks, PartitionId};
 
 use super::Session;
@@ -18,6 +21,8 @@ pub struct Archive {
     /// Up to each of these clocks, there were no more than so many partitions.
     extents: Vec<(u64, u32)>,
     pub complaint: Option<String>,
+    /// Like any other fault, these end before the scenario demands progress.
+    pub has_outages: bool,
 }
 
 #[derive(Default)]
@@ -25,6 +30,7 @@ struct Log {
     /// Each record and its id, by the id of the one before.
     next: BTreeMap<RecordId, (RecordId, Vec<u8>)>,
     bases: BTreeMap<RecordId, Rows>,
+    files: BTreeMap<FileId, Vec<u8>>,
 }
 
 impl Log {
@@ -58,15 +64,32 @@ impl Log {
         rows.apply(&clock_header(clock));
         Some(rows)
     }
+
+    /// What pruning would keep, if this were the earliest clock to be restored.
+    fn retention_from(&self, clock: u64) -> Option<Retention> {
+        let early = self.bases.iter().filter(|(_, rows)| rows.clock() <= Some(clock));
+        let mut earlier = Vec::from_iter(early.map(|(&at, rows)| FileList::of(at, rows)));
+        Some(Retention { oldest: earlier.pop()?, earlier, later: Vec::new() })
+    }
 }
 
 impl Archive {
-    /// Returns the last of the records.
+    /// Returns the last of the records that it has taken. It stops at one whose files are yet to come.
     fn store(&mut self, replica: &Unarchived, partitions: u32) -> Option<RecordId> {
         let (partition, log) = (replica.partition, self.logs.entry(replica.partition).or_default());
+        let (mut last, held) = (None, || replica.held.iter().flat_map(Run::files));
         for run in &replica.runs {
             let mut before = run.after;
             for (id, record) in run.records() {
+                let files = files_added_by(record);
+                match files.iter().find(|it| !log.files.contains_key(&it.id)) {
+                    Some(file) if held().any(|it| it == file) => return last,
+                    Some(_) => {
+                        (before, last) = (id, Some(id));
+                        continue;
+                    }
+                    None => {}
+                }
                 let known = log.next.entry(before).or_insert_with(|| (id, record.to_vec()));
                 if (known.0, &known.1[..]) != (id, record) {
                     let what =
@@ -75,10 +98,30 @@ impl Archive {
                 }
                 let clock = clock_of(record).filter(|_| partition == PartitionId::SYSTEM);
                 self.extents.extend(clock.map(|it| (it.saturating_sub(1), partitions)));
-                before = id;
+                (before, last) = (id, Some(id));
             }
         }
-        replica.runs.last().map(|run| run.through)
+        last
+    }
+
+    pub fn file(&self, partition: PartitionId, file: FileId) -> Option<Vec<u8>> {
+        self.logs.get(&partition)?.files.get(&file).cloned()
+    }
+
+    /// Those that each partition's rows name as of a clock. Pruning up to that clock must spare them.
+    pub fn files_at(&self, clock: u64, partitions: &[Rows]) -> Result<MemoryFiles, String> {
+        let mut all = MemoryFiles::default();
+        for (partition, rows) in (0..).map(PartitionId).zip(partitions) {
+            let retention = self.logs[&partition].retention_from(clock);
+            for id in restored_runs(rows).flat_map(Run::files).map(|file| file.id) {
+                let is_kept = |_: &_| retention.as_ref().is_none_or(|it| !it.is_needless(id));
+                let bytes = self.file(partition, id).filter(is_kept);
+                let bytes =
+                    bytes.ok_or(format!("the archive lacks a file: {id} of {partition}"))?;
+                all.partitions.entry(partition).or_default().files.insert(id, bytes);
+            }
+        }
+        Ok(all)
     }
 
     /// A complete replica has all records after its mark, since it may be the one that has to ship them.
@@ -140,7 +183,7 @@ impl Archive {
 
 impl Session {
     /// Ships one shard's records for as long as its process lives. It may die with some on their way.
-    /// `latest` is the highest clock that any of its node's shippers has read.
+    /// `latest` is the highest clock that any of its node's shippers has read. In an outage it only waits.
     pub async fn ship(self, latest: Rc<Cell<u64>>) {
         let (mut marks, archive) = (ArchiveMarks::new(), &self.workload.archive);
         let rest =
@@ -150,22 +193,44 @@ impl Session {
             if self.client.fetch_archive_setting().await.1.is_none() {
                 continue;
             }
+            if archive.borrow().has_outages && self.rng.chance(0.2) {
+                self.client.set_archive_outage(true);
+                rest(millis(8000)).await;
+                self.client.set_archive_outage(false);
+            }
             latest.set(self.client.read_clock(latest.get()).clock);
             let shipment =
                 self.client.next_shipment(&marks, self.rng.pick(&[2000, 1 << 20, 1 << 20])).await;
             rest(millis(100)).await;
             marks.clear();
             for replica in &shipment.partitions {
-                let (partition, archive) = (replica.partition, &mut *archive.borrow_mut());
-                let Some(through) = archive.store(replica, shipment.partition_count) else {
-                    continue;
-                };
+                let partition = replica.partition;
+                self.store_files(partition, replica.held.iter().chain(&replica.offered)).await;
+                let stored = archive.borrow_mut().store(replica, shipment.partition_count);
+                let Some(through) = stored else { continue };
                 marks.insert(partition, (through, Vec::new()));
-                let log = archive.logs.entry(partition).or_default();
-                if !log.reaches(through) || self.rng.chance(0.03) {
-                    log.bases.extend(self.client.pin_for_archive(partition));
+                let reaches = archive.borrow().logs[&partition].reaches(through);
+                if (!reaches || self.rng.chance(0.03))
+                    && let Some((at, rows)) = self.client.pin_for_archive(partition)
+                    && self.store_files(partition, restored_runs(&rows)).await
+                {
+                    archive.borrow_mut().logs.entry(partition).or_default().bases.insert(at, rows);
                 }
             }
         }
+    }
+
+    /// Returns whether the archive now has them all.
+    async fn store_files(&self, partition: PartitionId, runs: impl Iterator<Item = &Run>) -> bool {
+        let archive = &self.workload.archive;
+        let store = async |(run, id): (&Run, FileId)| {
+            if archive.borrow().file(partition, id).is_none() {
+                let bytes = self.client.read_file(partition, run.clone(), id).await.ok()?;
+                archive.borrow_mut().logs.entry(partition).or_default().files.insert(id, bytes);
+            }
+            Some(())
+        };
+        let files = runs.flat_map(|run| run.files().iter().map(move |file| (run, file.id)));
+        join_all(files.map(store)).await.iter().all(Option::is_some)
     }
 }

@@ -42,7 +42,7 @@ impl World {
         host: HostId,
         peer: Peer,
         shard: ShardId,
-        work: FileWork,
+        mut work: FileWork,
     ) {
         if self.hosts[host.0].process.as_ref().is_none_or(|it| it.peer != peer) {
             return;
@@ -53,6 +53,10 @@ impl World {
         }
         if !work.is_read() && self.rng.chance(0.1) {
             disk.earlier_files = disk.contents.files.clone();
+        }
+        let partition = work.partition;
+        if let Some((file, bytes)) = work.wanted_from_archive() {
+            *bytes = self.workload.archive.borrow().file(partition, file).unwrap_or_default();
         }
         let done = disk.contents.files.run(work, self.rng.bits());
         self.feed_shard(host, shard, Input::FileDone(done));

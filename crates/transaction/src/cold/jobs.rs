@@ -6,18 +6,20 @@
 //!
 //! So a row leaves memory only when two disks have its file. A new primary cancels the jobs that it
 //! finds open, and begins them again.
+//!
+//! The archive's backlog goes to files by the same steps, whether or not any rows do.
 
 use std::ops::Range;
 
 use shardline_replication::runs::{Done, Layers, Memory, Work, next_merge};
-use shardline_replication::{Barrier, EpochNumber, PartitionId, Replication};
+use shardline_replication::{Barrier, EpochNumber, MARK, PartitionId, Replication};
 use shardline_store::{Batch, JobId, LayerChange, Run, Space, View};
 
 use super::keep::Kept;
 use super::policy::choose_flushes;
 use super::reads::FileWork;
 use crate::participant::primary::Primary;
-use crate::split::copy::is_engines;
+use crate::split::copy::{is_engines, original_of};
 use crate::state::{Shared, State};
 use crate::timeouts::{GIVE_UP, TICK};
 
@@ -32,17 +34,22 @@ pub(crate) struct Job {
 }
 
 impl State {
-    /// Whether this node may move rows to files, or this shard leads a partition that has.
-    pub fn has_cold_rows(&self) -> bool {
-        self.replication.has_cold_rows() || self.primaries.values().any(|it| it.cold.is_some())
-    }
-
     pub fn begin_cold_jobs(&mut self) -> Vec<Job> {
-        // The archive would not copy the files.
-        if !self.replication.has_cold_rows() || self.archive_setting().is_some() {
+        let (spills, moves_rows) =
+            (self.replication.spills_due(), self.replication.has_cold_rows());
+        let with_files =
+            self.primaries.values().filter(|it| it.cold.is_some()).map(|it| it.partition);
+        let with_files = Vec::from_iter(with_files.filter(|&it| self.replication.accepts_work(it)));
+        if !moves_rows && spills.is_empty() && with_files.is_empty() {
             return Vec::new();
         }
-        let (mut purges, mut merges, mut trees) = (Vec::new(), Vec::new(), Vec::new());
+        for partition in with_files {
+            self.replication.release_files_unless_archived(partition);
+            if self.is_disk_short_for(partition) {
+                self.replication.free_disk_in_outage(partition);
+            }
+        }
+        let (mut purges, mut due, mut trees) = (Vec::new(), Vec::new(), Vec::new());
         let (replication, spared) = (&mut self.replication, self.engine.schema_space());
         for primary in self.primaries.values_mut() {
             if !primary.may_run_jobs(replication) {
@@ -51,20 +58,27 @@ impl State {
             primary.cancel_orphans(replication);
             purges.extend(primary.advance_purges(replication));
             let (partition, views) = (primary.partition, primary.rows(replication).views());
-            for (space, view) in views.filter(|(it, _)| is_engines(*it) && Some(*it) != spared) {
+            let is_mapped = primary.is_mapped(replication);
+            let may_be_cold = |space| moves_rows && is_engines(space) && Some(space) != spared;
+            let is_spilling = spills.contains(&partition);
+            due.extend(is_spilling.then_some((partition, MARK, None)));
+            // Spilled records are merged only as more come, and not while they are about to go.
+            for (space, view) in
+                views.filter(|&(it, _)| may_be_cold(original_of(it)) || it == MARK && is_spilling)
+            {
                 let busy = view.merges().iter().map(|(_, runs)| runs.end).max().unwrap_or(0);
                 // A purge must not wait for one merge after another.
                 let is_purged = primary.cold.as_ref().is_some_and(|it| it.purges.has(space));
-                merges.extend(
+                due.extend(
                     next_merge(view.runs(), busy)
                         .filter(|_| !is_purged)
                         .map(|it| (partition, space, Some(it))),
                 );
-                trees.push(primary.candidate(space, view));
+                trees.extend((space != MARK).then(|| primary.candidate(space, view, is_mapped)));
             }
         }
         let flushes = choose_flushes(trees, self.hot_bytes_allowed());
-        let due = merges.into_iter().chain(flushes.map(|it| (it.partition, it.space, None)));
+        let due = due.into_iter().chain(flushes.map(|it| (it.partition, it.space, None)));
         let begin = |(partition, space, runs)| {
             let primary = self.primaries.get_mut(&partition).expect("it was just seen");
             primary.begin_job(&mut self.replication, space, runs)
@@ -82,12 +96,15 @@ impl State {
 
 impl Primary {
     fn may_run_jobs(&self, replication: &Replication) -> bool {
-        replication.accepts_work(self.partition)
-            && self.is_mapped(replication)
-            && !self.awaits_repair
-            // Neither the archive nor a split would copy the files.
-            && !replication.is_archived(self.partition)
-            && self.splitter().is_none()
+        replication.accepts_work(self.partition) && !self.awaits_repair
+    }
+
+    /// As a split commits, and its shadows take the place of the spaces.
+    pub fn forget_replaced_layers(&mut self) {
+        let Some(cold) = &mut self.cold else { return };
+        cold.absent.clear();
+        // A paused pin swaps only as it is read, so it would take later warms into the wrong layers.
+        self.break_pins();
     }
 
     /// A merge of these runs, or else a flush.
@@ -122,8 +139,15 @@ impl Primary {
                 .retain(|it| it.space() != job.space || frozen.rows.get(it.bytes()).is_none());
         }
         self.cold.iter_mut().for_each(|it| it.purges.on_finished(job.space, job.id));
-        replication.count(if job.is_flush { "cold_rows_flushed" } else { "cold_rows_merged" });
-        self.change_layers(replication, job.space, &LayerChange::Finish(job.id, run));
+        replication.count(match (job.space, job.is_flush) {
+            (MARK, true) => "archive_backlog_spilled",
+            (MARK, false) => "archive_backlog_merged",
+            (_, true) => "cold_rows_flushed",
+            (_, false) => "cold_rows_merged",
+        });
+        let record = replication.finish_of(self.partition, job.space, job.id, run);
+        self.append(replication, record, true);
+        self.note_written([]);
     }
 
     fn change_layers(
@@ -142,12 +166,14 @@ impl Primary {
 
 impl Job {
     /// It must be open in this view.
-    fn work(&self, view: &View) -> Work {
+    fn work(&self, view: &View, replication: &Replication) -> Work {
         let runs = view.runs();
         let merged = view.merges().iter().find(|(id, _)| *id == self.id).map(|(_, it)| it.clone());
         let frozen = view.frozen().filter(|_| self.is_flush);
-        let memory =
-            frozen.map(|it| Memory { rows: it.rows.clone(), tombstones: it.tombstones.clone() });
+        let memory = frozen.map(|it| match self.space {
+            MARK => replication.records_to_spill(self.partition),
+            _ => Memory { rows: it.rows.clone(), tombstones: it.tombstones.clone() },
+        });
         let inputs = merged.unwrap_or(runs.len()..runs.len());
         let older = runs[..inputs.start].to_vec();
         let layers = Layers { runs: runs[inputs].to_vec(), memory: Vec::from_iter(memory) };
@@ -169,7 +195,7 @@ impl Shared {
         let work = {
             let state = &mut *self.state();
             let (primary, replication) = state.primary_of_job(job)?;
-            job.work(primary.rows(replication).view(job.space))
+            job.work(primary.rows(replication).view(job.space), replication)
         };
         let (work, mut kept) = (FileWork::start(self, job.partition, work), Kept::default());
         let error = loop {
@@ -181,8 +207,10 @@ impl Shared {
                 let is_ready = is_built
                     && primary.may_run_jobs(replication)
                     && (!job.is_flush
+                        || job.space == MARK
                         || primary.paused_pins().next().is_none()
-                            && primary.keep_locked_rows(replication, job.space, &mut kept));
+                            && (!primary.is_mapped(replication)
+                                || primary.keep_locked_rows(replication, job.space, &mut kept)));
                 match is_ready.then(|| work.take(state)).flatten() {
                     Some(Ok(Done::Run(run))) => {
                         let (primary, replication) = state.primary_of_job(job)?;

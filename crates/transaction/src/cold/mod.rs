@@ -10,17 +10,17 @@
 //!
 //! A warm is logged so that a new primary has the rows that its prepared branches will add to.
 //! Scans and snapshots warm nothing, since their cursors read the files (`txn::cursor`).
-//!
-//! Splits and the archive cannot handle files yet, and refuse a partition that has any.
 
 mod jobs;
 mod keep;
 mod policy;
 mod purge;
 pub mod reads;
+mod spilled;
 mod warm;
 
 use rustc_hash::FxHashSet;
+use shardline_replication::Time;
 use shardline_store::JobId;
 
 use crate::ids::Key;
@@ -33,4 +33,6 @@ pub(crate) struct ColdRows {
     /// The flushes and merges that tasks of this term are running.
     jobs: FxHashSet<JobId>,
     purges: purge::Purges,
+    /// Since when no node has had the next of the records that were spilled for the archive.
+    unreadable_since: Option<Time>,
 }

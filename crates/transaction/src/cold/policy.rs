@@ -14,6 +14,8 @@ use crate::locks::Target;
 use crate::participant::primary::Primary;
 use crate::state::State;
 
+const LEAST_ROOM_BYTES: usize = 1 << 20;
+
 /// One space of one partition.
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -49,6 +51,11 @@ impl State {
             .is_some_and(|it| it.file_bytes < Sizes::REAL.block_bytes)
     }
 
+    /// Whether some spaces, with so many bytes in memory, are being filled faster than they are flushed.
+    pub fn has_outrun_flushes(&self, bytes: usize) -> bool {
+        self.replication.has_cold_rows() && bytes > self.hot_bytes_allowed().max(LEAST_ROOM_BYTES)
+    }
+
     /// For this shard's primaries. Half of a node's room is for its backups, whose primaries flush for them.
     pub(super) fn hot_bytes_allowed(&self) -> usize {
         let of_shard = self.memory.row_capacity / 2 / u64::from(self.replication.shard_count());
@@ -57,7 +64,8 @@ impl State {
 }
 
 impl Primary {
-    pub(super) fn candidate(&self, space: Space, view: &View) -> Candidate {
+    /// A partition that a split is filling has no readers, so the split's lock keeps no row in memory.
+    pub(super) fn candidate(&self, space: Space, view: &View, has_readers: bool) -> Candidate {
         let whole = Target::space(space);
         let covers_all = |range: &Target| {
             let mut keys = view.newest().range(&[], None).map(|(key, _)| Key::new(space, key));
@@ -65,7 +73,9 @@ impl Primary {
         };
         let readiness = match view.frozen() {
             Some(frozen) if frozen.job.is_none() => Readiness::Interrupted,
-            None if !self.locks.ranges_over(&whole).any(covers_all) => Readiness::Ready,
+            None if !has_readers || !self.locks.ranges_over(&whole).any(covers_all) => {
+                Readiness::Ready
+            }
             Some(_) | None => Readiness::Busy,
         };
         let bytes = view.newest().bytes() + view.tombstones().bytes();

@@ -7,6 +7,7 @@ use shardline_store::{JobId, Space, View};
 
 use super::jobs::Job;
 use crate::participant::primary::Primary;
+use crate::split::copy::{is_engines, original_of};
 
 #[derive(Default)]
 pub(super) struct Purges(FxHashMap<Space, Purge>);
@@ -37,8 +38,12 @@ impl Purges {
 }
 
 impl Primary {
+    /// The files that are kept for the archive go once it has them.
     pub fn begin_purges(&mut self, replication: &Replication) {
-        let views = self.rows(replication).views().filter(|(_, view)| is_cold(view));
+        let views = self
+            .rows(replication)
+            .views()
+            .filter(|&(space, view)| is_engines(original_of(space)) && is_cold(view));
         let purges = FxHashMap::from_iter(views.map(|(space, _)| (space, Purge::default())));
         if !purges.is_empty() {
             self.cold.get_or_insert_default().purges = Purges(purges);
@@ -64,7 +69,7 @@ impl Primary {
         } else if view.frozen().is_none() && !has_news {
             Some((true, None))
         } else {
-            self.candidate(space, view).is_ready().then_some(())?;
+            self.candidate(space, view, self.is_mapped(replication)).is_ready().then_some(())?;
             Some((false, Some(self.begin_job(replication, space, None))))
         };
         let purges = &mut self.cold.as_mut()?.purges.0;

@@ -3,16 +3,23 @@
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::runs::{Done, FileError, Work};
+use shardline_replication::runs::{Done, FileError, Layers, Memory, Piece, Work};
 use shardline_replication::{PartitionId, WorkId};
-use shardline_store::Run;
+use shardline_store::{FileId, Run, View};
 
 use crate::ids::{Key, Row};
 use crate::state::{Shared, State};
 use crate::timeouts::POLL;
-use crate::{Abort, Txn};
+use crate::{Abort, Client, Txn};
 
 pub(crate) type FileWaiters = FxHashMap<WorkId, Waker>;
+
+pub(crate) fn layers_of(view: &View) -> Layers {
+    let frozen = view.frozen().map(|it| (&it.rows, &it.tombstones));
+    let memory = frozen.into_iter().chain([(view.newest(), view.tombstones())]);
+    let memory = memory.map(|(rows, dead)| Memory { rows: rows.clone(), tombstones: dead.clone() });
+    Layers { runs: view.runs().to_vec(), memory: memory.collect() }
+}
 
 /// Work that is under way. It is abandoned when this is dropped.
 pub(super) struct FileWork {
@@ -40,6 +47,17 @@ impl FileWork {
         done.await.is_some()
     }
 
+    /// For a caller that is not one of the shard's own tasks.
+    pub async fn result(self) -> Result<Done, FileError> {
+        self.shared.state().nudge();
+        loop {
+            self.wait().await;
+            if let Some(result) = self.take(&mut self.shared.state()) {
+                return result;
+            }
+        }
+    }
+
     pub fn take(&self, state: &mut State) -> Option<Result<Done, FileError>> {
         let result = state.replication.take_file_work(self.id);
         state.take_events();
@@ -61,9 +79,24 @@ impl State {
     }
 }
 
+impl Client {
+    /// One of a run's files, from any node that has a sound copy. Any shard can do this.
+    pub async fn read_file(
+        &self,
+        partition: PartitionId,
+        run: Run,
+        file: FileId,
+    ) -> Result<Vec<u8>, FileError> {
+        match FileWork::start(&self.0, partition, Work::Copy { run, file }).result().await? {
+            Done::Bytes(bytes) => Ok(bytes),
+            _ => unreachable!("each work has its own result"),
+        }
+    }
+}
+
 impl Txn {
     /// A file that cannot be read ends the attempt. It is never taken for one without the row.
-    pub(crate) async fn read_files(&self, work: Work) -> Result<Done, Abort> {
+    async fn read_files(&self, work: Work) -> Result<Done, Abort> {
         let work = FileWork::start(&self.shared, self.partition(), work);
         loop {
             work.wait().await;
@@ -74,6 +107,13 @@ impl Txn {
                     Abort::Unreadable(self.partition())
                 });
             }
+        }
+    }
+
+    pub(crate) async fn scan_files(&self, scan: Work) -> Result<Piece, Abort> {
+        match self.read_files(scan).await? {
+            Done::Piece(piece) => Ok(piece),
+            _ => unreachable!("each work has its own result"),
         }
     }
 

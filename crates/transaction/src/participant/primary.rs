@@ -496,7 +496,9 @@ impl Primary {
                 self.follow_pointer(pointer, branch.alters());
             }
         }
-        if branch.writes.dropped.is_empty() && branch.writes.shadowed.is_empty() {
+        if !branch.writes.shadowed.is_empty() {
+            self.forget_replaced_layers();
+        } else if branch.writes.dropped.is_empty() {
             self.note_written(branch.writes.keys());
         }
         if branch.writes.slices > 0 {

@@ -1,18 +1,24 @@
 //! Sorting one parent's rows into its two halves.
+//!
+//! Cold rows go the same way as the others, through the logs, and each half flushes them to files of its own.
+//! That can take long, so they are read a piece at a time from the rows as they then are, with the tail between.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use shardline_replication::runs::Work;
 use shardline_replication::{Barrier, Claim, PartitionId, Replication};
-use shardline_store::{Batch, Change, Image, Rows, Space, changes, is_valid};
+use shardline_store::{Batch, Change, Image, Rows, Space, View, changes, is_valid};
 
 use super::map::PartitionMap;
+use crate::cold::reads::layers_of;
 use crate::ids::{AttemptId, CATALOG_NAME, Key};
 use crate::locks::Target;
 use crate::message::{Body, Bytes, Op};
 use crate::participant::primary::Primary;
+use crate::state::Shared;
 use crate::timeouts::POLL;
 use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Mode, Txn};
 
@@ -20,12 +26,19 @@ use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Mode, Txn};
 pub(crate) const SHADOWS: u32 = 1 << 31;
 /// Of catching up, before it asks for the parent's lock.
 const MOST_ROUNDS: u32 = 8;
+/// Of cold rows, in one read. The halves get about half each.
+const CHUNKS_A_PIECE: usize = 8;
 
 /// The records that a parent has logged, while a split wants them.
 pub(crate) type Tail = RefCell<Vec<u8>>;
 
 pub(crate) fn shadow_of(space: Space) -> Space {
     Space(space.0 | SHADOWS)
+}
+
+/// The space itself, unless it is a shadow.
+pub(crate) fn original_of(space: Space) -> Space {
+    Space(space.0 & !SHADOWS)
 }
 
 pub(crate) fn is_engines(space: Space) -> bool {
@@ -61,8 +74,12 @@ pub(super) struct Split {
     after: PartitionMap,
     chunk_bytes: usize,
     tail: Rc<Tail>,
-    /// The spaces that have been copied, up to the start of the tail.
+    /// The spaces that have been copied, up to the start of the tail, but for their `unread` keys.
     copied: BTreeMap<Space, Distribution>,
+    /// For each cold space whose copy is unfinished, the first key that is yet to be read.
+    unread: BTreeMap<Space, Vec<u8>>,
+    /// Whether it is sorting a piece of one.
+    is_in_piece: bool,
     imports: Cell<u64>,
 }
 
@@ -135,6 +152,30 @@ impl Primary {
     }
 }
 
+impl Shared {
+    /// Slows a copy whose spaces outrun their flushes. It never waits long, since the parent may be locked.
+    async fn pace_half(&self, partition: PartitionId, is_of_half: fn(Space) -> bool) {
+        let has_outrun = {
+            let state = self.state();
+            let views = state.replication.rows(partition).into_iter().flat_map(Rows::views);
+            state.has_outrun_flushes(
+                views.filter(|it| is_of_half(it.0)).map(|it| it.1.bytes()).sum(),
+            )
+        };
+        if has_outrun {
+            self.sleep(POLL).await;
+        }
+    }
+
+    /// Before a child takes rows, which may be far more than its memory holds.
+    pub(crate) async fn await_room_to_import(&self, child: PartitionId) -> Result<(), Abort> {
+        self.pace_half(child, is_engines).await;
+        let state = self.state();
+        let is_full = state.replication.has_cold_rows() && state.memory_room_for(child) == 0;
+        if is_full { Err(Abort::Canceled) } else { Ok(()) }
+    }
+}
+
 impl Txn {
     pub(crate) async fn lock_shadows(&self) -> Result<(), Abort> {
         self.lock(Target::Key(shadows_key()), Mode::Exclusive, None).await
@@ -145,6 +186,9 @@ impl Txn {
     }
 
     pub(crate) async fn import_here(&self, batch: Option<Bytes>) -> Result<(), Abort> {
+        if batch.is_some() {
+            self.shared.await_room_to_import(self.partition()).await?;
+        }
         self.lock(all_rows(), Mode::Exclusive, None).await?;
         let barrier = self.with_primary(|primary, node| primary.import(node, batch))??;
         self.shared.passed(self.partition(), barrier).await
@@ -163,7 +207,17 @@ impl Split {
             primary.tail = Rc::downgrade(&tail);
             (primary.map(replication).up_to(child), replication.config().chunk_bytes)
         })?;
-        Ok(Split { txn: txn.clone(), child, after, chunk_bytes, tail, copied, imports })
+        Ok(Split {
+            txn: txn.clone(),
+            child,
+            after,
+            chunk_bytes,
+            tail,
+            copied,
+            unread: BTreeMap::new(),
+            is_in_piece: false,
+            imports,
+        })
     }
 
     pub async fn copy(&mut self) -> Result<(), Abort> {
@@ -195,31 +249,39 @@ impl Split {
 
     /// Larger the more has been logged meanwhile, or it might never catch up.
     fn step_bytes(&self) -> usize {
-        (self.tail.borrow().len() / 4).clamp(self.chunk_bytes, 32 * self.chunk_bytes)
+        let least = if self.is_in_piece { CHUNKS_A_PIECE / 2 } else { 1 };
+        (self.tail.borrow().len() / 4).clamp(least * self.chunk_bytes, 32 * self.chunk_bytes)
     }
 
     /// Brings the copies up to the moment at which it has the parent's catalog.
     async fn catch_up(&mut self) -> Result<(), Abort> {
+        self.take_step().await?;
+        while !self.unread.is_empty() {
+            self.take_step().await?;
+        }
+        Ok(())
+    }
+
+    /// Sorts the tail, the spaces that are new and have no cold rows, and a piece of one that has.
+    async fn take_step(&mut self) -> Result<(), Abort> {
         let catalog = self.txn.partitions_catalog().await?;
         let engine = self.txn.shared.state().engine.clone();
         let rows = self.txn.with_primary(|primary, node| primary.rows(node).clone())?;
-        // It would copy no files. No flush begins while it has the shadows, so the tail has none.
-        if rows.has_cold_layers() {
-            tracing::warn!(
-                partition = self.txn.partition().0,
-                "a partition with cold rows cannot be split"
-            );
-            return Err(Abort::Canceled);
-        }
+
         let tail = self.tail.take();
         let (mut fresh, mut distributions) = (Rows::default(), Vec::new());
         let spaces = rows.spaces().filter(|&it| is_engines(it));
         for space in spaces.filter(|space| !self.copied.contains_key(space)) {
             if let Some(distribution) = engine.distribution(&catalog, space) {
-                fresh.set_tree(space, rows.tree(space).clone());
+                match rows.view(space) {
+                    view if view.has_cold_layers() => _ = self.unread.insert(space, Vec::new()),
+                    view => fresh.set_tree(space, view.clone()),
+                }
                 distributions.push((space, distribution));
             }
         }
+        let piece =
+            self.unread.pop_first().map(|(space, from)| (space, rows.view(space).clone(), from));
         drop(rows);
 
         self.sort(&tail).await?;
@@ -231,7 +293,11 @@ impl Split {
             left = left.saturating_sub(chunk.len());
             self.sort(&chunk).await?;
         }
-        self.reserve(0)
+        self.reserve(0)?;
+        match piece {
+            Some((space, view, from)) => self.sort_piece(space, view, from).await,
+            None => Ok(()),
+        }
     }
 
     /// For the rows that it has yet to write. So one that cannot end does not fill the node first.
@@ -240,6 +306,21 @@ impl Split {
         let fits =
             self.txn.with_primary(|_, replication| replication.reserve(claim, bytes as u64))?;
         if fits { Ok(()) } else { Err(Abort::Canceled) }
+    }
+
+    /// The view is as of the start of the tail. Earlier changes to these keys have been sorted, and give the same rows.
+    async fn sort_piece(&mut self, space: Space, view: View, from: Vec<u8>) -> Result<(), Abort> {
+        let (layers, max_bytes) = (layers_of(&view), CHUNKS_A_PIECE * self.chunk_bytes);
+        drop(view);
+        let scan = Work::Scan { layers, from, to: None, is_backward: false, max_bytes };
+        let (piece, mut batch) = (self.txn.scan_files(scan).await?, Batch::new());
+        self.txn.shared.state().replication.count("split_read_cold_rows");
+        piece.rows().for_each(|(key, row)| batch.put(space, key, row));
+        self.unread.extend(piece.rest.map(|rest| (space, rest)));
+        self.is_in_piece = true;
+        let sorted = self.sort(batch.as_bytes()).await;
+        self.is_in_piece = false;
+        sorted
     }
 
     /// Applies changes to whichever half they belong to.
@@ -276,6 +357,7 @@ impl Split {
     /// At the pace of both partitions' disks.
     async fn write(&self, kept: Batch, moved: Batch) -> Result<(), Abort> {
         let txn = &self.txn;
+        txn.shared.pace_half(txn.partition(), |space| space.0 >= SHADOWS).await;
         if txn.memory_is_short() {
             return Err(Abort::Canceled);
         }

@@ -23,6 +23,9 @@ struct Doubling {
 /// A wave holds up its parents' transactions while it commits, so it has at most one partition in so many.
 const PARTITIONS_PER_PARENT: u32 = 16;
 
+/// So many bytes in files count as one in memory, so by default a partition splits at 16 GiB of files.
+const FILE_BYTES_A_BYTE: u64 = 8;
+
 /// The key of the row with the incarnations that start those partitions. Since cluster version 3.
 const FOUNDERS: &[u8] = b"founders";
 
@@ -71,15 +74,14 @@ impl State {
     /// Size goes by this node's median, since no split would help a partition that one key has filled.
     fn wants_more_partitions(&self) -> bool {
         let size = |rows: &Rows| {
-            rows.spaces().filter(|&it| is_engines(it)).map(|it| rows.view(it).bytes()).sum()
+            let views = rows.views().filter(|it| is_engines(it.0));
+            views.map(|(_, it)| it.bytes() + (it.file_bytes() / FILE_BYTES_A_BYTE) as usize).sum()
         };
         let mut sizes: Vec<usize> =
             self.mapped_primaries().map(|it| size(it.rows(&self.replication))).collect();
         sizes.sort_unstable();
         let median = sizes.get(sizes.len().saturating_sub(1) / 2);
-        // A split could not finish; see `Split::catch_up`.
-        !self.has_cold_rows()
-            && self.replication.wants_more_partitions(median.copied().unwrap_or(0))
+        self.replication.wants_more_partitions(median.copied().unwrap_or(0))
     }
 
     /// How many of the next splits can be made together. No node is to copy two at once.

@@ -241,13 +241,6 @@ fn a_paused_pin_is_not_warmed_with_a_later_row() {
 }
 
 #[test]
-fn a_partition_with_files_is_not_archived() {
-    let (cluster, here) = &mut cooled(2);
-    let client = cluster.client(cluster.primary_of(*here));
-    assert!(client.has_cold_rows() && client.pin_for_archive(*here).is_none());
-}
-
-#[test]
 fn a_full_node_warms_only_a_few_rows_for_each_transaction() {
     let (cluster, here) = &mut cooled(1);
     for key in 0..40 {

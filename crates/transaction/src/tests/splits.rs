@@ -10,7 +10,7 @@ use crate::message::Bytes;
 use crate::snapshot::members::Members;
 use crate::snapshot::pin::Pin;
 use crate::split::copy::Import;
-use crate::{Abort, PartitionId};
+use crate::{Abort, Mode, PartitionId};
 
 fn keys_in(rows: &Rows) -> Vec<Vec<u8>> {
     rows.tree(SPACE).range(&[], None).map(|(key, _)| key.to_vec()).collect()
@@ -126,4 +126,40 @@ fn a_pin_that_is_paused_through_a_split_has_the_rows_that_its_parent_keeps() {
     let kept = keys_in(state.replication.rows(parent).unwrap());
     assert!((1..count).contains(&kept.len()));
     assert_eq!(keys_in(pin.rows(&*state.engine)), kept);
+}
+
+/// A key is found absent from the parent's files and then put, while the parent's own flushes are stuck.
+#[test]
+fn a_split_leaves_nothing_that_goes_by_the_parents_old_layers() {
+    let cluster = &mut Cluster::cold();
+    let map = cluster.client(0).0.state().map();
+    let ((parent, child), after) =
+        (map.next_splits().next().unwrap(), map.up_to(PartitionId(PARTITIONS)));
+    let keys = (0..=255)
+        .map(|last| [1, 128, last])
+        .filter(|key| after.partition_of(xxh3_64(key)) == parent);
+    let keys: &'static [[u8; 3]] = Vec::from_iter(keys).leak();
+    fill(cluster, parent);
+    cluster.run(millis(500));
+    let rank = cluster.primary_of(parent);
+    for (limit, key) in [(Some(0), &keys[0]), (None, &keys[1])] {
+        cluster.files.get_mut(&rank).unwrap().limit = limit;
+        cluster.transact(parent, cluster.putter(key, b"new"));
+        cluster.run(millis(100));
+    }
+    assert_eq!(cluster.count("cold_row_absent"), 2);
+    let delays_the_split = cluster.begin(parent, cluster.getter(&keys[2], Mode::Shared));
+    begin_splits(cluster);
+    cluster.run(millis(500));
+    let node = cluster.client(rank);
+    let pin = {
+        let state = &mut *node.0.state();
+        let pin = Pin::of(state.new_cut_id(), state.replication.rows(parent).unwrap().clone());
+        state.primaries.get_mut(&parent).unwrap().pins.push(Rc::downgrade(&pin));
+        pin
+    };
+    cluster.commit(delays_the_split).unwrap();
+    cluster.until(millis(5000), |_| node.0.state().map().contains(child));
+    assert_eq!(cluster.transact(parent, cluster.getter(&keys[1], Mode::Shared)), b"new");
+    assert!(pin.borrow().is_broken());
 }

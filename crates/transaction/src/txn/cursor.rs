@@ -6,9 +6,10 @@
 use std::borrow::Cow;
 
 use futures_util::future::Either;
-use shardline_replication::runs::{Done, Layers, Memory, Piece, Work};
+use shardline_replication::runs::{Memory, Piece, Work};
 use shardline_store::{Probe, Space, Tree, View};
 
+use crate::cold::reads::layers_of;
 use crate::ids::Key;
 use crate::{Abort, Txn};
 
@@ -159,14 +160,10 @@ impl RowCursor {
 
 impl ColdLayers {
     async fn next_piece(&mut self, own: &Tree, extent: &Extent) -> Result<Piece, Abort> {
-        let view = &self.committed;
-        let frozen = view.frozen().map(|it| (&it.rows, &it.tombstones));
-        let memory =
-            frozen.into_iter().chain([(view.newest(), view.tombstones()), (own, &self.deleted)]);
-        let memory =
-            memory.map(|(rows, dead)| Memory { rows: rows.clone(), tombstones: dead.clone() });
+        let mut layers = layers_of(&self.committed);
+        layers.memory.push(Memory { rows: own.clone(), tombstones: self.deleted.clone() });
         let work = Work::Scan {
-            layers: Layers { runs: view.runs().to_vec(), memory: memory.collect() },
+            layers,
             from: extent.from.bytes().to_vec(),
             to: extent.to.as_ref().map(|to| to.bytes().to_vec()),
             is_backward: extent.is_backward,
@@ -178,10 +175,7 @@ impl ColdLayers {
             4 * replication.config().chunk_bytes
         };
         self.piece_bytes = most.min(4 * self.piece_bytes.max(1));
-        match self.txn.read_files(work).await? {
-            Done::Piece(piece) => Ok(piece),
-            _ => unreachable!("each work has its own result"),
-        }
+        self.txn.scan_files(work).await
     }
 }
 

@@ -5,21 +5,21 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use shardline_archive::{Monitor, Shards, THREAD, ship_for_ever};
+use shardline_replication::runs::FileError;
 use shardline_replication::{Incarnation, PartitionId, RecordId};
-use shardline_store::Rows;
+use shardline_store::{FileId, Rows, Run};
 use shardline_transaction::{ArchiveMarks, Client, ClockReading, Shipment};
 use tokio::task::spawn_local;
 
 use crate::node::shard::Remote;
 
-pub fn start(shards: Vec<Remote>, spool: PathBuf) -> Result<Arc<Monitor>> {
+pub fn start(shards: Vec<Remote>, monitor: Arc<Monitor>, spool: PathBuf) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().thread_name(THREAD).build()?;
-    let monitor = Arc::<Monitor>::default();
-    let shared = monitor.clone();
-    let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &shared, &spool));
+
+    let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &monitor, &spool));
     std::thread::Builder::new().name(THREAD.into()).spawn(ship)?;
-    Ok(monitor)
+    Ok(())
 }
 
 struct Remotes(Vec<Remote>);
@@ -78,5 +78,22 @@ impl Shards for Remotes {
     async fn pin(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         let pins = self.on_each(async move |client: Client| client.pin_for_archive(partition));
         pins.await.into_iter().flatten().next()
+    }
+
+    async fn read_file(
+        &self,
+        partition: PartitionId,
+        run: Run,
+        file: FileId,
+    ) -> Result<Vec<u8>, FileError> {
+        let task = self.0[partition.index() % self.0.len()].ask(move |shard| {
+            let client = shard.node().client();
+            spawn_local(async move { client.read_file(partition, run, file).await })
+        });
+        task.await.await.expect("a shard ends only with the process")
+    }
+
+    async fn note_offer_stored(&self, partition: PartitionId, files: Run) {
+        self.on_each(async move |client: Client| client.note_offer_stored(partition, &files)).await;
     }
 }

@@ -14,7 +14,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::{FairMutex, Mutex};
-use shardline_replication::runs::Disk;
+use shardline_archive::Monitor;
+use shardline_replication::runs::{Disk, is_intact};
 use shardline_replication::{FileDone, FileWork, Inventory, PartitionId};
 use shardline_store::{FileId, FileKey};
 use shardline_wal::SEGMENT_BYTES;
@@ -61,24 +62,67 @@ fn sync_names(directory: &Path) -> io::Result<()> {
     directory.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
 }
 
-/// Three pools, so that no read waits for a flush, and no flush for a merge. A thread starts when it is needed.
+/// The files beside a log that no cluster runs on yet: a standby's, or one that is being restored.
+pub struct IdleFiles(Arc<Shared>);
+
+impl IdleFiles {
+    pub fn new(log: PathBuf) -> IdleFiles {
+        IdleFiles(Arc::new(Shared { log, turn: None, promised: Mutex::new(0) }))
+    }
+
+    fn of(&self, partition: PartitionId) -> PartitionFiles {
+        PartitionFiles::new(self.0.clone(), partition, 2 * SEGMENT_BYTES)
+    }
+
+    pub fn create(&self, partition: PartitionId, file: FileId, bytes: &[u8]) -> Result<()> {
+        let mut files = self.of(partition);
+        let created = files.create(file, bytes);
+        created.with_context(|| format!("could not write {}", files.path(file).display()))
+    }
+
+    pub fn delete(&self, partition: PartitionId, file: FileId) -> io::Result<()> {
+        self.of(partition).delete(file)
+    }
+
+    /// Gives it another log's copy of a file, if that is sound. The two then share its space on the disk.
+    pub fn link_from(
+        &self,
+        other: &IdleFiles,
+        partition: PartitionId,
+        file: &shardline_store::File,
+    ) -> bool {
+        let (own, mut theirs) = (self.of(partition), other.of(partition));
+        let link = |from| {
+            fs::create_dir_all(&own.directory)?;
+            fs::hard_link(from, own.path(file.id))?;
+            sync_names(&own.directory)
+        };
+        theirs.read(file.id, 0..file.bytes).is_ok_and(|bytes| is_intact(file, bytes))
+            && link(theirs.path(file.id)).is_ok()
+    }
+}
+
+/// Separate pools, so that no read waits for a flush, no flush for a merge, and none of them for the archive.
+/// A thread starts when it is needed.
 pub struct FileWorkers {
     reads: Runtime,
     writes: Runtime,
     merges: Runtime,
+    recalls: Runtime,
+    archive: Arc<Monitor>,
     shared: Arc<Shared>,
 }
 
 struct Shared {
     log: PathBuf,
-    /// Held while a slice is written, and for as long again.
-    turn: FairMutex<()>,
+    /// Held while a slice is written, and for as long again. None if no commit waits for the disk.
+    turn: Option<FairMutex<()>>,
     /// The bytes of the files that are being written.
     promised: Mutex<u64>,
 }
 
 impl FileWorkers {
-    pub fn new(log: PathBuf, cores: usize) -> io::Result<FileWorkers> {
+    pub fn new(log: PathBuf, cores: usize, archive: Arc<Monitor>) -> io::Result<FileWorkers> {
         let pool = |name: &str, threads: usize| {
             Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()
         };
@@ -87,18 +131,25 @@ impl FileWorkers {
             reads: pool("cold-read", 8 + 2 * cores)?,
             writes: pool("cold-write", 2 + cores / 8)?,
             merges: pool("cold-merge", 1 + cores / 4)?,
-            shared: Arc::new(Shared { log, turn: FairMutex::new(()), promised: Mutex::new(0) }),
+            recalls: pool(shardline_archive::THREAD, 4)?,
+            archive,
+            shared: Arc::new(Shared {
+                log,
+                turn: Some(FairMutex::new(())),
+                promised: Mutex::new(0),
+            }),
         })
     }
 
     /// `log_bytes` is what the log's files take. It is left room to double.
     pub fn start(
         &self,
-        work: FileWork,
+        mut work: FileWork,
         log_bytes: u64,
         deliver: impl FnOnce(FileDone) + Send + 'static,
     ) {
         let pool = match (work.is_read(), work.merged_bytes()) {
+            _ if work.wanted_from_archive().is_some() => &self.recalls,
             (true, _) => &self.reads,
             (false, 0) => &self.writes,
             (false, _) => &self.merges,
@@ -106,7 +157,16 @@ impl FileWorkers {
         let mut disk =
             PartitionFiles::new(self.shared.clone(), work.partition, log_bytes + 2 * SEGMENT_BYTES);
         disk.to_come = work.merged_bytes();
-        pool.spawn_blocking(move || deliver(work.run(&mut disk)));
+        let (archive, partition) = (self.archive.clone(), work.partition);
+        pool.spawn_blocking(move || {
+            if let Some((file, bytes)) = work.wanted_from_archive() {
+                match shardline_archive::recall(&archive, partition, file) {
+                    Ok(found) => *bytes = found.unwrap_or_default(),
+                    Err(error) => tracing::warn!("the archive could not supply a file: {error:#}"),
+                }
+            }
+            deliver(work.run(&mut disk))
+        });
     }
 }
 
@@ -137,12 +197,17 @@ impl PartitionFiles {
         }
         fs::create_dir_all(&self.directory)?;
         let mut file = File::create(unfinished)?;
-        for slice in bytes.chunks(SLICE_BYTES) {
-            let _turn = self.shared.turn.lock();
-            let began = Instant::now();
-            file.write_all(slice)?;
-            file.sync_data()?;
-            std::thread::sleep(began.elapsed());
+        match &self.shared.turn {
+            None => file.write_all(bytes).and_then(|()| file.sync_data())?,
+            Some(turn) => {
+                for slice in bytes.chunks(SLICE_BYTES) {
+                    let _turn = turn.lock();
+                    let began = Instant::now();
+                    file.write_all(slice)?;
+                    file.sync_data()?;
+                    std::thread::sleep(began.elapsed());
+                }
+            }
         }
         fs::rename(unfinished, path)?;
         sync_names(&self.directory)
@@ -189,7 +254,7 @@ mod tests {
 
     fn files_in(log: &Path, reserve: u64) -> PartitionFiles {
         PartitionFiles::new(
-            FileWorkers::new(log.into(), 1).unwrap().shared,
+            FileWorkers::new(log.into(), 1, Arc::default()).unwrap().shared,
             PartitionId(7),
             reserve,
         )

@@ -27,7 +27,7 @@ mod setup;
 pub mod standby;
 mod unwitnessed;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -88,9 +88,10 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
-    let is_new = Cell::new(false);
+    let (is_new, promoted_files) = (Cell::new(false), OnceCell::new());
     let start = |replay| {
         let mut config = config.clone();
+        promoted_files.get().inspect(|files| config.files.clone_from(files));
         if is_new.get() {
             (config.is_copy, config.is_put_back) = (false, false);
             config.seeds.clear();
@@ -112,13 +113,18 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         watch.take_if(|_| replay.is_draft());
         let (seconds, key) = (began.elapsed().as_secs_f32(), storage.key().map(display));
         info!(bytes = log.files.bytes(), seconds, key, "replayed the log");
-        standby::await_promotion(
+        let is_standby = replay.is_draft();
+        let finished = standby::await_promotion(
             (replay, log),
             &config,
             &restorer,
             (sockets.http, &credentials),
             &is_new,
-        )
+        )?;
+        if is_standby {
+            _ = promoted_files.set(cold_files::take_inventory(&directory.log())?);
+        }
+        Ok(finished)
     };
     let sharers = args.nodes_on_disk;
     let (mut others, log) = disk::recover(
@@ -169,9 +175,10 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         warn!(%error, "cannot use UDP on the peer port, so failovers will take 0.6 s");
     }
     let cpus = Affinity::choose(&args.dir, args.nodes_on_disk);
+    let archive = Arc::<shardline_archive::Monitor>::default();
     let common = Arc::new(Common {
         disk: Disk::start(log, (directory.log(), storage), queue, cpus.disk, wakers)?,
-        files: cold_files::FileWorkers::new(directory.log(), count)?,
+        files: cold_files::FileWorkers::new(directory.log(), count, archive.clone())?,
         network: peers.network.clone(),
         memory: Readings::new(count),
         starvation: vec![0.0; count].into(),
@@ -189,13 +196,14 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         .with_context(|| format!("could not start {cores} threads; give fewer --cores"))?;
     }
 
+    archiving::start(remotes.clone(), archive.clone(), directory.archive_spool())?;
     let server = Rc::new(Server {
         shard: shard.clone(),
         peers,
         common: common.clone(),
         credentials: credentials.clone(),
         memory,
-        archive: archiving::start(remotes.clone(), directory.archive_spool())?,
+        archive,
         restorer,
         disk_space: DiskWatch::new(&directory.log())?,
     });

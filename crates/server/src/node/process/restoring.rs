@@ -14,13 +14,16 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shardline_archive::{Archive, Index, Keep, Point, Position, Progress, Reading, Source, THREAD};
-use shardline_replication::{ClusterId, Genesis, Member, NodeId};
+use shardline_archive::{
+    Archive, FileStore, Index, Keep, Point, Position, Progress, Reading, Source, THREAD,
+};
+use shardline_replication::{ClusterId, Genesis, Member, NodeId, PartitionId};
 use shardline_sql::{first_change_after_restore, pause_expiry_after_restore};
-use shardline_store::{Rows, clock_header};
+use shardline_store::{File, Rows, clock_header};
 
 use super::Storage;
-use super::directory::{NEXT_LOG, rename_durably};
+use super::cold_files::IdleFiles;
+use super::directory::{LOG, NEXT_LOG, rename_durably};
 use super::standby::Store;
 use crate::certs::NodeCredentials;
 use crate::http::admin::MAX_PARTITIONS;
@@ -190,7 +193,14 @@ impl Site {
         let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
         let version = index.version_at(plan.point.clock);
         let log = Mutex::new(self.storage.open(&draft)?);
+        let (point, memory_limit) = (plan.point, self.memory_limit);
+        let reading = Reading { clock: point.clock, keeps: Keep::Rows, memory_limit, progress };
+        let files = NextFiles {
+            next: IdleFiles::new(draft.clone()),
+            present: IdleFiles::new(self.directory.join(LOG)),
+        };
         let write = |partition, mut rows: Rows| {
+            reading.copy_files(&plan.source, (partition, &rows), &files)?;
             if plan.purpose == Purpose::Restore {
                 let change =
                     first_change_after_restore(&rows, plan.point.clock, (plan.cluster, version));
@@ -206,8 +216,6 @@ impl Site {
             Ok(())
         };
 
-        let (point, memory_limit) = (plan.point, self.memory_limit);
-        let reading = Reading { clock: point.clock, keeps: Keep::Rows, memory_limit, progress };
         let (partitions, mut bookmarks) = (genesis.replicas_on(self.node), BTreeMap::new());
         let shares = if plan.purpose == Purpose::Reload { RELOAD_SHARES } else { 1 };
         for share in partitions.chunks(partitions.len().div_ceil(shares).max(1)) {
@@ -220,6 +228,22 @@ impl Site {
             }
         })?;
         rename_durably(&draft, &self.ready_log(plan.cluster))
+    }
+}
+
+/// A standby that is reloaded has most of the files already.
+struct NextFiles {
+    next: IdleFiles,
+    present: IdleFiles,
+}
+
+impl FileStore for NextFiles {
+    fn obtain(&self, partition: PartitionId, file: &File) -> bool {
+        self.next.link_from(&self.present, partition, file)
+    }
+
+    fn put(&self, partition: PartitionId, file: &File, bytes: Vec<u8>) -> Result<()> {
+        self.next.create(partition, file.id, &bytes)
     }
 }
 

@@ -51,13 +51,9 @@ impl Setup {
         config.split_bytes = (!args.no_splits).then(|| args.split_size.as_u64() as usize);
         let memory_limit = args.memory_limit.map_or_else(memory::default_limit, |it| it.as_u64());
         config.backlog_bytes = memory_limit / 16;
+        config.backlog_file_bytes = args.max_archive_backlog.map(|it| it.as_u64());
         config.cold_rows = args.cold_rows.map(|sizes| match sizes {
-            // A file is in memory while it is built or fetched, and a dozen may be at once.
-            ColdSizes::Real => {
-                let file_bytes =
-                    (memory_limit as usize / 256).clamp(1 << 20, Sizes::REAL.file_bytes);
-                Sizes { file_bytes, ..Sizes::REAL }
-            }
+            ColdSizes::Real => Config::sizes_for(memory_limit),
             ColdSizes::Tiny => Sizes::TINY,
         });
         config.files = super::cold_files::take_inventory(&directory.log())?;

@@ -7,6 +7,7 @@
 //! The first member that answers is the *leader*. Only it asks every node and reads every manifest, and
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
+mod files;
 mod gaps;
 mod kept;
 mod overruled;
@@ -41,7 +42,7 @@ pub use tasks::{GRACE, TOO_FAR_AHEAD, Task};
 use self::gaps::Load;
 use self::kept::KeptCopies;
 use super::Log;
-use super::directory::write_durably;
+use super::directory::{LOG, write_durably};
 use super::restoring::{Plan, Restorer};
 use crate::certs::Credentials;
 use crate::{http, ports};
@@ -163,7 +164,8 @@ pub fn await_promotion(
     if !replay.is_draft() {
         return Ok((replay, log));
     }
-    let (store, (outcome, ended)) = (Store::open(replay, log)?, channel());
+    let store = Store::open(replay, log, &restorer.site.directory.join(LOG))?;
+    let (outcome, ended) = channel();
     let kept = KeptCopies::open(&restorer.site.directory, &store.plan)?;
     let report = Report {
         standby: store.plan.cluster,

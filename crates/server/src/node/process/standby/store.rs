@@ -3,6 +3,8 @@
 //! It can be promoted to any instant between the two, without the archive. Each step is one group of
 //! the log, so a crash leaves all of it or none.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,7 @@ use shardline_wal::OVERHEAD_BYTES;
 
 use crate::node::process::Log;
 
+use super::files::Files;
 use super::{Promotion, check_can_spare};
 use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
 
@@ -35,6 +38,7 @@ pub struct Store {
     draft: Draft,
     pub plan: Plan,
     pub state: State,
+    pub(super) files: Files,
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -62,10 +66,12 @@ impl Store {
         ])
     }
 
-    pub fn open(replay: Replay, log: Log) -> Result<Store> {
+    pub fn open(replay: Replay, log: Log, directory: &Path) -> Result<Store> {
         let draft = Draft::new(replay);
         let plan = draft.notes().next().and_then(|it| serde_json::from_slice(it.1).ok());
-        Ok(Store { plan: plan.context(OTHER_VERSION)?, state: read(&draft, STATE)?, log, draft })
+        let state: State = read(&draft, STATE)?;
+        let files = Files::open(directory, state.fetched.point.clock)?;
+        Ok(Store { plan: plan.context(OTHER_VERSION)?, state, log, draft, files })
     }
 
     /// Nothing that it has fetched has a later format.
@@ -97,11 +103,10 @@ impl Store {
         Ok(self.log.append(&self.draft.take_writes()).map(drop)?)
     }
 
-    pub fn add(
-        &mut self,
-        Advance { position, records, .. }: Advance,
-        version: ClusterVersion,
-    ) -> Result<()> {
+    /// It must have been given the advance's files.
+    pub fn add(&mut self, advance: Advance, version: ClusterVersion) -> Result<()> {
+        self.files.note_named(advance.files(), advance.position.point.clock);
+        let Advance { position, records, .. } = advance;
         self.draft.version = version.max(self.version());
         self.draft.set_note(position.point.clock, &encode(&records));
         self.state.fetched = position;
@@ -119,7 +124,9 @@ impl Store {
             return Ok(());
         }
         self.move_rows_to(point)?;
-        self.commit()
+        self.commit()?;
+        self.files.delete_unused(point.clock, || self.draft.runs());
+        Ok(())
     }
 
     fn move_rows_to(&mut self, point: Point) -> Result<()> {

@@ -167,6 +167,7 @@ impl Standby {
             return Ok(true);
         };
         let advance = from.advance(archive, cache, step, self.room_for_unapplied() / 2).await?;
+        archive.copy_files(advance.files(), self, || {}).await?;
         let (is_latest, free) = (advance.is_latest, self.free_bytes()?);
         let fits =
             self.store.lock().as_ref().is_none_or(|it| it.has_disk_for(advance.bytes(), free));

@@ -46,6 +46,8 @@ pub enum Beside {
     Transfers,
     /// Payments that copy the running balances of hot rows to other shards, alone and in pipelines.
     Ledger,
+    /// Blocks that add to one row and assign to it, beside readers of that row.
+    Doors,
     /// Transactions that stay open until a bystander, who needs other rows, has been served.
     Bystanders,
     /// New indexes, constraints and columns, each racing with a write.
@@ -88,6 +90,7 @@ impl Beside {
             | Beside::Constraints
             | Beside::Transfers
             | Beside::Ledger
+            | Beside::Doors
             | Beside::Bystanders
             | Beside::Migrations
             | Beside::AdvisoryLocks

@@ -162,6 +162,8 @@ pub enum Act {
         sequence: i64,
     },
     Enter(crate::sequences::Entry),
+    Pass(i64),
+    LookAtDoor,
     Deliver(Delivery),
     /// Counts the rows of the deliveries with these ids.
     Count {

@@ -17,6 +17,7 @@ mod cluster;
 pub mod cores;
 mod defects;
 pub mod deliveries;
+mod doors;
 pub mod editions;
 pub mod families;
 pub mod feed;

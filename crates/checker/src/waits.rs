@@ -85,7 +85,9 @@ impl Kind {
             }
             Act::Race { .. } | Act::Design(_) => Kind::Held,
             Act::Post(_) | Act::Inspect { .. } => Kind::Ledger,
-            Act::Transfer { .. } | Act::Weigh { .. } => Kind::Queued,
+            Act::Transfer { .. } | Act::Weigh { .. } | Act::Pass(_) | Act::LookAtDoor => {
+                Kind::Queued
+            }
             Act::Publish { subject: Subject::Bulk, .. } => Kind::Bulk,
             Act::Publish { subject, edition } if subject.changes_catalog(edition) => Kind::Held,
             Act::Read { subject: Subject::Bulk, .. } => Kind::Held,

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use shardline_store::Mode;
 
 use super::{LockMode, Request};
 use crate::Claim;
@@ -167,7 +168,7 @@ impl Holders {
             return is_new;
         };
         // Any other such holders have already met the first.
-        if (first.request.mode, request.mode) == (LockMode::Escrow, LockMode::Escrow) {
+        if first.request.mode == request.mode && request.mode.access() == Mode::Escrow {
             (first.has_overlapped, holder.has_overlapped) = (true, true);
         }
         if holder.line() < first.line() {

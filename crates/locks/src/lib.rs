@@ -63,6 +63,9 @@ pub enum LockMode {
     Update,
     /// Is to `Update` as `Lent` is to `Exclusive`, and shares its loan. Since cluster version 4.
     LentToUpdate(Borrower),
+    /// As `Escrow`, for one that also assigns to these columns. It is shared only with those that assign to
+    /// the same ones, since any other may have read them. Since cluster version 6.
+    Amend(u64),
 }
 
 /// A last agent, for as long as it remembers what it has written to the rows lent to it.
@@ -181,6 +184,7 @@ impl LockMode {
         use LockMode::*;
         match (self, other) {
             (Exists, mode) | (mode, Exists) => matches!(mode, Lent(_) | Exclusive),
+            (Amend(_), _) | (_, Amend(_)) => self != other,
             (KeyShare, mode) | (mode, KeyShare) => mode.access().is_exclusive(),
             (Shared, Shared) | (Escrow, Escrow) => false,
             (Lent(one) | LentToUpdate(one), Lent(other) | LentToUpdate(other)) => one != other,
@@ -217,7 +221,7 @@ impl LockMode {
             LockMode::Exists => Mode::Exists,
             LockMode::KeyShare => Mode::KeyShare,
             LockMode::Shared => Mode::Shared,
-            LockMode::Escrow => Mode::Escrow,
+            LockMode::Escrow | LockMode::Amend(_) => Mode::Escrow,
             LockMode::LentToUpdate(_) | LockMode::Update => Mode::Update,
             LockMode::Lent(_) | LockMode::Exclusive => Mode::Exclusive,
         }

@@ -26,11 +26,11 @@ use std::time::Duration;
 
 pub use campaign::{Campaign, Run, is_timed, run};
 pub use scenario::{
-    ARCHIVED_SEEDS, COLD_SEEDS, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
-    FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED,
-    FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED,
-    FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS, Race, SHARDED_SEEDS, ScaleReport,
-    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
+    ARCHIVED_SEEDS, COLD_SEEDS, FIRST_AMENDMENT_SEED, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED,
+    FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
+    FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED,
+    FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS, Race, SHARDED_SEEDS,
+    ScaleReport, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
     slow_machine_among_starved,
 };
 pub use waits::Waits;

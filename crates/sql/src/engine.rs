@@ -18,7 +18,7 @@ use crate::bind::Planned;
 use crate::cache::{self, Cache, Database};
 use crate::catalog::{KeyHash, KeyHashes, Load, Oid, SCHEMA_SPACE, Schema, Scope, Stamp};
 use crate::execute::{
-    self, Frame, Pool, SequenceBlocks, TermCounts, Turns, Upgrades, UsedObjects, boxed,
+    self, Amendments, Frame, Pool, SequenceBlocks, TermCounts, Turns, Upgrades, UsedObjects, boxed,
 };
 use crate::plan::{Expr, Routing, Slot, Stake};
 use crate::script::Entry;
@@ -70,6 +70,7 @@ struct Caches {
     pieces: Cache<Rc<[u8]>>,
     pool: Pool,
     upgrades: Upgrades,
+    amendments: Amendments,
     used_objects: Cache<Rc<UsedObjects>>,
     term_counts: TermCounts,
     turns: Turns,
@@ -705,6 +706,10 @@ impl SqlEngine {
         &self.0.used_objects
     }
 
+    pub(crate) fn amendments(&self) -> &Amendments {
+        &self.0.amendments
+    }
+
     pub(crate) fn upgrades(&self) -> &Upgrades {
         &self.0.upgrades
     }
@@ -821,6 +826,10 @@ impl Engine for SqlEngine {
 
     fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8> {
         row::add_to_counter(row, column, delta)
+    }
+
+    fn amend(&self, row: &[u8], patch: &[u8]) -> Vec<u8> {
+        row::amend(row, patch)
     }
 }
 

@@ -86,6 +86,14 @@ pub enum Job<'a> {
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
     },
+    /// A block's `Piece` that may share its row's lock, though it assigns to the row. See
+    /// [`crate::plan::Amendment`]. Since cluster version 6.
+    AmendingPiece {
+        #[serde(with = "serde_bytes")]
+        piece: &'a [u8],
+        values: SmallVec<[Value; 4]>,
+        must_find_one: bool,
+    },
 }
 
 /// The numbers of some variants of [`Job`], and of one of [`Step`].
@@ -93,6 +101,7 @@ pub const SCRIPT: u8 = 0;
 pub const PIECE: u8 = 1;
 pub const CALL: u8 = 2;
 pub const NAMED_PIECE: u8 = 6;
+pub const AMENDING_PIECE: u8 = 7;
 pub const STATEMENT: u8 = 0;
 
 /// A [`Job::Script`] that has been received.

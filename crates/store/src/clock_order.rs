@@ -30,7 +30,7 @@ pub struct ClockOrder {
     pub peeks_after_lock: bool,
     pub peeks_after_add: bool,
     /// Whether it does anything that puts it before or after another holder of an escrow lock.
-    takes_turn: bool,
+    pub takes_turn: bool,
     reads_after_add: bool,
     takes_turn_after_read: bool,
     takes_turn_after_both: bool,

@@ -614,6 +614,8 @@ pub(crate) enum Op {
     SetWideCatalog(Box<CatalogChange>, Box<crate::catalog::wide::SpaceRuns>),
     /// From a last agent's group; see `last_agent::group::late`. Since cluster version 6.
     LockLate(Box<crate::last_agent::group::late::LateLocks>),
+    /// Before a prepare; see `participant::amendments`. Since cluster version 6.
+    TakeTurns,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -20,6 +20,7 @@ use crate::backfill;
 use crate::bystanders::{self, Hold};
 use crate::client::Interruption;
 use crate::deliveries::{self, Delivery};
+use crate::doors;
 use crate::editions::{Beside, CLERK, SCHEMA, Subject};
 use crate::families::{self, DEEDS_A_FAMILY, Deed};
 use crate::feed::{self, Subscriber};
@@ -72,6 +73,7 @@ pub(crate) struct Progress {
     deeds: AtomicI64,
     password: AtomicI64,
     jobs: AtomicI64,
+    passages: AtomicI64,
     transfers: AtomicI64,
     /// Transfers of unknown outcome, for any client to send again.
     doubtful: Mutex<Vec<Transfer>>,
@@ -182,6 +184,7 @@ impl Recorder {
             .chain(passes::SCHEMA.iter().filter(|_| self.has(Beside::Expiry)))
             .chain(backfill::SCHEMA.iter().filter(|_| self.has(Beside::Backfill)))
             .chain(sequences::SCHEMA.iter().filter(|_| self.has(Beside::Sequences)))
+            .chain(doors::SCHEMA.iter().filter(|_| self.has(Beside::Doors)))
             .chain(jobs::SCHEMA.iter().filter(|_| self.has(Beside::Jobs)))
             .chain(feed::BATCHES.iter().filter(|_| self.has(Beside::Batches)))
             .chain(TURNSTILE.iter().filter(|_| self.has(Beside::AdvisoryLocks)));
@@ -316,6 +319,11 @@ impl Recorder {
             };
             tasks.push(Task::new(BETWEEN_INSPECTIONS_MS, inspect));
         }
+        if self.has(Beside::Doors) {
+            let pass = || Act::Pass(self.progress.passages.fetch_add(1, Relaxed) + 1);
+            tasks.extend((0..3).map(|_| Task::new(BETWEEN_POSTINGS_MS, pass)));
+            tasks.push(Task::new(BETWEEN_DRAWS_MS, || Act::LookAtDoor));
+        }
         if self.has(Beside::AdvisoryLocks) {
             tasks.push(Task::new(BETWEEN_TURNS_MS, || Act::TakeTurn));
         }
@@ -382,6 +390,7 @@ impl Recorder {
         let milestone = self.has(Beside::Feed).then(|| now() as i64);
         let jobs = self.has(Beside::Jobs).then_some(Act::Job(jobs::Step::Audit));
         let acts = subjects.chain(deliveries).chain(families).chain(jars).chain(ledger).chain(jobs);
+        let acts = acts.chain(self.has(Beside::Doors).then_some(Act::LookAtDoor));
         for act in acts.chain(models).chain(passes).chain(milestone.map(Act::Milestone)) {
             let outcome = self.send(connection, node, act)?;
             ensure!(outcome == Outcome::Acknowledged, "{act:?}: {outcome:?}");

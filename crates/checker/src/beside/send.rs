@@ -109,6 +109,8 @@ impl Recorder {
             Act::Batch => client::message(connection, &feed::batch_sql()),
             Act::TakeTurn => take_turn(connection),
             Act::Draw { sequence } => client::message(connection, &sequences::draw_sql(sequence)),
+            Act::Pass(id) => crate::doors::pass(id, connection),
+            Act::LookAtDoor => client::message(connection, crate::doors::LOOK),
             Act::Enter(entry) => entry.send(connection),
         };
         let end = now();

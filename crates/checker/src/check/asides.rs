@@ -68,6 +68,8 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
             }
             Act::Draw { .. }
             | Act::Enter(_)
+            | Act::Pass(_)
+            | Act::LookAtDoor
             | Act::TakeTurn
             | Act::Hold(_)
             | Act::Race { .. }
@@ -90,6 +92,7 @@ pub fn check(asides: &[Aside], verdict: &mut Verdict) {
         }
     }
     sequences::check(asides, verdict);
+    super::doors::check(asides, verdict);
     subjects.iter().for_each(|(&subject, asides)| editions::check(subject, asides, verdict));
     deeds.into_values().for_each(|family| families::check(family, verdict));
     deliveries::check(asides, verdict);

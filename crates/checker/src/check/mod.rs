@@ -11,6 +11,7 @@ mod asides;
 mod books;
 mod counters;
 mod deliveries;
+mod doors;
 mod editions;
 mod families;
 mod feed;

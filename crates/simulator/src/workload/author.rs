@@ -52,6 +52,8 @@ pub struct Repertoire {
     pub payments: f64,
     /// The share that lock one hot row, and then draw a number or go on to keys that its value chooses.
     pub ledgers: f64,
+    /// The share that move money to or from a hot account, and stamp it.
+    pub amendments: f64,
     /// The share that change the schema or a reference row, or read one.
     pub catalog_work: f64,
     /// The share of the steps of blocks whose results the client does not look at yet.
@@ -103,6 +105,9 @@ impl Repertoire {
         }
         if self.ledgers > 0.0 && rng.chance(self.ledgers) {
             return author.ledger();
+        }
+        if self.amendments > 0.0 && rng.chance(self.amendments) {
+            return author.amendment();
         }
         if self.payments > 0.0 && rng.chance(self.payments) {
             return author.payment();
@@ -192,6 +197,28 @@ impl Author<'_> {
         }
         let parts = vec![steps, vec![Step::Sign(self.partition())]];
         Draft { parts, home: Some(home), frozen: false }
+    }
+
+    /// The other account may be hot too, and then its partition must prepare with an amendment.
+    fn amendment(mut self) -> Draft {
+        let (hot, other) = ((PartitionId(1), 0), self.account());
+        let amount = self.rng.pick(&[-2, -1, 1, 2]);
+        let mut steps = match self.rng.below(3) {
+            0 => vec![Step::Amend(hot, 0)],
+            1 => vec![Step::Amend(other, -amount), Step::Amend(hot, amount)],
+            _ => {
+                let debit = Step::Visit(vec![(other.0, vec![Step::Claim(other.1, -amount)])]);
+                vec![debit, Step::Amend(hot, amount)]
+            }
+        };
+        // This shows in which order they have committed.
+        let list = self.partition();
+        steps.push(Step::Visit(vec![(list, vec![Step::Write(self.slot(), Write::Append)])]));
+        if self.rng.chance(0.1) {
+            steps.extend(self.any_motif());
+        }
+        let parts = vec![steps, vec![Step::Sign(self.partition())]];
+        Draft { parts, home: Some(hot.0), frozen: false }
     }
 
     fn catalog_work(mut self) -> Draft {

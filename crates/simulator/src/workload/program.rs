@@ -179,6 +179,11 @@ pub enum Step {
     },
     /// Deletes a list. It reads that only to publish it.
     Unlist(Slot),
+
+    /// Does a `Write::Stamp` in a partition. In a block it shares the lock, if the account is hot.
+    Amend((PartitionId, Slot), i64),
+    /// The same, once the block's gateway has allowed that.
+    AmendHere(Slot, i64),
 }
 
 impl Step {
@@ -204,13 +209,15 @@ pub enum Write {
     Withdraw,
     /// Deletes an account that has its opening balance.
     Close,
+    /// As `Add`, but it also assigns its transaction's id to the count of changes.
+    Stamp(i64),
 }
 
 impl Write {
     pub fn table(self) -> Table {
         match self {
             Write::Append | Write::Insert | Write::Delete => Table::Lists,
-            Write::Add(_) | Write::Withdraw | Write::Close => Table::Accounts,
+            Write::Add(_) | Write::Stamp(_) | Write::Withdraw | Write::Close => Table::Accounts,
         }
     }
 
@@ -223,7 +230,7 @@ impl Write {
     ) -> Result<Option<Row>, Fact> {
         let id = i64::from(by.0);
         let Row(balance, changes) = old.unwrap_or(Row::NEW_ACCOUNT);
-        if !matches!(self, Write::Add(_)) {
+        if !matches!(self, Write::Add(_) | Write::Stamp(_)) {
             seen.push(Seen::Row(old));
         }
         match self {
@@ -235,7 +242,10 @@ impl Write {
             Write::Add(delta) if (0..=MAX_BALANCE).contains(&(balance + delta)) => {
                 Ok(Some(Row(balance + delta, changes + 1)))
             }
-            Write::Add(_) => Err(Fact::OutOfBounds { balance }),
+            Write::Stamp(delta) if (0..=MAX_BALANCE).contains(&(balance + delta)) => {
+                Ok(Some(Row(balance + delta, id)))
+            }
+            Write::Add(_) | Write::Stamp(_) => Err(Fact::OutOfBounds { balance }),
             Write::Withdraw => Ok(Some(Row(0, changes + 1))),
             Write::Close => Ok(old.filter(|_| balance != OPENING_BALANCE)),
         }

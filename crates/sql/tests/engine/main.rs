@@ -5,6 +5,7 @@
 //! is sent and deferred; and step by step in transaction blocks, where all of it is sent and none
 //! deferred. Set `REWRITE=1` to write the expected output afresh, then review the diff.
 
+mod amendments;
 mod catalog_changes;
 mod clients;
 mod concurrent_ddl;

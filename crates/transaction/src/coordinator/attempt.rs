@@ -77,6 +77,7 @@ pub(crate) struct Rare {
     pub engine_locks: EngineLocks,
     pub long_run: LongRun,
     pub giving_way: GivingWay,
+    pub amended: crate::participant::amendments::Amended,
 }
 
 impl Attempt {

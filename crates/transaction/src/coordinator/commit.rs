@@ -191,6 +191,7 @@ impl Txn {
         self.with_context(|Attempt { participants: others, .. }, own, replication| {
             !(is_paused
                 || own.publishes()
+                || own.rare().is_some_and(|it| it.amending.has_amended)
                 || own.writes.are_bulky(replication.config())
                 || others.have_published
                 || others.values().any(|it| it.is_bulky || it.is_unlogged))
@@ -208,6 +209,9 @@ impl Txn {
                 attempt.send_to(replication, prepare, |_, it| is_late(it));
             })?;
             self.all_answered().await?;
+        }
+        if self.with_branch(|own| own.rare().is_some_and(|it| it.amending.has_amended))? {
+            Box::pin(self.take_turns()).await?;
         }
         self.save_slices().await?;
         let (others_publish, can_retry) = self.with_attempt(|attempt, _| {

@@ -95,6 +95,7 @@ impl Ids {
 #[derive(Default)]
 pub(super) struct Exclusion {
     may_add: Cell<bool>,
+    amending_statement: Cell<Option<u32>>,
     is_foreseen: Cell<bool>,
     written: Ids,
     /// The sequences that it has drawn from under locks that it has yet to upgrade.
@@ -112,6 +113,16 @@ impl Txn {
     /// Says that the job may take escrow locks, here or in a job that it sends on.
     pub fn expect_additions(&self) {
         self.progress.exclusion.may_add.set(true);
+    }
+
+    /// Keeps the engine's name for a block's latest statement that could share a row's lock by amending it.
+    pub fn note_amending_statement(&self, statement: u32) {
+        self.progress.exclusion.amending_statement.set(Some(statement));
+    }
+
+    #[inline]
+    pub fn amending_statement(&self) -> Option<u32> {
+        self.progress.exclusion.amending_statement.get()
     }
 
     /// Says that the job may store a number in this table.
@@ -230,12 +241,12 @@ impl Txn {
         let keys = self.with_primary(|primary, replication| {
             let (locks, mut keys) = (&primary.locks, Vec::new());
             let mut look_at = |key: &Key, mode: LockMode| {
-                if (mode == LockMode::Escrow || mode.is_exclusive())
+                let is_shared = mode.access() == Mode::Escrow;
+                if (is_shared || mode.is_exclusive())
                     && key.space() >= FIRST_ENGINE_SPACE
                     && Some(key.space()) != schema
                 {
-                    let is_due =
-                        mode == LockMode::Escrow || locks.has_overlapped(self.attempt, key);
+                    let is_due = is_shared || locks.has_overlapped(self.attempt, key);
                     primary.counters.upgraded.note(key, is_due, replication.now());
                     keys.extend(is_due.then(|| key.clone()));
                 }

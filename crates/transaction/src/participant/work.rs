@@ -328,6 +328,7 @@ impl Txn {
             }
             Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
             Op::LockLate(keys) => return Ok(Box::pin(self.lock_late_keys(*keys)).await?),
+            Op::TakeTurns => Box::pin(self.take_turns()).await?,
             Op::RollBack(ops) => self.with_branch(|branch| {
                 if let Some(&(mark, _)) = branch.inbox.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);

@@ -23,6 +23,8 @@ pub(crate) enum Change {
     Delete,
     /// Deltas to counters, which are added to the row as it is at commit.
     Add(Deltas),
+    /// The same, with a patch for [`Engine::amend`]. Since cluster version 6.
+    Amend(Box<(Deltas, Row)>),
 }
 
 pub(crate) type Deltas = SmallVec<[(u16, i128); 1]>;
@@ -35,6 +37,10 @@ impl Change {
             Change::Add(deltas) => Some(Row::from_vec(
                 add(row.expect("a claimed row stays"), deltas, engine).into_owned(),
             )),
+            Change::Amend(amendment) => {
+                let row = add(row.expect("a claimed row stays"), &amendment.0, engine);
+                Some(Row::from_vec(engine.amend(&row, &amendment.1)))
+            }
         }
     }
 }
@@ -124,7 +130,7 @@ impl Written {
     fn can_be_staged(&self) -> bool {
         !(self.is_replaced
             || self.key.space() < FIRST_ENGINE_SPACE
-            || matches!(self.change, Change::Add(_)))
+            || matches!(self.change, Change::Add(_) | Change::Amend(_)))
     }
 
     fn staged(&self) -> Option<BatchChange<'_>> {
@@ -301,7 +307,7 @@ impl Writes {
         match self.get(key) {
             None => Some(Deltas::new()),
             Some(Change::Add(deltas)) => Some(deltas.clone()),
-            Some(Change::Put(_) | Change::Delete) => None,
+            Some(Change::Put(_) | Change::Delete | Change::Amend(_)) => None,
         }
     }
 
@@ -377,6 +383,9 @@ impl Writes {
             Some(Change::Add(deltas)) => {
                 Some(add(self.base(rows, key).expect("a claimed row stays"), deltas, engine))
             }
+            Some(change @ Change::Amend(_)) => {
+                change.applied_to(self.base(rows, key), engine).map(|row| row.into_vec().into())
+            }
         }
     }
 
@@ -450,7 +459,7 @@ impl Writes {
                 _ if key.space() < FIRST_ENGINE_SPACE && key.space() != EVENTS => continue,
                 // The feed needs such a row as it was before.
                 _ if self.published.as_ref().is_some_and(|it| it.contains(key)) => continue,
-                Change::Add(_) => continue,
+                Change::Add(_) | Change::Amend(_) => continue,
                 _ if *is_replaced => {}
                 Change::Put(row) => slice.put(key.space(), key.bytes(), row),
                 Change::Delete => slice.delete(key.space(), key.bytes()),
@@ -477,7 +486,9 @@ impl Writes {
             if key.space() <= CATALOG && !std::mem::replace(is_replaced, true) {
                 match std::mem::replace(change, Change::Delete) {
                     Change::Put(row) => batch.put(key.space(), key.bytes(), &row),
-                    Change::Delete | Change::Add(_) => batch.delete(key.space(), key.bytes()),
+                    Change::Delete | Change::Add(_) | Change::Amend(_) => {
+                        batch.delete(key.space(), key.bytes())
+                    }
                 }
             }
         }
@@ -581,6 +592,10 @@ impl Writes {
                 Change::Add(deltas) => {
                     let row = rows.get(key.space(), key.bytes()).expect("a claimed row stays");
                     batch.put(key.space(), key.bytes(), &add(row, deltas, engine));
+                }
+                Change::Amend(_) => {
+                    let row = change.applied_to(rows.get(key.space(), key.bytes()), engine);
+                    batch.put(key.space(), key.bytes(), &row.expect("it deletes nothing"));
                 }
             }
         }

@@ -64,6 +64,7 @@ pub enum Race {
     IdleReader,
     PostBehindGroup,
     CopyWithoutRoom,
+    OvertakenAmendment,
 }
 
 impl Race {
@@ -91,6 +92,7 @@ impl Race {
             ClockPastTicket | DeposedOracle | CutBehindStamp | BlockAcrossTickets => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
+            OvertakenAmendment => 0.0,
             _ => 0.2,
         });
         match self {
@@ -148,6 +150,7 @@ impl Scenario {
                 Race::DeposedBetweenReads => self.depose_between_reads().await,
                 Race::IdleReader => self.write_past_idle_reader().await,
                 Race::PostBehindGroup => self.post_behind_group().await,
+                Race::OvertakenAmendment => self.overtake_amendment().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,

@@ -54,14 +54,8 @@ impl Run {
         (key, lock): (&[u8], &RowHandle),
         row: &[Value],
     ) -> Flow<bool> {
-        let relation = &*plan.relation;
-        for column in escrow.columns() {
-            if !relation.escrowed.borrow().contains(&column) {
-                relation.escrowed.borrow_mut().push(column);
-            }
-        }
-        let space = relation.table.space;
-        Ok(match (Claimant { frame, relation, row }).claims(escrow, guards) {
+        let space = plan.relation.table.space;
+        Ok(match self.claims_of(frame, &plan.relation, (escrow, guards), row) {
             // Adding 0 records no write, which a cursor that has locked the row must see.
             Some(claims)
                 if claims.iter().all(|it| it.delta == 0)
@@ -73,6 +67,23 @@ impl Run {
             Some(claims) => self.add_to_row(plan, (key, lock), &claims)?,
             None => false,
         })
+    }
+
+    /// None if escrow will not do.
+    #[inline(always)]
+    pub(super) fn claims_of(
+        &self,
+        frame: &Frame<'_>,
+        relation: &Relation,
+        (escrow, guards): (&Escrow, &[Expr]),
+        row: &[Value],
+    ) -> Option<Claims> {
+        for column in escrow.columns() {
+            if !relation.escrowed.borrow().contains(&column) {
+                relation.escrowed.borrow_mut().push(column);
+            }
+        }
+        Claimant { frame, relation, row }.claims(escrow, guards)
     }
 
     /// Reads a row without holding up those that add to its other columns.

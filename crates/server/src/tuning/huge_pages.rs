@@ -12,15 +12,21 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::{fs, ptr, thread};
 
 use rustix::thread::disable_transparent_huge_pages;
 
 const PAGE: usize = 2 << 20;
-const PAGES_AHEAD: usize = 2;
+/// A heap grows in bursts, such as an archive's round, and in chunks of 32 MiB for each size of block.
+/// A shorter lead left shards to fault pages in themselves. See `journal/live-at-the-peak.md`.
+const MOST_LEAD: usize = 64 << 20;
+const LEAST_LEAD: usize = 2 * PAGE;
+/// Prefaulted memory is resident, so the lead is at most this part of the heap.
+const LEAD_OF_HEAP: u64 = 8;
 /// A larger block says little about where the next will be.
-const LARGEST_HINT: usize = 64 << 10;
+const LARGEST_HINT: usize = 4 << 20;
 // From Linux 5.14 and 6.1. Not every C library names them.
 const MADV_POPULATE_WRITE: libc::c_int = 23;
 const MADV_COLLAPSE: libc::c_int = 25;
@@ -36,6 +42,9 @@ struct Prefaulter {
     /// Pages that the allocator has reached, by number. It fills several parts of the heap at once.
     reached: [Cell<usize>; 4096],
 }
+
+/// How many bytes are prefaulted beyond a page that the allocator has reached.
+static LEAD: AtomicUsize = AtomicUsize::new(LEAST_LEAD);
 
 static JOBS: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
     let (jobs, queue) = sync_channel(256);
@@ -68,6 +77,12 @@ pub fn enable() {
     _ = JOBS.try_send(Job::MoveHeap);
 }
 
+/// Near its memory limit a node keeps the least lead, and so uses up what it has prefaulted.
+pub fn fit_lead(heap_bytes: u64, is_near_limit: bool) {
+    let wanted = if is_near_limit { 0 } else { (heap_bytes / LEAD_OF_HEAP) as usize };
+    LEAD.store(wanted.clamp(LEAST_LEAD, MOST_LEAD) / PAGE * PAGE, Relaxed);
+}
+
 pub fn keep_ahead_of_this_thread() {
     let prefaulter = PREFAULTER.get().unwrap_or_else(start_prefaulter);
     PREFAULTER.set(Some(prefaulter));
@@ -77,7 +92,7 @@ pub fn keep_ahead_of_this_thread() {
 /// For the allocator, which has handed out this block. It does not allocate.
 #[inline]
 pub fn reach(address: usize, size: usize) {
-    let page = address / PAGE;
+    let page = (address + size) / PAGE;
     if let Some(Prefaulter { jobs, reached }) = PREFAULTER.get()
         && size <= LARGEST_HINT
         && reached[page % reached.len()].replace(page) != page
@@ -100,7 +115,7 @@ fn do_job(job: Job) {
             let smaps = fs::read_to_string("/proc/self/smaps").unwrap_or_default();
             meant_to_be_huge(&smaps).for_each(|range| advise(range, MADV_COLLAPSE));
         }
-        Job::PrefaultFrom(start) => advise(start..start + PAGES_AHEAD * PAGE, MADV_POPULATE_WRITE),
+        Job::PrefaultFrom(start) => advise(start..start + LEAD.load(Relaxed), MADV_POPULATE_WRITE),
     }
 }
 
@@ -120,10 +135,37 @@ fn meant_to_be_huge(smaps: &str) -> impl Iterator<Item = Range<usize>> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    /// How many MiB of a fresh mapping become resident when the allocator reaches its start.
+    fn prefaulted_mib() -> usize {
+        let (length, flags) = (2 * MOST_LEAD, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let mut is_resident = vec![0_u8; length / rustix::param::page_size()];
+        // SAFETY: only this function uses the mapping, and the vector has a byte for each of its pages.
+        unsafe {
+            let access = libc::PROT_READ | libc::PROT_WRITE;
+            let start = libc::mmap(ptr::null_mut(), length, access, flags, -1, 0);
+            do_job(Job::PrefaultFrom(start.addr().next_multiple_of(PAGE)));
+            assert_eq!(libc::mincore(start, length, is_resident.as_mut_ptr()), 0);
+            libc::munmap(start, length);
+        }
+        (is_resident.iter().filter(|&it| it & 1 == 1).count() * rustix::param::page_size()) >> 20
+    }
+
+    #[test]
+    fn a_larger_heap_is_prefaulted_further_ahead_unless_it_is_near_its_limit() {
+        let heaps = [(16 << 20, false), (128 << 20, false), (8 << 30, false), (8 << 30, true)];
+        let leads = heaps.map(|(bytes, is_near_limit)| {
+            fit_lead(bytes, is_near_limit);
+            prefaulted_mib()
+        });
+        assert_eq!(leads, [4, 16, 64, 4]);
+    }
+
     #[test]
     fn only_the_mappings_that_asked_are_moved() {
         let smaps = "1000-2000 rw-p 00000000 00:00 0\nRss: 4 kB\nVmFlags: rd wr\n\
                      a000-f000 rw-p 00000000 00:00 0\nRss: 4 kB\nVmFlags: rd wr hg \n";
-        assert!(super::meant_to_be_huge(smaps).eq(std::iter::once(0xa000..0xf000)));
+        assert!(meant_to_be_huge(smaps).eq(std::iter::once(0xa000..0xf000)));
     }
 }

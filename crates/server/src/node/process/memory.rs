@@ -266,6 +266,7 @@ impl MemoryWatch {
     /// Free pages count as resident, and would use up the room between one threshold and the next.
     fn keep_no_stock_if_tight(&self, resident: u64) {
         let is_tight = is_tight(resident, self.limit);
+        huge_pages::fit_lead(self.gauge.settled.load(Relaxed).min(resident), is_tight);
         if self.is_tight.replace(Some(is_tight)) != Some(is_tight) {
             allocator::keep_free_pages(!is_tight);
         }

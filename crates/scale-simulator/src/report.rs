@@ -35,6 +35,10 @@ impl FromIterator<Duration> for Latencies {
 }
 
 impl Latencies {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn quantile(&self, quantile: f64) -> Duration {
         let rank = (quantile * self.0.len() as f64) as usize;
         self.0.get(rank).or(self.0.last()).copied().unwrap_or_default()

@@ -58,3 +58,17 @@ fn a_check_that_finds_rows_is_a_violation() {
     let report = Experiment { nodes: 3, checks, ..small_experiment() }.run().unwrap();
     assert_eq!(report.violations, ["paid"]);
 }
+
+#[test]
+fn a_counter_that_a_foreign_key_refers_to_stays_in_shares_through_its_owners_loss() {
+    let words = "run --nodes 6 --variant foreign-keys --riders 20000 --rate 4000 --seconds 4 \
+                 --share-threshold 100 --fault power-loss@2-3 --threads 1";
+    let experiment: Experiment = clap::Parser::parse_from(words.split_whitespace());
+    let report = experiment.run().unwrap();
+    assert_eq!(report.violations, [""; 0]);
+    assert_eq!(report.failed(), 0);
+    let fares = report.latencies("agency_fare", report.measured()).count() as u64;
+    assert!(2 * report.events().get("run_in_share").unwrap_or(&0) > fares, "{report}");
+    let reads = report.latencies("settlement_read", report.measured());
+    assert!(reads.count() > 0 && reads.quantile_ms(0.5) < 200.0, "{report}");
+}

@@ -8,7 +8,7 @@ use futures::future::LocalBoxFuture;
 use shardline_store::{Batch, Space};
 use shardline_transaction::feed::{Event, Events, Position, Timestamp};
 use shardline_transaction::{
-    Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Mode,
+    Abort, Catalog, Claim, Distribution, Drawer, Engine, FIRST_ENGINE_SPACE, Halt, Keys, Mode,
     PartitionId, SchemaLocks, SchemaPriority, Shows, Slack, Task, Term, Txn,
 };
 
@@ -495,7 +495,7 @@ impl Run {
             let (hash, (partition, job)) = (partition.0.into(), self.job(partition, steps));
             // A receipt has that hash too, but naming it would keep nearly everything from the shares.
             let is_claim = matches!(steps, [Step::Claim(..), ..]);
-            self.txn.defer_by(partition, is_claim.then_some(hash), job);
+            self.txn.defer_by(partition, if is_claim { Keys::Hash(hash) } else { Keys::Any }, job);
             return Ok(());
         }
         let seen = self.report.seen.len();

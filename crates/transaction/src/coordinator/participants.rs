@@ -166,6 +166,8 @@ pub(crate) struct Participant {
     pub has_named_op: bool,
     /// The hash that all of them were deferred by, if there is one.
     pub only_hash: Option<u64>,
+    /// Whether one of those is more than a check. Only additions are worth a share.
+    pub may_add: bool,
     pub wrote: bool,
     /// Whether it may have prepared, and whether its last step was to prepare early.
     pub is_prepared: bool,

@@ -122,6 +122,7 @@ impl Offers {
             });
             if participant.steps == 0
                 && participant.only_hash == Some(*hash)
+                && participant.may_add
                 && ![Some(*owner), attempt.coordinator].contains(&Some(holder))
                 && !self.accepted.contains_key(&holder)
                 && !replication.is_primary_unreachable(holder)

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::slice::Chunks;
 use std::time::Duration;
 
-use shardline_transaction::{Call, Halt, PartitionId};
+use shardline_transaction::{Call, Halt, Keys, PartitionId};
 use shardline_value::{Result, SqlError, Value, row};
 use smallvec::SmallVec;
 
@@ -441,7 +441,7 @@ impl Run {
         };
         let (mut job, registers) = (self.header(&self.context().fork(), true), frame.registers());
         job::write_piece(&mut job, name, parcel.values(&registers), must_find_one);
-        self.defer_encoded(partition, Some(hash), job);
+        self.defer_encoded(partition, Keys::Hash(hash), job);
         gather.credit.record(true);
         Ok(true)
     }
@@ -637,14 +637,14 @@ impl Run {
     }
 
     pub(crate) fn defer(&self, partition: PartitionId, hash: Option<u64>, job: &Job) {
-        self.defer_encoded(partition, hash, self.encode(job, true));
+        self.defer_encoded(partition, hash.map_or(Keys::Any, Keys::Hash), self.encode(job, true));
     }
 
     #[inline]
-    pub(crate) fn defer_encoded(&self, partition: PartitionId, hash: Option<u64>, job: Vec<u8>) {
+    pub(crate) fn defer_encoded(&self, partition: PartitionId, keys: Keys, job: Vec<u8>) {
         self.note_finality(false);
         self.remote.deferrals_left.update(|left| left.saturating_sub(1));
-        self.txn.defer_by(partition, hash, job);
+        self.txn.defer_by(partition, keys, job);
     }
 
     fn encode(&self, job: &Job, is_assumed: bool) -> Vec<u8> {

@@ -187,7 +187,7 @@ impl Run {
         for (at, row) in rows {
             let bytes = &mut pending.bytes;
             bytes.clear();
-            if let Some(Target { place, space, key, value }) =
+            if let Some(Target { place, space, key, value, .. }) =
                 emit(&self.map, (pending.relation, effect), row, None, bytes)
             {
                 if let RowEffect::Row = effect {

@@ -13,6 +13,8 @@ use crate::plan::{RowEffect, Site};
 /// A key, and what is to be stored under it. The ranges are in the buffer that it was made in.
 pub(super) struct Target {
     pub place: Place,
+    /// That which chose the place, unless the key goes with its row or to the catalog.
+    pub hash: Option<u64>,
     pub space: Space,
     pub key: Range<usize>,
     pub value: Range<usize>,
@@ -66,12 +68,15 @@ pub(super) fn emit(
         | RowEffect::Children(_)
         | RowEffect::Exclusion { .. } => return None,
     };
+    let mut hash = None;
     let place = match site {
         Site::WithRow => {
             home.unwrap_or_else(|| Place::by(map, table, table.distribution_column(), row))
         }
-        Site::By(column, width) => Place::Partition(map.partition_of(width.hash(&row[column]))),
+        Site::By(column, width) => {
+            Place::Partition(map.partition_of(*hash.insert(width.hash(&row[column]))))
+        }
         Site::Catalog => Place::Catalog,
     };
-    Some(Target { place, space, key: start..key_end, value: key_end..bytes.len() })
+    Some(Target { place, hash, space, key: start..key_end, value: key_end..bytes.len() })
 }

@@ -4,7 +4,7 @@
 //! unusual here writes nothing, and is left to `apply`, which has the waits and the errors.
 
 use shardline_store::Space;
-use shardline_transaction::{Claim, PartitionId, RowHandle};
+use shardline_transaction::{Claim, Keys, PartitionId, RowHandle};
 use smallvec::SmallVec;
 
 use super::emit::{Target, emit};
@@ -134,21 +134,27 @@ impl Run {
 
     /// Sends each other partition its edits as one job. The `event` goes with the row.
     fn defer_edits(&self, staged: &[Staged], bytes: &[u8], event: Option<&[u8]>) {
-        let mut jobs = SmallVec::<[(PartitionId, Edits); 4]>::new();
+        let mut jobs = SmallVec::<[(PartitionId, Edits, Option<u64>); 4]>::new();
         for Staged { edit, target, lock } in staged {
             let (Place::Partition(partition), None) = (target.place, lock) else { continue };
+            let parent_hash = target.hash.filter(|_| *edit == Edit::Require);
             let at = jobs.iter().position(|it| it.0 == partition).unwrap_or_else(|| {
-                jobs.push((partition, Edits::new(&self.txn)));
+                jobs.push((partition, Edits::new(&self.txn), parent_hash));
                 jobs.len() - 1
             });
             let (key, value) = (&bytes[target.key.clone()], &bytes[target.value.clone()]);
             jobs[at].1.push(*edit, target.space, key, value);
+            jobs[at].2.take_if(|hash| Some(*hash) != parent_hash);
         }
         if let Some(event) = event.filter(|_| staged[0].lock.is_none()) {
             jobs[0].1.push(Edit::Publish, staged[0].target.space, &[], event);
         }
-        for (partition, edits) in jobs {
-            self.defer_encoded(partition, None, edits.into_job());
+        for (partition, edits, parent_hash) in jobs {
+            self.defer_encoded(
+                partition,
+                parent_hash.map_or(Keys::Any, Keys::Check),
+                edits.into_job(),
+            );
         }
     }
 

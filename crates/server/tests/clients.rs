@@ -4,6 +4,8 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, ask, succeed};
 
 const REQUEST: &str = "c0ffee00-0000-4000-8000-000000000001";
@@ -84,6 +86,23 @@ fn psycopg() {
 #[test]
 fn sqlalchemy() {
     pays_and_tours(python, "python/with_sqlalchemy.py", "sqlalchemy_tour.py");
+}
+
+#[test]
+fn a_client_that_routes_pays_exactly_once_and_does_not_wait_for_a_paused_node() {
+    let cluster = bank();
+    pays_exactly_once(&cluster, python().arg(example("python/routing.py")));
+    cluster.signal(2, Signal::STOP);
+    let requests = (0..20).map(|number| format!("c0ffee00-0000-4000-8000-1{number:011}"));
+    let mut routing = python();
+    routing.arg(example("python/routing.py")).arg(hosts(&cluster)).args(requests);
+    let answers = succeed(&mut routing);
+    cluster.signal(2, Signal::CONT);
+    assert_eq!(answers.lines().filter(|it| it.ends_with("paid")).count(), 20);
+    assert_eq!(
+        ask(&mut cluster.connect(0), "SELECT balance::text FROM purses WHERE id = 2"),
+        "52.50"
+    );
 }
 
 #[test]

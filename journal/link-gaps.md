@@ -37,6 +37,48 @@ The six older scenarios keep their limits. In `growth`, `power-loss` and `zones`
 Four local nodes asked for no gap and held no write, whether flat out or with one of them paused for 0.4 s every 3 s.
 Behind a proxy that took 0.2 or 0.3 ms for each read, all asked for gaps, beside a node of release 0.5 too, and no link broke. That trial could not show a gain or a loss.
 
+## What it replaced
+
+Each deletion was first tried as a switch in one build, on one seed. All runs are of `production` on noisy hosts in three zones, with timeouts of 1.5 s, and lose a zone.
+The larger ones have 132 µs a packet, so that they are short of packets at a load that is cheap to simulate. The 200 nodes were offered twice what they could serve, and their books are unchecked.
+
+| With gaps, and | 3 nodes, 9,000 offered: cross-shard p50 / p99, ms | 36 nodes, 20,000: the last second; p50 / p99 | 200 nodes, 40,000: the last two seconds |
+|---|---|---|---|
+| Nothing else | 46 / 243 | 20,915; 572 / 2,381 | 23,390, 19,754 |
+| No aggregators | They need 24 callers | 20,243; 525 / 2,569 | 22,447, 20,861 |
+| No windows | 45 / 267 | 19,069; 592 / 2,561 | Not run alone |
+| No thresholds of 32 nodes, nor aggregators | 45 / 204 | 19,710; 493 / 1,621 | Not run |
+| None of the three | Not run | 19,096; 523 / 2,205 | 18,804, 20,914 |
+
+`swamped-tunnel` served 4,172 in its last second with aggregators and 3,939 without, at the same latency. So **aggregators are gone.** Only the passing on of release 0.5's frames is left.
+
+**Windows stay.** The first trials found that they only cost, up to 200 nodes. Here no run gained without them, and 36 nodes served a little less. 1,000 nodes were swamped without them (`k2`, `k3`), and were too dear to simulate again for each part.
+
+**No rule now begins at 33 nodes.** In the trial above, the large cluster's form of most rules simply applied at every size. Where that would have slowed a small cluster's recovery from a lost message or a deadlock, the product's form grows with the cluster instead.
+
+| Rule | Now |
+|---|---|
+| Route news; windows that do not leak, and paced refusals; probes that spare queued work; a reader's patience with a cut's leader; rationed corrections of ages | Always |
+| How long a late node that is still heard from is spared questions | 10 ms a node, up to 0.35 s |
+| The pause between deadlock probes, and between cuts | One to four times, by each eight nodes |
+| The pause between swaps under load | 1.5 ms a node, up to 50 ms |
+| Direct votes | While a shard's load times the number of nodes is under 36,000. That is the old limit up to 12 nodes, and next to none at 200 |
+
+FINAL
+
+At the real scale, with the switches: 200 nodes at 44 µs, offered 220,000, lost a zone at 0.7 s and served 115, 160 and 140 thousand in three seconds (seed 2, books unchecked).
+Before, they served 129, 94 and 32 (`b8`). The target is 160, and the prototype that met it also had turns, the rule for logins, and shares (`b7`).
+
+## The hot account under `production`
+
+A share now answers a foreign key's check of its own row, for a transaction that also adds to that row. The share's escrow lock already keeps the row from being deleted, so no rule of commit changed.
+On four real nodes with `foreign-keys`, a threshold of 20 and one node killed, the other three ran 1,058 jobs in shares for 1,655 fares, and the books were right. Release 0.5 ran 2 in a shorter run. The hot row's reads had a median of 29 ms.
+
+**The index is not solved,** so `production` still uses no shares for its fares unless that index has `placement = local`. Two designs were weighed, and neither was built.
+
+- **A share carries the entries to their home.** Readers of the index must then wait for the share, so it needs a lock on the account's range. Under today's modes that lock would also stop every insert that does not use a share, for a share's life. It needs a new mode.
+- **The entries stay with their rows, and a marker sends readers everywhere.** A split moves an entry by its first column, so these need a key space of their own, and each lookup and delete must look in both.
+
 ## Limits
 
 - A queue that only a node's outgoing packets wait in is not seen, nor one at its own CPU. In the tunnels that were measured, both directions share one thread.

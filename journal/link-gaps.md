@@ -69,6 +69,14 @@ FINAL
 At the real scale, with the switches: 200 nodes at 44 µs, offered 220,000, lost a zone at 0.7 s and served 115, 160 and 140 thousand in three seconds (seed 2, books unchecked).
 Before, they served 129, 94 and 32 (`b8`). The target is 160, and the prototype that met it also had turns, the rule for logins, and shares (`b7`).
 
+## A busy node called itself slow
+
+After the deletions, seed 0 of `swamped-after-loss` committed nothing from its second second on. That is the stall which [the scenarios' first trials](simulated-collapses.md#what-else-was-tried) had not traced, or one like it.
+The log showed that the hot row's node, whose pings waited for its own gap, had an average RTT of 54 ms and reported itself degraded. Its partners took its 32 replicas, each with a new backup that had no rows yet.
+The zone was lost a moment later, and the hot row's partition got no further epoch while it was away. That is two faults within the 10 s before a new backup is filled.
+
+A node now discounts twice its gap before it calls its network slow. It still pauses its rebuilds. A node whose network really has become slow is therefore found up to 3 s later, if it is busy enough to ask for a gap.
+
 ## The hot account under `production`
 
 A share now answers a foreign key's check of its own row, for a transaction that also adds to that row. The share's escrow lock already keeps the row from being deleted, so no rule of commit changed.

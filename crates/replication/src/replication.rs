@@ -331,6 +331,11 @@ impl Replication {
         }
     }
 
+    /// The least time between writes that the node's driver asks for on its links.
+    pub fn set_link_gap(&mut self, gap: std::time::Duration) {
+        self.node().common.monitor.gap = gap;
+    }
+
     /// How many machines have an active node.
     pub fn machine_count(&self) -> usize {
         crate::active_machines(self.node().common.directory.members().values())

@@ -708,6 +708,11 @@ impl Node {
         self.shared.state().replication.set_cpu_steal(share);
     }
 
+    /// See [`Replication::set_link_gap`].
+    pub fn set_link_gap(&self, gap: Duration) {
+        self.shared.state().replication.set_link_gap(gap);
+    }
+
     /// See [`Replication::hand_over_backup`].
     pub fn hand_over_backup(&self, partition: PartitionId, to: ShardId) -> bool {
         self.shared.state().replication.hand_over_backup(partition, to)

@@ -87,6 +87,9 @@ pub(crate) struct HealthMonitor {
     paths: FxHashMap<String, Path>,
     rtts: Average,
     lateness: Average,
+    /// The gap between writes that the node now asks for on its links, and its moving average.
+    pub gap: Duration,
+    gaps: Average,
     /// The current fraction of CPU steal, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
@@ -483,6 +486,7 @@ impl HealthMonitor {
         now: Time,
     ) {
         self.lateness.add(late.min(REFRESH), now);
+        self.gaps.add(self.gap, now);
         self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
         if self.stolen.value >= SLOW_STEAL / HYSTERESIS {
             self.starved_at = Some(now);
@@ -517,6 +521,9 @@ impl HealthMonitor {
         // Where CPU time comes and goes, so do delays, whatever the snapshots do.
         let is_steady = is_quick && !self.was_lately_starved(now);
         self.throttle.tick(Symptoms { is_lossy, is_clean, is_slow, is_quick: is_steady }, now);
+        // A ping and its pong each wait for the gap. That is load, which would follow a failover.
+        let paced = 2 * self.gap.max(self.gaps.value);
+        let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy + paced;
         let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
         self.health = if is_at_fault || stolen > SLOW_STEAL {
             if !self.was_recently_degraded(now) {
@@ -568,6 +575,16 @@ mod tests {
         let mut monitor = warmed_up();
         assert_eq!(after(&mut monitor, 20, [200, 200], 0), Health::Degraded);
         assert_eq!(after(&mut monitor, 100, [1, 1], 0), Health::Healthy);
+    }
+
+    #[test]
+    fn delay_that_the_nodes_own_gap_explains_is_not_degradation_even_as_it_ends() {
+        let mut monitor = warmed_up();
+        monitor.gap = Duration::from_millis(60);
+        assert_eq!(after(&mut monitor, 30, [150, 150], 0), Health::Marginal);
+        monitor.gap = Duration::ZERO;
+        assert_eq!(after(&mut monitor, 1, [1, 1], 0), Health::Marginal);
+        assert_eq!(after(&mut monitor, 20, [150, 150], 0), Health::Degraded);
     }
 
     #[test]

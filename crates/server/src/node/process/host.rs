@@ -112,6 +112,7 @@ impl Host for ShardHost {
         if let Some(server) = &self.server {
             node.set_cpu_steal(worst);
             server.peers.maintain(now);
+            node.set_link_gap(server.peers.network.pacing.gap());
             server.memory.check(disk.synced(), memory.usage());
         }
         self.grant_room();

@@ -37,7 +37,9 @@ The six older scenarios keep their limits. In `growth`, `power-loss` and `zones`
 Four local nodes asked for no gap and held no write, whether flat out or with one of them paused for 0.4 s every 3 s.
 Behind a proxy that took 0.2 or 0.3 ms for each read, all asked for gaps, beside a node of release 0.5 too, and no link broke. That trial could not show a gain or a loss.
 
-## What it replaced
+## What it could replace
+
+Coalescing is gone. The deletion of aggregators and of every threshold of 32 nodes is [a patch](patches/no-aggregators-or-thresholds.patch), which is **not applied.**
 
 Each deletion was first tried as a switch in one build, on one seed. All runs are of `production` on noisy hosts in three zones, with timeouts of 1.5 s, and lose a zone.
 The larger ones have 132 µs a packet, so that they are short of packets at a load that is cheap to simulate. The 200 nodes were offered twice what they could serve, and their books are unchecked.
@@ -50,13 +52,13 @@ The larger ones have 132 µs a packet, so that they are short of packets at a lo
 | No thresholds of 32 nodes, nor aggregators | 45 / 204 | 19,710; 493 / 1,621 | Not run |
 | None of the three | Not run | 19,096; 523 / 2,205 | 18,804, 20,914 |
 
-`swamped-tunnel` served 4,172 in its last second with aggregators and 3,939 without, at the same latency. So **aggregators are gone.** Only the passing on of release 0.5's frames is left.
+`swamped-tunnel` served 4,172 in its last second with aggregators and 3,939 without, at the same latency. So **aggregators can go.** The patch leaves only the passing on of release 0.5's frames.
 
 **Windows stay.** The first trials found that they only cost, up to 200 nodes. Here no run gained without them, and 36 nodes served a little less. 1,000 nodes were swamped without them (`k2`, `k3`), and were too dear to simulate again for each part.
 
-**No rule now begins at 33 nodes.** In the trial above, the large cluster's form of most rules simply applied at every size. Where that would have slowed a small cluster's recovery from a lost message or a deadlock, the product's form grows with the cluster instead.
+**With the patch no rule begins at 33 nodes.** In the trial above, the large cluster's form of most rules simply applied at every size. Where that would have slowed a small cluster's recovery from a lost message or a deadlock, the patch's form grows with the cluster instead.
 
-| Rule | Now |
+| Rule | In the patch |
 |---|---|
 | Route news; windows that do not leak, and paced refusals; probes that spare queued work; a reader's patience with a cut's leader; rationed corrections of ages | Always |
 | How long a late node that is still heard from is spared questions | 10 ms a node, up to 0.35 s |
@@ -64,18 +66,21 @@ The larger ones have 132 µs a packet, so that they are short of packets at a lo
 | The pause between swaps under load | 1.5 ms a node, up to 50 ms |
 | Direct votes | While a shard's load times the number of nodes is under 36,000. That is the old limit up to 12 nodes, and next to none at 200 |
 
-FINAL
+With the patch, the six older scenarios and `swamped-tunnel` on five seeds held. `swamped-after-loss` held on four, and on the fifth after [a fix](#a-busy-node-called-itself-slow).
+Of the fault simulator's 28 tests of seeds, 27 passed. **The other is why the patch waits.** Any change of timing gives a seed another history, and two such histories showed a fault in cold rows:
+a new backup came to lead a partition before it had the files, and found that "no node has a sound copy". They were seed 1600000000037, and seed 1600000000079 with the plans shifted by one draw.
+With those shifted plans, seed 100000000284 also had a change of the catalog wait 511 ms behind a run of deadlocks, where the limit is 500. It is not known whether the patch makes that likelier.
 
 At the real scale, with the switches: 200 nodes at 44 µs, offered 220,000, lost a zone at 0.7 s and served 115, 160 and 140 thousand in three seconds (seed 2, books unchecked).
 Before, they served 129, 94 and 32 (`b8`). The target is 160, and the prototype that met it also had turns, the rule for logins, and shares (`b7`).
 
 ## A busy node called itself slow
 
-After the deletions, seed 0 of `swamped-after-loss` committed nothing from its second second on. That is the stall which [the scenarios' first trials](simulated-collapses.md#what-else-was-tried) had not traced, or one like it.
+With that patch, seed 0 of `swamped-after-loss` committed nothing from its second second on. That is the stall which [the scenarios' first trials](simulated-collapses.md#what-else-was-tried) had not traced, or one like it.
 The log showed that the hot row's node, whose pings waited for its own gap, had an average RTT of 54 ms and reported itself degraded. Its partners took its 32 replicas, each with a new backup that had no rows yet.
 The zone was lost a moment later, and the hot row's partition got no further epoch while it was away. That is two faults within the 10 s before a new backup is filled.
 
-A node now discounts twice its gap before it calls its network slow. It still pauses its rebuilds. A node whose network really has become slow is therefore found up to 3 s later, if it is busy enough to ask for a gap.
+A node now discounts twice its gap before it calls its network slow. It still pauses its rebuilds. That seed then served 4,560, though its history may differ for other changes too. A node whose network really has become slow is therefore found up to 3 s later, if it is busy enough to ask for a gap.
 
 ## The hot account under `production`
 

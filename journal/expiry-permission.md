@@ -78,3 +78,9 @@ A resume needs the owner of each partition whose own pause it ends, or whose per
 | Refuse such a row | It breaks late feeds, and every restore of a table that was a few seconds behind its sweep |
 | Recognise a dump by its settings or its application name | A guess, which misses `\copy` and every other loader of the same rows |
 | A grace period from each row's arrival | It needs a time in every row, and only puts the deletion off |
+
+## A pause that came during a sweep
+
+A sweep read the pauses once, when it began. So rows that were loaded after a pause, as the manual advises, went if that sweep had yet to reach their partition. A random test of nested partitions lost 4 of 160 rows that way, and 0.5 does the same.
+A sweep now reads the pauses again between finding rows and deleting them. Any row that was written after a pause is found after it, so that read sees the pause. It costs one request to partition 0 for each batch.
+Reading them once a second would be cheaper, but would leave a second in which a load loses rows. Published rows need no such read, since they wait for the next sweep.

@@ -541,3 +541,24 @@ fn a_late_sweep_hurries_for_a_bulk_writer_of_wide_rows_and_deletes_each_row_once
     let at_once = "SELECT count(*) FROM batches b WHERE a.began BETWEEN b.began AND b.ended";
     assert_eq!(ask(client, &format!("SELECT max(({at_once})) > 4 FROM batches a")), "t");
 }
+
+#[test]
+fn a_sweep_that_is_under_way_spares_the_rows_that_are_loaded_after_a_pause() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1", "--", "--no-splits"]);
+    let client = &mut cluster.connect(0);
+    // The sweep has four batches, of a second each.
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, at date DEFAULT '2020-01-01');
+        INSERT INTO t SELECT generate_series(1, 1000);
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(1); RETURN NULL; END';
+        CREATE TRIGGER slow AFTER DELETE ON t EXECUTE FUNCTION slow()";
+    client.batch_execute(schema).unwrap();
+    expire(client, "t", "at");
+    comes_to(client, "SELECT count(*) < 1000 FROM t", "t");
+    client.batch_execute("SELECT shardline_pause_expiry('t')").unwrap();
+    client.batch_execute("INSERT INTO t VALUES (2000)").unwrap();
+    // The next sweep says so, once that one has ended.
+    comes_to(client, "SELECT error LIKE '%is paused%' FROM shardline_expiry", "t");
+    assert_eq!(ask(client, "SELECT count(*) FROM t WHERE id = 2000"), "1");
+}

@@ -75,6 +75,10 @@ With gaps every variant served all, with a p99 near 90 ms. So they did at 26,000
 400 clients of one row whose commits go in groups had 7,300 and 6,800 a second with turns, and 7,400 and 7,700 without. Only 1.4% waited for a turn, about as many as there were clients at the start.
 Where every commit held that row across the network, turns raised the rate from 550 and 640 to 840 and 850.
 
+**Turns held up transactions that did not conflict.** Each call read one shared row, and then updated its own wallet. An idle block had locked one wallet, and its waiters took the shared row's turns.
+Four callers of other wallets committed 63 times in 3 s, against 751 without turns. When the waiters had a `statement_timeout`, their ends looked like progress, and half of the other calls were refused.
+Three rules cure it. A row that is only read takes no turn. Only a success shows that a row is not blocked. And those that run when it is found blocked stop counting, which covers a shared range too, as the planner cannot tell that one is only read.
+
 A request waits after its slot's saved reply has been looked for, and before its first attempt. So a refusal or a cancel there is an ordinary answer without a record, and a failover only makes the gateway send it again.
 A move waits for the queued requests that are older than it, as it does for those in a lock's queue.
 

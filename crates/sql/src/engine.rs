@@ -95,7 +95,8 @@ struct SharedLoad {
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Coordinator {
     /// With a hash of the first row that it needs there, as far as that is known.
-    Partition(PartitionId, u64),
+    /// A row that it only reads has none: a queue there would hold up transactions that do not conflict.
+    Partition(PartitionId, Option<u64>),
     Any,
     /// It may need its session. Anywhere else it would be run in vain, and skip serial numbers.
     Gateway,
@@ -103,7 +104,7 @@ pub enum Coordinator {
 
 impl Coordinator {
     pub fn first_row(self) -> Option<u64> {
-        if let Coordinator::Partition(_, row) = self { Some(row) } else { None }
+        if let Coordinator::Partition(_, row) = self { row } else { None }
     }
 
     pub fn partition(self) -> Option<PartitionId> {
@@ -341,7 +342,7 @@ impl SqlEngine {
                 return Some(Coordinator::Gateway);
             }
             let is_better = |it: &&Routing| best.is_none_or(|(stake, _)| it.stake < stake);
-            if let Some(Routing { stake, place, table, parts }) =
+            if let Some(Routing { stake, place, table, parts, only_reads }) =
                 planned.routing.as_ref().filter(is_better)
             {
                 let hash_of = |expr: &Expr| match expr {
@@ -355,6 +356,7 @@ impl SqlEngine {
                 let row = parts.fold(FxBuildHasher.hash_one((hash, table)), |row, part| {
                     FxBuildHasher.hash_one((row, part))
                 });
+                let row = (!only_reads).then_some(row);
                 best = Some((stake, Coordinator::Partition(map.partition_of(hash), row)));
             }
         }

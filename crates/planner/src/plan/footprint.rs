@@ -93,6 +93,8 @@ pub struct Routing {
     /// That of the first row which it needs there, and the rest of that row's key.
     pub table: Option<Oid>,
     pub parts: Vec<Expr>,
+    /// Whether it only reads that row, so that any number of others can do the same at once.
+    pub only_reads: bool,
 }
 
 pub enum Reach<'a> {
@@ -105,21 +107,18 @@ pub enum Reach<'a> {
 impl Footprint {
     pub fn routing(&self) -> Option<Routing> {
         let (place, stake) = self.coordinator()?;
-        let (table, parts) = self.first_row(place);
-        Some(Routing { stake, place: place.clone(), table, parts: parts.to_vec() })
+        let first = self.touches.iter().find(|touch| touch.key.first() == Some(place));
+        let (table, parts) = match first {
+            Some(touch) => (Some(touch.table), touch.key[1..].to_vec()),
+            None => (self.tables.first().copied(), Vec::new()),
+        };
+        let only_reads = first.map_or(!self.writes, |it| it.is_only_read(&self.touches));
+        Some(Routing { stake, place: place.clone(), table, parts, only_reads })
     }
 
     /// The distribution value of the best coordinator.
     pub fn coordinator(&self) -> Option<(&Expr, Stake)> {
         self.places.iter().map(|(place, stake)| (place, *stake)).min_by_key(|(_, stake)| *stake)
-    }
-
-    /// The table of the first row that it needs in a place, and the rest of that row's key if it names one.
-    pub fn first_row(&self, place: &Expr) -> (Option<Oid>, &[Expr]) {
-        match self.touches.iter().find(|touch| touch.key.first() == Some(place)) {
-            Some(touch) => (Some(touch.table), &touch.key[1..]),
-            None => (self.tables.first().copied(), &[]),
-        }
     }
 
     pub fn reach(&self) -> Reach<'_> {

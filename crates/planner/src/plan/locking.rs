@@ -52,6 +52,11 @@ impl Touch {
         Touch { table: self.table, key, manner: self.manner.clone() }
     }
 
+    /// Whether it reads its row, and a shared lock will do beside all these.
+    pub(super) fn is_only_read(&self, touches: &[Touch]) -> bool {
+        matches!(self.manner, Manner::Reads(_)) && !touches.iter().any(|it| self.clashes_with(it))
+    }
+
     /// Whether the two together need an exclusive lock.
     fn clashes_with(&self, other: &Touch) -> bool {
         let clashes = match (&self.manner, &other.manner) {

@@ -229,16 +229,26 @@ fn transactions_have_the_same_first_row_only_if_they_begin_with_the_same_row() {
     let setup = "CREATE TABLE a (city int, id int, n int, PRIMARY KEY (city, id));
         CREATE TABLE b (LIKE a, PRIMARY KEY (city, id));
         CREATE FUNCTION pay(who int, amount int) RETURNS void LANGUAGE plpgsql
-        AS 'BEGIN UPDATE a SET n = n + amount WHERE city = 1 AND id = who; END'";
+        AS 'BEGIN UPDATE a SET n = n + amount WHERE city = 1 AND id = who; END';
+        CREATE FUNCTION copy_to(who int) RETURNS void LANGUAGE plpgsql AS 'DECLARE fee int; BEGIN
+            SELECT n INTO fee FROM a WHERE city = 1 AND id = 1;
+            UPDATE a SET n = fee WHERE city = 1 AND id = who; END';
+        CREATE FUNCTION twice() RETURNS void LANGUAGE plpgsql AS 'DECLARE old int; BEGIN
+            SELECT n INTO old FROM a WHERE city = 1 AND id = 1;
+            UPDATE a SET n = 2 * old WHERE city = 1 AND id = 1; END'";
     assert_eq!(node.run(setup).error, None);
     let first_row = |text| {
         let (client, script) = (node.node.client(), node.script(text).unwrap());
         let coordinator =
             node.engine.coordinator(&client.catalog(), client.partition_map(), &script);
-        coordinator.first_row().unwrap()
+        coordinator.first_row()
     };
     let row = first_row("UPDATE a SET n = n + 1 WHERE city = 1 AND id = 1");
     assert_eq!(row, first_row("SELECT pay(1, 5)"));
+    assert!(row.is_some());
+    assert_eq!(row, first_row("SELECT twice()"));
+    assert_eq!(None, first_row("SELECT copy_to(2)"));
+    assert_eq!(None, first_row("SELECT n FROM a WHERE city = 1 AND id = 1"));
     assert_ne!(row, first_row("SELECT pay(2, 5)"));
     assert_ne!(row, first_row("UPDATE b SET n = n + 1 WHERE city = 1 AND id = 1"));
     assert_ne!(row, first_row("INSERT INTO a VALUES (1, 3, 0)"));

@@ -7,8 +7,9 @@
 //!
 //! - A row has `FEWEST_TURNS`, and one more for each request that it has lately finished at the first
 //!   attempt. So a row that serves many at once, as by escrow or a last agent, is not held back.
-//! - A row at which nothing ends is blocked rather than overloaded, as by an idle transaction. All are
+//! - A row at which nothing succeeds is blocked rather than overloaded, as by an idle transaction. All are
 //!   then let in, so that they wait where deadlock detection, `lock_timeout` and the views see them.
+//!   Their turns no longer count, since they may be waiting for rows that later requests do not need.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -51,12 +52,16 @@ pub(crate) struct RowTurns {
 
 struct Row {
     running: u32,
+    /// Those that run without a turn, as the row was blocked. They are all up to a place's number.
+    blocked: u32,
+    blocked_through: u64,
+    last_number: u64,
     /// The second number keeps apart two tries of one request, in different terms.
     waiting: BTreeMap<(Age, u64), Option<Waker>>,
     /// How many have finished at their first attempt. It decays over about a `period`.
     finished: f32,
     decayed_at: Time,
-    /// When a turn last ended, or the row came into use.
+    /// When a request last succeeded, or the row came into use. Timeouts go on at a blocked row too.
     moved_at: Time,
 }
 
@@ -67,6 +72,7 @@ pub(crate) struct Turn<'a> {
     /// None if its row had no queue.
     place: Option<(Age, u64)>,
     pub has_finished_at_once: bool,
+    pub has_succeeded: bool,
 }
 
 impl Default for RowTurns {
@@ -78,7 +84,7 @@ impl Default for RowTurns {
 
 impl Row {
     fn is_unused(&self) -> bool {
-        self.running == 0 && self.waiting.is_empty()
+        self.running + self.blocked == 0 && self.waiting.is_empty()
     }
 
     fn admit_waiters(&mut self, now: Time, period: Duration) {
@@ -94,6 +100,10 @@ impl Row {
             self.running += 1;
             waker.into_iter().for_each(Waker::wake);
         }
+        if is_blocked {
+            self.blocked += std::mem::take(&mut self.running);
+            self.blocked_through = self.last_number;
+        }
     }
 }
 
@@ -107,6 +117,9 @@ impl State {
         }
         let row = rows.entry(hash).or_insert_with(|| Row {
             running: 0,
+            blocked: 0,
+            blocked_through: 0,
+            last_number: 0,
             waiting: BTreeMap::new(),
             finished: 0.0,
             decayed_at: now,
@@ -115,6 +128,7 @@ impl State {
         if row.is_unused() {
             row.moved_at = now;
         }
+        row.last_number = place.1;
         row.waiting.insert(place, None);
         place
     }
@@ -127,11 +141,18 @@ impl State {
         row.waiting.get_mut(&place).map(|it| *it = Some(waker.clone())).is_none()
     }
 
-    fn leave_row(&mut self, hash: u32, place: (Age, u64), has_finished_at_once: bool) {
+    fn leave_row(&mut self, turn: &Turn, place: (Age, u64)) {
+        let &Turn { hash, has_finished_at_once, has_succeeded, .. } = turn;
         let (now, period) = (self.now(), period(&self.replication));
         let row = self.row_turns.rows.get_mut(&hash).expect("a row outlasts its users");
         if row.waiting.remove(&place).is_none() {
-            (row.running, row.moved_at) = (row.running - 1, now);
+            match place.1 <= row.blocked_through {
+                true => row.blocked -= 1,
+                false => row.running -= 1,
+            }
+            if has_succeeded {
+                row.moved_at = now;
+            }
             row.finished += f32::from(has_finished_at_once);
             row.admit_waiters(now, period);
         }
@@ -145,7 +166,7 @@ impl<'a> Turn<'a> {
         let users = &mut state.row_turns.users[hash as usize % BUCKETS];
         *users += 1;
         let place = (*users > UNQUEUED).then(|| state.join_row(hash, age));
-        Turn { shared, hash, place, has_finished_at_once: false }
+        Turn { shared, hash, place, has_finished_at_once: false, has_succeeded: false }
     }
 
     #[inline]
@@ -182,7 +203,7 @@ impl Drop for Turn<'_> {
         let state = &mut *self.shared.state();
         state.row_turns.users[self.hash as usize % BUCKETS] -= 1;
         if let Some(place) = self.place {
-            state.leave_row(self.hash, place, self.has_finished_at_once);
+            state.leave_row(self, place);
         }
     }
 }

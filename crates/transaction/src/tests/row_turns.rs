@@ -125,6 +125,37 @@ fn behind_an_idle_block_all_wait_for_the_lock_and_none_is_refused() {
 }
 
 #[test]
+fn waiters_that_give_up_do_not_make_a_blocked_row_look_overloaded() {
+    let cluster = &mut Cluster::start();
+    let (home, job) = (cluster.partition_on(HOME), cluster.putter(b"row", b""));
+    let idle = cluster.begin(home, job.clone());
+    let impatient = Vec::from_iter((0..12).map(|_| request(cluster, 0, &job, PATIENT)));
+    cluster.run(millis(10));
+    let all = rush(cluster, 100, &job, millis(500));
+    for request in impatient {
+        cluster.run(millis(60));
+        request.cancel();
+    }
+    cluster.commit(idle).unwrap();
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+#[test]
+fn those_that_wait_for_another_row_leave_their_turns_to_the_rest() {
+    let cluster = &mut Cluster::start();
+    let (home, locked) = (cluster.partition_on(HOME), cluster.putter(b"locked", b""));
+    let _idle = cluster.begin(home, locked.clone());
+    let _waiters = rush(cluster, 40, &locked, PATIENT);
+    cluster.run(millis(1000));
+    let (waits, free) = (cluster.count("waited_for_row_turn"), cluster.putter(b"free", b""));
+    for _ in 0..5 {
+        let one = rush(cluster, 1, &free, PATIENT);
+        assert!(replies(cluster, one)[0].is_ok());
+    }
+    assert_eq!(cluster.count("waited_for_row_turn"), waits);
+}
+
+#[test]
 fn a_row_that_serves_many_at_once_is_not_held_back() {
     let cluster = &mut Cluster::start();
     let home = cluster.partition_on(HOME);

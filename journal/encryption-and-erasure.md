@@ -33,6 +33,15 @@ The first plan was to force a checkpoint and trim the log. Reading the code foun
 An order is polled through three stages, and keeps only soft state. A durable order in the catalog would reach nodes that are down, but the operator could not tell when it was done.
 A restart loses the rule against reusing old files, so the order then begins again.
 
+Trying it on real nodes found four more cases.
+
+| Case | What happened | Rule |
+|---|---|---|
+| `DELETE …; CHECKPOINT` in one message | It succeeded, and the row was in every log, since the delete had yet to commit | `25001` in a transaction that has changes. To refuse every block, as `VACUUM` does, would fail drivers that always begin one |
+| A replica that has just moved away | Its node keeps it for 30 s, which is the order's patience. So the order failed on a whole cluster after a restart, or took 37 s after `cluster add` | An order retires it early, as a lack of memory does |
+| Cold rows beneath an idle transaction's range lock | The flush waited, and that counted as work. The order never ended | It counts as being held up |
+| A dropped column | Its values stay in the rows until those are updated | The manual says so. To rewrite every such table is a change of schema's work |
+
 ## Not built
 
 - A standby has no `CHECKPOINT`.

@@ -273,10 +273,11 @@ impl Control<'_> {
         self.cx.check_health(now - self.cx.tick_at);
         let rows = self.replicas.values().map(Replica::row_bytes).sum();
         self.cx.ledger.tick(self.cx.shard, rows, now);
-        let (mut busy, is_memory_tight) = (false, self.is_memory_tight());
+        let is_unwanted = self.is_memory_tight() || self.checkpointer.erasure.is_shedding(now);
+        let mut busy = false;
         self.replicas.retain(|&partition, replica| {
             busy |= replica.tick(&mut self.cx);
-            replica.consider_retiring(&mut self.cx, is_memory_tight);
+            replica.consider_retiring(&mut self.cx, is_unwanted);
             let stays = !replica.is_obsolete(&self.cx);
             if stays {
                 self.summaries.replicas.insert(partition, replica.summary());

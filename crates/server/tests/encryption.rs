@@ -148,6 +148,25 @@ fn a_checkpoint_takes_an_erased_name_off_the_disks() {
     erase_a_name(&Cluster::start_with(3, &["--partitions", "6", "--", "--cores", "2"]));
 }
 
+/// Statements in one message are one transaction, so the row is still live at the `CHECKPOINT`.
+#[test]
+fn a_checkpoint_does_not_succeed_ahead_of_its_own_transactions_delete() {
+    let cluster = Cluster::start(1);
+    store_card(&cluster);
+    let client = &mut cluster.connect(0);
+    for sql in [
+        "DELETE FROM cards WHERE id = 1; CHECKPOINT",
+        "UPDATE cards SET number = ''; CHECKPOINT",
+        "DROP TABLE cards; CHECKPOINT",
+        "DO $$ BEGIN DELETE FROM cards WHERE id = 1; EXECUTE 'CHECKPOINT'; END $$",
+    ] {
+        assert_eq!(ask(client, sql), "25001", "{sql}");
+    }
+    let apart = "BEGIN; DELETE FROM cards; COMMIT; BEGIN; SELECT FROM cards; CHECKPOINT; COMMIT";
+    client.batch_execute(apart).unwrap();
+    assert_eq!(files_with(&cluster.node_dir(0), CARD), NO_FILES);
+}
+
 #[test]
 fn a_checkpoint_erases_what_was_kept_for_the_archive() {
     let cluster = Cluster::start_with(3, &["--partitions", "6"]);
@@ -174,6 +193,32 @@ fn a_checkpoint_deletes_the_files_that_had_an_erased_row() {
     client.batch_execute("CHECKPOINT").unwrap();
     assert_eq!(before.iter().filter(|it| !it.exists()).count(), 2, "{before:?} {:?}", files());
     assert_eq!(ask(client, "SELECT sum(id) FROM riders"), "8");
+}
+
+#[test]
+fn a_checkpoint_gives_up_on_cold_rows_that_an_idle_transaction_has_locked() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1", "--", "--cold-rows", "tiny"]);
+    store_card(&cluster);
+    let (client, idle) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    let files = cluster.node_dir(0).join("log/cold");
+    eventually("the row is in a file", || files_under(&files).iter().any(|it| it.is_file()));
+    client.batch_execute("CHECKPOINT; SET statement_timeout = '50s'").unwrap();
+    idle.batch_execute("BEGIN; DELETE FROM cards").unwrap();
+    assert_eq!(ask(client, "CHECKPOINT"), "55000");
+}
+
+/// A node keeps such a replica for as long as `CHECKPOINT` will wait.
+#[test]
+fn a_checkpoint_does_not_wait_for_replicas_that_have_just_moved_away() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    store_card(&cluster);
+    cluster.run(&["add"]);
+    cluster.wait();
+    let client = &mut cluster.connect(0);
+    client.batch_execute("DELETE FROM cards; SET statement_timeout = '20s'").unwrap();
+    client.batch_execute("CHECKPOINT").unwrap();
+    assert_eq!(files_with(&cluster.node_dir(3), CARD), NO_FILES);
+    assert_eq!(in_logs(&cluster, CARD), NO_FILES);
 }
 
 #[test]

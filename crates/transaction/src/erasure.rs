@@ -9,11 +9,12 @@ use std::time::Duration;
 use shardline_replication::{Barrier, ErasureStep, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
-use crate::Client;
+use crate::coordinator::participants::Participant;
 use crate::coordinator::replies::SavedReplies;
 use crate::ids::AttemptId;
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
+use crate::{Abort, Client, Txn};
 
 /// A request that is sent again after its reply has gone has an unknown outcome. This outlasts a failover.
 const REPLIES_SPARED_FOR: Duration = Duration::from_secs(2);
@@ -52,6 +53,8 @@ impl Primary {
             return blocked("is being moved or split");
         } else if self.is_purging() && !replication.has_cold_rows() {
             return blocked("has files, but its node runs without cold rows");
+        } else if self.is_purge_locked_out(replication) {
+            return blocked("has cold rows that a transaction keeps locked");
         }
         if !std::mem::replace(&mut work.is_purging, true) {
             self.begin_purges(replication);
@@ -71,6 +74,23 @@ impl Primary {
                 ErasureStep::Blocked(format!("partition {} has yet to commit", self.partition.0))
             }
         }
+    }
+}
+
+impl Txn {
+    /// Whether it has changes to commit. What those delete is still live, so no order can erase it.
+    pub async fn has_changes(&self) -> Result<bool, Abort> {
+        if self.rerun.is_some() {
+            return Ok(true);
+        }
+        self.all_answered().await?;
+        let has_own = self.here().is_some() && self.with_branch(|it| !it.writes.is_empty())?;
+        self.with_attempt(|attempt, _| {
+            has_own
+                || attempt.catalog.is_changed()
+                || attempt.deferred.has_ops_here()
+                || attempt.participants.values().any(Participant::may_write)
+        })
     }
 }
 

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use shardline_store::FileId;
 
 use crate::control::Control;
+use crate::ids::Time;
 use crate::log::RedoPoint;
+use crate::timeouts::FAILOVER;
 use crate::{CopyState, LogQueue, Lsn, MARK, PartitionId, Replication, WriteNumber};
 
 const ORDERS_REMEMBERED: usize = 1000;
@@ -41,6 +43,15 @@ pub(crate) struct Erasure {
     shedding: Orders<Shedding>,
     /// Which of the node's renewals is awaited.
     renewal: Orders<Option<u64>>,
+    /// When this shard was last asked to shed.
+    polled_at: Option<Time>,
+}
+
+impl Erasure {
+    /// Whether an order waits for this shard. A retired replica has old rows, so it must go early.
+    pub fn is_shedding(&self, now: Time) -> bool {
+        self.polled_at.is_some_and(|at| now - at < FAILOVER)
+    }
 }
 
 #[derive(Default)]
@@ -109,6 +120,7 @@ impl Replication {
     pub fn shed(&mut self, order: u64) -> ErasureStep {
         let mut erasure = std::mem::take(&mut self.checkpointer.erasure);
         let step = self.consult(|node| erasure.shedding.work_for(order).advance(node));
+        erasure.polled_at = Some(self.local.now);
         self.checkpointer.erasure = erasure;
         step
     }

@@ -230,12 +230,12 @@ impl Replica {
     }
 
     /// Rows are dropped only once the latest epoch has two complete replicas elsewhere.
-    pub fn consider_retiring(&mut self, cx: &mut Context, is_memory_tight: bool) {
+    pub fn consider_retiring(&mut self, cx: &mut Context, is_unwanted: bool) {
         // It is kept so that it can catch up by the log, if it is wanted back.
         let is_useless = self.history.as_ref().is_some_and(|it| !it.is_complete())
             && self.following.is_none()
             && self.recovery.is_none();
-        let is_in_the_way = is_memory_tight || is_useless || cx.log_is_full;
+        let is_in_the_way = is_unwanted || is_useless || cx.log_is_full;
         let kept_for = if is_in_the_way { FAILOVER } else { ABSENCE * 3 / 2 };
         let epochs = [cx.route(self.partition), cx.replicated(self.partition)];
         if epochs.iter().any(|epoch| epoch.has_copy_on(cx.me.node)) {

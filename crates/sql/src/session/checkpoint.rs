@@ -75,6 +75,13 @@ pub async fn checkpoint(run: &Run) -> Flow<()> {
         let warning = error!(WARNING, "CHECKPOINT does nothing until `shardline cluster finalize`");
         return Ok(run.notify(Severity::Warning, warning)?);
     }
+    if run.txn.has_changes().await? {
+        let message = "CHECKPOINT cannot run in a transaction that has made changes";
+        let error = error!(ACTIVE_SQL_TRANSACTION, "{message}")
+            .with_detail("It would not erase the rows that this transaction has deleted.")
+            .with_hint("Commit, and then send CHECKPOINT by itself.");
+        return Err(error.into());
+    }
     let sessions = run.sessions()?;
     let keys = loop {
         let (id, processes, keys) = (rand::random(), BTreeMap::new(), BTreeMap::new());

@@ -54,9 +54,24 @@ impl Primary {
         self.cold.as_ref().is_some_and(|it| !it.purges.0.is_empty())
     }
 
+    /// Whether a purge's flush waits for a lock on a range, which an idle transaction may keep for ever.
+    pub fn is_purge_locked_out(&self, replication: &Replication) -> bool {
+        self.next_purge().is_some_and(|(space, purge)| {
+            let view = self.rows(replication).view(space);
+            !purge.is_flushed
+                && view.frozen().is_none()
+                && !self.candidate(space, view, self.is_mapped(replication)).is_ready()
+        })
+    }
+
     /// One space at a time, so that its merge needs the least room on the disk.
-    pub(super) fn advance_purges(&mut self, replication: &mut Replication) -> Option<Job> {
+    fn next_purge(&self) -> Option<(Space, Purge)> {
         let (&space, &purge) = self.cold.as_ref()?.purges.0.iter().min_by_key(|it| it.0)?;
+        Some((space, purge))
+    }
+
+    pub(super) fn advance_purges(&mut self, replication: &mut Replication) -> Option<Job> {
+        let (space, purge) = self.next_purge()?;
         let view = self.rows(replication).view(space);
         let runs = view.runs();
         let is_clean = runs.len() <= 1 && runs.iter().all(|it| it.tombstones() == 0);

@@ -114,7 +114,6 @@ impl Txn {
     fn outline(&self) -> Result<Outline, Abort> {
         self.with_context(|attempt, own, _| {
             attempt.participants.are_ending = true;
-            let may_write = |it: &Participant| it.wrote || it.is_awaited() || !it.unsent.is_empty();
             Outline {
                 is_snapshot: attempt.is_snapshot(),
                 changes_catalog: attempt.catalog.is_changed(),
@@ -123,7 +122,7 @@ impl Txn {
                 // The participants of an interactive transaction have yet to tell this node.
                 may_write: !own.writes.is_empty()
                     || attempt.tries.is_none()
-                    || attempt.participants.values().any(may_write),
+                    || attempt.participants.values().any(Participant::may_write),
                 has_others: !attempt.participants.is_empty(),
             }
         })

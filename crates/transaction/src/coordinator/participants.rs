@@ -227,6 +227,11 @@ impl Participant {
     }
 
     #[inline]
+    pub fn may_write(&self) -> bool {
+        self.wrote || self.is_awaited() || !self.unsent.is_empty()
+    }
+
+    #[inline]
     pub(super) fn place_of_reply(&self, step: u32) -> Option<usize> {
         self.replies.front()?;
         self.replies.binary_search_by_key(&step, |&(step, _)| step).ok()

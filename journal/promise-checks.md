@@ -1086,3 +1086,39 @@ Real processes were recorded against [the list](promise-list.md#new-in-release-0
   One read got 58030, for "no node has a sound copy", though only one disk was damaged. Why no peer gave that file was not traced. All rows were read at the close.
 
 Nothing was run after 47b0e201. Not run: zones, TLS, full disks, S3 and gaps in the archive, more than seven nodes, and `--cold-rows real`. Promises 174, 175, 179 and 187 were not tried here, and 176 to 178, 180, 181 and 184 only in part.
+
+## Groups, encryption, `CHECKPOINT` and admission, at b5f4957b to 930977f0
+
+Somebody who had written none of these tried them on three to five debug nodes, on a host at a load of 70 to 130. So rates count only beside each other.
+
+**One check lost rows, and one left an erased row on the disks. Both are fixed, as are three needless waits or failures.**
+
+| Find | Now |
+|---|---|
+| Rows that were loaded after a pause of expiry were deleted by a sweep under way. 0.5 does it too | [Fixed](expiry-permission.md#a-pause-that-came-during-a-sweep) |
+| `DELETE …; CHECKPOINT` in one message erased nothing. `CHECKPOINT` failed on a whole cluster after a restart, and never ended beside an idle transaction on cold rows | [Fixed](encryption-and-erasure.md#what-outlives-a-delete) |
+| A row's turns held up and refused transactions that did not conflict | [Fixed](admission.md#turns-at-a-rows-home) |
+| A dropped column's values stay on the disks | In the manual |
+| `pg_dump` loses a parent's pause, so its later partitions expire. `shardline backup` keeps it | Open, with a case |
+| Groups are slower than real locks where most members find a late key that exists, or fail on one. Commits in 4 s, before and with groups: 2,283 and 611 for additions to two more rows, 1,240 and 385 for a deferred key that fails one time in five, 1,554 and 763 for a savepoint | Open. One run each |
+
+What held:
+
+| Subject | Tried | Checked |
+|---|---|---|
+| Groups | 34 shapes of a ledger function, with 48 clients on two accounts: unique and foreign keys, upserts, deletes, ranges, triggers, savepoints, errors and sleeps after the draw, two hot rows, reference tables, changes of schema, `setval`, rights. Most also ran with short timeouts, and 6 to 12 each with a kill, a pause, blocks and `--cold-rows tiny`. One ran through splits | Versions and balances form a chain. Ids and times follow it. Each answer is the stored row, and no refusal left one |
+| Groups in the feed | PostgreSQL subscribed, through a kill and a `CHECKPOINT` | Each entry arrived with its account at that version, and the sums were equal |
+| The checker | Seed 70101, with a key: ledger, sequences, cancels, feed and schema, through kills, pauses, added nodes and outages | Every promise, in 26,030 commits, of which 8,907 were in groups |
+| Erasure | 25 ways to delete: `DROP`, `TRUNCATE`, indexes, reference and temporary tables, the catalog, `NOTIFY`, a rolled-back load, a database, an open snapshot, and events that were acknowledged or whose slot was dropped | A search of every node's files. It cannot see into compressed cold files |
+| `CHECKPOINT` under load | Five at once, canceled, beside changes of schema, a paused node, an added one, and kills at five moments; each with a new key. Also on disks that refused inserts, and ones that filled meanwhile | None of 160,000 commits was lost in either of two runs. Without a fault no payment took 0.1 s. Nodes restarted with only the new key |
+| Keys | A key before finalizing, back to 0.5 and forward; a missing key; a backup, an archive, and a standby that was reloaded and promoted under a new key | No plain text. A refused log was left alone |
+| Admission | 400 waiters for locks, 500 sleepers, 600 idle blocks, 600 silent sockets, transfers in opposite orders | Bystanders took under 0.05 s, and nothing was refused |
+| Sequences | 64,000 draws by three roles and a definer, beside `setval` and `ALTER SEQUENCE` | None repeated or fell below a `setval`, and each session's ascended |
+| Expiry | 40 random histories of pause, resume, `DETACH` and `ATTACH`, on three levels | Each partition did as a model of the manual says, but for the first find |
+| A cold start | 32 nodes, four times | It served within 1.4 s, with every row |
+
+Beside 300 statements that each used the CPU for long, a superuser's login and query took up to 2.8 s. Not tried: TLS, zones, power cuts, a cancel request in a storm of logins, and a real full file system.
+
+**The changed harness of `versions/latecomers.rs` is as strict as before.** The deleted gate kept `Ancestors` from being sent below version 5, and the harness now drops that message until it finalizes.
+Position 22 is that message, and only the code behind the gate sends it. The rehearsals are never finalized, so they lose it throughout. No assertion changed.
+The position is a bare number, and nothing fails if it comes to name another message.

@@ -33,12 +33,13 @@ The first plan was to force a checkpoint and trim the log. Reading the code foun
 An order is polled through three stages, and keeps only soft state. A durable order in the catalog would reach nodes that are down, but the operator could not tell when it was done.
 A restart loses the rule against reusing old files, so the order then begins again.
 
-Trying it on real nodes found four more cases.
+Trying it on real nodes found five more cases.
 
 | Case | What happened | Rule |
 |---|---|---|
 | `DELETE …; CHECKPOINT` in one message | It succeeded, and the row was in every log, since the delete had yet to commit | `25001` in a transaction that has changes. To refuse every block, as `VACUUM` does, would fail drivers that always begin one |
-| A replica that has just moved away | Its node keeps it for 30 s, which is the order's patience. So the order failed on a whole cluster after a restart, or took 37 s after `cluster add` | An order retires it early, as a lack of memory does |
+| A replica that has just moved away | Its node keeps it for 30 s, which is the order's patience. The order took 37 s after `cluster add` | An order retires it early, as a lack of memory does |
+| A primary that moves back after a restart | The order failed after 30 s. We first blamed the retired replicas, but it failed without them too. It ran as a whole transaction in that partition, so the move waited for it while it waited for the move | It runs on its session's node, with no branch |
 | Cold rows beneath an idle transaction's range lock | The flush waited, and that counted as work. The order never ended | It counts as being held up |
 | A dropped column | Its values stay in the rows until those are updated | The manual says so. To rewrite every such table is a change of schema's work |
 

@@ -1091,12 +1091,12 @@ Nothing was run after 47b0e201. Not run: zones, TLS, full disks, S3 and gaps in 
 
 Somebody who had written none of these tried them on three to five debug nodes, on a host at a load of 70 to 130. So rates count only beside each other.
 
-**One check lost rows, and one left an erased row on the disks. Both are fixed, as are three needless waits or failures.**
+**One check lost rows, and one left an erased row on the disks. Both are fixed, as are four needless waits or failures.**
 
 | Find | Now |
 |---|---|
 | Rows that were loaded after a pause of expiry were deleted by a sweep under way. 0.5 does it too | [Fixed](expiry-permission.md#a-pause-that-came-during-a-sweep) |
-| `DELETE …; CHECKPOINT` in one message erased nothing. `CHECKPOINT` failed on a whole cluster after a restart, and never ended beside an idle transaction on cold rows | [Fixed](encryption-and-erasure.md#what-outlives-a-delete) |
+| `DELETE …; CHECKPOINT` in one message erased nothing. `CHECKPOINT` failed on a whole cluster after a restart, waited 30 s after a move, and never ended beside an idle transaction on cold rows | [Fixed](encryption-and-erasure.md#what-outlives-a-delete) |
 | A row's turns held up and refused transactions that did not conflict | [Fixed](admission.md#turns-at-a-rows-home) |
 | A dropped column's values stay on the disks | In the manual |
 | `pg_dump` loses a parent's pause, so its later partitions expire. `shardline backup` keeps it | Open, with a case |

@@ -221,6 +221,21 @@ fn a_checkpoint_does_not_wait_for_replicas_that_have_just_moved_away() {
     assert_eq!(in_logs(&cluster, CARD), NO_FILES);
 }
 
+/// After each restart, primaries move back. A move waits for the older transactions in its partition.
+#[test]
+fn a_checkpoint_does_not_hold_up_the_move_that_it_waits_for() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let client = &mut cluster.connect(0);
+    let setup = "SET statement_timeout = '25s'; CREATE TABLE t (id serial PRIMARY KEY)";
+    client.batch_execute(setup).unwrap();
+    for _ in 0..6 {
+        cluster.kill(1);
+        cluster.restart(1);
+        client.batch_execute("INSERT INTO t SELECT FROM generate_series(1, 100)").unwrap();
+        client.batch_execute("CHECKPOINT").unwrap();
+    }
+}
+
 #[test]
 fn a_checkpoint_does_not_succeed_while_a_node_is_down() {
     let cluster = Cluster::start_with(3, &["--partitions", "3"]);

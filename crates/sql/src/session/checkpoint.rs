@@ -75,6 +75,8 @@ pub async fn checkpoint(run: &Run) -> Flow<()> {
         let warning = error!(WARNING, "CHECKPOINT does nothing until `shardline cluster finalize`");
         return Ok(run.notify(Severity::Warning, warning)?);
     }
+    // Away from its session's node it has a branch in a partition, whose move would wait for it.
+    run.go_to_session()?;
     if run.txn.has_changes().await? {
         let message = "CHECKPOINT cannot run in a transaction that has made changes";
         let error = error!(ACTIVE_SQL_TRANSACTION, "{message}")

@@ -60,6 +60,20 @@ The new base may then count on that file. The next base stores it again, as it d
 | A standby | Fetches a file before it logs the record, and deletes it once the applied rows have let go of it. A reload takes hard links to the files that it has |
 | A running node | Asks the archive after every other node. For a file that no read awaits, only at the second try: usually it has just been merged away, and a silent store would hold up the other fetches |
 
+## What was measured
+
+One run, with a debug build on an overloaded host, and all disks in memory. Three nodes with `--memory-limit 400MiB` and a standby of two took 340,000 rows of 2 kB with random keys, and split once.
+The store was away for about a minute of that, in which a node was killed.
+
+| | |
+|---|---|
+| The lag while the store was there, at each of four readings | 1 s or less |
+| The most files that a node kept for the archive, at the end of the outage | 575 MB |
+| The most memory that a node used | 313 MiB |
+| Gaps | None. The promoted standby had the same rows |
+
+No rate or latency of payments was measured, with or without an outage.
+
 ## What is left
 
 - A file that rots in the archive keeps its length, so no base replaces it. `restore --check` names it. Delete it, and the next base stores it again.

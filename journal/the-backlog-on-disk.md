@@ -26,10 +26,11 @@ So `Backlog`, `Congestion` and the probes of the store all stay. Memory is the f
 | At the disk's limit it keeps the oldest records and drops the newest | The instants up to then can still be restored |
 | If a disk is nearly full in an outage, all are dropped | A gap is better than refused payments |
 
-A wrong guess: with the simulator's files of 2 bytes, a spill's own records were enough to begin the next. One seed made 2,863 spills and took 17 s. A spill now needs 2 kB.
+A wrong guess: with the simulator's files of 2 bytes, a spill's own records were enough to begin the next. One seed made 2,863 spills and took 17 s. A partition now needs 2 kB that are not yet in a file.
 
 ## What is left
 
 - The shipper goes oldest first, so after a long outage the latest instant that can be restored stays old until it has caught up.
+- No test waits out the 10 minutes after which files that no node can read are given up.
 - The samples that date an outage's records fill their file after about three days.
 - The limit counts a node's own files. A backup replica's node with a much smaller disk can refuse writes for a moment before its primary drops them.

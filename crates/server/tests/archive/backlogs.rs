@@ -121,3 +121,21 @@ fn a_long_outage_with_a_lost_disk_and_a_power_cut_leaves_no_gap() {
     succeed(&mut restore(&source, &target, during));
     assert_eq!(ask(&mut target.connect(0), "SELECT DISTINCT left(padding, 3) FROM t"), "139");
 }
+
+#[test]
+fn a_disk_that_fills_in_an_outage_gives_up_its_backlog_and_the_gap_shows() {
+    let (source, on_disk) =
+        (archived(1, "2", "300MB"), |it: &_| gauge(it, 0, "backlog_disk_bytes"));
+    source.kill(0);
+    succeed(&mut crate::limits::bad_disks(&source)(source.command(&["start"])));
+    let (away, size) = (source.dir().join("away"), source.dir().join("size"));
+    std::fs::rename(place(&source), &away).unwrap();
+    run(&source, "UPDATE t SET padding = repeat('x', 3000)");
+    eventually("it has spilled", || on_disk(&source) > Some(0));
+    std::fs::write(&size, (20 << 20).to_string()).unwrap();
+    eventually("it has dropped that", || on_disk(&source) == Some(0));
+    std::fs::remove_file(size).unwrap();
+    super::faults::put_back(&away, &source);
+    eventually("the gap shows", || gauge(&source, 0, "gaps") == Some(1));
+    await_success(&mut check(&source, lull()));
+}

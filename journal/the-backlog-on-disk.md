@@ -31,6 +31,7 @@ A wrong guess: with the simulator's files of 2 bytes, a spill's own records were
 ## What is left
 
 - The shipper goes oldest first, so after a long outage the latest instant that can be restored stays old until it has caught up.
+- Only the shipper gives up a file that both replicas have lost, so its partition is not stocked for the rest of the outage. The primary could call `drop_spilled` once every node is up and has failed to supply it.
 - No test waits out the 10 minutes after which files that no node can read are given up.
 - The samples that date an outage's records fill their file after about three days.
 - The limit counts a node's own files. A backup replica's node with a much smaller disk can refuse writes for a moment before its primary drops them.

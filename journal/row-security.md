@@ -36,6 +36,12 @@ If the policy fits in the scans, the query's conditions are appended behind it a
 A first draft let a condition pass any barrier if the parts that use columns cannot fail, which is PostgreSQL's rule. But errors in constants are raised here only when they are reached.
 So `balance <> 777 OR 1 / (SELECT 0) = 1` tells whether a hidden balance is 777. Now nothing that can fail passes, and an operand such as `$1 + 1` is worked out before any row is read.
 
+That still left two ways to test a guess at a hidden value, and [a later check](promise-checks.md#row-security-and-the-memory-ledger) found both.
+
+- A variable counted as leakproof. But one that stands for a failed subquery raises that error in the first row that reads it. Such a variable is now read before any row is.
+- `n = 1 / (SELECT 0)` could name a key. If a join then offered a better key, it became the scan's first condition, ahead of the policy. A scan now remembers its barrier's conditions, and keeps them first.
+  Working out every such operand early was rejected: it would fail `$1 = 0 OR n = 1 / $1`, and put a step before a payment's update.
+
 ## Parameters beside the rows
 
 Every job already carries its session's settings. Within a policy, `current_setting('app.city')` becomes `Op::Setting`, which reads them from the context as the time zone is read. `current_user` becomes a constant.

@@ -8,7 +8,7 @@
 
 use shardline_value::Type;
 
-use super::pushdown::{Pusher, is_plain};
+use super::pushdown::Pusher;
 use super::{Comparison, Expr, Op, Operator, Plan, Slot};
 
 impl Pusher<'_> {
@@ -17,6 +17,7 @@ impl Pusher<'_> {
         if only_scans(&input, true) {
             input = self.push(input, Vec::new());
             if only_scans(&input, false) {
+                self.keep_first(&mut input);
                 return self.push(input, conditions);
             }
         }
@@ -33,8 +34,17 @@ impl Pusher<'_> {
             .filter(kept)
     }
 
+    /// A query's `id = 1 / $1` may name a key, and later give way to a better one. It must not then come first.
+    fn keep_first(&self, plan: &mut Plan) {
+        if let Operator::Scan(scan) = &mut plan.operator {
+            scan.guards = scan.all_conditions(&self.database.schema.tables[&scan.table]);
+        }
+        plan.inputs.iter_mut().for_each(|input| self.keep_first(input));
+    }
+
     /// In `id = $1 + 1`, the sum could fail only if some row is there. So it is worked out first.
     fn as_leakproof(&mut self, condition: &Expr, early: &mut Vec<(Slot, Expr)>) -> Option<Expr> {
+        let is_leakproof = |expr: &Expr| is_leakproof(expr, &self.fallible);
         if is_leakproof(condition) {
             return Some(condition.clone());
         }
@@ -51,6 +61,17 @@ impl Pusher<'_> {
         });
         Some(Expr::Apply(op.clone(), operands.collect()))
     }
+}
+
+/// The variables that stand for subqueries. If one of those fails, its error is raised by the first row that reads it.
+pub(super) fn fallible_variables(plan: &Plan) -> Vec<Slot> {
+    let mut slots = Vec::new();
+    plan.visit_plans(&mut |plan| {
+        if let Operator::Let(variables) = &plan.operator {
+            slots.extend(variables.iter().filter(|it| it.1.waits()).map(|it| it.0));
+        }
+    });
+    slots
 }
 
 /// Comes once no condition will move any more.
@@ -80,7 +101,7 @@ fn is_comparison(op: &Op) -> bool {
     }
 }
 
-fn is_leakproof(expr: &Expr) -> bool {
+fn is_leakproof(expr: &Expr, fallible: &[Slot]) -> bool {
     !expr.contains(&|part| match part {
         Expr::Apply(Op::And | Op::Or | Op::Not | Op::IsNull | Op::Array, _) => false,
         Expr::Apply(Op::Cast(cast), _) => {
@@ -88,6 +109,7 @@ fn is_leakproof(expr: &Expr) -> bool {
             !(from.is_integer() && to == Type::INT8 || from.is_string() && to == Type::TEXT)
         }
         Expr::Apply(op, _) => !is_comparison(op),
-        plain => !is_plain(plain),
+        Expr::Variable(slot) => fallible.contains(slot),
+        Expr::Constant(_) | Expr::Column(_) => false,
     })
 }

@@ -3,6 +3,7 @@
 //! The right side of a join also gets a narrowed plan, if knowing the join's keys would help it.
 
 use super::access_path::restricted;
+use super::barrier::fallible_variables;
 use super::distribute::keys_below;
 use super::extremes::read_only_ends;
 use super::join_order::is_reorderable;
@@ -17,12 +18,15 @@ const LARGEST_REPLANNED: usize = 16;
 const LARGEST_SEMI_JOINED: usize = 256;
 
 pub fn push_down(database: &Database, slots: &mut Slots, plan: Plan) -> Plan {
-    Pusher { database, slots }.push(plan, Vec::new())
+    let fallible = fallible_variables(&plan);
+    Pusher { database, slots, fallible }.push(plan, Vec::new())
 }
 
 pub(super) struct Pusher<'a> {
-    database: &'a Database,
+    pub database: &'a Database,
     pub slots: &'a mut Slots,
+    /// See [`fallible_variables`].
+    pub fallible: Vec<Slot>,
 }
 
 impl Pusher<'_> {

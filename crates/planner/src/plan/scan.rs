@@ -36,6 +36,9 @@ pub struct Scan {
     /// Only the binder needs it. See `bind::recheck`.
     #[serde(skip)]
     pub clause: Option<Clause>,
+    /// The conditions from beneath a barrier, which stay first whichever key is chosen. Only the planner needs them.
+    #[serde(skip)]
+    pub guards: Vec<Expr>,
 }
 
 /// Which query's locking clause reaches a scan, as PostgreSQL plans it.
@@ -112,6 +115,7 @@ impl Scan {
             limit: None,
             wanted: vec![true; table.columns.len()],
             clause: None,
+            guards: Vec::new(),
         }
     }
 
@@ -305,7 +309,14 @@ impl Scan {
             KeyPart::Is(value) => Some(Expr::equal(Expr::Column(column), value.clone())),
             KeyPart::In(_) => None,
         });
-        named.chain(self.conditions.iter().cloned()).collect()
+        let mut conditions = Vec::from_iter(named.chain(self.conditions.iter().cloned()));
+        // A key's equality has its column on the left, however it was written.
+        let is_same =
+            |a: &Expr, b: &Expr| a == b || a.readings().any(|it| b.readings().next() == Some(it));
+        conditions.sort_by_key(|condition| {
+            self.guards.iter().position(|it| is_same(it, condition)).unwrap_or(usize::MAX)
+        });
+        conditions
     }
 
     fn by(&self, table: &Table, index: Option<usize>, conditions: Vec<Expr>) -> Scan {

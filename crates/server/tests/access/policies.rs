@@ -49,6 +49,8 @@ fn no_error_tells_of_a_hidden_row_whatever_the_form_of_the_policy() {
         "tell(holder) AND id = 2",
         "balance = 777 AND city = 2 / (SELECT count(*) - 1 FROM members) + id",
         "(balance <> 777 OR 1 / (SELECT 0) = 1) AND id = 2",
+        // A subquery's error is raised by the first row that reads its result.
+        "(balance <> 777 OR city = (SELECT 1 / (city - 1) FROM members)) AND id = 2",
         "(id = 2 AND holder::int = 5 OR holder = 'secret' AND 1 / (balance - 777) = 5)",
         "id IN (SELECT city FROM members WHERE city = holder::int + 9)",
     ];
@@ -81,6 +83,26 @@ fn no_error_tells_of_a_hidden_row_whatever_the_form_of_the_policy() {
     assert_eq!(copied, "1\n");
     assert_eq!(ask(&mut tenant, "COPY wallets FROM STDIN"), "0A000");
     assert_eq!(ask(&mut tenant, "SELECT * FROM wallets TABLESAMPLE partition(0)"), "0A000");
+}
+
+#[test]
+fn whether_a_statement_fails_does_not_depend_on_a_hidden_value() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    admin
+        .batch_execute("ALTER TABLE wallets ADD n int; CREATE INDEX ON wallets (balance, n)")
+        .unwrap();
+    // The index serves these conditions until the join offers a better key.
+    let by_displaced_key = "SELECT id FROM (VALUES (2), (4)) v (k) JOIN wallets ON id = k
+        WHERE balance = GUESS AND n = 1 / (SELECT 0)";
+    let by_subquery = "SELECT id FROM wallets WHERE balance = GUESS AND city > (VALUES (1), (2))";
+    for policy in [OWN_CITY, "EXISTS (SELECT FROM members m WHERE m.city = wallets.city)"] {
+        admin.batch_execute(&format!("ALTER POLICY own ON wallets USING ({policy})")).unwrap();
+        for sql in [by_displaced_key, by_subquery] {
+            let [right, wrong] =
+                ["777", "778"].map(|it| ask(&mut tenant, &sql.replace("GUESS", it)));
+            assert_eq!(right, wrong, "{sql}, under {policy}");
+        }
+    }
 }
 
 #[test]

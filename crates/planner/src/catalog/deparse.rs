@@ -320,6 +320,11 @@ impl Printer<'_> {
     }
 
     fn row_now(&self, at: usize, old: &str) -> Option<&str> {
+        // A table in a policy's subquery keeps its old name, as an alias.
+        let is_item = |it: &Binding| matches!(it, Binding::Alias(alias) if alias.name == old);
+        if self.definition.bindings.values().any(is_item) {
+            return None;
+        }
         let (&id, _) = self.definition.layouts.iter().find(|(_, layout)| layout.name == old)?;
         let (table, token) = (self.schema.tables.get(&id)?, self.tokens[at]);
         let is_due = table.name != old && !self.edits.iter().any(|it| it.0.contains(&token.start));

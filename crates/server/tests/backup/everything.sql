@@ -149,15 +149,16 @@ INSERT INTO guarded VALUES (1), (2);
 CREATE ROLE lodger CONNECTION LIMIT 3;
 CREATE ROLE inspector BYPASSRLS;
 CREATE TABLE rooms (n int PRIMARY KEY, lodger text);
-CREATE TABLE leases (n int PRIMARY KEY);
+CREATE TABLE lets (n int PRIMARY KEY);
 INSERT INTO rooms VALUES (1, 'lodger'), (2, 'lodger'), (3, 'other');
-INSERT INTO leases VALUES (1), (3);
+INSERT INTO lets VALUES (1), (3);
 CREATE POLICY own ON rooms FOR SELECT TO lodger, inspector USING (lodger = current_user);
-CREATE POLICY leased ON rooms AS RESTRICTIVE USING (EXISTS (SELECT FROM leases WHERE n = rooms.n))
+CREATE POLICY leased ON rooms AS RESTRICTIVE USING (EXISTS (SELECT FROM lets WHERE lets.n > 0 AND n = rooms.n))
     WITH CHECK (doubled(n) < 9);
 COMMENT ON POLICY own ON rooms IS 'By name';
 ALTER TABLE rooms ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 ALTER TABLE rooms RENAME TO flats;
+ALTER TABLE lets RENAME TO leases;
 CREATE VIEW own_flats WITH (security_barrier, security_invoker) AS TABLE flats;
 GRANT SELECT ON flats, own_flats, leases TO lodger;
 GRANT SELECT (n), UPDATE (lodger) ON flats, own_flats TO inspector;

@@ -367,6 +367,29 @@ fn a_damaged_log_that_takes_the_disks_room_is_deleted_once_its_partitions_are_re
     cluster.wait();
 }
 
+#[test]
+fn a_rebuild_does_not_wait_for_the_room_that_its_damaged_log_takes() {
+    let cluster = Cluster::unstarted();
+    let on_small_disks = bad_disks(&cluster);
+    succeed(on_small_disks(cluster.start_command()).args(["--nodes", "3", "--partitions", "24"]));
+    let insert = "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 54000) n";
+    let mut client = create_table(&cluster);
+    [insert, "UPDATE t SET filler = upper(filler)"]
+        .iter()
+        .for_each(|it| client.batch_execute(it).unwrap());
+    // The other two have no room for the rows of the third, whose own disk is the smallest.
+    fs::write(cluster.dir().join("size"), (200 << 20).to_string()).unwrap();
+    let node = cluster.node_dir(2);
+    fs::write(node.join("size"), (128 << 20).to_string()).unwrap();
+    cluster.kill(2);
+    fs::write(node.join("log/manifest"), "damaged").unwrap();
+    let restart = cluster.command(&["restart", "--node", "2"]);
+    succeed(on_small_disks(restart).env("BAD_DISK_MARKERS", &node));
+    assert!(cluster.messages(2).contains("set-aside-1"));
+    eventually("it is deleted", || !node.join("log/set-aside-1").exists());
+    cluster.wait();
+}
+
 /// Under load, one node's writes or syncs begin to fail. `meanwhile` ends with a disk that works again.
 fn a_disk_goes_bad(fault: &str, message: &str, meanwhile: impl Fn(&Cluster, &Path)) {
     let cluster = Cluster::start(4);

@@ -20,11 +20,14 @@ const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
 pub struct DiskWatch {
     directory: File,
     is_short: Cell<bool>,
+    /// The size of a damaged log that will be deleted once its partitions have been rebuilt.
+    pub reclaimable: Cell<u64>,
 }
 
 impl DiskWatch {
     pub fn new(log_directory: &Path) -> io::Result<DiskWatch> {
-        Ok(DiskWatch { directory: File::open(log_directory)?, is_short: Cell::new(false) })
+        let directory = File::open(log_directory)?;
+        Ok(DiskWatch { directory, is_short: Cell::new(false), reclaimable: Cell::new(0) })
     }
 
     pub fn is_short(&self) -> bool {
@@ -62,8 +65,10 @@ impl DiskWatch {
         }
         // While they commit they are there twice, and the backup replicas take as much again.
         let for_transactions = (for_log / 2).saturating_sub(rows) / 4;
+        // A rebuild must not wait for the room that only its own end frees. But its rows must fit twice meanwhile.
+        let for_copies = capacity + self.reclaimable.get() / LOG_BYTES_PER_ROW_BYTE;
         Room {
-            row_capacity: room.row_capacity.min(capacity),
+            row_capacity: room.row_capacity.min(for_copies).min(for_log / 2),
             disk: DiskRoom { for_log, for_transactions, is_short },
             ..room
         }

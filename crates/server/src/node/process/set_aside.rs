@@ -21,8 +21,10 @@ pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)
     let is_in_the_way =
         || server.common.memory.room().is_some_and(|it| bytes > it.disk.for_log / 8);
     while bytes > 0 && !(is_in_the_way() && server.shard.node().has_outlived_earlier_logs()) {
+        server.disk_space.reclaimable.set(if is_in_the_way() { bytes } else { 0 });
         tokio::time::sleep(FAILOVER).await;
     }
+    server.disk_space.reclaimable.set(0);
     for (path, _) in logs {
         spawn_blocking(move || match fs::remove_dir_all(&path) {
             Ok(()) => info!(?path, "deleted a damaged log, whose partitions have been rebuilt"),

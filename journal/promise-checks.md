@@ -1122,3 +1122,35 @@ Beside 300 statements that each used the CPU for long, a superuser's login and q
 **The changed harness of `versions/latecomers.rs` is as strict as before.** The deleted gate kept `Ancestors` from being sent below version 5, and the harness now drops that message until it finalizes.
 Position 22 is that message, and only the code behind the gate sends it. The rehearsals are never finalized, so they lose it throughout. No assertion changed.
 The position is a bare number, and nothing fails if it comes to name another message.
+
+## Row security and the memory ledger
+
+Debug builds of bca9f270 and b25fa646, on three real processes and a crowded host. PostgreSQL 15 was the reference.
+
+**A tenant could test guesses at a hidden value, in two ways. A rebuild could wait for ever. No commit was lost, and no hidden row was changed.**
+
+Comparing with PostgreSQL does not show a leak by errors, since the two may differ harmlessly in when they raise one.
+What showed both was to run each statement on two of our own databases that differ only in their hidden rows. The answers must be equal, errors included.
+
+| Tried | Result |
+|---|---|
+| 3,900 statements under 14 forms of policy or barrier view, on four layouts of table: keys, indexes, joins, aggregates, locking clauses, writes, `MERGE` and functions | No answer or error quoted a hidden value |
+| 6,800 such statements and 2,700 random ones, with and without the hidden rows | **133 of the random ones differed,** in [two ways](row-security.md#keeping-conditions-off-hidden-rows). Both are fixed, and 3,700 more showed no difference |
+| About 130 statements on granted columns: whole rows, aliases, joins, upserts, `MERGE`, `COPY`, views, functions and the details of errors | Held |
+| About 35 changes of schema and foreign keys' actions under `FORCE`: checks, rewrites, indexes, partitions and materialized views | No hidden row was skipped or lost. PostgreSQL skips them when it validates a foreign key |
+| Definers, invoker views, inlined functions, defaults, transition tables, cursors and prepared statements across changes of role and membership, and the `shardline_*` views | Held |
+| 44 clients and 300 roles on two hot rows, with 60 changes of a policy and a kill: 75,000 statements | No forbidden write committed, no allowed one was refused, and no read used an old policy. The last agent took part; groups did not form |
+| A restore from the archive, and expiry under `FORCE` | Held |
+| A backup after a table in a policy's subquery was renamed | **The policy could not be restored,** as the backup said. Fixed |
+| Nodes five sixths full lose one, under updates. Then a node is added; or the lost one returns empty; or each survivor is restarted; or one loses its disk; or the lost one is forgotten; or the cluster is not finalized | Whole each time, with every acknowledged update. **A lost disk and a restart each took a node [past its limit](the-memory-ledger.md#what-is-left)** |
+| A damaged log on a small disk, while the other nodes are full | **The rebuild waited for the room that only its end would free.** 0.5 was whole in 4 s. Fixed, unless the rows do not fit twice beside that log |
+
+- A backup refuses a policy whose subquery has an alias that its own table has since been renamed to. It says so, and the restored table lacks that policy.
+- `NOWAIT` on a scan waits for a block that has locked the same table by a scan. So it did in 0.5.
+- Not tried: the feed, amended rows, and policies beside cold rows.
+
+### The tests that were changed
+
+Of the two in `transaction/src/tests/moves.rs`, the first is as strict as it was.
+The second used to show that a partition gets a new backup though no node has room. It now shows that some rebuild waits, and that all end once there is room.
+It does not check that the partition commits meanwhile, nor that the full node takes no rows. `versions/ledger.rs` checks both.

@@ -81,4 +81,6 @@ The survivors came within 4 MiB of refusing, though. By reading, the balancer to
 - Statements, small commits, the archive's backlog and cold files' filters hold no lease. They lower the capacity once they are measured.
 - The balancer does not count cold files' bytes.
 - A sender rewinds its rows to the commit point, which copies the leaves that the retained log has touched. Nothing reserves that.
+- A restart while rebuilds wait can pass the limit. Of 240 MiB, a replay took 229 and 245 MiB, and 265 and 282 after a `forget`. The copies that were begun and given up may be the cause; that is not traced.
+- A damaged log counts as room for the rebuild that will free it, but only while the rows fit twice beside it. Otherwise the rebuild waits until someone moves that log away.
 - A node is about 4% larger after a replay than it was before. That is not traced.

@@ -39,9 +39,10 @@ const ROWS: [&str; 9] = [
 /// Counts what one of Kestrel's payments costs, over all nodes
 #[derive(Parser)]
 struct Args {
-    /// Each is tap, pay, transfer, wallet, read, update, block, new-order, payment, shuffle, wholesale-order or wholesale-payment,
+    /// Each is tap, pay, transfer, wallet, read, update, block, new-order, payment, shuffle, wholesale-order, wholesale-payment or a default,
     /// with perhaps :VARIANT, one of pgbench's protocols (+prepared, +extended or +simple), +tenant or +policies, and +archive
-    #[arg(default_values = ["tap", "pay", "tap:production", "pay:production"])]
+    #[arg(default_values = ["tap", "pay", "tap:production", "pay:production", "ledger", "ledger-serial",
+        "ledger-wallet", "ledger-clock", "ledger-balance", "ledger-index", "ledger-block", "ledger-touch"])]
     cases: Vec<String>,
     /// Count instructions too, and leave a profile of each case here, for callgrind_annotate
     #[arg(long, value_name = "DIR")]

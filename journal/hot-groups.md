@@ -48,10 +48,26 @@ The first version met those, and was poor in other shapes. These are commits a r
 
 **A wrong guess.** We blamed the low rates of the last three on spoilt numbers, and made the trips after a spoiling larger. That gave 1.6 to 1.8. The counts then showed 60 groups for 370 commits, and a wait for the lock in nearly every run.
 
+**Groups that commit one member are worse than locks.** Where a member's late key exists already, each group was cut short at its first or second member, and such shapes ran 2 to 4 times slower than before groups.
+Now a group that commits fewer than three counts against its row, which soon goes back to locks. Members also share the ranges that they read at the agent.
+These are commits in 4 s, by 48 clients of a debug build on a crowded host, one run each.
+
+| After the posting comes | Before | After |
+|---|--:|--:|
+| Nothing | 9,624 | 9,196 |
+| An addition to one of a few other rows | 371 | 1,085 |
+| A deferred foreign key that fails one in five | 244 | 677 |
+| A savepoint that is rolled back | 571 | 1,634 |
+| A read of a range at the agent | 1,024 | 4,760 |
+| An upsert of one of seven rows | 1,098 | 1,614 |
+
+**The target of 20,000 a second for `scripts/idioms`' `pay-returning` has not been shown.** The only runs were on a host with a load of 136.
+With 512 clients it made 6,622 there, against 5,192 for `pay` and 149 in 0.5. With 64 it made 2,410, against 2,936 for `pay`.
+
 ## What it replaced, and what it did not
 
 The replay of the first run's times is gone, with the recording of every `clock_timestamp()`. So is the retry with real locks at a draw, except before cluster version 6.
-`Heat::divergences` stays. A group locks only keys, so a hot value that chooses a range in another partition still makes speculation useless.
+`Heat::divergences` stays, for those groups, and for another reason. A group locks only keys, so a hot value that chooses a range in another partition still makes speculation useless.
 
 ## Tests
 

@@ -10,7 +10,7 @@ use shardline_replication::{PartitionId, Time};
 use shardline_store::Batch;
 
 use super::numbers::Numbers;
-use super::shared_by;
+use super::{is_plain_read, shared_by};
 use crate::feed::Timestamp;
 use crate::ids::{Key, Row};
 use crate::last_agent::MOST_LOCKS;
@@ -30,8 +30,8 @@ pub(crate) struct Common {
     pub(super) written: RefCell<BTreeMap<Place, Option<Row>>>,
     /// The rows elsewhere that it has locked before any run.
     pub(super) locked: BTreeMap<Place, (Mode, Option<Row>)>,
-    /// The rows at the agent that its members have locked only as they ran.
-    pub(super) held_here: RefCell<BTreeMap<Key, Mode>>,
+    /// What its members have locked at the agent only as they ran.
+    pub(super) held_here: RefCell<Vec<(Target, Mode)>>,
     pub(super) numbers: RefCell<Numbers>,
     /// When the present run began, or last had a draw answered.
     pub(super) running_since: Cell<Time>,
@@ -81,11 +81,12 @@ impl Common {
 
     /// Returns whether that is news. If not, any numbers from before the lock are spoilt already.
     fn note_held_here(&self, target: &Target, mode: Mode) -> bool {
-        let Target::Key(key) = target else { return true };
         let held = &mut *self.held_here.borrow_mut();
-        let known = held.get(key).copied();
-        let all = known.map_or(mode, |it| join(it, mode));
-        held.insert(key.clone(), all) != Some(all)
+        let is_news = !held.iter().any(|(it, how)| it.covers(target) && join(*how, mode) == *how);
+        // The queue's mode keeps out every other reader and writer.
+        let how = if is_plain_read(target, mode) { mode } else { Mode::Exclusive };
+        held.extend(is_news.then(|| (target.clone(), how)));
+        is_news
     }
 
     fn add_late_key(&self, shadow: &mut Shadow, key: &Key, mode: Mode) {
@@ -157,7 +158,7 @@ impl Txn {
         let takes =
             |mode| Ok(self.request_lock(target, mode, IfBlocked::Refuse)? != Grant::Refused);
         if !(was_held
-            || mode.is_read() && takes(mode.into())?
+            || is_plain_read(target, mode) && takes(mode.into())?
             || takes(shared_by(group.holder, mode))?)
         {
             return Err(Abort::Diverged);

@@ -99,6 +99,11 @@ fn shared_by(holder: Borrower, mode: Mode) -> LockMode {
     }
 }
 
+/// Whether a member takes an ordinary lock. It does not on a range, where the next member may insert.
+fn is_plain_read(target: &Target, mode: Mode) -> bool {
+    mode.is_read() && matches!(target, Target::Key(_))
+}
+
 fn hot_keys(skipped: &[Skipped]) -> impl Iterator<Item = &Key> {
     skipped.iter().filter(|it| it.is_hot).map(|it| it.target.start())
 }
@@ -176,7 +181,7 @@ impl Txn {
         // Its own rows come first, for the same reason as in a run by itself.
         for Skipped { target, mode, is_hot, timeout } in skipped.iter().cloned().chain(borrowed) {
             let mode = match without_claims(mode) {
-                mode if mode.is_read() && !is_hot => mode.into(),
+                mode if is_plain_read(&target, mode) && !is_hot => mode.into(),
                 mode => shared_by(queue.holder, mode),
             };
             let lock = async |left| self.lock(target.clone(), mode, left).await;

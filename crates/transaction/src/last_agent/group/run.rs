@@ -16,6 +16,7 @@ use crate::last_agent::MOST_BYTES;
 use crate::last_agent::rerun::{Rerun, Shadow};
 use crate::locks::join;
 use crate::message::{Finish, Op};
+use crate::participant::primary::Primary;
 use crate::timeouts::commit_time;
 use crate::{Abort, Halt, Mode, Txn};
 
@@ -24,6 +25,7 @@ const MOST_MEMBERS: usize = 256;
 const MOST_GROUP_BYTES: usize = 4 * MOST_BYTES;
 /// A member whose late keys have failed it so often is given back to its coordinator.
 const MOST_FAILURES: u32 = 3;
+const FEWEST_WORTHWHILE: usize = 3;
 
 /// A member's run, which counts only if its late keys are as it has assumed.
 pub(super) struct Run {
@@ -62,15 +64,16 @@ impl Run {
     }
 
     /// Returns whether its late keys are locked, and as it has seen them. Notes the rows that it has missed.
-    fn check(&mut self, findings: &Findings) -> bool {
+    /// `is_foreseen` says that a first run holds one of the group's keys.
+    fn check(&mut self, findings: &Findings, is_foreseen: bool) -> bool {
         let (mut is_right, mut is_refused, mut found) = (true, false, Vec::new());
-        let mut is_contested = false;
+        let mut is_contested = is_foreseen;
         for (partition, late) in self.late_keys() {
             let &LateKey { ref key, mode, is_assumed, is_read, follows_draw } = late;
             let is_relied_on = is_assumed && is_read;
             match findings.get(&(partition, key.clone())).map(|(_, finding)| finding) {
                 None | Some(Finding::Refused) => {
-                    // First runs stop at a draw, so they are not what holds a key that comes after one.
+                    // Most first runs stop at a draw, and so do not hold the keys that come after one.
                     (is_refused, is_contested) = (true, is_contested || !follows_draw);
                 }
                 Some(Finding::Deleted) => is_right &= !is_relied_on,
@@ -82,7 +85,7 @@ impl Run {
         }
         is_right &= found.is_empty() && !is_refused;
         let Member { txn, hot_keys, .. } = &self.member;
-        if is_contested {
+        if is_refused && is_contested {
             _ = txn.with_primary(|primary, node| {
                 node.count("late_key_refused");
                 primary.groups.contested.extend(hot_keys.iter().map(|it| (it.clone(), node.now())));
@@ -153,7 +156,7 @@ impl Queue {
             let again = group.run_group(&self, members, &mut popular).await;
             group.shared.state().discard(group.attempt);
             for member in again.into_iter().rev() {
-                match member.failures < MOST_FAILURES {
+                match member.may_try_again() {
                     true => self.waiting.borrow_mut().push_front(member),
                     false => member.end(Err(Abort::Diverged.into())),
                 }
@@ -179,6 +182,25 @@ impl Queue {
 }
 
 impl Member {
+    /// For the first member of a group to be wrong, with so many ahead of it. A group holds the row for longer
+    /// than a transaction that locks it, so a row whose groups commit next to nothing goes back to locks.
+    fn note_cut(&self, ahead: usize) {
+        _ = self.txn.with_primary(|primary, node| {
+            node.count("group_cut_short");
+            for _ in ahead..FEWEST_WORTHWHILE {
+                self.hot_keys.iter().for_each(|key| primary.hot_keys.count_divergence(key));
+            }
+        });
+    }
+
+    fn may_try_again(&self) -> bool {
+        let is_given_up =
+            |it: &Primary| self.hot_keys.iter().any(|key| it.hot_keys.is_given_up(key));
+        self.failures == 0
+            || self.failures < MOST_FAILURES
+                && self.txn.with_primary(|it, _| is_given_up(it)) != Ok(true)
+    }
+
     fn open_attempt_of_group(&self) -> Result<Txn, Abort> {
         let Member { txn, catalog, .. } = self;
         let (id, here) = (txn.shared.state().new_attempt_id(), txn.partition());
@@ -252,16 +274,19 @@ impl Txn {
 
         let mut again = match self.prepare_late_keys(&runs, &common).await {
             Ok(findings) => {
-                let verdicts = Vec::from_iter(runs.iter_mut().map(|it| it.check(&findings)));
-                let right = verdicts.iter().take_while(|&&it| it).count();
-                let mut behind = runs.split_off(right);
-                // One whose first run has foreseen a key that the group lacks can commit only if it is first.
                 let refused = findings.iter().filter(|(_, it)| matches!(it.1, Finding::Refused));
                 let refused = Vec::from_iter(refused.map(|(place, _)| place));
-                behind.sort_by_cached_key(|run| !refused.iter().any(|it| run.has_voted_for(it)));
-                if !behind.is_empty() {
-                    self.shared.state().replication.count("group_cut_short");
+                let has_foreseen = |run: &Run| refused.iter().any(|it| run.has_voted_for(it));
+                let is_foreseen = runs.iter().any(has_foreseen);
+                let verdicts =
+                    Vec::from_iter(runs.iter_mut().map(|it| it.check(&findings, is_foreseen)));
+                let right = verdicts.iter().take_while(|&&it| it).count();
+                let mut behind = runs.split_off(right);
+                if let Some(Run { member, .. }) = behind.first() {
+                    member.note_cut(right);
                 }
+                // One whose first run has foreseen a key that the group lacks can commit only if it is first.
+                behind.sort_by_cached_key(|run| !has_foreseen(run));
                 let mut again = self.commit_group(runs).await;
                 again.extend(behind.into_iter().map(|it| it.member));
                 again

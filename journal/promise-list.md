@@ -210,3 +210,27 @@ Added at e2a41aa5. The numbers go on from those of [the last verdicts](promise-v
 | 187 | A record, loop or cursor whose answer could differ from PostgreSQL's is refused. | sql | (The SQL files); by hand |
 
 Cold rows are off and must not be used, so nothing is promised of them yet.
+
+## With admission, groups, encryption and row security
+
+Added at db206ef5. Row 200 replaces the last sentence of 178, and 192 qualifies the rebuild that the table of faults promises.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 188 | An overloaded cluster serves at about its capacity, and refuses the rest with 40001. A refused transaction has locked and written nothing. | clients | Safety: (overload). Capacity: (the scale simulator's collapses) |
+| 189 | A transaction waits `--max-queue-wait` at most to start, at its node and then at its first row. A wait for a lock is not overload, and blocked transactions keep nobody else out. | clients, architecture, P5 | (The server's tests); by hand |
+| 190 | Clients that reconnect together get in, and one that has hung up costs no login. | clients | (overload), for safety; (the collapse `login-storm`) |
+| 191 | A gap between a link's writes changes no answer, and an idle link sends at once. | architecture | (delay, slow-machine), for safety; (the collapses `swamped-…`) |
+| 192 | A rebuild, move or split reserves its room first, and waits if there is none. It goes on by itself once there is. ▲ P says that redundancy rebuilds itself, without that condition. | operations, P6 | `whole-again`, `no-crash` (with `beside.py filler`); (the server's tests) |
+| 193 | While a rebuild waits, reads go on and each commit is synced on two machines. ▲ Once its log has taken a 64th of a node, every write gets 53200, deletes too. | operations, P1 | `saved` (with `beside.py filler`); (the simulator) |
+| 194 | A group on a hot row commits each member once, with the row's exact values. Ids and times follow the order of its updates. ▲ A client that draws a number may later find several entries with lower ones. | sql, D17, P2 | + ledger; (overload); (the simulator, from seed 3,500,000,000) |
+| 195 | With `--key-file`, in a finalized cluster, no file of the log has a row in the clear. A node that lacks a key refuses to start, and keeps its log. | encryption | (erasure) with `SHARDLINE_KEY_FILE`; (the server's tests) |
+| 196 | Once `CHECKPOINT` succeeds, no node's log has a value that was deleted before it began, and each log is under the first key. ▲ A dropped column's values stay until each row is updated. | encryption | (erasure), with no key; (the server's tests) |
+| 197 | `CHECKPOINT` loses nothing and repeats nothing, whoever dies during it. It fails with 55000 after 30 s without a whole cluster. ▲ It can turn a result into 08007. | encryption, P1 | All safety verdicts (erasure) |
+| 198 | Policies bind every read and write, and a query's conditions never see a hidden row. Grants on columns likewise. ▲ A tenant can lock another's hidden rows, which P6 forbids, unless its column leads the key. | security, P6 | (`routes::`, `pairs::`); by hand |
+| 199 | A change of policy holds on every node from its commit, for snapshots too. | security, P2 | (erasure) |
+| 200 | An outage of the archive's store leaves no gap, through restarts, failovers, moves and splits, until the backlog reaches `--max-archive-backlog`. | archive | `--restores`, with the store taken away; (the simulator) |
+| 201 | Cold rows, which are still off by default, are archived, restored and split like others. | architecture | `--restores` with `SHARDLINE_COLD_ROWS=tiny`; (the simulator) |
+| 202 | A table whose expiry is paused loses no row that is loaded afterwards. | operations | (The server's tests); by hand |
+| 203 | A node counts a role's or a database's sessions, and refuses one over the limit with 53300. | security | (The server's tests) |
+| 204 | Blocks that add to a hot row, assign its other columns and then only insert share that row, and no answer changes. | sql, P2 | + doors; (the simulator, from seed 3,750,000,000) |

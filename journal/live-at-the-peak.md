@@ -7,6 +7,25 @@ Plain Kestrel's are 5 and 10 ms, and 450,000.
 All runs are of `scripts/measure --nodes 4 --riders=1000000`, on a fresh virtual machine with 32 CPUs (AMD EPYC). The nodes, the load and the archive share those and one disk.
 *Wait* is the seconds for which its CPUs waited for their host, in the round that had the run. The books were right after every run. Builds have no profile unless it says so.
 
+## The result
+This is a guided build of `db206ef5` with the longer lead below, and without encryption. **Every target is missed,** plain Kestrel's tail only narrowly.
+
+| | Wait | Thousand tx/s | p99, ms | p99.9 |
+|---|---|---|---|---|
+| Plain at 220,000 for 180 s | 9.0; 4.0; 6.1 | 220 | 6.0; 4.9; 5.3 | 12.4; 8.3; 8.4 |
+| Plain, flat out for 6 s | 62; 3.0; 2.2 | 352; 376; 384 | 15; 13; 13 | 19; 18; 17 |
+| `live`, flat out for 6 s | The same | 228; 262; 245 | 31; 27; 29 | 48; 37; 42 |
+| `live` at 220,000 for 180 s, once | 62 | 204 | 13,107 | 13,959 |
+| `live` at 170,000 for 180 s, twice | 3.0; 2.2 | 170 | 432; 93 | 618; 221 |
+| `live+faults` at 130,000 for 42 s, with the kill's second | 9.0; 4.0; 6.1 | 130 | 104; 146; 144 | 276; 274; 287 |
+
+The rate was lowered because the first run of `live` fell behind. So 220,000 was not tried on a quiet host.
+With faults, the second of the kill had a p99 of 311 to 319 ms. The worst later second had 26, 130 and 33, and the 130 came straight after the kill's.
+
+**`live` has spells of several seconds with a p99 of 200 to 650 ms, which are not traced.** They began after 80 s or more, so the shorter traced runs below missed them.
+The suspects are the checkpoints of large partitions, and the report, which by then scans millions of rows for up to 0.9 s.
+Plain Kestrel's [single stall](background-bytes.md#three-minutes-at-91a6e4b3) did not come again, in these runs or in a traced one of 70 s. So its cause is still unknown.
+
 ## There was no regression since 0.5
 A guided build of `2b7fdbb0` had looked slow, with no baseline beside it. Its waits were 19.8, 5.0 and 4.6. Plain did 310, 289 and 316 thousand flat out, and `live` 209, 196 and 207.
 Offered 220,000 for 60 s, `live` served 188, 198 and 209 thousand, with a p99 of 9,110, 6,193 and 3,244 ms. So two commits ran in turn on one host.
@@ -57,6 +76,7 @@ These had memory that was used before, a lead of 8 MiB, and returned none. Each 
 | Six shards a node, not five | 15.4; 17.3 | More slow turns. In one run flat out, `live` gained 13% and plain 4%. Seven lost 10% and 19% |
 
 **Wrong guesses:** that the allocator's purges caused the faults that mattered, and that a lead of 8 MiB would do. In fresh memory neither changed the count of slow phases much.
+The longer lead was timed only together with the rounds out of step, which did nothing by themselves.
 
 **Not built:** writing a directory's segments in small synced pieces. It would replace the library's durable write by our own, for an archive on the log's disk, which protects against no loss of that disk.
 

@@ -1147,6 +1147,7 @@ What showed both was to run each statement on two of our own databases that diff
 
 - A backup refuses a policy whose subquery has an alias that its own table has since been renamed to. It says so, and the restored table lacks that policy.
 - `NOWAIT` on a scan waits for a block that has locked the same table by a scan. So it did in 0.5.
+- With the barrier taken out, two tests of `access::policies` fail. With the need for `Identity` taken out, a third does.
 - Not tried: the feed, amended rows, and policies beside cold rows.
 
 ### The tests that were changed

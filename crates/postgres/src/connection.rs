@@ -56,6 +56,7 @@ impl<'a> Connection<'a> {
     ) -> Connection<'a> {
         let settings = frontend.engine.share_settings(settings);
         let session = Session::new(frontend, alarm, seat, settings.clone(), addresses);
+        session.backend.is_replication.set(is_replication);
         link.flush_wanted = true;
         link.keep_alive(&settings);
         Connection {

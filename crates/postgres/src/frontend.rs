@@ -1,6 +1,6 @@
 //! What the client connections of one shard share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +53,7 @@ pub struct Frontend {
     pub sessions: Rc<Sessions>,
     pub statements: SharedStatements,
     pub metrics: RefCell<Metrics>,
+    closed_until: Cell<Option<Instant>>,
 }
 
 impl Frontend {
@@ -69,7 +70,21 @@ impl Frontend {
             statements: Default::default(),
             options,
             metrics: RefCell::default(),
+            closed_until: Cell::default(),
         }
+    }
+
+    /// For so long, refuses logins, and closes each session once it is between transactions.
+    pub fn close_for(&self, span: Duration) {
+        self.closed_until.set(Some(Instant::now() + span));
+        if !span.is_zero() {
+            self.sessions.dismiss();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closed_until.get().is_some_and(|until| Instant::now() < until)
     }
 
     pub fn metrics(&self) -> Metrics {

@@ -51,6 +51,7 @@ pub use handshakes::{CLIENT_HANDSHAKES, HandshakeThread};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
+use shardline_value::SqlState;
 pub use startup::is_only_a_greeting;
 pub use tls::Tls;
 use tokio::net::TcpStream;
@@ -100,6 +101,7 @@ async fn converse(
         () = too_late => return,
     };
     let closed = match login {
+        Ok(_) if frontend.is_closed() => refusal::leaving(SqlState::CANNOT_CONNECT_NOW).into(),
         Ok(login) => {
             Connection::new(&frontend, &mut link, &alarm, login, [peer, own])
                 .serve(&working_set)

@@ -10,14 +10,14 @@ use tokio::time::Instant;
 
 use crate::answers::Answers;
 use crate::batch::{Batch, Description, Waiting};
-use crate::clock;
 use crate::dispatch::{Dispatch, Then};
 use crate::link::Link;
 use crate::results::{Shape, Sink};
 use crate::retained::{InTransit, size_of_rows};
-use crate::session::Session;
+use crate::session::{Request, Session};
 use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Status};
+use crate::{clock, refusal};
 
 pub struct Pipeline<'a> {
     pub session: Session<'a>,
@@ -243,6 +243,11 @@ impl<'a> Pipeline<'a> {
             Poll::Ready(Ok(true))
         } else if let Poll::Ready(error) = backend.poll_termination(cx) {
             Poll::Ready(Err(error.into()))
+        } else if self.session.frontend.is_closed()
+            && self.session.request == Request::Awaited
+            && !self.session.transaction.is_open()
+        {
+            Poll::Ready(Err(refusal::leaving(SqlState::ADMIN_SHUTDOWN).into()))
         } else if deadline.is_some_and(|it| self.link.idle_timer.poll_passed(cx, it).is_ready()) {
             Poll::Ready(Err(
                 idle_too_long(is_in_statement || self.session.transaction.is_open()).into()

@@ -11,6 +11,13 @@ use crate::watch::Interruption;
 
 const RETRY: &str = "Nothing was written. Run the transaction again from its start.";
 
+/// For a session that is between transactions, or a login.
+#[cold]
+pub fn leaving(code: SqlState) -> SqlError {
+    SqlError::new(code, "terminating connection because this node is about to stop")
+        .with_hint("No transaction was open. Connect to another node.")
+}
+
 pub fn failed(failure: Failure) -> SqlError {
     match failure {
         Failure::Error(reply) => Reply::decode(&reply)

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+use crate::cluster::absences::Absences;
 use crate::cluster::directory::{Delta, Directory};
 use crate::cluster::member::Member;
 use crate::cluster::membership::Membership;
@@ -32,6 +33,7 @@ pub(crate) struct Common {
     pub quarantine: Option<Quarantine>,
     pub loss: AcceptedLoss,
     pub ledger: Ledger,
+    pub absences: Absences,
     /// See [`crate::Replay::unlinked`].
     pub unlinked: BTreeSet<Incarnation>,
 }
@@ -47,6 +49,7 @@ pub(crate) struct Context<'a, L = &'a mut Local> {
     pub quarantine: &'a mut Option<Quarantine>,
     pub loss: &'a mut AcceptedLoss,
     pub ledger: &'a mut Ledger,
+    pub absences: &'a mut Absences,
     pub unlinked: &'a BTreeSet<Incarnation>,
 }
 
@@ -65,6 +68,7 @@ impl Common {
             quarantine: None,
             loss: AcceptedLoss::default(),
             ledger: Ledger::default(),
+            absences: Absences::default(),
             unlinked: BTreeSet::new(),
             directory,
         }
@@ -80,6 +84,7 @@ impl Common {
             quarantine,
             loss,
             ledger,
+            absences,
             unlinked,
         } = self;
         Context {
@@ -92,6 +97,7 @@ impl Common {
             quarantine,
             loss,
             ledger,
+            absences,
             unlinked,
         }
     }
@@ -247,6 +253,7 @@ impl Context<'_> {
     /// Whether a node may be given a role beside these others.
     pub fn suits(&self, node: NodeId, beside: &[NodeId]) -> bool {
         self.directory.state_of(node) == MemberState::Active
+            && !self.is_restarting(node)
             && beside.iter().all(|&other| self.directory.are_apart(node, other))
     }
 

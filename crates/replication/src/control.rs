@@ -173,6 +173,7 @@ impl Control<'_> {
             Message::NoPathTo { node, owed } => {
                 self.notify(Notice::NoPath { aggregator: from.node, to: node, owed })
             }
+            Message::Restarting { grace } if same_cluster => self.on_restarting(from, grace),
             Message::WantReport if same_cluster => self.report_to(from.node),
             Message::Invitation { aggregator, rate } if same_cluster => {
                 if self.inbound.accepts_invitation(rate) {
@@ -210,6 +211,7 @@ impl Control<'_> {
             | Message::Report(_)
             | Message::Holdings(_)
             | Message::MoveWaits(..)
+            | Message::Restarting { .. }
             | Message::WantReport
             | Message::Invitation { .. }
             | Message::Watermarks(..)
@@ -302,6 +304,7 @@ impl Control<'_> {
             *self.driver = None;
         }
         self.gossip();
+        self.announce_restart();
         self.warn_of_stall();
         self.routing.expire(self.cx.detector.callers_pause(), now);
         self.cx.relays.retain(|_, relay| now < relay.until);

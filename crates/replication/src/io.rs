@@ -241,6 +241,8 @@ pub enum Refusal {
     InUse,
     #[error("{node} still runs release {release}; upgrade it first, or remove it")]
     OlderMember { node: String, release: String },
+    #[error("a planned restart needs cluster version 6; finalize the upgrade, or drain the node")]
+    NotFinalized,
     #[error(transparent)]
     Unsupported(#[from] Unsupported),
 }

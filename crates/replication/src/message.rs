@@ -95,6 +95,10 @@ pub(crate) enum Message<'a> {
     Testify(Progresses, Chosen),
     /// Since cluster version 6. In reply.
     Testified(Comparison, Chosen, Testimony),
+    /// Since cluster version 6. The sender gives up its roles to restart, and will be back within this time.
+    Restarting {
+        grace: Duration,
+    },
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

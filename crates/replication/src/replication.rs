@@ -628,9 +628,10 @@ impl Replication {
         }
     }
 
-    /// Whether this node is being drained, and so may soon be stopped.
+    /// Whether this node is being drained or is about to restart, and so may soon be stopped.
     pub fn is_leaving(&self) -> bool {
-        self.node().common.directory.state_of(self.local.me.node) != MemberState::Active
+        let state = self.node().common.directory.state_of(self.local.me.node);
+        state != MemberState::Active || self.planned_restart().is_some()
     }
 
     /// Whether the directory lists this incarnation, as a member that has not left.

@@ -38,7 +38,12 @@ pub const EXPIRY: Duration = millis(2000);
 /// only one live replica is complete.
 pub const GRACE: Duration = millis(10_000);
 /// The same for a process that is known to have ended, which only a supervisor brings back so soon.
+/// Each sign that it is returning renews this; see `cluster::absences`.
 pub const RESTART: Duration = millis(3000);
+/// The deadline for such a node to replay its log and catch up. A quiet machine replays 1 GB a second.
+pub const RETURN: Duration = millis(180_000);
+/// The longest grace that a planned restart may ask for.
+pub const LONGEST_RESTART: Duration = millis(3_600_000);
 /// A node that is back within this time gets its own partitions again, and catches up by the log.
 pub const ABSENCE: Duration = millis(20_000);
 /// The longest that a node is kept from its roles for having been slow, or a slow path is taken for

@@ -1,6 +1,7 @@
 //! Nodes that are killed, and that come back with their disks intact, damaged or empty.
 
 mod full_disks;
+mod planned;
 mod rivals;
 mod unwitnessed;
 

@@ -728,6 +728,26 @@ impl Node {
         self.shared.state().replication.on_echo(echo);
     }
 
+    /// A node has answered an echo request by saying that it is replaying its log.
+    pub fn on_replaying(&self, node: NodeId) {
+        self.shared.state().replication.on_replaying(node);
+    }
+
+    /// See [`replication::Replication::plan_restart`].
+    pub fn plan_restart(&self, grace: Duration) -> Result<(), Refusal> {
+        self.shared.state().replication.plan_restart(grace)
+    }
+
+    /// How much of its grace is left, if this node is about to restart.
+    pub fn planned_restart(&self) -> Option<Duration> {
+        self.shared.state().replication.planned_restart()
+    }
+
+    /// Whether this node is drained or about to restart.
+    pub fn is_leaving(&self) -> bool {
+        self.shared.state().replication.is_leaving()
+    }
+
     pub fn machine_count(&self) -> usize {
         self.shared.state().replication.machine_count()
     }

@@ -1,5 +1,6 @@
 //! Cluster metadata: the members, where each partition is, and where it should move.
 
+pub(crate) mod absences;
 pub(crate) mod balancer;
 mod detours;
 pub(crate) mod directory;

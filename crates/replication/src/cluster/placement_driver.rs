@@ -43,6 +43,8 @@ pub(crate) struct PlacementDriver {
     started_at: Time,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
+    /// When each host that is down was last known to be coming back.
+    expected_at: BTreeMap<NodeId, Time>,
     holdings: BTreeMap<NodeId, (Time, Holdings)>,
     /// As of the last survey.
     occupancy: Occupancy,
@@ -111,6 +113,7 @@ impl PlacementDriver {
             started_at: cx.now,
             called_at: cx.now,
             heard: BTreeMap::new(),
+            expected_at: BTreeMap::new(),
             holdings: BTreeMap::new(),
             occupancy: Occupancy::default(),
             gathering: BTreeMap::new(),
@@ -160,21 +163,39 @@ impl PlacementDriver {
         }
     }
 
+    fn heard_at(&self, node: NodeId) -> Time {
+        self.heard.get(&node).map_or(self.started_at, |&(at, _)| at)
+    }
+
     fn silence(&self, cx: &Context, node: NodeId) -> Duration {
-        cx.now - self.heard.get(&node).map_or(self.started_at, |&(at, _)| at)
+        cx.now - self.heard_at(node)
     }
 
     fn is_up(&self, cx: &Context, node: NodeId) -> bool {
         self.heard.contains_key(&node)
             && self.silence(cx, node) < DOWN * report_interval(cx)
             && !self.hold_down.holds(node, cx.now)
+            && !cx.is_restarting(node)
+    }
+
+    /// A host that is coming back stays in the plan, so that no rows move for it.
+    fn ask_after_hosts(&mut self, cx: &mut Context) {
+        for node in Vec::from_iter(self.hosts.iter().copied().filter(|&it| !self.is_up(cx, it))) {
+            cx.ask_after(node);
+            let peer = Peer { node, incarnation: cx.directory.members()[&node].incarnation };
+            if cx.absences.expects(peer, self.heard_at(node), cx.now) {
+                self.expected_at.insert(node, cx.now);
+            }
+        }
     }
 
     fn current_hosts(&self, cx: &Context) -> BTreeSet<NodeId> {
         let active = cx.directory.members().iter().filter(|(_, member)| member.is_active());
         let is_host = |&node: &NodeId| {
             let was_host = self.planned_at.is_none() || self.hosts.contains(&node);
-            self.is_up(cx, node) || was_host && self.silence(cx, node) < ABSENCE
+            let expected_at = self.expected_at.get(&node).copied().unwrap_or_default();
+            let absence = cx.now - self.heard_at(node).max(expected_at);
+            self.is_up(cx, node) || was_host && absence < ABSENCE
         };
         active.map(|(&node, _)| node).filter(is_host).collect()
     }
@@ -300,6 +321,7 @@ impl PlacementDriver {
         if cx.now - self.called_at >= report_interval(cx) {
             self.request_overdue_reports(cx);
         }
+        self.ask_after_hosts(cx);
         let mut hosts = self.current_hosts(cx);
         self.hold_back_gathering_zones(cx, &mut hosts);
         let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));

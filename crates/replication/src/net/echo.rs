@@ -113,7 +113,7 @@ impl Echoes {
         }
     }
 
-    fn request(&mut self, node: NodeId, sent: Time) {
+    pub fn request(&mut self, node: NodeId, sent: Time) {
         if let Some(waker) = &self.waker {
             self.requests.push(Echo { node, sent });
             waker.wake_by_ref();

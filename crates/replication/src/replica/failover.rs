@@ -68,6 +68,16 @@ impl Replica {
         (worthwhile && !self.lacks_files).then_some(partner)
     }
 
+    /// A backup that is about to restart. Only a primary replaces it, since that keeps its locks. A
+    /// primary that is about to restart makes itself the backup first.
+    fn restarting_backup(&self, cx: &Context) -> Option<Peer> {
+        let epoch = cx.route(self.partition);
+        let backup = epoch.backup.filter(|it| cx.is_restarting(it.node))?;
+        let is_calm = self.leader.as_ref().is_some_and(|it| it.has_begun() && !it.is_quiescing());
+        let stays = |node| !cx.is_restarting(node);
+        (is_calm && stays(cx.me.node) && stays(epoch.arbiter?.node)).then_some(backup)
+    }
+
     /// The arbiter, unless it would bring both replicas onto this machine. It is on this machine only
     /// in a cluster that has grown from one.
     fn successor_to(&self, cx: &Context<impl LocalRef>, partner: Peer) -> Option<Peer> {
@@ -94,6 +104,8 @@ impl Replica {
 
     pub(super) fn consider_failover(&mut self, cx: &mut Context) {
         let lost = self.lost_partner(cx).or_else(|| self.degraded_partner(cx));
+        let is_planned = lost.is_none();
+        let lost = lost.or_else(|| self.restarting_backup(cx));
         let former = lost.and_then(|_| self.former_replica(cx));
         let lost = lost.filter(|_| self.may_propose(cx) || former.is_some());
         let successor = lost.and_then(|partner| self.successor_to(cx, partner));
@@ -114,7 +126,7 @@ impl Replica {
             if let Some(former) = former {
                 return self.hand_back(cx, former, partner, arbiter);
             }
-            cx.count("failover");
+            cx.count(if is_planned { "failover_for_restart" } else { "failover" });
             if cx.excludes(partner.node) {
                 cx.count("failover_from_degraded_node");
             }
@@ -122,8 +134,12 @@ impl Replica {
             let failure = cx.detector.failure_reason(partner, self.entered_at, cx.now);
             let why = failure.map_or("it is slow".into(), |failure| failure.to_string());
             // An earlier absentee has the rows, which this partner never got.
-            self.absentee = self.absentee.or(failure.map(|it| Absentee::new(partner, it, cx.now)));
-            tracing::warn!(partition = %self.partition, lost, why, "failing over");
+            let may_return = is_planned || failure.is_some();
+            let absentee = may_return.then(|| Absentee::new(partner, failure, cx.now));
+            self.absentee = self.absentee.or(absentee);
+            if !is_planned {
+                tracing::warn!(partition = %self.partition, lost, why, "failing over");
+            }
             let third = cx.spare_arbiter(&[cx.me.node, arbiter.node]).unwrap_or(partner);
             self.propose(cx, cx.me, Some(arbiter), Some(third));
         }

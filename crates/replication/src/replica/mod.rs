@@ -198,6 +198,7 @@ impl Replica {
         self.report_to_witness(cx);
         self.review_mark(cx);
         self.review_search(cx);
+        self.hand_over_for_restart(cx);
         self.drive_switchover(cx);
         self.review_reservation(cx);
         self.request_snapshot(cx);

@@ -3,7 +3,8 @@
 //! For a grace period the new backup gets only the log, so commits are on two disks but no rows are
 //! copied. If the replica that was failed over from returns before the new backup is complete, it
 //! catches up from the log as a learner, and is the backup again. That log is there, since the commit
-//! point stands still meanwhile.
+//! point stands still meanwhile. The grace goes on while that node is known to be coming back
+//! ([`crate::cluster::absences`]), provided that both ends have room for the log.
 //!
 //! Files of cold rows take far longer to copy. So while the new backup lacks any, the replica is taken back even
 //! if it needs a snapshot.
@@ -26,16 +27,18 @@ const MOST_LOG_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct Absentee {
     peer: Peer,
+    since: Time,
     grace_until: Time,
 }
 
 impl Absentee {
-    pub fn new(peer: Peer, failure: Failure, now: Time) -> Absentee {
+    /// One that has not failed has announced a restart.
+    pub fn new(peer: Peer, failure: Option<Failure>, now: Time) -> Absentee {
         let grace: Duration = match failure {
-            Failure::Silent | Failure::DiskStalled => GRACE,
-            Failure::Restarted | Failure::Refused => RESTART,
+            Some(Failure::Silent | Failure::DiskStalled) => GRACE,
+            Some(Failure::Restarted | Failure::Refused) | None => RESTART,
         };
-        Absentee { peer, grace_until: now + grace }
+        Absentee { peer, since: now, grace_until: now + grace }
     }
 }
 
@@ -47,8 +50,13 @@ fn log_share(cx: &Context) -> u64 {
 }
 
 impl Replica {
-    pub(super) fn is_in_grace(&self, now: Time) -> bool {
-        self.absentee.is_some_and(|it| now < it.grace_until)
+    pub(super) fn is_in_grace(&self, cx: &Context) -> bool {
+        let Some(Absentee { peer, since, grace_until }) = self.absentee else { return false };
+        // Waiting longer must not lead to writes being held or refused.
+        let has_room = cx.rebuild_pressure == RebuildPressure::Low
+            && self.takes_records(cx)
+            && self.takes_writes();
+        cx.now < grace_until || has_room && cx.absences.expects(peer, since, cx.now)
     }
 
     /// Whether a node that asks for the rows is not to have them, or not yet.
@@ -61,7 +69,7 @@ impl Replica {
             return leader.learner.as_ref().is_none_or(|learner| learner.peer.node != from);
         }
         let Some(absentee) = self.absentee else { return false };
-        self.is_in_grace(cx.now)
+        self.is_in_grace(cx)
             && leader.epoch.has_copy_on(from)
             && history.bytes() > 0
             && !cx.memory_is_short
@@ -79,6 +87,10 @@ impl Replica {
             return None;
         }
         let returned = cx.live(left.node);
+        if returned.is_none() {
+            cx.ask_after(left.node);
+        }
+        let is_restarting = cx.is_restarting(left.node);
         let has_lost_rows = returned.is_some_and(|peer| {
             let learner = leader.learner.as_ref().filter(|learner| learner.peer == peer);
             !peer.incarnation.shares_log_with(left.incarnation)
@@ -88,12 +100,15 @@ impl Replica {
         if has_lost_rows
             || leader.is_fully_replicated() && leader.is_stocked()
             || leader.epoch.has_copy_on(left.node)
-            || !cx.suits(left.node, &[cx.me.node])
+            || !is_restarting && !cx.suits(left.node, &[cx.me.node])
         {
             self.absentee = None;
             return None;
         }
         // It may be about to be found degraded.
-        returned.filter(|it| !cx.excludes(it.node) && !cx.is_healthier_than(it.node))
+        let is_fit = |it: &Peer| !cx.excludes(it.node) && !cx.is_healthier_than(it.node);
+        let returned = returned.filter(|it| !is_restarting && is_fit(it))?;
+        cx.absences.note_returning(returned.node, cx.local.now);
+        Some(returned)
     }
 }

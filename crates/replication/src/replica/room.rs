@@ -164,7 +164,7 @@ impl Replica {
         }
     }
 
-    fn takes_records(&self, cx: &Context) -> bool {
+    pub(super) fn takes_records(&self, cx: &Context) -> bool {
         !cx.ledger.is_exhausted && self.tail_bytes() < cx.ledger.part(RETAINED)
     }
 
@@ -187,7 +187,7 @@ impl Replica {
                 substitute,
             });
             self.offer_rows(cx, from.node);
-            if substitute.is_none() && !self.is_in_grace(cx.now) {
+            if substitute.is_none() && !self.is_in_grace(cx) {
                 self.candidate(cx, from.node).into_iter().for_each(|it| self.offer_rows(cx, it));
             }
         }

@@ -160,10 +160,23 @@ fn choose_arbiter(cx: &mut Context, pair: &[NodeId], preferred: &[Option<NodeId>
 
 impl Replica {
     pub(super) fn on_move(&mut self, cx: &mut Context, target: Placement) {
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = &mut self.leader
+            && target.nodes().all(|node| !cx.is_restarting(node))
+        {
             let switchover = leader.switchover.get_or_insert_default();
             (switchover.target, switchover.owes_answer) = (Some((target, cx.now + EXPIRY)), true);
             self.drive_switchover(cx);
+        }
+    }
+
+    /// A primary that is about to restart swaps with its backup, whatever the placement driver wants.
+    pub(super) fn hand_over_for_restart(&mut self, cx: &Context) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| cx.is_restarting(cx.me.node))
+            && let Placement { primary, backup: Some(backup), arbiter } = leader.epoch.placement()
+            && !cx.is_restarting(backup)
+        {
+            let target = Placement { primary: backup, backup: Some(primary), arbiter };
+            leader.switchover.get_or_insert_default().target = Some((target, cx.now + REFRESH));
         }
     }
 
@@ -242,8 +255,8 @@ impl Replica {
     }
 
     pub fn drive_switchover(&mut self, cx: &mut Context) {
-        let lost_arbiter =
-            cx.route(self.partition).arbiter.filter(|&peer| self.is_failed(cx, peer));
+        let is_lost = |&peer: &Peer| self.is_failed(cx, peer) || cx.is_restarting(peer.node);
+        let lost_arbiter = cx.route(self.partition).arbiter.filter(is_lost);
         let returned = self.returned_absentee(cx).or_else(|| self.search.as_ref()?.substitute);
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.has_begun()) else { return };
         if !self.epoch_state.permits(leader.epoch.number)

@@ -24,6 +24,9 @@ pub async fn is_alive(State(node): State<Handle>) -> Verdict {
 pub async fn is_ready(State(node): State<Handle>) -> Verdict {
     let status = timeout(TIMEOUT, node.status()).await;
     match obstacle(&status.map_err(|_| unavailable(STUCK))?) {
+        None if node.ask(|server| server.shard.node().planned_restart().is_some()).await => {
+            Err(unavailable("the node is about to restart"))
+        }
         None => Ok("ok\n"),
         Some(obstacle) => Err(unavailable(obstacle)),
     }

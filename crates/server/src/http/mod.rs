@@ -11,6 +11,7 @@ mod console;
 mod health;
 mod metrics;
 pub mod replaying;
+pub mod restart;
 pub mod standby;
 
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ pub const THREAD: &str = "http";
 /// Time for a reply to leave.
 const REPLY_TIME: Duration = Duration::from_millis(100);
 
-fn after_reply(act: fn()) {
+fn after_reply(act: impl FnOnce() + Send + 'static) {
     thread::spawn(move || {
         thread::sleep(REPLY_TIME);
         act();
@@ -54,6 +55,7 @@ pub fn start(
         .route("/metrics", get(metrics::scrape))
         .merge(admin::routes())
         .merge(archive::routes())
+        .merge(restart::routes())
         .merge(console::routes(&node, credentials.clone()));
     #[cfg(debug_assertions)]
     let guarded = guarded.route("/panic", get(panic_on_purpose));

@@ -39,6 +39,8 @@ pub struct Backend {
     /// The name of the snapshot that it has exported, and what an importer needs.
     pub(super) exported: RefCell<Option<(String, Vec<u8>)>>,
     pub procedure: Procedure,
+    /// Whether it may stream changes, and so may never be between two transactions.
+    pub is_replication: Cell<bool>,
     /// Which of its script's statements is running, unless the script has gone to a coordinator.
     pub statement: Cell<Option<usize>>,
     /// Of the script that is running.
@@ -255,6 +257,7 @@ impl Backend {
             transaction,
             exported: RefCell::default(),
             procedure: Procedure::default(),
+            is_replication: Cell::default(),
             statement: Cell::default(),
         };
         backend.report_settings(settings);

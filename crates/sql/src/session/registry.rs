@@ -170,6 +170,16 @@ impl Sessions {
         self.backends.borrow().len()
     }
 
+    /// Ends those that may stream changes, and wakes the others so that they see that the node is leaving.
+    pub fn dismiss(&self) {
+        for backend in self.all() {
+            match backend.is_replication.get() {
+                true => backend.terminate_for_administrator(),
+                false => backend.wake(),
+            }
+        }
+    }
+
     /// Passes on a client's cancel request, which a load balancer may have sent to any node.
     pub async fn cancel(&self, pid: u32, secret: u32) {
         self.ask_all::<()>(self.nodes_for(Some(pid)), &Request::Cancel { pid, secret }).await;

@@ -187,7 +187,8 @@ pub fn stop_by_address(target: &Target, addresses: &[String]) -> Result<usize> {
     Ok(addresses.len())
 }
 
-pub fn restart(mut target: Target, node: &str) -> Result<()> {
+/// Starts a dead or drained node.
+pub fn revive(mut target: Target, node: &str) -> Result<()> {
     let Some(local) = &mut target.local else {
         bail!("a node on another machine is started there, by `shardline node` or its service");
     };
@@ -229,7 +230,7 @@ pub fn wait(mut target: Target) -> Result<()> {
     Ok(())
 }
 
-fn local_index(local: &Local, node: &str) -> Result<u16> {
+pub fn local_index(local: &Local, node: &str) -> Result<u16> {
     let index = node.parse().ok().or_else(|| local::index(node));
     index.filter(|&index| index < local.layout.next_index).with_context(|| {
         format!("the cluster has no node {node}; `shardline cluster status` lists them")

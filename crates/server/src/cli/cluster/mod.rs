@@ -12,6 +12,7 @@ mod progress;
 mod promotion;
 mod report;
 mod resilience;
+mod restart;
 mod restoring;
 mod standby;
 mod survey;
@@ -55,13 +56,13 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Starts a dead or drained node on this machine, from whatever its directory holds.
+    /// Restarts a node or a zone without moving rows or cutting transactions. On this machine it also
+    /// starts a dead or drained node, from whatever its directory holds.
     Restart {
         #[command(flatten)]
         target: TargetArgs,
-        /// The node's index.
-        #[arg(long, default_value = "0")]
-        node: String,
+        #[command(flatten)]
+        args: restart::Args,
     },
     /// Waits until every node is up, every partition has all its replicas, and nothing is moving.
     Wait(TargetArgs),
@@ -76,7 +77,7 @@ pub enum Command {
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "count")]
         node: Vec<String>,
     },
-    /// Moves every partition off a node or a zone, so that it can be restarted without a pause.
+    /// Moves every partition off a node or a zone, so that it can stay down for long.
     Drain {
         #[command(flatten)]
         target: TargetArgs,
@@ -128,7 +129,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Stop { target, node } => lifecycle::stop(&open(target)?, node.as_deref()),
         Command::Status { target, json } => report::status(&open(target)?, json),
-        Command::Restart { target, node } => lifecycle::restart(open(target)?, &node),
+        Command::Restart { target, args } => restart::restart(open(target)?, &args),
         Command::Wait(target) => lifecycle::wait(open(target)?),
         Command::Add { target, count, node } if node.is_empty() => {
             membership::add_local(open(target)?, count)

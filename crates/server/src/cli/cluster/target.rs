@@ -40,13 +40,13 @@ pub struct CommonArgs {
 pub struct Selection {
     /// The node's index or name.
     #[arg(long)]
-    node: Option<String>,
+    pub node: Option<String>,
     /// In place of --node: every node of this zone.
     #[arg(long, value_name = "LABEL")]
-    zone: Option<String>,
+    pub zone: Option<String>,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
+pub fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse::<f64>()?.min(1e9))?)
 }
 

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardline_fiber::{guard, guard_future};
 use shardline_replication::Status;
@@ -72,6 +73,16 @@ impl Handle {
             spawn_local(async move { _ = reply.send(guard_future(pin!(question(shard))).await) });
         });
         answer.await.expect("every query is run").expect(NO_ANSWER)
+    }
+
+    /// How many clients are logged in.
+    pub async fn sessions(&self) -> usize {
+        self.gather(|shard| shard.frontend.sessions.count(), usize::saturating_add).await
+    }
+
+    /// See [`shardline_postgres::Frontend::close_for`].
+    pub fn close_sessions_for(&self, span: Duration) {
+        self.shards.iter().for_each(|it| it.tell(move |shard| shard.frontend.close_for(span)));
     }
 
     pub async fn status(&self) -> Status {

@@ -51,6 +51,7 @@ pub use setup::Setup;
 
 use super::shard::{self, Clock, Fittings, Inboxes, Remote, Shard};
 use crate::peers::Peers;
+use crate::peers::echo::ReplayResponder;
 use crate::tuning::affinity::Affinity;
 use crate::{http, ports};
 use disk::Disk;
@@ -107,7 +108,9 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         certs: args.certs.clone(),
     }));
     let watch = ReplayWatch::start(&directory.log(), sockets.http, credentials.clone())?;
-    let (progress, mut watch) = (watch.progress.clone(), Some(watch));
+    // If the port cannot be used, that is reported below.
+    let responder = ReplayResponder::start(profile.id(), sockets.peer).ok();
+    let (progress, mut watch) = (watch.progress.clone(), Some((watch, responder)));
     let finish = |(replay, log): (Replay, Log)| {
         // A standby has a port of its own.
         watch.take_if(|_| replay.is_draft());
@@ -208,13 +211,13 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         disk_space: DiskWatch::new(&directory.log())?,
     });
     let handle = Handle::start(server.clone(), &remotes);
-    http::start(http_listener, handle, credentials.clone())?;
+    http::start(http_listener, handle.clone(), credentials.clone())?;
     if let Some(credentials) = credentials {
         spawn_local(credentials.warn_of_expiry());
         spawn_local(crate::certs::follow_agreed_time(shard.engine.clone()));
     }
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
-    spawn_local(unwitnessed::keep_mark(server.clone(), directory.log()));
+    spawn_local(unwitnessed::keep_mark(server.clone(), handle, directory.log()));
     let damaged = shardline_wal::set_aside_logs(&directory.log())?;
     spawn_local(set_aside::free_when_needless(server.clone(), damaged));
     spawn_local(standby::leave_if_overruled(server.clone()));

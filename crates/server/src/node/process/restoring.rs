@@ -249,10 +249,15 @@ impl FileStore for NextFiles {
 
 /// Runs the program again in this process, so that it needs no supervisor. To the log it is a crash.
 pub fn start_again() -> ! {
-    let mut arguments = std::env::args_os();
     // The file at its path may have been replaced or deleted.
-    let mut command = std::process::Command::new("/proc/self/exe");
+    start_as("/proc/self/exe".as_ref())
+}
+
+/// The same with another program, which gets this one's arguments.
+pub fn start_as(program: &std::path::Path) -> ! {
+    let mut arguments = std::env::args_os();
+    let mut command = std::process::Command::new(program);
     let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
-    tracing::error!(%error, "the node could not restart itself; start it to finish the restore");
+    tracing::error!(%error, "the node could not restart itself; start it by hand");
     std::process::exit(1)
 }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use shardline_replication::timeouts::{EXPIRY, FAILOVER, HEARTBEAT, LATE, TICK};
@@ -23,12 +23,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::Server;
 use super::directory::write_durably;
 use super::disk::DISK_FAILED;
+use super::{Handle, Server};
 use crate::http::admin::MAX_PARTITIONS;
 
 pub const UNWITNESSED: &str = "unwitnessed";
+/// How long open transactions are waited for. It leaves time to seal the log before the process must end.
+const LAST_TRANSACTIONS: Duration = Duration::from_secs(3);
 const AWAITING_THIRD: &str = "awaiting-third-machine";
 
 pub fn read_marks(log: &Path) -> Result<Marks> {
@@ -66,8 +68,9 @@ fn write_marks(log: &Path, marks: &Marks) -> bool {
         .is_ok()
 }
 
-/// Also lets a node with marks write its last ones, when SIGTERM comes.
-pub async fn keep_mark(server: Rc<Server>, log: PathBuf) {
+/// Also lets a node with marks write its last ones, when SIGTERM comes. A node that is drained or about to
+/// restart first lets its clients finish their transactions.
+pub async fn keep_mark(server: Rc<Server>, handle: Handle, log: PathBuf) {
     let node = server.shard.node();
     let is_marked = || !node.marks_on_disk().unwitnessed.is_empty();
     if is_marked() {
@@ -77,20 +80,28 @@ pub async fn keep_mark(server: Rc<Server>, log: PathBuf) {
              If partitions are refused, and this disk has not been put back to a snapshot, delete that file"
         );
     }
-    let is_unmarked = Arc::new(AtomicBool::new(true));
-    let mut terminated = delay_termination(is_unmarked.clone()).expect("SIGTERM can be handled");
+    let is_prompt = Arc::new(AtomicBool::new(true));
+    let mut terminated = delay_termination(is_prompt.clone()).expect("SIGTERM can be handled");
     while timeout(HEARTBEAT, &mut terminated).await.is_err() {
         if is_marked() && is_deleted(log.join(UNWITNESSED)).await {
             node.vouch_for_disk();
         }
         let wanted = node.marks();
-        is_unmarked.store(wanted.unwitnessed.is_empty() && !is_marked(), Ordering::SeqCst);
+        let is_unmarked = wanted.unwitnessed.is_empty() && !is_marked();
+        is_prompt.store(is_unmarked && !node.is_leaving(), Ordering::SeqCst);
         if wanted != node.marks_on_disk() {
             let log = log.clone();
             let written = spawn_blocking(move || write_marks(&log, &wanted).then_some(wanted));
             if let Some(marks) = written.await.expect("a panic aborts") {
                 node.on_marks_written(marks);
             }
+        }
+    }
+    if node.is_leaving() {
+        handle.close_sessions_for(2 * LAST_TRANSACTIONS);
+        let began = Instant::now();
+        while handle.sessions().await > 0 && began.elapsed() < LAST_TRANSACTIONS {
+            sleep(TICK).await;
         }
     }
     seal_and_exit(node, &log).await

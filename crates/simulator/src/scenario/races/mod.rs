@@ -5,6 +5,7 @@
 //! formats. It asserts nothing about the protocol: the usual check of the history is the judge.
 //! Each names the mutants that it must catch, which is how to tell that it still reaches its target.
 
+mod absences;
 mod blocks;
 mod catalog;
 mod copies;
@@ -65,6 +66,7 @@ pub enum Race {
     PostBehindGroup,
     CopyWithoutRoom,
     OvertakenAmendment,
+    ExpectedAbsentee,
 }
 
 impl Race {
@@ -118,7 +120,7 @@ impl Race {
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
-            DelayedStamps | CopyWithoutRoom => 2,
+            DelayedStamps | CopyWithoutRoom | ExpectedAbsentee => 2,
             _ => 6,
         }
     }
@@ -169,6 +171,7 @@ impl Scenario {
                 Race::OldDisksDuringCopy => return self.put_disks_back_during_copy().await,
                 Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
                 Race::CopyWithoutRoom => self.fail_over_to_full_node().await?,
+                Race::ExpectedAbsentee => self.await_absentee().await?,
                 Race::ForgottenGateway => Some(self.wake_forgotten_gateway().await?),
             };
             if ended.is_some() {

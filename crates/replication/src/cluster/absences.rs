@@ -1,0 +1,124 @@
+//! Which nodes are known to be coming back, and until when.
+//!
+//! While a node is expected, its partners keep the log for it and no rows move: see
+//! [`crate::replica::readmission`] and [`super::placement_driver`]. A node is expected if:
+//!
+//! - it has announced a planned restart, whose deadline has not passed; or
+//! - it is replaying its log or catching up, and has been away for less than [`RETURN`].
+//!
+//! A node that announces a restart also gives up its roles, by ordinary changes of epoch. All this is
+//! soft state. Losing it costs a copy of the rows, and never an answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::{Context, LocalRef};
+use crate::control::Control;
+use crate::message::Message;
+use crate::timeouts::{LONGEST_RESTART, REFRESH, RESTART, RETURN};
+use crate::{ClusterVersion, Incarnation, NodeId, Peer, Refusal, Replication, Time};
+
+#[derive(Default)]
+pub(crate) struct Absences {
+    nodes: BTreeMap<NodeId, Absence>,
+    announced_at: Time,
+}
+
+#[derive(Default)]
+struct Absence {
+    /// The incarnation that has announced a restart, and its deadline.
+    planned: Option<(Incarnation, Time)>,
+    /// When it was last found replaying its log, or catching up.
+    returning_at: Option<Time>,
+    asked_at: Time,
+}
+
+impl Absences {
+    fn deadline(&self, peer: Peer) -> Option<Time> {
+        let (incarnation, deadline) = self.nodes.get(&peer.node)?.planned?;
+        (incarnation == peer.incarnation).then_some(deadline)
+    }
+
+    pub fn note_returning(&mut self, node: NodeId, now: Time) {
+        self.nodes.entry(node).or_default().returning_at = Some(now);
+    }
+
+    /// Whether a node that left as this incarnation, at that time, is known to be coming back.
+    pub fn expects(&self, left: Peer, since: Time, now: Time) -> bool {
+        // A node whose restart is called off needs a moment to be taken back.
+        let is_planned = self.deadline(left).is_some_and(|deadline| now < deadline + RESTART);
+        let returning_at = self.nodes.get(&left.node).and_then(|it| it.returning_at);
+        let since = since.max(self.deadline(left).unwrap_or(since));
+        is_planned || returning_at.is_some_and(|at| now - at < RESTART) && now - since < RETURN
+    }
+}
+
+impl<L: LocalRef> Context<'_, L> {
+    /// Whether a node has announced a restart, and has not yet come back from it. It is given no role.
+    pub fn is_restarting(&self, node: NodeId) -> bool {
+        let planned = self.absences.nodes.get(&node).and_then(|it| it.planned);
+        planned.is_some_and(|(incarnation, deadline)| {
+            let listed = self.directory.members().get(&node);
+            self.now < deadline && listed.is_some_and(|it| it.incarnation == incarnation)
+        })
+    }
+}
+
+impl Context<'_> {
+    /// Asks a node that is away whether it is replaying its log. It has no connections meanwhile, so
+    /// the question is an echo request.
+    pub fn ask_after(&mut self, node: NodeId) {
+        let (now, absence) = (self.local.now, self.absences.nodes.entry(node).or_default());
+        if now - absence.asked_at >= REFRESH {
+            absence.asked_at = now;
+            self.detector.echoes.request(node, now);
+        }
+    }
+}
+
+impl Control<'_> {
+    pub fn on_restarting(&mut self, from: Peer, grace: Duration) {
+        let planned = Some((from.incarnation, self.cx.now + grace.min(LONGEST_RESTART)));
+        self.cx.absences.nodes.entry(from.node).or_default().planned = planned;
+        self.cx.tick_soon();
+    }
+
+    /// Tells every member, since any might otherwise give this node a role.
+    pub fn announce_restart(&mut self) {
+        let (me, now) = (self.cx.me, self.cx.now);
+        if let Some(deadline) = self.cx.absences.deadline(me)
+            && now < deadline + RESTART
+            && now - self.cx.absences.announced_at >= REFRESH
+        {
+            self.cx.absences.announced_at = now;
+            for node in Vec::from_iter(self.cx.directory.present().filter(|&it| it != me.node)) {
+                self.cx.send(node, &Message::Restarting { grace: deadline - now });
+            }
+        }
+    }
+}
+
+impl Replication {
+    /// Has this node hand over its roles, and be waited for during `grace` from now. Zero calls that off.
+    pub fn plan_restart(&mut self, grace: Duration) -> Result<(), Refusal> {
+        if self.version() < ClusterVersion::RELEASE_0_6 {
+            return Err(Refusal::NotFinalized);
+        }
+        self.control(|node| {
+            node.on_restarting(node.cx.me, grace);
+            node.cx.absences.announced_at = Time::default();
+        });
+        Ok(())
+    }
+
+    /// How much of its grace is left, if this node is about to restart.
+    pub fn planned_restart(&self) -> Option<Duration> {
+        let deadline = self.node().common.absences.deadline(self.local.me)?;
+        (self.local.now < deadline).then(|| deadline - self.local.now)
+    }
+
+    /// A node has answered an echo request by saying that it is replaying its log.
+    pub fn on_replaying(&mut self, node: NodeId) {
+        self.node().common.absences.note_returning(node, self.local.now);
+    }
+}

@@ -1,0 +1,110 @@
+//! Nodes that are known to be coming back, so that no rows move and no transaction is cut.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use postgres::error::SqlState;
+use postgres::fallible_iterator::FallibleIterator;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Payments, ask, eventually, fail, shardline, succeed};
+
+/// Longer than the grace of a node that has ended without a word.
+const AWAY: Duration = Duration::from_secs(5);
+
+fn start(nodes: u16, flags: &[&str]) -> Cluster {
+    let cluster = Cluster::start_with(nodes, flags);
+    Payments::create_tables(&cluster);
+    cluster
+}
+
+fn get(cluster: &Cluster, node: u16, path: &str) -> Result<String, ureq::Error> {
+    let url = format!("http://127.0.0.1:{}{path}", cluster.http_port(node));
+    ureq::get(url).call()?.into_body().read_to_string()
+}
+
+fn rows_copied(cluster: &Cluster, nodes: &[u16]) -> u64 {
+    let counts = nodes.iter().flat_map(|&node| {
+        let json = get(cluster, node, "/admin/counts").unwrap();
+        serde_json::from_str::<BTreeMap<String, u64>>(&json).unwrap()
+    });
+    counts.filter(|(event, _)| event.starts_with("rows_copied")).map(|(_, count)| count).sum()
+}
+
+fn assert_dismissed(client: &mut postgres::Client) {
+    let error = client.notifications().blocking_iter().next().unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
+}
+
+#[test]
+fn a_planned_restart_lets_open_transactions_finish_and_moves_no_rows() {
+    let (cluster, others) = (start(4, &[]), [0, 2, 3]);
+    let payments = Payments::start(&cluster, &others);
+    let (mut open, mut idle) = (cluster.connect(1), cluster.connect(1));
+    open.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    open.batch_execute("BEGIN; INSERT INTO t SELECT generate_series(1, 100)").unwrap();
+
+    let words = ["restart", "--node", "1", "--prepare", "--notice", "0"];
+    let mut prepare = cluster.command(&words).spawn().unwrap();
+    assert_dismissed(&mut idle);
+    assert!(get(&cluster, 1, "/readyz").is_err());
+    open.batch_execute("COMMIT").unwrap();
+    assert_dismissed(&mut open);
+    assert!(prepare.wait().unwrap().success());
+
+    cluster.kill(1);
+    std::thread::sleep(AWAY);
+    payments.await_more();
+    let refusal = fail(&mut cluster.command(&["restart", "--node", "2", "--timeout", "1"]));
+    assert!(refusal.contains("not whole"), "{refusal}");
+    cluster.restart(1);
+    cluster.wait();
+    payments.finish().check_none_failed(&cluster, 1);
+    assert_eq!(ask(&mut cluster.connect(1), "SELECT count(*) FROM t"), "100");
+    assert_eq!(rows_copied(&cluster, &others), 0);
+}
+
+#[test]
+fn a_zone_restarts_by_address_and_moves_no_rows() {
+    let (cluster, others) = (start(6, &["--zones", "a,b,c"]), [1, 2, 4, 5]);
+    let payments = Payments::start(&cluster, &others);
+    assert!(cluster.run(&["restart", "--list"]).contains("--zone a  (node-0, node-3)"));
+    let address = format!("127.0.0.1:{}", cluster.http_port(0));
+    let words = ["cluster", "restart", "--zone", "a", "--notice", "0", "--address", &address];
+    succeed(shardline().args(words));
+    payments.finish().check_none_failed(&cluster, 3);
+    assert_eq!(rows_copied(&cluster, &others), 0);
+    assert_eq!(cluster.messages(3).matches("listening").count(), 2);
+}
+
+/// A log that takes this long to replay is too large for a test, so a socket answers in the node's place.
+#[test]
+fn no_rows_are_copied_until_a_node_stops_saying_that_it_replays() {
+    let (cluster, others) = (start(4, &[]), [0, 2, 3]);
+    let payments = Payments::start(&cluster, &others);
+    cluster.kill(1);
+    let socket = UdpSocket::bind(("127.0.0.1", cluster.sql_port(1) + 2000)).unwrap();
+    socket.set_read_timeout(Some(AWAY)).unwrap();
+    let (began, mut datagram) = (Instant::now(), [0; 32]);
+    while began.elapsed() < AWAY {
+        let (_, from) = socket.recv_from(&mut datagram).unwrap();
+        datagram[..8].copy_from_slice(b"SL soon!");
+        socket.send_to(&datagram, from).unwrap();
+    }
+    assert_eq!(rows_copied(&cluster, &others), 0);
+    eventually("the rebuild begins", || rows_copied(&cluster, &others) > 0);
+    payments.finish().check_none_failed(&cluster, 0);
+}
+
+#[test]
+fn a_drained_node_lets_open_transactions_finish_when_it_is_terminated() {
+    let cluster = start(4, &[]);
+    let (mut open, mut idle) = (cluster.connect(1), cluster.connect(1));
+    cluster.run(&["drain", "--node", "1"]);
+    open.batch_execute("BEGIN; INSERT INTO ledger VALUES (-1)").unwrap();
+    cluster.signal(1, Signal::TERM);
+    assert_dismissed(&mut idle);
+    open.batch_execute("COMMIT").unwrap();
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT id FROM ledger"), "-1");
+}

@@ -1,0 +1,38 @@
+# Nodes that come back
+
+## The problem
+
+Two things copied every row of a node that was about to return with all of them.
+
+- **A crash.** The grace after a process ended was 3 s, and 30 GB take 28 s to replay.
+- **A planned restart.** The only way was a drain, which moved 5.7 GB for a node of 4 GB, and SIGTERM then cut the node's open
+  transactions. By arithmetic, 200 nodes would take 17 to 40 hours.
+
+## The rule
+
+A node that is known to be coming back has a grace with a deadline. Meanwhile its partners keep the log for it, the arbiter has that log
+on a second disk, and the placement driver keeps the node in its plan. No step is new: a planned restart is a swap, a failover by the
+primary, and the readmission that a needless failover already had. So no rule of epochs or recovery changed, and the model of epochs is as it was.
+
+## Options
+
+These were judged by reading the code. Only the chosen ones were built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where a planned restart is recorded | Soft state, which the node repeats to every member | A member state in the directory. Recoveries read those states to decide whom to wait for, so a mistake would cost safety. Losing soft state costs a copy. |
+| Who is told | Every member | Only partners. In a zone's restart they would make one leaving node after another their arbiter. |
+| How a replaying node says so | It answers the failure detector's UDP echo with another word | Peer links need a running node, and a node does not know its partners before it has replayed. HTTP would need a client and credentials in every node. A longer fixed grace would leave a dead node's partitions with one replica for minutes. |
+| When the arbiter takes over | Before the node stops | After it. That needs no code, but each commit would wait for the failure to be detected. |
+| What bounds the kept log | The limits that a backup without room already has, and any pressure from rebuilds | A reservation in the ledger. Capacity is derived from the process's measured memory, so the log would count twice. |
+| What a drain does to sessions | Nothing until SIGTERM | Closing them at once. Programs that follow 0.5's manual stay connected to a drained node. |
+
+The longer grace ends at the first level of pressure, and not at the second as the short one does. At the second, writers are held until the rows have been copied.
+
+## What is left
+
+- Release 0.5 cannot announce a restart, so the upgrade from it still drains.
+- A partition has one complete replica running during the grace. If that node fails too, the partition waits for either. If its disk is lost, the absent node's rows and the arbiter's log are enough.
+- A new placement driver does not know of a restart whose node has already stopped. After 20 s it plans without that node, which can move other partitions' rows.
+- Where UDP is blocked, a replaying node has the short grace.
+- The timers of the short grace remain, since they cover a node that has said nothing.

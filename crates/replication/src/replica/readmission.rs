@@ -29,6 +29,8 @@ pub(super) struct Absentee {
     peer: Peer,
     since: Time,
     grace_until: Time,
+    /// When it was first found to be back.
+    returned_at: Option<Time>,
 }
 
 impl Absentee {
@@ -38,7 +40,7 @@ impl Absentee {
             Some(Failure::Silent | Failure::DiskStalled) => GRACE,
             Some(Failure::Restarted | Failure::Refused) | None => RESTART,
         };
-        Absentee { peer, since: now, grace_until: now + grace }
+        Absentee { peer, since: now, grace_until: now + grace, returned_at: None }
     }
 }
 
@@ -51,7 +53,7 @@ fn log_share(cx: &Context) -> u64 {
 
 impl Replica {
     pub(super) fn is_in_grace(&self, cx: &Context) -> bool {
-        let Some(Absentee { peer, since, grace_until }) = self.absentee else { return false };
+        let Some(Absentee { peer, since, grace_until, .. }) = self.absentee else { return false };
         // Waiting longer must not lead to writes being held or refused.
         let has_room = cx.rebuild_pressure == RebuildPressure::Low
             && self.takes_records(cx)
@@ -108,7 +110,13 @@ impl Replica {
         // It may be about to be found degraded.
         let is_fit = |it: &Peer| !cx.excludes(it.node) && !cx.is_healthier_than(it.node);
         let returned = returned.filter(|it| !is_restarting && is_fit(it))?;
-        cx.absences.note_returning(returned.node, cx.local.now);
+        // It may be back and yet of no use, as when its disk is in quarantine.
+        let is_catching_up =
+            leader.learner.as_ref().is_some_and(|it| it.peer == returned && it.complete);
+        let returned_at = *self.absentee.as_mut()?.returned_at.get_or_insert(cx.now);
+        if is_catching_up || cx.now - returned_at < GRACE - RESTART {
+            cx.absences.note_returning(returned.node, cx.local.now);
+        }
         Some(returned)
     }
 }

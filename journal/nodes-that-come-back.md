@@ -29,10 +29,29 @@ These were judged by reading the code. Only the chosen ones were built.
 
 The longer grace ends at the first level of pressure, and not at the second as the short one does. At the second, writers are held until the rows have been copied.
 
+## Measured
+
+Debug builds on one overloaded machine, with 32 partitions and two clients a node, half of them in `BEGIN … COMMIT`. Each figure is from one run,
+so trust the counts and not the times. Nothing was measured at 4 GB or 30 GB a node.
+
+| Case | Chunks of rows copied | Payments | p99, ms |
+|---|---|---|---|
+| No restart, 4 nodes, 50 MB of rows | 0 | None failed | 20 |
+| Drain and restart, 0.5 | 1,025 | Both of the node's connections broke | 47 |
+| Planned restart of a node; of the placement driver's | 0; 0 | None was cut. Each of the node's sessions got 57P01 between two | 23; 22 |
+| No restart, 6 nodes in 3 zones, 10 MB | 0 | None failed | 25 |
+| Planned restart of a zone by address, twice | 0; 0 | As for a node | 30; 37 |
+| A crash whose replay was slowed to 7 s, 150 MB, 0.5 | 1,705 | | 54 |
+| The same, with the grace | 0 | | 25 |
+
+A planned restart took 5 to 6 s, of which 3 s was the notice to load balancers. With three zones a rolling restart is three of those, plus three replays, whatever the number of nodes.
+
+These faults were also tried during a planned grace, and no acknowledged payment was lost: the deadline passing, a partner's crash, a partner's disk emptied,
+the absent node's disk emptied, and rewriting every row six times. Each ended in a copy of some or all of the rows.
+
 ## What is left
 
 - Release 0.5 cannot announce a restart, so the upgrade from it still drains.
 - A partition has one complete replica running during the grace. If that node fails too, the partition waits for either. If its disk is lost, the absent node's rows and the arbiter's log are enough.
-- A new placement driver does not know of a restart whose node has already stopped. After 20 s it plans without that node, which can move other partitions' rows.
 - Where UDP is blocked, a replaying node has the short grace.
 - The timers of the short grace remain, since they cover a node that has said nothing.

@@ -29,6 +29,12 @@ These were judged by reading the code. Only the chosen ones were built.
 
 The longer grace ends at the first level of pressure, and not at the second as the short one does. At the second, writers are held until the rows have been copied.
 
+## Two wrong guesses
+
+- **That 57P01 could follow the last answer at once.** Rust's `postgres` driver then reported it as the result of a `COMMIT` that had succeeded, in 10 runs of 12.
+  A payment would have been taken for refused. The error now answers the next request, or comes after a second's silence.
+- **That empty partitions could be rebuilt at once,** as after a crash. A zone's restart then copied 92 chunks in a cluster that was mostly empty, and none in one that was not.
+
 ## Measured
 
 Debug builds on one overloaded machine, with 32 partitions and two clients a node, half of them in `BEGIN … COMMIT`. Each figure is from one run,

@@ -3,6 +3,7 @@
 
 use std::future::poll_fn;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use shardline_sql::{Prepared, Query, Script};
 use shardline_value::{SqlError, SqlState, Type, Value};
@@ -224,13 +225,32 @@ impl<'a> Pipeline<'a> {
         self.session.note_activity();
         let deadline = self.session.idle_timeout(is_in_statement).map(|span| Instant::now() + span);
         while !poll_fn(|cx| self.poll_input(cx, deadline, is_in_statement)).await? {
+            if self.is_dismissed() {
+                return Err(Box::pin(self.dismiss()).await);
+            }
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
         Ok(())
     }
 
-    /// False if a notification has come first.
+    /// Whether the session is between transactions, on a node that is about to stop.
+    #[inline(always)]
+    fn is_dismissed(&self) -> bool {
+        self.session.frontend.is_closed()
+            && self.session.request == Request::Awaited
+            && !self.session.transaction.is_open()
+    }
+
+    /// Some drivers report an error that closely follows an answer in place of that answer, which may
+    /// be a commit's. So the error answers the client's next request, or comes after a pause.
+    async fn dismiss(&mut self) -> Closed {
+        let next_request = poll_fn(|cx| self.link.socket.poll_fill(cx));
+        _ = tokio::time::timeout(Duration::from_secs(1), next_request).await;
+        refusal::leaving(SqlState::ADMIN_SHUTDOWN).into()
+    }
+
+    /// False if a notification or a dismissal has come first.
     #[inline(always)]
     fn poll_input(
         &mut self,
@@ -239,15 +259,12 @@ impl<'a> Pipeline<'a> {
         is_in_statement: bool,
     ) -> Poll<Result<bool, Closed>> {
         let backend = &self.session.backend;
-        if self.link.socket.poll_fill(cx)?.is_ready() {
+        if self.is_dismissed() {
+            Poll::Ready(Ok(false))
+        } else if self.link.socket.poll_fill(cx)?.is_ready() {
             Poll::Ready(Ok(true))
         } else if let Poll::Ready(error) = backend.poll_termination(cx) {
             Poll::Ready(Err(error.into()))
-        } else if self.session.frontend.is_closed()
-            && self.session.request == Request::Awaited
-            && !self.session.transaction.is_open()
-        {
-            Poll::Ready(Err(refusal::leaving(SqlState::ADMIN_SHUTDOWN).into()))
         } else if deadline.is_some_and(|it| self.link.idle_timer.poll_passed(cx, it).is_ready()) {
             Poll::Ready(Err(
                 idle_too_long(is_in_statement || self.session.transaction.is_open()).into()

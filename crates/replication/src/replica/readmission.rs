@@ -73,7 +73,8 @@ impl Replica {
         let Some(absentee) = self.absentee else { return false };
         self.is_in_grace(cx)
             && leader.epoch.has_copy_on(from)
-            && history.bytes() > 0
+            // An empty partition costs nothing to rebuild, but a new placement driver would plan from that.
+            && (history.bytes() > 0 || cx.absences.expects(absentee.peer, absentee.since, cx.now))
             && !cx.memory_is_short
             && cx.rebuild_pressure != RebuildPressure::Full
             && (history.tail_bytes() < history.bytes() / 2 || history.tail_bytes() < log_share(cx))

@@ -33,7 +33,8 @@ The longer grace ends at the first level of pressure, and not at the second as t
 
 - **That 57P01 could follow the last answer at once.** Rust's `postgres` driver then reported it as the result of a `COMMIT` that had succeeded, in 10 runs of 12.
   A payment would have been taken for refused. The error now answers the next request, or comes after a second's silence.
-- **That empty partitions could be rebuilt at once,** as after a crash. A zone's restart then copied 92 chunks in a cluster that was mostly empty, and none in one that was not.
+- **That empty partitions were why a zone's restart still copied rows,** up to 171 partitions of 171. They are now waited for too, but that was not the cause. The placement driver planned a detour
+  to a better arbiter from the grace's placement, once the zone was up. So a replica that had just been taken back was replaced, and then moved back. No detour is now planned from a failover's placement.
 
 ## Measured
 

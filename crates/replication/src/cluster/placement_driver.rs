@@ -391,7 +391,8 @@ impl PlacementDriver {
             if self.moving.contains_key(&partition) || self.detours.contains_key(&partition) {
                 at.replicas().for_each(|node| occupancy.remove(node, partition));
                 self.goal(partition).replicas().for_each(|node| occupancy.add(node, partition));
-            } else {
+            } else if presumed_plan(cx, partition) == at {
+                // Not from a failover's placement, since a detour would restore that after a readmission.
                 let waits_for_room = at != planned && self.waits_for_room(cx, partition);
                 resting.push(Resting { partition, at, planned, waits_for_room });
             }

@@ -1155,3 +1155,45 @@ What showed both was to run each statement on two of our own databases that diff
 Of the two in `transaction/src/tests/moves.rs`, the first is as strict as it was.
 The second used to show that a partition gets a new backup though no node has room. It now shows that some rebuild waits, and that all end once there is room.
 It does not check that the partition commits meanwhile, nor that the full node takes no rows. `versions/ledger.rs` checks both.
+
+## Admission, groups, encryption and row security
+
+Real processes were recorded against [the list](promise-list.md#with-admission-groups-encryption-and-row-security). All builds had debug assertions, on 32 cores at a load of 100 to 200. So waits of a second or two count for little.
+
+**No record of real processes has a lost commit or a wrong answer. Under overload some payments waited for a minute, and moves for 48 s. Cold rows did not refill in 90 s. The simulator found a wrong answer.**
+The counts leave out the loads of `beside.py`.
+
+| Run | At | Seed | Acknowledged | Result |
+|---|---|--:|--:|---|
+| `three`, with ledger, transfers and the feed | db206ef5 | 61001 | 74,978 | Held |
+| `overload` | db206ef5 | 61002 | 62,576 | Safety held. The first return took 48 s, so the other faults came after the overload |
+| The same with one power cut, to trace that | db206ef5 | 61002 | 47,874 | **`wait:return` broke:** 3.8 s and 5.4 s. Safety held |
+| The same on 0.5 | 1e39bdb9 | 61002 | 46,948 | The first return took 31 s, with waits of 2.4 s |
+| `overload --overlap`, which does not judge waits | db206ef5, 02caf798 | 61009, 61015 | 85,905 | Held |
+| The same with a key | cb3ef187 | 61018 | 46,594 | Held |
+| `erasure` with a key | db206ef5 | 61003 | 58,487 | **Failed:** the new load crashed on a directory that an act had deleted. The rig's own records held |
+| The same, with that mended | db206ef5, 02caf798 | 61003, 61016 | 128,317 | Held |
+| `erasure` with no key | db206ef5, 02caf798, cb3ef187 | 61005, 61014, 61017 | 237,289 | Held |
+| Nodes at their memory limit: four, and three | db206ef5, 02caf798 | 61004, 61013 | 110,453 | Safety held. **The `no-error` verdicts failed,** on the 53200 that a full node gives with or without a fault |
+| `dense` and `delay`, with doors, ledger and constraints | 02caf798 | 61011, 61012 | 106,243 | Held |
+| `SHARDLINE_COLD_ROWS=tiny` with an archive, and four restores | db206ef5 | 61006 | 8,632 | Held |
+| The archive's directory is away for 35 s, and for 60 s with a key; six restores each | db206ef5 | 61007, 61008 | 34,816 | Held, with no gap. Only the second spilled to files |
+| Away for 60 s with tiny cold rows and a key | db206ef5 | 61010 | 17,472 | **Failed:** not whole in 90 s. The script could not put the directory back, since writes under way had made a new one |
+| The same, with the script mended | db206ef5 | 61010 | 18,548 | **Failed** likewise. The answers were right, and so were three instants restored from the outage |
+| `erasure` with a key and doors, and `overload --overlap` | 2df7b7b0 | 61019, 61020 | 76,614 | Held |
+| `make test-upgrade` | db206ef5 | | | All 18 passed |
+| The simulator: 2,210 seeds, in 17 runs of 130 | db206ef5, 02caf798 | Mostly 700,000 into a range | | **One has a wrong answer, and one is stuck** |
+
+- **Costly payments are hardly refused.** Each of the crowd's runs 6,000 hashes between its two updates. Of 39,000, 80 got 40001, and 24,000 timed out or hung up. One in a hundred of those that succeeded took over 40 s.
+  The views showed the oldest running or waiting for a running holder, most of them on one shard. It looks like the known limit that long jobs cause no queueing delay, so admission takes them for blocked. That was not proved.
+  At cb3ef187 the longest took 22 s, between power cuts. This is no starved host: in the same runs the rig's cheap payments waited under half a second.
+- **Moves wait for those payments.** A move lets older transactions finish, and was postponed 9,330 times. The returned node had its 11 backups within seconds, but led nothing until the overload ended. So `cluster wait` waited too.
+- **`CHECKPOINT` seldom finished among the faults:** about two in ten, within the load's limit of 8 s. So erasure was verified only six times with no key. The search for the row does find it before it is deleted.
+- **Cold rows still refill slowly.** The nodes had 42,000 tiny files when the archive came back, and `cluster wait` still had four partitions to move. Two nodes logged 285 times that the archive could not supply a file. That was not traced.
+- **Seed 3000700044** ends with one partition stalled, though its three disks are intact. The primary's messages to its arbiter were held for 0.9 s, and all power was cut 12 ms after the arbiter had answered again.
+  Both replicas then answer as disks that may have been put back. It resembles [the two seeds that wait for an operator](bugs/two-seeds-wait-for-an-operator.md). Vouching was not tried.
+- **Seeds 800000700054 and 2709 have no serial order** at 02caf798. The project's own tests found the second. In each, a transaction scans the accounts and then reads an old reference row.
+  In the simulator that scan's range covers the row's key, so a group's member takes the row for locked since its first run. Both seeds passed on a later build with a fix, whose draws may differ.
+
+3,000 seeds were wanted, and the CPU did not allow it. Nothing was run after 2df7b7b0. The checks in `beside.py` have not been shown to notice a planted lie, and nobody else has read them.
+Not run: zones, TLS, a standby, a change of key, optimised builds, and promises 189, 202 and 203. Promises 188, 190 and 191 were tried only for safety, and 198 only for one policy on reads.

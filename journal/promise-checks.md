@@ -1182,7 +1182,7 @@ The counts leave out the loads of `beside.py`.
 | The same, with the script mended | db206ef5 | 61010 | 18,548 | **Failed** likewise. The answers were right, and so were three instants restored from the outage |
 | `erasure` with a key and doors, and `overload --overlap` | 2df7b7b0 | 61019, 61020 | 76,614 | Held |
 | `make test-upgrade` | db206ef5 | | | All 18 passed |
-| The simulator: 2,210 seeds, in 17 runs of 130 | db206ef5, 02caf798 | Mostly 700,000 into a range | | **One has a wrong answer, and one is stuck** |
+| The simulator: 2,990 seeds, in 23 runs of 130 | db206ef5, 02caf798 | Mostly 700,000 into a range | | **One has a wrong answer, one is stuck and one is late** |
 
 - **Costly payments are hardly refused.** Each of the crowd's runs 6,000 hashes between its two updates. Of 39,000, 80 got 40001, and 24,000 timed out or hung up. One in a hundred of those that succeeded took over 40 s.
   The views showed the oldest running or waiting for a running holder, most of them on one shard. It looks like the known limit that long jobs cause no queueing delay, so admission takes them for blocked. That was not proved.
@@ -1192,8 +1192,9 @@ The counts leave out the loads of `beside.py`.
 - **Cold rows still refill slowly.** The nodes had 42,000 tiny files when the archive came back, and `cluster wait` still had four partitions to move. Two nodes logged 285 times that the archive could not supply a file. That was not traced.
 - **Seed 3000700044** ends with one partition stalled, though its three disks are intact. The primary's messages to its arbiter were held for 0.9 s, and all power was cut 12 ms after the arbiter had answered again.
   Both replicas then answer as disks that may have been put back. It resembles [the two seeds that wait for an operator](bugs/two-seeds-wait-for-an-operator.md). Vouching was not tried.
+- **Seed 9000700104** at 02caf798: a client waited 2.2 s while one node was isolated, where 1 s is allowed. That is simulated time, so the host is not the cause. It was not traced.
 - **Seeds 800000700054 and 2709 have no serial order** at 02caf798. The project's own tests found the second. In each, a transaction scans the accounts and then reads an old reference row.
   In the simulator that scan's range covers the row's key, so a group's member takes the row for locked since its first run. Both seeds passed on a later build with a fix, whose draws may differ.
 
-3,000 seeds were wanted, and the CPU did not allow it. Nothing was run after 2df7b7b0. The checks in `beside.py` have not been shown to notice a planted lie, and nobody else has read them.
+Nothing was run after 2df7b7b0. The checks in `beside.py` have not been shown to notice a planted lie, and nobody else has read them.
 Not run: zones, TLS, a standby, a change of key, optimised builds, and promises 189, 202 and 203. Promises 188, 190 and 191 were tried only for safety, and 198 only for one policy on reads.

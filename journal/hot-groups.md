@@ -73,3 +73,12 @@ The replay of the first run's times is gone, with the recording of every `clock_
 
 Seeds from 3,500,000,000 post to ledgers under faults that are aimed at a group's steps, and the race `PostBehindGroup` puts a later draw behind a group's. The mutants are `group-*`.
 The checker's `--beside ledger` now has serial ids, which must follow the versions.
+
+## A stale reference row, found by a seed
+
+At `6201f8de`, the simulator's seed 2709 had no serial order. A member of a group scanned a range at the agent, which put that lock in its shadow. It then read a reference row whose key was inside that range.
+A shadow that holds a reference row's lock was trusted for the catalog's version. But only a prepared branch records that version under its locks; a group's shadow has the one from before the member waited.
+Now only a prepared branch's shadow is trusted, and other members lock the row at the agent.
+
+The simulator keeps accounts and reference rows in one space. In SQL each table has its own, so by reading the code no statement could reach this.
+The fix was checked on that seed at `02caf798`. Later changes gave the seed another history, so no test fails without it today.

@@ -407,7 +407,10 @@ impl Txn {
 
     async fn lock_reference_here(&self, target: Target, mode: Mode) -> Result<Rc<Catalog>, Abort> {
         if self.is_shadow() {
-            let version = self.with_shadow(|it| it.holds(&target, mode).then_some(it.catalog))?;
+            // Only a prepared branch has recorded its catalog under its locks. A group's may be newer.
+            let version = self.with_shadow(|it| {
+                (it.has_branch && it.holds(&target, mode)).then_some(it.catalog)
+            })?;
             let version =
                 version.map_or_else(|| self.lock_reference_at_agent(&target, mode), Ok)?;
             return self.catalog_as_of(version, None).await;

@@ -58,6 +58,7 @@ fn every_field_of_the_parse_tree_is_accounted_for() {
         ClusterStmt CoalesceExpr CollateClause ColumnDef ColumnRef CommentStmt CommonTableExpr
         CompositeTypeStmt Constraint ConstraintsSetStmt CopyStmt CreateCastStmt CreateDomainStmt
         CreateEnumStmt CreateExtensionStmt CreateFunctionStmt CreatePublicationStmt CreateRoleStmt
+        AlterPolicyStmt CreatePolicyStmt
         CreateSchemaStmt CreateSeqStmt CreateStatsStmt CreateStmt CreateTableAsStmt CreateTrigStmt
         CreatedbStmt DeallocateStmt DeclareCursorStmt DefElem DefineStmt DeleteStmt DiscardStmt DoStmt
         DropOwnedStmt DropRoleStmt DropStmt DropdbStmt ExecuteStmt ExplainStmt FetchStmt Float

@@ -81,4 +81,4 @@ A shadow that holds a reference row's lock was trusted for the catalog's version
 Now only a prepared branch's shadow is trusted, and other members lock the row at the agent.
 
 The simulator keeps accounts and reference rows in one space. In SQL each table has its own, so by reading the code no statement could reach this.
-The fix was checked on that seed at `02caf798`. Later changes gave the seed another history, so no test fails without it today.
+Seed 800000700054 failed in the same way. Both pass with the fix at `02caf798`. Later changes gave seed 2709 another history, so no test in CI fails without the fix today.

@@ -1198,3 +1198,31 @@ The counts leave out the loads of `beside.py`.
 
 Nothing was run after 2df7b7b0. The checks in `beside.py` have not been shown to notice a planted lie, and nobody else has read them.
 Not run: zones, TLS, a standby, a change of key, optimised builds, and promises 189, 202 and 203. Promises 188, 190 and 191 were tried only for safety, and 198 only for one policy on reads.
+
+## The archive's backlog on disk, amendments, and keys checked in shares, at db206ef5 to cb3ef187
+
+Somebody who had written none of these tried them on three or four debug nodes. Each scenario ran once, for one or two minutes, but for one of eleven.
+
+**No row was lost, no answer was wrong, and no gap was silent. One lost file can block moves for as long as the store is away.**
+
+| Find | Now |
+|---|---|
+| One backlog file that both replicas have lost keeps its partition changing. `cluster drain` and `cluster wait` ran out of time, and `cluster status` names no cause. Only the shipper gives the file up, so this lasts until the store has been back for 10 minutes: 10 min 5 s here. An outage of 12 s so left a gap of 10 min 13 s, for every table. `backup --stop` made the cluster whole in 1.3 s. Payments went on | Open |
+| A restart in an outage resets the lag. `cluster status` said "6.2 s behind" after 40 s, though it named the error. Not compared with 0.5 | Open |
+| With 200 MB nodes, rows of 200 kB, a backlog at its limit and a wiped node, 83 writes got `53200`, beside 6,458 commits. A run without the wipe had none. 0.5 refused 34 in an outage without the wipe | Open, not traced |
+
+What held:
+
+| Subject | Tried | Checked |
+|---|---|---|
+| An outage of 40 s | A kill, a wiped node, an added one, a drain, splits from 3 to 24 partitions, half of one node's files damaged or deleted, and then a kill of all | No gap. Five instants from the outage were restored. Each had every commit acknowledged 1.5 s before it, none sent 1.5 s after it, and whole transactions. `CHECKPOINT` then took 22 s and left no file |
+| `--max-archive-backlog 5MB` | Writing far past it, with a wiped node | The gap was in the status and the metric, an instant in it was refused, and those before and after it were right. The files reached 8.2 MB |
+| Ending an outage | `CHECKPOINT`, `backup --stop`, and `CHECKPOINT` again | The first gave `55000` and named the archive. The files went at the stop, and the second succeeded |
+| `--cold-rows tiny` | An outage with a wiped node, splits, pruning at `--keep 20s`, and a standby through its own kill and one of the original's nodes | Seven restores and three promoted standbys had the right rows |
+| Amendments | 12 clients and two readers. 16 other kinds of block came once the statement had qualified: reads, scans, savepoints, rollbacks, upserts, a second update. Also a policy, a foreign key, two hot rows, and kills of each node | Every reading of the row fitted one order of commits, and real time. The count was exact. Over 5,000 blocks amended, but only about 300 beside a second hot row |
+| Their conditions | Generated columns, a `CHECK` that is reached, `NOT NULL`, lengths, policies on either column, and values from subqueries or stable functions. A new index, column, type or publication, a delete and a new key, each under load | Counts and values were right. No wrong row was stored |
+| Keys checked in shares | Deletes, new keys and `TRUNCATE` of the hot row, with no action, `CASCADE` and `SET NULL`; `CASCADE` also with kills | No orphan, and the counter equaled its children. 9,900 jobs ran in shares without kills. The count with kills is unknown, since a restart resets it |
+
+About one in six of the blocks that did more than insert got `40P01`. The test kept changing its statement, so that each was among "the first few" of [the manual](../docs/sql.md).
+
+Not tried: S3, a full disk, encryption, power cuts, mixed releases, deferred keys in shares, `--cold-rows real`, and the checker's `--beside doors`.

@@ -142,3 +142,8 @@ while its successor restarted.
 | Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_` | Bytes on disk, and bytes with one copy |
 | Memory | Filters may take a third of the limit, and count as no partition's | Shrink the cache when memory is short (`Cache::set_limit`) |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |
+
+## A holder that nobody watches
+
+A fetch left a node at the next tick if the failure detector called it silent. But a node that nobody pings is silent too, so a former replica had 5 ms to answer, and a read failed though the file was there.
+`a_primary_without_files_reads_them_from_a_former_replica` showed it once other changes had shifted its timing. Each node now has 100 ms. Two stuck seeds in [the trials of link gaps](link-gaps.md) look alike, and were not run again.

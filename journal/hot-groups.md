@@ -49,7 +49,7 @@ The first version met those, and was poor in other shapes. These are commits a r
 **A wrong guess.** We blamed the low rates of the last three on spoilt numbers, and made the trips after a spoiling larger. That gave 1.6 to 1.8. The counts then showed 60 groups for 370 commits, and a wait for the lock in nearly every run.
 
 **Groups that commit one member are worse than locks.** Where a member's late key exists already, each group was cut short at its first or second member, and such shapes ran 2 to 4 times slower than before groups.
-Now a group that commits fewer than three counts against its row, which soon goes back to locks. Members also share the ranges that they read at the agent.
+Now a group that commits fewer than three counts against its row, which soon goes back to locks. Members that are already in its queue keep their three tries; sending them back at once broke a test of late draws. Members also share the ranges that they read at the agent.
 These are commits in 4 s, by 48 clients of a debug build on a crowded host, one run each.
 
 | After the posting comes | Before | After |

@@ -1226,3 +1226,34 @@ What held:
 About one in six of the blocks that did more than insert got `40P01`. The test kept changing its statement, so that each was among "the first few" of [the manual](../docs/sql.md).
 
 Not tried: S3, a full disk, encryption, power cuts, mixed releases, deferred keys in shares, `--cold-rows real`, and the checker's `--beside doors`.
+
+## Planned restarts and the grace
+
+One debug build of about 38792785 ran clusters of 2 to 6 nodes, with 12 partitions at first and about 50 payments a second. A third of the payments were simple queries, a third were pipelined, and a third were open blocks.
+After each case the cluster had to become whole. Every acknowledged payment had to be there once, no refused one could be there, and each balance had to match the payments. Most cases ran once.
+
+**No payment was lost or doubled, and every case ended in a whole cluster. Restarts that are ordered at once can stop all service, and a restart of nearly full nodes refuses payments.**
+
+| Broke | What happened | Script |
+|---|---|---|
+| Orders at once | Each command found the cluster whole, and the nodes then had nobody to hand over to. They closed their sessions all the same. With two orders, two of three nodes refused logins. With three orders, all did in one try of two, and no payment ran. It ended at `--timeout`, which was 14 s and 9 s here and is 600 s by default. | `orders.py`, `more.py race` |
+| Nearly full memory | At 82 to 86% of a 160 MiB limit, no payment was refused before the restarts. During three restarts, 87 got 53200 on three nodes, and 55 on four. On four, 28 more did in the 3 s after the cluster was whole. At 73% none did. The cause was not traced, and it may matter less under a larger limit. | `room.py` |
+| The program's file is missing | By address, that is checked only after the handover. The command fails but does not call the restart off. The node refused logins 20 s later, with its 300 s of grace running, and a second command was refused since the cluster was not whole. Killing and starting the node ended it. | `edges.py` |
+| `CHECKPOINT` on the leaving node | Each waits for the other. After 30 s `CHECKPOINT` fails with 55000, and the restart goes on. With a shorter `--timeout` the restart is called off. Under repeated restarts one `CHECKPOINT` was still there after 100 s, though its client had timed out at 30 s. | `checkpoint.py mutual`, `beside.py zones` |
+| "Cuts no transaction" | A block that was idle for 14 s got 40001, and so did a read-only one. That is the 10 s rule of moves. A block in use for 14 s committed. | `edges.py`, `last.py` |
+| A 0.5 node | The refusal is safe, but says only `404 Not Found`. | `beside.py old` |
+
+| Held | |
+|---|---|
+| Restarts | Each node, by address and on this machine; zones; a replaced program file; a full cluster. |
+| Sessions | Open blocks, an open `COPY` and an unsynced pipeline finished. Idle sessions got 57P01, logins got 57P03, and `/readyz` failed. A drained node let a block commit after SIGTERM. |
+| A second fault, with a key file | A second node killed, emptied or paused; all killed in a grace. |
+| A second fault, with no key | A node killed while a zone was away, or while the prepared node still ran; a leaving node killed midway. |
+| The absent node | Back empty, damaged or late; removed while away; prepared and never stopped. A grace of 15 s had ended in a rebuild by 20 s. |
+| Replay | A real replay that was throttled to about 8 s kept its grace. When a socket answered for the node without end, the rebuild was done after 182 s. |
+| Calling off | At `--timeout`, and 15.2 s after the command was killed. |
+| Beside | Splits from 12 to 96 partitions; a drain; an archive, whose restore had all 11,944 payments. |
+| Refusals | Two machines, a cluster that is not whole or not finalized, an unknown node or zone, too long a grace. `--list` was right for nodes and zones. |
+
+Not run: TLS, the feed's consumers, cold rows, a standby, blocked UDP, network cuts, heavy load, and a program file that cannot start. Copied bytes were not counted, so "moves no rows" was not checked.
+The paused node delayed no payment for over 0.3 s, so that case may have missed the partitions that had one replica. The checker was not shown a planted loss.

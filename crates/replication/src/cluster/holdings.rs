@@ -100,8 +100,9 @@ impl Occupancy {
             }
         }
         let capacities = holdings.iter().filter_map(|(&node, it)| Some((node, it.capacity?)));
-        let stored =
-            holdings.iter().map(|(&node, it)| (node, it.replicas.iter().map(|it| it.bytes).sum()));
+        let bytes =
+            |it: &Holdings| it.replicas.iter().map(|it| it.bytes).fold(0, u64::saturating_add);
+        let stored = holdings.iter().map(|(&node, it)| (node, bytes(it)));
         let (stored, capacities) = (stored.collect(), capacities.collect());
         let mut occupancy = Occupancy { sizes, held: BTreeMap::new(), stored, capacities };
         for (partition, route) in (0..).map(PartitionId).zip(routes) {
@@ -153,7 +154,7 @@ impl Occupancy {
             let awaited =
                 self.held(leaver).saturating_sub(self.stored.get(&leaver).copied().unwrap_or(0));
             self.room(taker, 100) - self.room(leaver, 100) - i128::from(awaited)
-                > i128::from(size + margin)
+                > i128::from(size) + i128::from(margin)
         };
         self.fits(taker, partition, ADMIT_PERCENT)
             || self.fits(taker, partition, 100) && leaver.is_some_and(relieves)

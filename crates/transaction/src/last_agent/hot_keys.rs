@@ -95,11 +95,6 @@ impl HotKeys {
         self.keys.get(key).and_then(Heat::usable_rank).is_some()
     }
 
-    /// Whether it is hot, but better locked all the same.
-    pub fn is_given_up(&self, key: &Key) -> bool {
-        self.keys.get(key).is_some_and(|it| it.rank.is_some() && it.usable_rank().is_none())
-    }
-
     /// Whether some key has been hot in this window.
     pub fn has_any(&self) -> bool {
         self.has_any

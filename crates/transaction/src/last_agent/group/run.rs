@@ -16,7 +16,7 @@ use crate::last_agent::MOST_BYTES;
 use crate::last_agent::rerun::{Rerun, Shadow};
 use crate::locks::join;
 use crate::message::{Finish, Op};
-use crate::participant::primary::Primary;
+
 use crate::timeouts::commit_time;
 use crate::{Abort, Halt, Mode, Txn};
 
@@ -156,7 +156,7 @@ impl Queue {
             let again = group.run_group(&self, members, &mut popular).await;
             group.shared.state().discard(group.attempt);
             for member in again.into_iter().rev() {
-                match member.may_try_again() {
+                match member.failures < MOST_FAILURES {
                     true => self.waiting.borrow_mut().push_front(member),
                     false => member.end(Err(Abort::Diverged.into())),
                 }
@@ -191,14 +191,6 @@ impl Member {
                 self.hot_keys.iter().for_each(|key| primary.hot_keys.count_divergence(key));
             }
         });
-    }
-
-    fn may_try_again(&self) -> bool {
-        let is_given_up =
-            |it: &Primary| self.hot_keys.iter().any(|key| it.hot_keys.is_given_up(key));
-        self.failures == 0
-            || self.failures < MOST_FAILURES
-                && self.txn.with_primary(|it, _| is_given_up(it)) != Ok(true)
     }
 
     fn open_attempt_of_group(&self) -> Result<Txn, Abort> {

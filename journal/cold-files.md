@@ -146,4 +146,7 @@ while its successor restarted.
 ## A holder that nobody watches
 
 A fetch left a node at the next tick if the failure detector called it silent. But a node that nobody pings is silent too, so a former replica had 5 ms to answer, and a read failed though the file was there.
-`a_primary_without_files_reads_them_from_a_former_replica` showed it once other changes had shifted its timing. Each node now has 100 ms. Two stuck seeds in [the trials of link gaps](link-gaps.md) look alike, and were not run again.
+`a_primary_without_files_reads_them_from_a_former_replica` showed it once other changes had shifted its timing. For a read, each node now has 100 ms. Two stuck seeds in [the trials of link gaps](link-gaps.md) look alike, and were not run again.
+
+Giving every fetch that time is probably right too. It was tried at `2c9ddee9`, and changed the history of seed 1600000000089, which then stuck after [an accepted loss](#what-is-left) with one partition changing.
+That looks like the known stall of a survivor without its files, which is not fixed. The narrower rule does not mend it: the seed only takes another course.

@@ -250,10 +250,11 @@ impl Control<'_> {
             }
             Step::Resting if now < fetch.next_at => return true,
             Step::Resting => now,
-            // A node that nobody watches seems silent too, so each gets time to answer.
+            // A node that nobody watches seems silent too. A read would fail, so it gives each time to answer.
             Step::Asked { first, .. }
                 if now - first > EXPIRY
-                    || now - first > HEARTBEAT && self.cx.detector.is_silent(source, now) =>
+                    || (fetch.need != Need::Read || now - first > HEARTBEAT)
+                        && self.cx.detector.is_silent(source, now) =>
             {
                 return self.try_next_source(partition);
             }

@@ -22,8 +22,7 @@ This is a guided build of `db206ef5` with the longer lead below, and without enc
 The rate was lowered because the first run of `live` fell behind. So 220,000 was not tried on a quiet host.
 With faults, the second of the kill had a p99 of 311 to 319 ms. The worst later second had 26, 130 and 33, and the 130 came straight after the kill's.
 
-**`live` has spells of several seconds with a p99 of 200 to 650 ms, which are not traced.** They began after 80 s or more, so the shorter traced runs below missed them.
-The suspects are the checkpoints of large partitions, and the report, which by then scans millions of rows for up to 0.9 s.
+**`live` has spells of several seconds with a p99 of 200 to 650 ms.** They began after 80 s or more. [They look like overload, which the growing report brings on.](#the-spells)
 Plain Kestrel's [single stall](background-bytes.md#three-minutes-at-91a6e4b3) did not come again, in these runs or in a traced one of 70 s. So its cause is still unknown.
 
 ## There was no regression since 0.5
@@ -71,7 +70,7 @@ These had memory that was used before, a lead of 8 MiB, and returned none. Each 
 |---|---|---|
 | As it is | 12.9; 22.3 | |
 | The archive in `/dev/shm` | 15.0; 10.8 | No slow fsyncs |
-| No report each second | 12.9; 10.6 | Cuts and reports are not the main cause |
+| No report each second | 12.9; 10.6 | Cuts and reports are not the main cause while the ledger is small |
 | A long job's time slice is 50 µs, not 200 | 13.0; 12.2 | Within the noise |
 | Six shards a node, not five | 15.4; 17.3 | More slow turns. In one run flat out, `live` gained 13% and plain 4%. Seven lost 10% and 19% |
 
@@ -79,6 +78,52 @@ These had memory that was used before, a lead of 8 MiB, and returned none. Each 
 The longer lead was timed only together with the rounds out of step, which did nothing by themselves.
 
 **Not built:** writing a directory's segments in small synced pieces. It would replace the library's durable write by our own, for an archive on the log's disk, which protects against no loss of that disk.
+
+## The spells
+The report sums the whole ledger about once a second, and the ledger only grows. So a fixed rate of payments is a rising load, on shards that have little to spare.
+**That is the likely cause, and there is no fix.** The evidence is one run with no report at each of two rates, and the second rate's host was noisy.
+
+[A patch](patches/live-spells.patch) samples the nodes' counters and threads each second, and sets the slowest seconds beside calm ones. Each table is one machine, in the order of its runs.
+
+| `live` at 145,000 for 180 s, with frame pointers | Wait | p50, ms | p99 | p99.9 | Worst second's p99 |
+|---|--:|--:|--:|--:|--:|
+| As it is, under `perf`, in fresh memory | 14 | 6.8 | 61 | 104 | 154 |
+| **No report** | 11 | 5.7 | **14** | **24** | 36 |
+| With the report, the archive in `/dev/shm`, under `perf` | 6.4 | 6.2 | 31 | 65 | 113 |
+
+There was no long spell at that rate, but there were short ones.
+- In the slowest seconds the report's scan took 0.6 to 0.9 CPUs more than in calm ones. A report took 0.2 to 0.3 s after 90 s, and up to 1.5 s near the end.
+- Late in the third run, seconds without a report had a p99 of 10 or 11 ms. Its worst second had a median of 36 ms, no fsync over 6 ms, and no phase of a turn over 10. So it was a queue, not a stall.
+- Memory grew by 0.8 GB in the two seconds of that report, probably for the leaves that writers copy while a view is pinned.
+- The first run also had stalls of 80 to 140 ms. Seven of the eight samples that were listed for them were in `clear_page_erms`. So the longer lead does not cover every burst in fresh memory.
+
+| `live` at 160,000 for 170 s, in used memory | Wait | p50, ms | p99 | p99.9 | Spells over 200 ms |
+|---|--:|--:|--:|--:|---|
+| As it is | 50 | 50 | 1,245 | 1,491 | A short one at the start, and from 90 s to the end |
+| A busy shard gives long jobs fewer slices | 32 | 35 | 1,057 | 1,106 | From 50 to 100 s, and shorter ones later |
+| **No report** | 2.5 | 7.5 | **33** | **102** | None. The worst second had 139 |
+| A time slice is 50 µs, not 200 | 1.0 | 8.4 | 2,408 | 2,556 | None for 135 s; void after that |
+| As it is | 56 | 12,648 | 16,908 | 17,433 | Void |
+| Fewer slices again | 41 | 10.6 | 251 | 354 | At 80 s, and from 165 s |
+
+In the two void runs the machine seems to have been paused. Its wall clock gained about 9 and 60 s on the nodes' CPU time, and the runs took 16 and 64 s too long.
+
+**A long spell is the load generator's backlog.** In the first run's last 15 s the median was 0.5 to 1 s, but no fsync took over 12 ms and no phase over 16.
+The nodes served 141,000 to 170,000 a second, and 154,000 to 170,000 in the seconds in which no report ended. So they had about 5% to spare, and a backlog drained slowly or not at all.
+The host took 0.1 to 0.6 CPUs in those seconds, so **that table cannot tell the report's part from the host's.** The spells at 170,000, above, had a quiet host.
+
+| Other suspect | Evidence |
+|---|---|
+| Large checkpoints | Not the cause. With no report, they took the log from 130 to 370 MB a second at a p99 of 16 to 22 ms. The first run's worst seconds had a tenth as many of their bytes as its calm ones. They do use some of the spare CPU |
+| Bases | None showed: the archive grew by an even 22 to 29 MB a second |
+| The archive's writes to the log's disk | Not needed: the short spells came without them |
+| The feed and the growth of trees | Not enough: with no report, a payment's CPU time and the p99 stayed level to the end. Neither was switched off |
+
+**Tried, and not kept.** A long job gets a slice in each turn, and one more for each 48 requests, attempts and steps. The trial gave it only one for each 128, after a turn with 16 or more.
+Spells came all the same, reports took up to 2.8 s against 1.3, and 1,426 and 166 payments were retried for overload. The scan's work is only put off, and its view is pinned for longer.
+The shorter slice is undecided: it had the quietest host, and a second of at most 142 ms until the pause.
+
+**What is left to try:** a cheaper scan for sums, or serving reports from the backups' copies on CPUs of their own. Any rate that `live` holds is a rate for a ledger of some size, so a figure should name that size.
 
 ## What the CPU is made of
 Flat out a payment takes 80 + 25 µs of user and system time, against 50 + 18 for plain. The 20 shards are always busy, so they set the rate: 20 CPUs over 100 µs is 200,000.

@@ -150,3 +150,8 @@ A fetch left a node at the next tick if the failure detector called it silent. B
 
 Giving every fetch that time is probably right too. It was tried at `2c9ddee9`, and changed the history of seed 1600000000089, which then stuck after [an accepted loss](#what-is-left) with one partition changing.
 That looks like the known stall of a survivor without its files, which is not fixed. The narrower rule does not mend it: the seed only takes another course.
+
+## A restored node without files
+
+At `d534ea3c`, `any_instant_is_restored_with_its_files_and_so_is_one_table` failed once in nine runs, on a crowded host: just after the restore, the target's first node had no file. The test stopped before it compared the rows.
+It is not traced. Either the test assumes too much about where the files are by then, or a restore can succeed without them.

@@ -22,6 +22,8 @@ pub struct Metrics {
     pub unknown: u64,
     /// Of committed transactions, from the first statement's arrival to the outcome.
     pub latency: Histogram,
+    /// Where that time went.
+    pub phases: crate::PhaseTotals,
 }
 
 impl Metrics {
@@ -37,6 +39,7 @@ impl Metrics {
         self.shed += other.shed;
         self.unknown += other.unknown;
         self.latency.add(&other.latency);
+        self.phases.add(&other.phases);
         self
     }
 }

@@ -98,7 +98,9 @@ impl<'a> Pipeline<'a> {
         let Batch { script: Some(script), reply, request, waiting, .. } = &mut self.batch else {
             dispatch.session.statements.keep_changes();
             if then == Then::Commit {
+                let began = clock::instant();
                 Box::pin(dispatch.commit_block()).await?;
+                dispatch.session.transaction.timing.busy += clock::instant() - began;
             }
             return Ok(());
         };
@@ -114,7 +116,9 @@ impl<'a> Pipeline<'a> {
             Box::pin(dispatch.follow_up(script, reply)).await;
         }
         let Session { frontend, transaction, .. } = &mut *dispatch.session;
-        transaction.effort.time += clock::instant() - began;
+        let took = clock::instant() - began;
+        transaction.effort.time += took;
+        transaction.timing.busy += took;
         frontend.engine.statistics().record(script, reply, &mut transaction.effort);
         if changes_schema && then == Then::Commit && reply.error.is_none() {
             Box::pin(dispatch.learn_own_change()).await;

@@ -653,6 +653,10 @@ impl Replication {
         self.local.count(what);
     }
 
+    pub fn backup_acks(&self) -> &crate::Histogram {
+        &self.local.backup_acks
+    }
+
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         let mut all = BTreeMap::new();
         self.local

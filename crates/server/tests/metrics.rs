@@ -26,6 +26,51 @@ fn metrics_follow_prometheus_conventions_and_logs_name_nodes() {
     eventually("the log names the lost peer", || cluster.messages(0).contains(r#"peer="node-3""#));
 }
 
+/// The sum of the series that have all these in their names and labels.
+fn sum_of(metrics: &str, parts: &[&str]) -> f64 {
+    let series = metrics.lines().filter(|it| !it.starts_with('#'));
+    let chosen = series.filter(|line| parts.iter().all(|part| line.contains(part)));
+    chosen.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+}
+
+#[test]
+fn a_transactions_phases_add_up_to_its_time_and_show_its_wait_for_a_lock() {
+    let cluster = Cluster::start(3);
+    cluster.wait();
+    let (mut holder, mut payer) = (cluster.connect(0), cluster.connect(1));
+    holder
+        .batch_execute(
+            "CREATE TABLE t (n int PRIMARY KEY, v text);
+             INSERT INTO t SELECT generate_series(1, 100), ''",
+        )
+        .unwrap();
+    holder.batch_execute("BEGIN; UPDATE t SET v = 'held' WHERE n = 50").unwrap();
+    let paying = std::thread::spawn(move || payer.batch_execute("UPDATE t SET v = 'paid'"));
+    let mut watcher = cluster.connect(2);
+    eventually("the payment waits", || {
+        !watcher.query("SELECT 1 FROM shardline_lock_waits", &[]).unwrap().is_empty()
+    });
+    holder.batch_execute("SELECT pg_sleep(0.3); COMMIT").unwrap();
+    paying.join().unwrap().unwrap();
+
+    let (of_holder, of_payer) = (cluster.metrics(0), cluster.metrics(1));
+    let (phase, cohort) = ("phase_seconds_sum", "cohort_seconds_total");
+    let spans = r#"kind="several_partitions""#;
+    assert!(sum_of(&of_payer, &[cohort, spans, r#"phase="locks""#]) >= 0.25, "{of_payer}");
+    assert!(sum_of(&of_payer, &[phase, spans, r#"phase="prepare""#]) > 0.0, "{of_payer}");
+    assert_eq!(sum_of(&of_payer, &["cohort_total"]), 1.0);
+    assert!(sum_of(&of_holder, &[phase, r#"kind="block",phase="execution""#]) >= 0.25);
+    for metrics in [&of_holder, &of_payer] {
+        let whole = sum_of(metrics, &["transaction_duration_seconds_sum"]);
+        for parts in [phase, cohort] {
+            assert!((sum_of(metrics, &[parts]) - whole).abs() < 1e-5, "{metrics}");
+        }
+        assert!(sum_of(metrics, &["log_sync_duration_seconds_count"]) > 0.0);
+        assert!(sum_of(metrics, &["backup_ack_duration_seconds_count"]) > 0.0);
+        lint(metrics);
+    }
+}
+
 fn lint(metrics: &str) {
     let mut promtool = Command::new("promtool");
     let mut promtool = match promtool.args(["check", "metrics"]).stdin(Stdio::piped()).spawn() {

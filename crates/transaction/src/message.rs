@@ -360,6 +360,27 @@ pub(crate) enum ToGateway {
     Unseen,
     /// One try was turned away unstarted.
     Bounced,
+    /// As `Answer`, with where the time went. Since cluster version 6.
+    TimedAnswer {
+        try_number: u32,
+        recorded: bool,
+        result: Result<Bytes, Failure>,
+        phases: crate::Phases,
+    },
+}
+
+impl ToGateway {
+    #[inline(always)]
+    pub fn answer(
+        (try_number, recorded): (u32, bool),
+        result: Result<Bytes, Failure>,
+        phases: Option<crate::Phases>,
+    ) -> ToGateway {
+        match phases {
+            Some(phases) => ToGateway::TimedAnswer { try_number, recorded, result, phases },
+            None => ToGateway::Answer { try_number, recorded, result },
+        }
+    }
 }
 
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -463,6 +484,14 @@ pub(crate) enum Body {
     },
     /// As `Run`, once it has its turn at its first row; see `coordinator::row_turns`. Since cluster version 6.
     RunInTurn(Bytes, crate::coordinator::row_turns::FirstRow),
+}
+
+impl Body {
+    /// Whether it is a client's transaction.
+    #[inline]
+    pub fn is_clients(&self) -> bool {
+        matches!(self, Body::Run(_) | Body::RunInTurn(..) | Body::Commit(_))
+    }
 }
 
 /// An interactive transaction, passed from its gateway to the partition that is to commit it.

@@ -802,6 +802,11 @@ impl Node {
         })
     }
 
+    /// How long this shard's backups have taken to fsync its records and say so.
+    pub fn backup_acks(&self) -> shardline_replication::Histogram {
+        self.shared.state().replication.backup_acks().clone()
+    }
+
     /// How often each notable thing has happened here: commits, conflicts, failovers, rare paths.
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         self.shared.state().replication.counts()

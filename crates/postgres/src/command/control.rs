@@ -314,7 +314,9 @@ async fn discard_all(pipeline: &mut Pipeline<'_>) -> Result<()> {
         let mut watch =
             Watch::new(pipeline.link, &pipeline.session.backend, settings.statement_timeout);
         let lock_timeout = settings.lock_timeout.map(|limit| limit + ROUND_TRIPS);
-        outcome_of(request, watch.limit(lock_timeout)).await?.map_err(refusal::failed)?;
+        outcome_of(request, watch.limit(lock_timeout), &mut Default::default())
+            .await?
+            .map_err(refusal::failed)?;
     }
     pipeline.session.settings.discard(pipeline.session.initial_settings.clone());
     pipeline.session.sequences = Sequences::default();

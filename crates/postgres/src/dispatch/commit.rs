@@ -4,12 +4,12 @@
 //! to then can be interrupted. From then on the client is told the outcome, whatever it asks for.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use shardline_sql::Script;
-use shardline_transaction::{Abort, Failure, Interactive, PartitionId, Request};
+use shardline_transaction::{Abort, Failure, Interactive, PartitionId, Phases, Request};
 use shardline_value::Result;
 
 use crate::refusal;
@@ -33,8 +33,9 @@ pub async fn finish_block(
     let longer = lock_timeout.map(|limit| limit + ROUND_TRIPS);
     let transaction = &mut session.transaction;
     transaction.commit = CommitState::Requested;
+    let (commit, phases) = (&mut transaction.commit, &mut transaction.timing.phases);
     let mut failed = |failure: Failure| {
-        transaction.commit = CommitState::after(&failure);
+        *commit = CommitState::after(&failure);
         refusal::failed(failure)
     };
 
@@ -64,12 +65,12 @@ pub async fn finish_block(
     }
     wait(&mut watch, longer, block.publish_changes()).await?.map_err(&mut failed)?;
 
-    block.commit().await.map_err(&mut failed)?;
+    block.commit_timed(phases).await.map_err(&mut failed)?;
     let Some(mut work) = work else { return Ok(()) };
     // With no writes, its notifications are all that it commits. So they go last, and only once.
     if is_read_only && let Some(job) = work.last_job() {
         let request = session.frontend.client.submit(PartitionId::SYSTEM, job);
-        let reply = outcome_of(request, watch.limit(longer)).await?;
+        let reply = outcome_of(request, watch.limit(longer), phases).await?;
         work.finished(&reply.map_err(failed)?)?;
     }
     // This waits only for the session's own notifications, and cannot undo the commit.
@@ -90,9 +91,10 @@ async fn wait<F: Future>(
 pub fn outcome_of(
     mut request: Request,
     watch: &mut Watch<'_>,
+    phases: &mut Phases,
 ) -> impl Future<Output = Result<Result<Vec<u8>, Failure>>> {
     let (mut interruption, mut is_slow) = (None, false);
-    poll_fn(move |cx| match (Pin::new(&mut request).poll(cx), interruption) {
+    poll_fn(move |cx| match (request.poll_timed(cx, phases), interruption) {
         (Poll::Ready(Err(Failure::Aborted(Abort::Canceled))), Some(interruption)) => {
             Poll::Ready(Err(refusal::interrupted(interruption)))
         }

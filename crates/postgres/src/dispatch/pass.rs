@@ -83,7 +83,10 @@ pub(super) async fn wait_for_slot<'a>(
     if let Some(pass) = session.early_pass.take().filter(|_| priority == Priority::Normal) {
         return Ok(*pass);
     }
-    Pass::enter(session.frontend, priority, watch).await
+    let came = clock::instant();
+    let pass = Pass::enter(session.frontend, priority, watch).await;
+    session.transaction.timing.admission += clock::instant() - came;
+    pass
 }
 
 /// Who goes first while transactions wait for slots. A report can wait, and a payment cannot.
@@ -109,8 +112,15 @@ impl Dispatch<'_, '_> {
             let (backend, limit) =
                 (session.backend.share(), session.settings.current.statement_timeout);
             let watch = &mut Watch::new(*peer, &backend, limit);
+            let came = clock::instant();
             session.early_pass =
                 Some(Box::new(Pass::enter(session.frontend, Priority::Normal, watch).await?));
+            let (waited, transaction) = (clock::instant() - came, &mut session.transaction);
+            transaction.timing.admission += waited;
+            transaction.timing.busy += waited;
+            if transaction.start.is_none() {
+                transaction.timing.before_start += waited;
+            }
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed};
-use shardline_transaction::{Catalog, Failure};
+use shardline_transaction::{Catalog, Failure, Phase};
 use shardline_value::{Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
@@ -188,7 +188,7 @@ impl Dispatch<'_, '_> {
                 }
                 None => frontend.client.submit(partition, script.encode()),
             };
-            let result = outcome_of(request, watch).await;
+            let result = outcome_of(request, watch, &mut session.transaction.timing.phases).await;
             if let Ok(Err(failure)) = &result {
                 session.transaction.commit = CommitState::after(failure);
             }
@@ -290,12 +290,17 @@ async fn run_step(
 ) -> Result<()> {
     let block =
         session.transaction.open_block(&session.frontend.client, &mut session.inherited_age)?;
+    let began = clock::instant();
     let result = watch.over(pin!(block.step(job))).await;
+    let (took, locked) = (clock::instant() - began, block.take_lock_wait());
     let (frontend, settings) = (session.frontend, &session.settings.current);
     let deadlock = block.deadlock.take().and_then(|rows| {
         frontend.engine.describe_deadlock(&frontend.client.catalog(), settings, &rows)
     });
     session.transaction.has_run = true;
+    let timing = &mut session.transaction.timing;
+    timing.phases.add_with_locks(Phase::Execution, took.as_micros() as u64, locked);
+    timing.is_block = true;
     let mut read = result.map_err(refusal::interrupted).and_then(|it| read_reply(it, reply));
     if let Some(detail) = deadlock {
         read = read.map_err(|it| {

@@ -351,7 +351,9 @@ impl<'a> Session<'a> {
         if let (true, Some((start, _))) = (self.transaction.has_run, self.transaction.start) {
             let mut metrics = self.frontend.metrics.borrow_mut();
             metrics.committed += 1;
-            metrics.latency.record(clock::instant() - start);
+            let whole = clock::instant() - start + self.transaction.timing.before_start;
+            metrics.latency.record(whole);
+            metrics.phases.record(&self.transaction.timing, whole);
         }
         self.end();
         self.cursors.commit(&mut self.sequences);

@@ -28,6 +28,7 @@ pub struct Transaction {
     pub has_deferred_events: bool,
     pub commit: CommitState,
     pub effort: Effort,
+    pub timing: crate::timing::Timing,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
     /// Why the block was given up, if the transaction has outlived it.

@@ -101,8 +101,8 @@ pub(super) struct Follower {
     pub files: FollowerFiles,
     /// None until it has reported where its log diverges from the primary's.
     sent: Option<Lsn>,
-    /// The end and size of each run that it has not yet fsynced.
-    in_flight: VecDeque<(Lsn, usize)>,
+    /// The end and size of each run that it has not yet fsynced, and when that was sent.
+    in_flight: VecDeque<(Lsn, usize, Time)>,
     bytes_in_flight: usize,
     retry_at: Time,
     pace: Option<Pace>,
@@ -206,7 +206,7 @@ impl Follower {
             pace.timed.get_or_insert((after.lsn, cx.now));
         }
         self.sent = Some(after.lsn);
-        self.in_flight.push_back((after.lsn, bytes));
+        self.in_flight.push_back((after.lsn, bytes, cx.now));
         self.bytes_in_flight += bytes;
     }
 }
@@ -450,9 +450,14 @@ impl Replica {
             if (record_id, complete) > (follower.synced, follower.complete) {
                 (follower.synced, follower.complete) = (record_id, complete);
             }
-            while let Some((_, bytes)) = follower.in_flight.pop_front_if(|it| it.0 <= record_id.lsn)
+            while let Some((_, bytes, sent_at)) =
+                follower.in_flight.pop_front_if(|it| it.0 <= record_id.lsn)
             {
                 follower.bytes_in_flight -= bytes;
+                if follower.pace.is_none() {
+                    let micros = cx.now.0.saturating_sub(sent_at.0);
+                    cx.backup_acks.record_micros(micros);
+                }
                 follower.retry_at = cx.now + HEARTBEAT;
             }
             if let Some(pace) = &mut follower.pace {

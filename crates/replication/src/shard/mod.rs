@@ -90,6 +90,8 @@ pub(crate) struct Local {
     pub events: VecDeque<Event>,
     /// By the address and length of each name, which are quicker to hash than its text.
     pub counts: FxHashMap<(usize, usize), (&'static str, u64)>,
+    /// From sending a run of records to a backup until it says that it has fsynced them.
+    pub backup_acks: crate::Histogram,
     pub ticked_at: Time,
     pub woke_at: Option<Time>,
     pub tick_at: Time,
@@ -116,6 +118,7 @@ impl Local {
             routes: directory.replicated().to_vec(),
             cache: NodeCache::new(directory),
             has_worked: false,
+            backup_acks: Default::default(),
             must_submit: false,
             changed_in: WriteNumber::default(),
             joined_in: WriteNumber::default(),

@@ -9,10 +9,10 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use shardline_postgres::{Histogram, Metrics};
+use shardline_postgres::{Histogram, Metrics, PhaseTotals};
 use shardline_replication::{CopyState, Outlook, Resilience, Status};
 use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
@@ -75,6 +75,9 @@ struct Snapshot {
     events: BTreeMap<&'static str, u64>,
     resilience: Option<Resilience>,
     latency: Histogram,
+    phases: PhaseTotals,
+    sync_times: Histogram,
+    backup_acks: Histogram,
     fsync_time: Duration,
     lock_wait: Duration,
 }
@@ -87,6 +90,7 @@ struct Shards {
     feed: FeedMetrics,
     status: Status,
     lock_wait: Duration,
+    backup_acks: Histogram,
     events: BTreeMap<&'static str, u64>,
 }
 
@@ -99,11 +103,13 @@ impl Shards {
             feed: shard.engine.feed_metrics().get(),
             status: shard.node().status(),
             lock_wait: shard.node().client().longest_lock_wait(),
+            backup_acks: shard.node().backup_acks(),
             events: shard.node().counts(),
         }
     }
 
-    fn merge(self, other: Shards) -> Shards {
+    fn merge(mut self, other: Shards) -> Shards {
+        self.backup_acks.add(&other.backup_acks);
         Shards {
             count: self.count + other.count,
             sql: self.sql.merge(other.sql),
@@ -117,6 +123,7 @@ impl Shards {
             feed: if other.feed.slots > self.feed.slots { other.feed } else { self.feed },
             status: self.status.merge(other.status),
             lock_wait: self.lock_wait.max(other.lock_wait),
+            backup_acks: self.backup_acks,
             events: add_counts(self.events, other.events),
         }
     }
@@ -125,7 +132,7 @@ impl Shards {
 impl Snapshot {
     fn take(
         server: &Server,
-        Shards { count, sql, expiry, feed, status, lock_wait, events }: Shards,
+        Shards { count, sql, expiry, feed, status, lock_wait, backup_acks, events }: Shards,
     ) -> Snapshot {
         let (disk, memory) = (server.common.disk.progress(), &server.memory);
         let (peers, pacing) = (server.peers.traffic(), &server.peers.network.pacing);
@@ -199,6 +206,9 @@ impl Snapshot {
             events,
             resilience,
             latency: sql.latency,
+            phases: sql.phases,
+            sync_times: disk.sync_times.lock().expect("its users do not panic").clone(),
+            backup_acks,
             fsync_time,
             lock_wait,
         }
@@ -265,12 +275,51 @@ impl Collector for Snapshot {
             let labels = [("event", event.replace(|c: char| !c.is_alphanumeric(), "_"))];
             events.encode_family(&labels)?.encode_gauge(&(count as i64))?;
         }
-        let (sum, count) = (self.latency.sum().as_secs_f64(), self.latency.count());
-        let help = "Latency of committed transactions";
-        encoder
-            .encode_descriptor("transaction_duration_seconds", help, None, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(sum, count, &doublings(&self.latency), None)
+        #[rustfmt::skip]
+        let histograms = [
+            ("transaction_duration_seconds", "Latency of committed transactions", &self.latency),
+            ("log_sync_duration_seconds", "Time to write and fsync one group of records", &self.sync_times),
+            ("backup_ack_duration_seconds", "From sending records to a backup replica until it says that they are on its disk", &self.backup_acks),
+        ];
+        for (name, help, histogram) in histograms {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+            encode_histogram(histogram, metric)?;
+        }
+        encode_phases(&self.phases, &mut encoder)
     }
+}
+
+fn encode_histogram(histogram: &Histogram, mut metric: MetricEncoder) -> fmt::Result {
+    let (sum, count) = (histogram.sum().as_secs_f64(), histogram.count());
+    metric.encode_histogram::<NoLabelSet>(sum, count, &doublings(histogram), None)
+}
+
+fn encode_phases(phases: &PhaseTotals, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let (name, help) = (
+        "transaction_phase_seconds",
+        "Time in each phase, of the committed transactions that had it",
+    );
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (kind, phase, histogram) in phases.histograms() {
+        encode_histogram(histogram, family.encode_family(&[("kind", kind), ("phase", phase)])?)?;
+    }
+    let label =
+        |bound: Option<Duration>| bound.map_or("+Inf".into(), |it| it.as_secs_f64().to_string());
+    let help = "Committed transactions that took less than `below` seconds, and at least half that";
+    let mut family = encoder.encode_descriptor("transaction_cohort_total", help, None, Counter)?;
+    for (kind, bound, cohort) in phases.cohorts() {
+        let labels = [("kind", kind), ("below", &label(bound))];
+        family.encode_family(&labels)?.encode_gauge(&(cohort.count as i64))?;
+    }
+    let (name, help) = ("transaction_cohort_seconds_total", "Those transactions' time, by phase");
+    let mut family = encoder.encode_descriptor(name, help, None, Counter)?;
+    for (kind, bound, cohort) in phases.cohorts() {
+        for (phase, time) in cohort.phases() {
+            let labels = [("kind", kind), ("below", &label(bound)), ("phase", phase)];
+            family.encode_family(&labels)?.encode_gauge(&time.as_secs_f64())?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_resilience(resilience: &Resilience, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -4,15 +4,13 @@
 //! where it runs. A function's statements are counted where they run. Reading the clock for each of
 //! those would cost a payment too much, so only a sample of them is timed.
 
-mod histogram;
-
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-pub use histogram::Histogram;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+pub use shardline_transaction::replication::Histogram;
 use shardline_transaction::{Account, Costs};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -46,6 +46,8 @@ pub(crate) struct Attempt {
     /// See `Txn::set_label`.
     pub label: u32,
     pub account: Option<crate::Account>,
+    /// Its waits for locks that no phase has yet been charged; see `phases`.
+    pub lock_wait_micros: u64,
     /// See `Txn::note_position`.
     pub position: u32,
     /// None for an interactive transaction, until it commits.
@@ -95,6 +97,7 @@ impl Attempt {
             age,
             label: 0,
             account: None,
+            lock_wait_micros: 0,
             position: 0,
             coordinator,
             policy: Policy::default(),

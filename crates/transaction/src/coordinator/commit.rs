@@ -5,6 +5,8 @@
 //! own writes and the client's reply all at once. Deferred jobs ride with the prepare, so a payment
 //! that needs no answer from the other partitions reaches them only once before it commits.
 
+use std::cell::RefCell;
+
 use shardline_replication::{Barrier, PartitionId};
 
 use super::attempt::Attempt;
@@ -18,6 +20,7 @@ use crate::feed::width::FEW_EVENTS;
 
 use crate::message::{Finish, Op, RequestId};
 use crate::participant::primary::Then;
+use crate::phases::{Phase, Stopwatch};
 use crate::state::State;
 use crate::timeouts::{FAILOVER, GIVE_UP};
 use crate::{Abort, Failure, Txn};
@@ -50,13 +53,16 @@ impl Txn {
         result: Result<Vec<u8>, Vec<u8>>,
         job: &[u8],
         request: RequestId,
+        stopwatch: &RefCell<Stopwatch>,
     ) -> Result<Ending, Abort> {
+        let end = |phase| stopwatch.borrow_mut().end_attempts(phase, &self.shared, self.attempt);
         let mut outline = self.outline()?;
         let Outline { is_snapshot, changes_catalog, has_ops_here, .. } = outline;
         if is_snapshot && changes_catalog {
             return Err(Abort::Mispredicted);
         } else if is_snapshot {
             self.all_answered().await?;
+            end(Phase::Execution);
             self.shared.state().discard(self.attempt);
             let decided = Decided { barrier: Barrier::default(), recorded: false };
             return Ok((result.map_err(Failure::Error), decided));
@@ -73,8 +79,10 @@ impl Txn {
             }
             outline = self.outline()?;
         }
+        end(Phase::Execution);
         if result.is_ok() && self.may_outrun_archive() {
             Box::pin(self.wait_for_archive(None)).await?;
+            end(Phase::Held);
             outline = self.outline()?;
         }
         let Outline { is_speculative, may_write, has_others, .. } = outline;
@@ -87,6 +95,7 @@ impl Txn {
             let uses_shares = !is_speculative && self.use_shares();
             self.send_prepares(is_speculative)?;
             self.until_answered(|attempt| is_speculative || attempt.has_speculated()).await?;
+            end(Phase::Prepare);
             let is_speculative =
                 is_speculative || self.with_attempt(|it, _| it.has_speculated())?;
             if uses_shares && is_speculative {
@@ -94,6 +103,7 @@ impl Txn {
             } else if is_speculative
                 && let Some(ending) = Box::pin(self.commit_by_last_agent(job, request)).await?
             {
+                end(Phase::LastAgent);
                 return Ok(ending);
             }
         }
@@ -103,9 +113,14 @@ impl Txn {
                     true => None,
                     false => Box::pin(self.wait_to_decide()).await?,
                 };
+                end(Phase::Held);
                 self.decide(request, reply, stamp)?
             }
-            Ok(_) | Err(_) => self.release().await?,
+            Ok(_) | Err(_) => {
+                let decided = self.release().await?;
+                end(Phase::Prepare);
+                decided
+            }
         };
         Ok((result.map_err(Failure::Error), decided))
     }

@@ -4,6 +4,7 @@
 //! coordinator until it commits; then a partition that it wrote takes over, so that a transaction
 //! which wrote one partition needs no second phase.
 
+use std::future::poll_fn;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
@@ -16,7 +17,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, Op};
 use crate::snapshot::reader::Cut;
 use crate::state::Shared;
-use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Savepoint, Txn};
+use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Phases, Savepoint, Txn};
 
 /// A step whose definers are dropped and made anew comes to more of them in every run.
 const MOST_RUNS: u32 = 10 * REPAIR_AFTER;
@@ -318,7 +319,17 @@ impl Interactive {
         Ok(())
     }
 
-    pub async fn commit(mut self) -> Result<(), Failure> {
+    /// For how many microseconds it has waited for locks since the last call.
+    pub fn take_lock_wait(&self) -> u64 {
+        self.txn.as_ref().map_or(0, |txn| self.shared.state().take_lock_wait(txn.attempt))
+    }
+
+    pub async fn commit(self) -> Result<(), Failure> {
+        self.commit_timed(&mut Phases::default()).await
+    }
+
+    /// Adds what its coordinator has timed to `phases`.
+    pub async fn commit_timed(mut self, phases: &mut Phases) -> Result<(), Failure> {
         self.publish_changes().await?;
         let Some(txn) = &self.txn else { return Ok(()) };
         let handoff = txn.with_attempt(|attempt, replication| attempt.hand_off(replication));
@@ -329,7 +340,8 @@ impl Interactive {
 
         self.shared.state().gateway.committing.insert(txn.attempt);
         self.handed_off = self.shared.state().attempts.remove(&txn.attempt);
-        self.shared.request(coordinator, Body::Commit(Box::new(handoff))).await?;
+        let mut request = self.shared.request(coordinator, Body::Commit(Box::new(handoff)));
+        poll_fn(|cx| request.poll_timed(cx, phases)).await?;
         if let Some(attempt) = self.handed_off.take().filter(|attempt| attempt.catalog.is_changed())
         {
             self.shared.state().catalogs.latest = attempt.catalog.current;

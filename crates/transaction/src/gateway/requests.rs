@@ -24,7 +24,7 @@ use crate::state::{Shared, State, tell};
 use crate::table::Table;
 use crate::timeouts::{GIVE_UP, OUTCOME_KEPT, POLL, TICK};
 use crate::txn::engine_locks::Named;
-use crate::{Abort, Failure, OutcomeId, TxnName};
+use crate::{Abort, Failure, OutcomeId, Phases, TxnName};
 
 #[derive(Default)]
 pub(crate) struct Gateway {
@@ -61,6 +61,7 @@ struct Pending {
     /// Whether it was canceled for its casualties. Those may come back, so they cannot tell later.
     is_poison: bool,
     outcome: Option<Result<Vec<u8>, Failure>>,
+    phases: Phases,
     waker: Option<Waker>,
     /// Whether it has had to be asked after.
     is_slow: bool,
@@ -171,8 +172,12 @@ impl State {
         let now = self.now();
         let pending = self.gateway.pending.get_mut(&number);
         let Some(pending) = pending.filter(|pending| pending.outcome.is_none()) else { return };
+        if let ToGateway::TimedAnswer { phases, .. } = message {
+            pending.phases = phases;
+        }
         match message {
-            ToGateway::Answer { try_number, recorded, result } => {
+            ToGateway::Answer { try_number, recorded, result }
+            | ToGateway::TimedAnswer { try_number, recorded, result, .. } => {
                 let is_refused = matches!(
                     result,
                     Err(Failure::Aborted(Abort::Canceled) | Failure::CanceledAt(_))
@@ -255,6 +260,7 @@ impl State {
             casualties: Casualties::default(),
             is_poison: false,
             outcome: None,
+            phases: Phases::default(),
             waker: None,
             is_slow: false,
         });
@@ -303,7 +309,19 @@ impl Future for Request {
 
     #[inline]
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let Request { shared, number, has_ended } = self.get_mut();
+        self.get_mut().poll_timed(cx, &mut Phases::default())
+    }
+}
+
+impl Request {
+    /// As `poll`. With the outcome, it adds what the coordinator has timed to `phases`.
+    #[inline]
+    pub fn poll_timed(
+        &mut self,
+        cx: &mut Context<'_>,
+        phases: &mut Phases,
+    ) -> Poll<Result<Vec<u8>, Failure>> {
+        let Request { shared, number, has_ended } = self;
         let state = &mut *shared.state();
         let Gateway { pending: all, slots, .. } = &mut state.gateway;
         let pending = all.get_mut(number).expect("it is not polled after its outcome");
@@ -312,6 +330,7 @@ impl Future for Request {
             return Poll::Pending;
         };
         *has_ended = true;
+        phases.add_all(&pending.phases);
         if let Err(Failure::Unknown { partition, .. }) = outcome {
             let id = all.remove(number).and_then(|pending| state.keep_outcome(&pending));
             return Poll::Ready(Err(Failure::Unknown { partition, id }));
@@ -328,7 +347,7 @@ impl State {
     fn keep_outcome(&mut self, pending: &Pending) -> Option<Box<OutcomeId>> {
         let Pending { coordinator, ref request, .. } = *pending;
         let message::Request { slot, number, first_epoch, .. } = *request;
-        if !matches!(request.body, Body::Run(_) | Body::RunInTurn(..) | Body::Commit(_)) {
+        if !request.body.is_clients() {
             pending.free_slot(&mut self.gateway.slots);
             return None;
         }

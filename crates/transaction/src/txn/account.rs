@@ -73,11 +73,11 @@ impl Attempt {
     pub fn on_lock_news(&mut self, news: LockNews) {
         let row = |key: Key| (key.space(), key.bytes().to_vec());
         match news {
-            LockNews::Waited(span) => self.charge(Costs {
-                lock_waits: 1,
-                lock_wait_micros: span.as_micros() as u64,
-                ..Costs::default()
-            }),
+            LockNews::Waited(span) => {
+                let lock_wait_micros = span.as_micros() as u64;
+                self.charge(Costs { lock_waits: 1, lock_wait_micros, ..Costs::default() });
+                self.lock_wait_micros = self.lock_wait_micros.saturating_add(lock_wait_micros);
+            }
             LockNews::Victim(key) => self.make_rare().deadlock.wanted = Some(row(key)),
             LockNews::Awaited(key) => {
                 let (held, row) = (&mut self.make_rare().deadlock.held, row(key));

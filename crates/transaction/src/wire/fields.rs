@@ -5,6 +5,7 @@ use shardline_replication::{Incarnation, PartitionId};
 use shardline_store::Space;
 use shardline_store::varint::{self, Head};
 
+use crate::Phases;
 use crate::catalog::{CatalogVersion, Definers, few_definers};
 use crate::feed::Timestamp;
 use crate::ids::{Age, AttemptId};
@@ -119,6 +120,22 @@ impl Field for Age {
     #[inline(always)]
     fn take(from: &mut &[u8]) -> Option<Age> {
         Some(Age { micros: Field::take(from)?, tie: u32::from_le_bytes(chunk(from)?) })
+    }
+}
+
+impl Field for Phases {
+    #[inline(always)]
+    fn put<const N: usize>(self, to: Head<N>) -> Head<N> {
+        self.iter().fold(to.bytes([self.bits()]), |to, (_, micros)| to.and(micros))
+    }
+
+    #[inline(always)]
+    fn take(from: &mut &[u8]) -> Option<Phases> {
+        let mut phases = Phases::default();
+        for phase in Phases::among(*from.split_off_first()?) {
+            phases.add(phase, u32::take(from)?.into());
+        }
+        Some(phases)
     }
 }
 

@@ -13,6 +13,7 @@ use serde::Serialize;
 use shardline_replication::{Destination, EpochNumber, Incarnation, PartitionId, Replication};
 use shardline_store::varint::append;
 
+use crate::Phases;
 use crate::coordinator::row_turns::FirstRow;
 use crate::ids::AttemptId;
 use crate::message::{
@@ -149,14 +150,13 @@ fn put_compact(message: &Message, to: &mut Vec<u8>) -> Option<()> {
             gateway,
             number,
             ToGateway::Answer { try_number: 1, recorded, result: Ok(reply) },
-        ) => {
-            append::<32>(to, |head| {
-                head.bytes([ANSWER, flags([*recorded])])
-                    .and(*gateway)
-                    .and(*number)
-                    .length(reply.0.len())
-            });
-            to.extend_from_slice(&reply.0);
+        ) => put_answer((*gateway, *number), *recorded, reply, None, to),
+        Message::Re(
+            gateway,
+            number,
+            ToGateway::TimedAnswer { try_number: 1, recorded, result: Ok(reply), phases },
+        ) if !phases.lacks_commit => {
+            put_answer((*gateway, *number), *recorded, reply, Some(phases), to)
         }
         Message::For(partition, ToPrimary::Work(work)) if is_plain(work) => {
             put_work(*partition, work, to)
@@ -218,10 +218,11 @@ pub(crate) fn read(bytes: &[u8], reader: &mut impl Reader) -> Option<()> {
     match kind {
         REQUEST | REQUEST_IN_TURN => read_request(from, kind, reader)?,
         ANSWER => {
-            let [recorded] = unpack_flags(from)?;
+            let [recorded, is_timed] = unpack_flags(from)?;
             let (gateway, number, result) =
                 (Field::take(from)?, Field::take(from)?, Ok(take_bytes(from)?));
-            reader.answer(gateway, number, ToGateway::Answer { try_number: 1, recorded, result });
+            let phases = if is_timed { Some(Field::take(from)?) } else { None };
+            reader.answer(gateway, number, ToGateway::answer((1, recorded), result, phases));
         }
         WORK => reader.work(|work| read_work(rest, work))?,
         DONE => read_done(from, reader)?,
@@ -295,6 +296,24 @@ fn read_request(from: &mut &[u8], kind: u8, reader: &mut impl Reader) -> Option<
         Request { slot, number, try_number, epoch, first_epoch, age, canceled, body },
     );
     Some(())
+}
+
+#[inline]
+fn put_answer(
+    (gateway, number): (Incarnation, u64),
+    recorded: bool,
+    Bytes(reply): &Bytes,
+    phases: Option<&Phases>,
+    to: &mut Vec<u8>,
+) {
+    append::<32>(to, |head| {
+        let head = head.bytes([ANSWER, flags([recorded, phases.is_some()])]);
+        head.and(gateway).and(number).length(reply.len())
+    });
+    to.extend_from_slice(reply);
+    if let Some(&phases) = phases {
+        append::<64>(to, |head| head.and(phases));
+    }
 }
 
 #[inline(always)]

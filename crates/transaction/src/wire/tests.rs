@@ -167,10 +167,16 @@ impl Dice {
                     Ok(self.bytes())
                 };
                 let (try_number, recorded) = (1 + u32::from(self.rarely()), self.0.bool());
+                let mut phases = crate::Phases::default();
+                phases.lacks_commit = self.rarely();
+                for phase in crate::Phases::among(self.0.u8(..)) {
+                    phases.add(phase, self.0.u64(..) >> self.0.u8(..64));
+                }
+                let phases = self.0.bool().then_some(phases);
                 Message::Re(
                     node,
                     self.0.u64(..),
-                    ToGateway::Answer { try_number, recorded, result },
+                    ToGateway::answer((try_number, recorded), result, phases),
                 )
             }
         }

@@ -10,15 +10,15 @@ use std::io::{
 };
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::Waker;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::thread::CpuSet;
-use shardline_replication::{Config, LogQueue, Replay, WriteNumber};
+use shardline_replication::{Config, Histogram, LogQueue, Replay, WriteNumber};
 use shardline_sql::SqlEngine;
 use shardline_transaction::{Node, ShardSeed};
 use shardline_wal::Error;
@@ -108,6 +108,8 @@ pub struct Progress {
     stalls: Stalls,
     pub syncs: AtomicU64,
     pub sync_micros: AtomicU64,
+    /// From the start of a group's write to the end of its fsync.
+    pub sync_times: Mutex<Histogram>,
     pub bytes_written: AtomicU64,
     pub log_bytes: AtomicU64,
 }
@@ -219,6 +221,7 @@ fn write_groups(
         }
         progress.synced.store(last.0, Ordering::Release);
         group.iter().for_each(|write| wakers[write.shard.index()].wake_by_ref());
+        progress.sync_times.lock().expect("its users do not panic").record(began.elapsed());
 
         let mut latest_first = group.iter().rev().zip(0..);
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {

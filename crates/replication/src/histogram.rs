@@ -21,7 +21,16 @@ impl Histogram {
     #[inline]
     pub fn record(&mut self, duration: Duration) {
         let nanos = duration.as_nanos() as u64;
-        let micros = nanos / 1000;
+        self.count_in(nanos / 1000, nanos);
+    }
+
+    #[inline]
+    pub fn record_micros(&mut self, micros: u64) {
+        self.count_in(micros, micros.wrapping_mul(1000));
+    }
+
+    #[inline]
+    fn count_in(&mut self, micros: u64, nanos: u64) {
         let shift = (micros | 1).ilog2().saturating_sub(PRECISION);
         let bucket =
             (((shift as usize) << PRECISION) + (micros >> shift) as usize).min(BUCKETS - 1);
@@ -39,7 +48,7 @@ impl Histogram {
     }
 
     /// What a sample stands for.
-    pub(super) fn scaled(&self, factor: f64) -> Histogram {
+    pub fn scaled(&self, factor: f64) -> Histogram {
         let scale = |count: u64| (count as f64 * factor).round() as u64;
         Histogram {
             counts: self.counts.iter().copied().map(scale).collect(),
@@ -65,7 +74,7 @@ impl Histogram {
         found.map_or(Duration::ZERO, |(bound, _)| bound)
     }
 
-    pub(crate) fn standard_deviation(&self) -> Duration {
+    pub fn standard_deviation(&self) -> Duration {
         let mean_of = |power| {
             let terms =
                 self.buckets().map(|(bound, count)| bound.as_secs_f64().powi(power) * count as f64);

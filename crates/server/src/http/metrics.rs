@@ -79,6 +79,8 @@ struct Snapshot {
     sync_times: Histogram,
     backup_acks: Histogram,
     fsync_time: Duration,
+    standing_queue: Duration,
+    gap: Duration,
     lock_wait: Duration,
 }
 
@@ -158,8 +160,6 @@ impl Snapshot {
             (Counter, "peer_packets_received_total", "Packets from nodes", peers.packets_received),
             (Counter, "peer_sent_bytes_total", "Bytes sent to nodes", peers.bytes_sent),
             (Counter, "peer_received_bytes_total", "Bytes from nodes", peers.bytes_received),
-            (Gauge, "peer_standing_queue_microseconds", "Delay in the network that all packets from nodes share", pacing.standing_queue().as_micros() as u64),
-            (Gauge, "peer_gap_microseconds", "Least time between writes on each link to a node, as this node asks", pacing.gap().as_micros() as u64),
             (Counter, "peer_writes_held_total", "Times that packets waited for a link's gap", peers.writes_held),
             (Counter, "log_fsyncs_total", "Group commits", read(&disk.syncs)),
             (Counter, "log_written_bytes_total", "Bytes appended", read(&disk.bytes_written)),
@@ -210,6 +210,8 @@ impl Snapshot {
             sync_times: disk.sync_times.lock().expect("its users do not panic").clone(),
             backup_acks,
             fsync_time,
+            standing_queue: pacing.standing_queue(),
+            gap: pacing.gap(),
             lock_wait,
         }
     }
@@ -250,17 +252,16 @@ impl Collector for Plain {
 impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.plain.write(&mut encoder)?;
-        encoder
-            .encode_descriptor("log_fsync_seconds_total", "Time spent in fsync", None, Counter)?
-            .encode_gauge(&self.fsync_time.as_secs_f64())?;
-        encoder
-            .encode_descriptor(
-                "oldest_lock_wait_seconds",
-                "How long the longest wait for a row here has lasted",
-                None,
-                Gauge,
-            )?
-            .encode_gauge(&self.lock_wait.as_secs_f64())?;
+        #[rustfmt::skip]
+        let spans = [
+            (Counter, "log_fsync_seconds_total", "Time spent in fsync", self.fsync_time),
+            (Gauge, "oldest_lock_wait_seconds", "How long the longest wait for a row here has lasted", self.lock_wait),
+            (Gauge, "peer_standing_queue_seconds", "Delay in the network that all packets from nodes share", self.standing_queue),
+            (Gauge, "peer_gap_seconds", "Least time between writes on each link to a node, as this node asks", self.gap),
+        ];
+        for (kind, name, help, span) in spans {
+            encoder.encode_descriptor(name, help, None, kind)?.encode_gauge(&span.as_secs_f64())?;
+        }
         let mut replicas =
             encoder.encode_descriptor("replicas", "Replicas held, by state", None, Gauge)?;
         for (&state, &count) in &self.replicas {

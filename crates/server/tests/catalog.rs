@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use shardline_oracle::Reference;
 
-use crate::harness::{self, Cluster, Payments, eventually, succeed};
+use crate::harness::{self, Cluster, Payments, eventually, shardline, succeed};
 
 /// PostgreSQL must be able to restore this too.
 const EXPIRY: &str = "ALTER TABLE trips SET (ttl_expiration_expression =
@@ -348,6 +348,37 @@ fn a_dump_starts_no_expiry() {
     target.ask("SELECT shardline_resume_expiry('parent'), shardline_resume_expiry('child')");
     target.ask("ALTER TABLE plain RESET (ttl)");
     eventually("expiry goes on", || count("child") == "0");
+}
+
+/// No table has an expiry at the time of the copy.
+#[test]
+fn a_dump_and_a_backup_keep_the_pause_of_a_table_without_an_expiry() {
+    let clusters = [(); 3].map(|()| Cluster::start_with(1, &["--partitions", "1"]));
+    let [source, dumped, restored] = clusters.each_ref().map(Database::of_cluster);
+    source.ask(
+        "CREATE TABLE paused (n int, at date) PARTITION BY LIST (n);
+        CREATE TABLE free (LIKE paused) PARTITION BY LIST (n); CREATE TABLE plain (LIKE paused);
+        SELECT shardline_pause_expiry('paused'), shardline_pause_expiry('plain')",
+    );
+    source.copy_to(&dumped, "plain");
+    let backup = clusters[0].dir().join("backup");
+    succeed(shardline().args(["backup", &clusters[0].sql_address(0), "--to"]).arg(&backup));
+    succeed(shardline().args(["restore", &clusters[2].sql_address(0), "--from"]).arg(&backup));
+    for copy in [dumped, restored] {
+        let expiry = "(ttl_expiration_expression = 'at')";
+        copy.ask(&format!(
+            "CREATE TABLE kept PARTITION OF paused DEFAULT WITH {expiry};
+            CREATE TABLE swept PARTITION OF free DEFAULT WITH {expiry};
+            ALTER TABLE plain SET {expiry}; INSERT INTO free VALUES (1, '2020-01-01');
+            INSERT INTO paused TABLE free; INSERT INTO plain TABLE free"
+        ));
+        let count = |rows: &str| copy.ask(&format!("SELECT count(*) FROM {rows}"));
+        eventually("every table has had its sweep", || {
+            count("shardline_expiry WHERE swept_at IS NOT NULL OR error IS NOT NULL") == "3\n"
+        });
+        eventually("the free table's row expires", || count("free") == "0\n");
+        assert_eq!([count("paused"), count("plain")], ["1\n", "1\n"]);
+    }
 }
 
 #[test]

@@ -42,6 +42,9 @@ const EXPIRY_END: &str = " */";
 /// Follows that comment. Without it, 0.4 starts expiry while the dump is still being loaded.
 const ARCHIVED: &str = " /* shardline: archived */";
 
+/// For a table without an expiry. One that it or a partition gets later must be paused too.
+pub const PAUSED: &str = "n_distinct_inherited=0 /* shardline: expiry is paused */";
+
 pub fn expiry_hint(schema: &Schema, table: &Table) -> Option<String> {
     let expression = table.expiry.as_ref()?.expression.expression(schema);
     // Without slashes, the expression can neither end the comment nor begin another.

@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::maintenance::{storage_kind, storage_option};
 use super::{Editor, provenance};
 use crate::cache::Database;
-use crate::catalog::hint::hinted_expression;
+use crate::catalog::hint::{PAUSED, hinted_expression};
 use crate::catalog::{Expiry, Oid};
 use crate::execute::Flow;
 use crate::expiry::set_paused;
@@ -42,8 +42,11 @@ impl Editor<'_> {
     }
 
     pub(super) async fn follow_expiry_hint(&mut self, id: Oid) -> Flow<()> {
-        let Some(text) = hinted_expression(self.text) else { return Ok(()) };
-        self.set_expiry(id, &text)?;
+        match hinted_expression(self.text) {
+            Some(text) => self.set_expiry(id, &text)?,
+            None if self.text.contains(PAUSED) => {}
+            None => return Ok(()),
+        }
         // A dump's rows, foreign keys and publications come later, and nothing marks its end.
         Box::pin(set_paused(self.run, id, true)).await
     }

@@ -23,8 +23,8 @@ pub use clock::compare_clocks_for_ever;
 pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};
 pub use permission::check_as_expiry;
 pub(crate) use permission::{
-    Permissions, Permit, SlotChange, has_permits, held_tables, needs_finalizing, set_paused,
-    tidy_permissions,
+    Permissions, Permit, SlotChange, has_permits, held_tables, needs_finalizing, paused_tables,
+    set_paused, tidy_permissions,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

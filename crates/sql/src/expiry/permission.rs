@@ -181,26 +181,24 @@ pub async fn set_paused(run: &Run, table: Oid, is_pause: bool) -> Flow<()> {
     slots.edit_permits(published.into_iter().map(permit).collect(), Vec::new()).await
 }
 
+/// Also those without an expiry: the pause holds for one that they or their later partitions get.
+pub async fn paused_tables(run: &Run) -> Flow<BTreeSet<Oid>> {
+    let Some(sessions) = run.engine.sessions() else { return Ok(BTreeSet::new()) };
+    let (pauses, database) = (Slots::new(&sessions, None).pauses().await?, run.database());
+    let tables = database.schema.tables.values();
+    Ok(tables.filter(|it| is_paused(&pauses, &database.schema, it)).map(|it| it.id).collect())
+}
+
 /// The tables that a restore must pause. It may have been made for the very rows that have expired.
 pub async fn held_tables(run: &Run) -> Flow<Vec<Oid>> {
-    let database = run.database();
+    let (mut held, database) = (paused_tables(run).await?, run.database());
     let schema = &database.schema;
-    let is_needed = schema.tables.values().any(|it| it.expiry.is_some());
-    let Some(sessions) = run.engine.sessions().filter(|_| is_needed) else {
-        return Ok(Vec::new());
-    };
-    let pauses = Slots::new(&sessions, None).pauses().await?;
-    let is_held = |table: &&Table| {
-        table.expiry.is_some()
-            || schema.has_been_published(table)
-            || is_paused(&pauses, schema, table)
-    };
-    // A parent's pause is for the partitions that are made later.
-    let held = schema.tables.values().filter(|it| match it.partitioning {
-        Some(_) => is_paused(&pauses, schema, it),
-        None => is_held(it),
-    });
-    Ok(held.map(|it| it.id).collect())
+    if schema.tables.values().any(|it| it.expiry.is_some()) {
+        let leaves = schema.tables.values().filter(|it| it.partitioning.is_none());
+        let at_risk = leaves.filter(|it| it.expiry.is_some() || schema.has_been_published(it));
+        held.extend(at_risk.map(|it| it.id));
+    }
+    Ok(Vec::from_iter(held))
 }
 
 /// Removes what is stored about tables and databases that are gone.

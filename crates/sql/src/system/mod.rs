@@ -36,6 +36,13 @@ pub async fn rows(table: &SystemTable, run: &Run) -> Flow<Rc<[Row]>> {
             if !is_pg_dump(run) {
                 return Ok(rows);
             }
+            if table.name == "pg_attribute" {
+                let paused = Box::pin(crate::expiry::paused_tables(run)).await?;
+                if !paused.is_empty() {
+                    let rows = pg_catalog::attributes_with_pauses(&database.schema, &paused);
+                    return Ok(table.filled(rows));
+                }
+            }
             let more = table.filled(extension_rights::rows(table.name, &database.schema));
             if more.is_empty() { rows } else { [rows, more].concat().into() }
         }

@@ -18,7 +18,7 @@ mod types;
 
 pub use dependencies::object_in;
 pub use publications::tables_of_publication;
-pub use relations::{column_at, column_number, columns_of};
+pub use relations::{attributes_with_pauses, column_at, column_number, columns_of};
 pub use roles::default_acl;
 
 use shardline_value::{EXTENSIONS, Interval, TimeZone};

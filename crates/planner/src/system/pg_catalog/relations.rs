@@ -1,12 +1,14 @@
 //! Relations, with their columns, defaults, indexes and constraints.
 
+use std::collections::BTreeSet;
+
 use std::borrow::Cow;
 
 use super::roles::acl;
 use super::types::{Layout, collation_of, operator_class_of};
 use super::{BTREE, HEAP, INDEX_METHODS, partitions};
 use crate::access::GrantKind;
-use crate::catalog::hint::{distribution_hint, expiry_hint};
+use crate::catalog::hint::{PAUSED, distribution_hint, expiry_hint};
 use crate::catalog::{
     Attribute, Deferral, Distribution, Identity, Index, IndexKind, Oid, Presence, Reaction,
     ReplicaIdentity, Schema, Table, TypeBody,
@@ -129,6 +131,11 @@ pub fn classes(schema: &Schema) -> Vec<Record> {
 }
 
 pub fn attributes(schema: &Schema) -> Vec<Record> {
+    attributes_with_pauses(schema, &BTreeSet::new())
+}
+
+/// `pg_attribute` for `pg_dump`, given the tables whose expiry is paused.
+pub fn attributes_with_pauses(schema: &Schema, paused: &BTreeSet<Oid>) -> Vec<Record> {
     let own = schema.relations().chain(composite_types(schema)).map(|(id, ..)| id);
     let relations = own.chain(system_relations().map(|it| it.id));
     let mut rows = Vec::new();
@@ -138,7 +145,8 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
         for (position, list) in super::roles::column_acls(schema, id) {
             own[column_number(schema, id, position) - 1].extend(record! { attacl: list });
         }
-        if let Some((position, hints)) = schema.tables.get(&id).and_then(|it| hints(schema, it)) {
+        let hints = schema.tables.get(&id).and_then(|it| hints(schema, it, paused.contains(&id)));
+        if let Some((position, hints)) = hints {
             own[column_number(schema, id, position) - 1].extend(record! { attoptions: hints });
         }
         if schema.tables.get(&id).is_some_and(|table| table.partition_of.is_some()) {
@@ -151,14 +159,14 @@ pub fn attributes(schema: &Schema) -> Vec<Record> {
 }
 
 /// The column whose options carry a table's distribution and expiry through `pg_dump`, with those.
-fn hints(schema: &Schema, table: &Table) -> Option<(usize, Vec<String>)> {
+fn hints(schema: &Schema, table: &Table, is_paused: bool) -> Option<(usize, Vec<String>)> {
     let position = match table.distribution {
         Distribution::By(position, _) => position,
         Distribution::Default | Distribution::Reference => table.visible_columns().next()?.0,
     };
     let is_chosen = table.distribution != Distribution::Default;
     let mut hints = Vec::from_iter(is_chosen.then(|| distribution_hint(table.distribution)));
-    hints.extend(expiry_hint(schema, table));
+    hints.extend(expiry_hint(schema, table).or_else(|| is_paused.then(|| PAUSED.into())));
     (!hints.is_empty()).then_some((position, hints))
 }
 

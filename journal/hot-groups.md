@@ -81,4 +81,7 @@ A shadow that holds a reference row's lock was trusted for the catalog's version
 Now only a prepared branch's shadow is trusted, and other members lock the row at the agent.
 
 The simulator keeps accounts and reference rows in one space. In SQL each table has its own, so by reading the code no statement could reach this.
-Seed 800000700054 failed in the same way. Both pass with the fix at `02caf798`. Later changes gave seed 2709 another history, so no test in CI fails without the fix today.
+Seed 800000700054 failed in the same way. Both pass with the fix at `02caf798`. Later changes gave seed 2709 another history, so a directed test now guards the fix, with the mutant `group-reference-version`.
+
+Every other use of a shadow was then read for the same fault: trust in something that only a vote records. None has it. A late key does join the locks of a prepared branch's shadow,
+but it is a single key of a table's own space, so it covers no reference row.

@@ -1,5 +1,7 @@
 //! A group's numbers are drawn before its members run, and must still follow what those lock.
 
+use shardline_store::Batch;
+
 use super::cluster::{Cluster, SPACE, millis, put};
 use super::counters::{OWNER, counter};
 use crate::{Drawer, Mode, PartitionId, Txn};
@@ -76,4 +78,37 @@ fn one_that_comes_during_a_draw_waits_for_the_next_group() {
     let earlier = cluster.transact(other, cluster.job(async move |txn| draw(txn, counter).await));
     let latecomer = cluster.submit(agent, drawing);
     assert!(cluster.wait(millis(2000), latecomer).unwrap() > earlier);
+}
+
+/// The row changes while the member waits. Its range at the agent covers the row's key, but was locked later.
+#[test]
+fn a_member_reads_a_reference_row_as_of_its_lock_at_the_agent() {
+    let cluster = &mut Cluster::start();
+    let (counter, [agent, other]) = (counter(cluster).0, away_from_counter(cluster));
+    let set_fare = |fare: &'static [u8]| {
+        cluster.job(async move |txn| {
+            txn.lock_reference_rows(SPACE, &[b"fare"], Mode::Exclusive).await?;
+            let mut changes = Batch::new();
+            changes.put(SPACE, b"fare", fare);
+            txn.change_reference_rows(changes)?;
+            Ok(Vec::new())
+        })
+    };
+    let [old, new] = [b"old", b"new"].map(|fare| set_fare(fare));
+    cluster.transact(other, old);
+    cluster.hot.push((agent, b"hot"));
+    let member = cluster.job(async move |txn| {
+        put(txn, b"hot", &[0]).await?;
+        draw(txn, counter).await?;
+        txn.scan(SPACE, b"a", Some(b"g"), Mode::Shared).await?;
+        let catalog = txn.lock_reference_rows(SPACE, &[b"fare"], Mode::Shared).await?;
+        Ok(catalog.rows.get(SPACE, b"fare").unwrap_or_default().to_vec())
+    });
+    let holder = cluster.begin(agent, cluster.putter(b"hot", &[1]));
+    let member = cluster.submit(agent, member);
+    cluster.run(millis(20));
+    cluster.transact(other, new);
+    cluster.commit(holder).unwrap();
+    assert_eq!(cluster.wait(millis(2000), member).unwrap(), b"new");
+    assert_eq!(cluster.count("commit_in_group"), 1);
 }

@@ -344,8 +344,17 @@ fn a_drain_waits_for_room_and_a_full_node_takes_only_the_log_for_one_that_has_fa
 
     cluster.paused = Some(DRAINED);
     cluster.until(millis(10_000), |it| it.count("copy_waits_for_room") > 0);
+    for partition in (0..PARTITIONS).map(PartitionId) {
+        cluster.transact(partition, cluster.putter(b"b", b"row"));
+    }
+    assert_eq!(cluster.transact(moving, cluster.getter(b"a", Mode::Shared)), b"row");
+    let mut copies = cluster.nodes[..DRAINED].iter().flat_map(|node| node.status().copies);
+    assert!(copies.any(|copy| {
+        copy.partition == moving && matches!(copy.state, CopyState::WaitsForRoom { .. })
+    }));
+
     cluster.nodes[..DRAINED].iter().for_each(|node| node.set_row_capacity(1 << 30));
-    cluster.until(millis(20_000), |it| {
+    cluster.until(millis(10_000), |it| {
         let copies = it.nodes[..DRAINED].iter().flat_map(|node| node.status().copies);
         copies.filter(|copy| copy.state == CopyState::Backup).count() == PARTITIONS as usize
     });

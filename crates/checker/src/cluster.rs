@@ -132,6 +132,20 @@ impl Cluster {
         self.command(&["drain", "--node", &node.to_string()])
     }
 
+    /// It is refused while the cluster is not whole, as during a split, and is then ordered again.
+    pub fn prepare_restart(&self, node: usize) -> Result<()> {
+        let order =
+            format!("restart --node {node} --prepare --notice 0 --timeout {SETTLING_SECONDS}");
+        let order = Vec::from_iter(order.split(' '));
+        for _ in 0..3 {
+            match self.command(&order) {
+                Err(error) if error.to_string().contains("is not whole") => self.wait()?,
+                ended => return ended,
+            }
+        }
+        self.command(&order)
+    }
+
     pub fn forget(&mut self, node: usize) -> Result<()> {
         self.members.retain(|&member| member != node);
         self.command(&["forget", "--node", &node.to_string()])

@@ -81,6 +81,12 @@ pub enum Fault {
     FirstDiskInOutage,
     /// A node is killed, and half of the others never get what it sent in its last moments.
     KillUnheard,
+    /// A node hands over its roles and closes its sessions, and is started again within its grace.
+    PlannedRestart,
+    /// During such a grace, another node or all are killed.
+    RestartAndKill,
+    /// During such a grace, one disk is emptied: the absent node's, or another.
+    RestartAndEmptyDisk,
 }
 
 impl Fault {
@@ -315,7 +321,36 @@ impl Nemesis {
                 self.network().heal();
                 self.restart(&[node])
             }
+            // A cluster of two releases is not finalized, and so refuses.
+            Fault::PlannedRestart | Fault::RestartAndKill | Fault::RestartAndEmptyDisk
+                if self.cluster.binaries.len() > 1 =>
+            {
+                Ok(())
+            }
+            Fault::PlannedRestart => self.restart_as_planned(node, |_| Ok(())),
+            Fault::RestartAndKill => self.restart_as_planned(node, |this| {
+                let victims = if this.rng.bool() { &all[1..] } else { &all[1..2] };
+                this.kill("kill in the grace", victims)?;
+                this.linger(0..2000);
+                this.restart(victims)
+            }),
+            Fault::RestartAndEmptyDisk if self.rng.bool() => {
+                self.restart_as_planned(node, |this| this.cluster.empty_disk(node))
+            }
+            Fault::RestartAndEmptyDisk => self.restart_as_planned(node, |this| {
+                this.crash("kill, empty the disk", &[other], |this| this.cluster.empty_disk(other))
+            }),
         }
+    }
+
+    fn restart_as_planned(
+        &mut self,
+        node: usize,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.note("prepare a restart", &[node])?;
+        self.cluster.prepare_restart(node)?;
+        self.crash("stop as planned", &[node], meanwhile)
     }
 
     fn storm(&mut self, all: &[usize]) -> Result<()> {

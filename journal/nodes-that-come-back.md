@@ -56,6 +56,25 @@ A planned restart took 5 to 6 s, of which 3 s was the notice to load balancers. 
 These faults were also tried during a planned grace, and no acknowledged payment was lost: the deadline passing, a partner's crash, a partner's disk emptied,
 the absent node's disk emptied, and rewriting every row six times. Each ended in a copy of some or all of the rows.
 
+## One restart at a time
+
+Each command checked that the cluster was whole, and then gave its orders. Three that started together on three nodes all passed, and no node could hand over. All refused logins until the timeout.
+
+| Option | Verdict |
+|---|---|
+| Announce, look for other announcements, and back off | All nodes would still fail `/readyz` for a moment, and all commands might back off |
+| The placement driver admits restarts | It changes during the very restarts that it would admit |
+| A row in the directory | A new stored format, for state that must lapse by itself anyway |
+| **A lease from the member whose name comes first** | Chosen. The cluster must be whole, so that node answers and every command picks the same one |
+
+The lease covers only the check and the handover. After that the nodes' own announcements refuse the next lease, and once they are down the cluster is not whole. So the first member may itself restart, and forget the lease.
+
+A node now runs its installed program with `--version` before the handover. To look for the file was not enough: after a failed `exec` of half a download, a node can only exit.
+
+We took it that `cluster remove` would end the grace of a node that never returns. A test showed that it waited for the whole grace, up to an hour, with one replica. Only an active member now counts as restarting.
+
+The checker has planned restarts as three faults: alone, with kills in the grace, and with an emptied disk in the grace.
+
 ## What is left
 
 - Release 0.5 cannot announce a restart, so the upgrade from it still drains.

@@ -243,6 +243,8 @@ pub enum Refusal {
     OlderMember { node: String, release: String },
     #[error("a planned restart needs cluster version 6; finalize the upgrade, or drain the node")]
     NotFinalized,
+    #[error("another restart is under way")]
+    OtherRestart,
     #[error(transparent)]
     Unsupported(#[from] Unsupported),
 }

@@ -738,6 +738,11 @@ impl Node {
         self.shared.state().replication.plan_restart(grace)
     }
 
+    /// See [`replication::Replication::lease_restarts`].
+    pub fn lease_restarts(&self, command: u64, span: Duration) -> Result<(), Refusal> {
+        self.shared.state().replication.lease_restarts(command, span)
+    }
+
     /// How much of its grace is left, if this node is about to restart.
     pub fn planned_restart(&self) -> Option<Duration> {
         self.shared.state().replication.planned_restart()

@@ -22,6 +22,8 @@ use crate::{ClusterVersion, Incarnation, NodeId, Peer, Refusal, Replication, Tim
 pub(crate) struct Absences {
     nodes: BTreeMap<NodeId, Absence>,
     announced_at: Time,
+    /// The command that may restart nodes, and until when: see [`Replication::lease_restarts`].
+    lease: Option<(u64, Time)>,
 }
 
 #[derive(Default)]
@@ -55,10 +57,11 @@ impl Absences {
 
 impl<L: LocalRef> Context<'_, L> {
     /// Whether a node has announced a restart, and has not yet come back from it. It is given no role.
+    /// A drain calls that off, so that an operator can end the grace of a node that will not return.
     pub fn is_restarting(&self, node: NodeId) -> bool {
         let planned = self.absences.nodes.get(&node).and_then(|it| it.planned);
         planned.is_some_and(|(incarnation, deadline)| {
-            let listed = self.directory.members().get(&node);
+            let listed = self.directory.members().get(&node).filter(|it| it.is_active());
             self.now < deadline && listed.is_some_and(|it| it.incarnation == incarnation)
         })
     }
@@ -109,6 +112,25 @@ impl Replication {
             node.cx.absences.announced_at = Time::default();
         });
         Ok(())
+    }
+
+    /// Lets one command, and no other, restart nodes during `span` from now. Zero ends its lease.
+    ///
+    /// All commands ask the same node, and announce their restarts before their leases end. So of two
+    /// that start together, the second meets either the first's lease or its nodes.
+    pub fn lease_restarts(&mut self, command: u64, span: Duration) -> Result<(), Refusal> {
+        if self.version() < ClusterVersion::RELEASE_0_6 {
+            return Err(Refusal::NotFinalized);
+        }
+        self.control(|Control { cx, .. }| {
+            let holder = cx.absences.lease.filter(|&(_, end)| cx.now < end).map(|it| it.0);
+            let is_any_restarting = || cx.directory.present().any(|node| cx.is_restarting(node));
+            if holder.map_or_else(is_any_restarting, |it| it != command) {
+                return Err(Refusal::OtherRestart);
+            }
+            cx.absences.lease = Some((command, cx.now + span.min(LONGEST_RESTART)));
+            Ok(())
+        })
     }
 
     /// How much of its grace is left, if this node is about to restart.

@@ -1,6 +1,7 @@
 //! A node's side of `cluster restart`.
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -14,6 +15,15 @@ use crate::node::{Handle, restoring};
 use crate::text::count;
 
 pub const PATH: &str = "/admin/restart";
+pub const LEASE_PATH: &str = "/admin/restart/lease";
+pub const PROGRAM_PATH: &str = "/admin/restart/program";
+
+/// See [`shardline_replication::Replication::lease_restarts`].
+#[derive(Deserialize, Serialize)]
+pub struct Lease {
+    pub command: u64,
+    pub span: Duration,
+}
 
 /// Each replaces the last. The node goes back to work once `grace` has passed, so an operator's
 /// command that is interrupted leaves nothing behind.
@@ -35,16 +45,30 @@ pub enum Stage {
 }
 
 pub fn routes() -> Router<Handle> {
-    Router::new().route(PATH, post(obey))
+    Router::new()
+        .route(PATH, post(obey))
+        .route(LEASE_PATH, post(grant))
+        .route(PROGRAM_PATH, post(async || installed_program().await.map(drop)))
+}
+
+type Refused = (StatusCode, String);
+
+fn refuse(why: impl ToString) -> Refused {
+    (StatusCode::CONFLICT, why.to_string())
+}
+
+async fn grant(State(node): State<Handle>, Json(lease): Json<Lease>) -> Result<(), Refused> {
+    let grant = node.ask(move |it| it.shard.node().lease_restarts(lease.command, lease.span));
+    grant.await.map_err(refuse)
 }
 
 /// Answers with a line for each thing that the node would still cut short by stopping.
 async fn obey(
     State(node): State<Handle>,
     Json(Order { stage, grace }): Json<Order>,
-) -> Result<String, (StatusCode, String)> {
-    let refuse = |why: String| (StatusCode::CONFLICT, why);
-    let (program, grace) = (installed_program().map_err(refuse), grace.min(LONGEST_RESTART));
+) -> Result<String, Refused> {
+    let program = if stage == Stage::Execute { Some(installed_program().await?) } else { None };
+    let grace = grace.min(LONGEST_RESTART);
     let plan = node.ask(move |server| {
         let node = server.shard.node();
         if node.planned_restart().is_some() == grace.is_zero() {
@@ -52,10 +76,9 @@ async fn obey(
         }
         node.plan_restart(grace)
     });
-    plan.await.map_err(|refusal| refuse(refusal.to_string()))?;
+    plan.await.map_err(refuse)?;
     node.close_sessions_for(if stage >= Stage::CloseSessions { grace } else { Duration::ZERO });
-    if stage == Stage::Execute {
-        let program = program?;
+    if let Some(program) = program {
         super::after_reply(move || restoring::start_as(&program));
     }
 
@@ -72,9 +95,15 @@ async fn obey(
 }
 
 /// The file at the path that this process was started from, which an upgrade may have replaced.
-fn installed_program() -> Result<PathBuf, String> {
-    let running = std::env::current_exe().map_err(|error| error.to_string())?;
+/// It is run once, since a node that has replaced itself with a broken file cannot go back.
+async fn installed_program() -> Result<PathBuf, Refused> {
+    let running = std::env::current_exe().map_err(refuse)?;
     let replaced = running.to_str().and_then(|it| it.strip_suffix(" (deleted)"));
     let path = replaced.map_or(running.clone(), PathBuf::from);
-    if path.is_file() { Ok(path) } else { Err(format!("{} no longer exists", path.display())) }
+    let try_out = move || match Command::new(&path).arg("--version").output() {
+        Ok(output) if output.stdout.starts_with(b"shardline ") => Ok(path),
+        Ok(output) => Err(format!("cannot run {}: no version, {}", path.display(), output.status)),
+        Err(error) => Err(format!("cannot run {}: {error}", path.display())),
+    };
+    tokio::task::spawn_blocking(try_out).await.map_err(refuse)?.map_err(refuse)
 }

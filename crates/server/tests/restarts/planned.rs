@@ -8,7 +8,7 @@ use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Payments, ask, eventually, fail, shardline, succeed};
+use crate::harness::{Cluster, PROGRAM, Payments, ask, eventually, fail, shardline, succeed};
 
 /// Longer than the grace of a node that has ended without a word.
 const AWAY: Duration = Duration::from_secs(5);
@@ -107,4 +107,64 @@ fn a_drained_node_lets_open_transactions_finish_when_it_is_terminated() {
     assert_dismissed(&mut idle);
     open.batch_execute("COMMIT").unwrap();
     assert_eq!(ask(&mut cluster.connect(0), "SELECT id FROM ledger"), "-1");
+}
+
+#[test]
+fn of_restarts_that_start_together_only_one_takes_its_node_out() {
+    let cluster = Cluster::start(3);
+    cluster.wait();
+    let order = |node| {
+        let words = ["restart", "--node", node, "--prepare", "--notice", "0", "--timeout", "60"];
+        cluster.command(&words).spawn().unwrap()
+    };
+    let prepared = ["0", "1", "2"].map(order).map(|mut it| it.wait().unwrap().success());
+    assert_eq!(prepared.iter().filter(|&&it| it).count(), 1);
+    for node in 0..3 {
+        let was_ordered = cluster.messages(node).contains("order to restart");
+        assert_eq!(was_ordered, prepared[usize::from(node)], "node-{node}");
+    }
+}
+
+#[test]
+fn a_prepared_node_goes_back_to_work_when_its_restart_is_canceled() {
+    let cluster = start(4, &[]);
+    let payments = Payments::start(&cluster, &[0, 3]);
+    cluster.run(&["restart", "--node", "1", "--prepare", "--notice", "0", "--grace", "3600"]);
+    cluster.run(&["restart", "--node", "1", "--cancel"]);
+    get(&cluster, 1, "/readyz").unwrap();
+    assert_eq!(ask(&mut cluster.connect(1), "SELECT 1"), "1");
+    cluster.run(&["restart", "--node", "2", "--prepare", "--notice", "0"]);
+    cluster.run(&["restart", "--node", "2", "--cancel"]);
+    payments.finish().check_none_failed(&cluster, 1);
+}
+
+#[test]
+fn a_node_that_is_removed_is_not_waited_for_until_its_grace_ends() {
+    let cluster = start(4, &[]);
+    cluster.run(&["restart", "--node", "1", "--prepare", "--notice", "0", "--grace", "3600"]);
+    cluster.kill(1);
+    let refusal = fail(&mut cluster.command(&["restart", "--node", "1", "--cancel"]));
+    assert!(refusal.contains("cluster remove"), "{refusal}");
+    cluster.run(&["remove", "--node", "1"]);
+    cluster.run(&["restart", "--node", "2", "--notice", "0"]);
+}
+
+#[test]
+fn a_program_that_cannot_run_calls_the_restart_off_before_the_handover() {
+    let home = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = home.path().join("shardline");
+    std::fs::hard_link(PROGRAM, &program).unwrap();
+    let cluster = Cluster::start_by(&program, 3, &[]);
+    let address = format!("127.0.0.1:{}", cluster.http_port(0));
+    let restart = ["cluster", "restart", "--address", &address, "--notice", "0"];
+    let is_refused = |node: &[&str], why: &str| {
+        let refusal = fail(shardline().args(restart).args(node));
+        assert!(refusal.contains(why), "{refusal}");
+        assert!((0..3).all(|node| !cluster.messages(node).contains("order to restart")));
+    };
+    std::fs::remove_file(&program).unwrap();
+    is_refused(&["--node", "1"], "cannot run");
+    std::fs::write(&program, "half of a download").unwrap();
+    is_refused(&["--node", "1"], "cannot run");
+    is_refused(&[], "--node");
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
 use shardline_replication::timeouts::{LONGEST_RESTART, REFRESH};
 use shardline_replication::{CopyState, MemberState, NodeId, Placement};
 
@@ -13,7 +14,7 @@ use super::progress::Deadline;
 use super::survey::Survey;
 use super::target::{Selection, Target, seconds};
 use crate::http::client::for_all;
-use crate::http::restart::{Order, PATH, Stage};
+use crate::http::restart::{LEASE_PATH, Lease, Order, PATH, PROGRAM_PATH, Stage};
 
 /// If the command is interrupted before the nodes are ready, they go back to work after this long.
 const LEASE: Duration = Duration::from_secs(15);
@@ -21,19 +22,24 @@ const LEASE: Duration = Duration::from_secs(15);
 const SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("subject").required(true).args(["node", "zone", "list"]))]
 pub struct Args {
     /// The node's index or name.
-    #[arg(long, default_value = "0")]
-    node: String,
+    #[arg(long)]
+    node: Option<String>,
     /// In place of --node: every node of this zone.
-    #[arg(long, value_name = "LABEL", conflicts_with = "node")]
+    #[arg(long, value_name = "LABEL")]
     zone: Option<String>,
     /// Restarts nothing, and lists which nodes may restart together.
-    #[arg(long, conflicts_with_all = ["node", "zone", "prepare"])]
+    #[arg(long, conflicts_with_all = ["prepare", "cancel"])]
     list: bool,
     /// Only makes the nodes ready to stop, so that you can restart their services or machines.
     #[arg(long)]
     prepare: bool,
+    /// Undoes --prepare: the nodes go back to work.
+    #[arg(long, conflicts_with = "prepare")]
+    cancel: bool,
     /// How long the nodes are waited for, before their rows are rebuilt elsewhere.
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = seconds)]
     grace: Duration,
@@ -43,8 +49,10 @@ pub struct Args {
 }
 
 pub fn restart(target: Target, args: &Args) -> Result<()> {
-    if !args.list && !args.prepare && args.zone.is_none() && is_out_of_use(&target, &args.node)? {
-        return lifecycle::revive(target, &args.node);
+    if let Some(node) = args.node.as_ref().filter(|_| !args.prepare && !args.cancel)
+        && is_out_of_use(&target, node)?
+    {
+        return lifecycle::revive(target, node);
     }
     let (least, most) = (LEASE.as_secs(), LONGEST_RESTART.as_secs());
     ensure!(
@@ -56,15 +64,25 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
         groups(&survey).iter().for_each(|line| println!("{line}"));
         return Ok(());
     }
-    let selection = Selection { node: Some(args.node.clone()), zone: args.zone.clone() };
+    let selection = Selection { node: args.node.clone(), zone: args.zone.clone() };
     let mut names = target.select(&survey, &selection)?;
     names.retain(|name| !survey.has_left(name));
     let listed = names.join(", ");
+    if args.cancel {
+        return cancel(&target, &survey, &names);
+    }
+    let mut turn = None;
     let settled = Deadline::after(SETTLING.min(target.deadline.left())).wait("checking it", || {
+        // Only a survey from under the lease shows all that earlier commands have done.
+        let refusal = match turn {
+            Some(_) => None,
+            None => Turn::take(&target, &survey).map(|it| turn = Some(it)).err(),
+        };
         survey = target.survey();
-        Ok(survey.until_whole())
+        Ok(refusal.iter().map(|it| format!("{it:#}")).chain(survey.until_whole()).collect())
     });
     settled.context("the cluster is not whole, so nothing was restarted")?;
+    let turn = turn.expect("a refusal is an obstacle");
     let stopped = partitions_stopped(&placements(&survey), &names);
     ensure!(
         stopped == 0,
@@ -75,12 +93,20 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
     let addresses = Vec::from_iter(names.iter().filter_map(|it| survey.address_of(it)).cloned());
     ensure!(!names.is_empty() && addresses.len() == names.len(), "no such node is running");
     let nodes = Nodes { target: &target, addresses };
-    let prepared = nodes.prepare(args, &names);
+    let executes = !args.prepare && target.local.is_none();
+    if executes {
+        nodes.post(PROGRAM_PATH, &()).context("nothing was restarted")?;
+    }
+    let mut prepared = nodes.prepare(args, &names, &turn);
+    if prepared.is_ok() && executes {
+        prepared = nodes.order(Stage::Execute, args.grace).map(drop);
+    }
     if prepared.is_err() {
-        // One that cannot be reached goes back to work when its lease ends.
+        // One that cannot be reached goes back to work when its last order runs out.
         _ = nodes.order(Stage::HandOver, Duration::ZERO);
         return prepared.context("the restart is called off");
     }
+    drop(turn);
     if args.prepare {
         let grace = args.grace.as_secs();
         println!("Ready to stop: {listed}. Start each again within {grace} s, and no rows move.");
@@ -91,8 +117,6 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
         let indexes = indexes.collect::<Result<BTreeSet<_>>>()?;
         local.stop(indexes.iter().copied())?;
         local.start(&target.api, &indexes, target.deadline)?;
-    } else {
-        nodes.order(Stage::Execute, args.grace)?;
     }
     target.wait(&format!("waiting for {listed} to catch up"), |now| {
         let incarnation = |survey: &Survey, name| survey.members.get(name).map(|it| it.incarnation);
@@ -101,6 +125,47 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
     })?;
     println!("Restarted {listed}. The cluster is whole.");
     Ok(())
+}
+
+fn cancel(target: &Target, survey: &Survey, names: &[String]) -> Result<()> {
+    let addresses = Vec::from_iter(names.iter().filter_map(|it| survey.address_of(it)).cloned());
+    Nodes { target, addresses }.order(Stage::HandOver, Duration::ZERO)?;
+    if let Some(name) = names.iter().find(|it| survey.address_of(it).is_none()) {
+        bail!("{name} does not answer. Start it, or end its grace with `shardline cluster remove`");
+    }
+    target.wait("waiting for the roles to return", Survey::until_whole)?;
+    println!("Back at work: {}. The cluster is whole.", names.join(", "));
+    Ok(())
+}
+
+/// This command's lease on restarts, from the member whose name comes first.
+struct Turn<'a> {
+    target: &'a Target,
+    address: String,
+    command: u64,
+}
+
+impl<'a> Turn<'a> {
+    fn take(target: &'a Target, survey: &Survey) -> Result<Turn<'a>> {
+        let first = survey.members.iter().find(|it| it.1.is_present());
+        let address = first.and_then(|it| survey.address_of(it.0));
+        let address = address.context("the node that admits restarts does not answer")?.clone();
+        let turn = Turn { target, address, command: getrandom::u64()? };
+        turn.keep_for(LEASE).map(|()| turn)
+    }
+
+    fn keep_for(&self, span: Duration) -> Result<()> {
+        let lease = Lease { command: self.command, span };
+        let answer = self.target.api.post(&self.address, LEASE_PATH, &lease, LEASE);
+        answer.map(drop).with_context(|| format!("{} did not admit the restart", self.address))
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        // Otherwise it runs out by itself.
+        _ = self.keep_for(Duration::ZERO);
+    }
 }
 
 /// Whether a node of this machine is dead or drained, and so has nothing to hand over.
@@ -123,17 +188,22 @@ struct Nodes<'a> {
 impl Nodes<'_> {
     /// Returns what stopping them now would cut short.
     fn order(&self, stage: Stage, grace: Duration) -> Result<Vec<String>> {
+        self.post(PATH, &Order { stage, grace })
+    }
+
+    fn post(&self, path: &str, order: &(impl Serialize + Sync)) -> Result<Vec<String>> {
         let tell = |address: &String| {
-            let answer = self.target.api.post(address, PATH, &Order { stage, grace }, LEASE);
+            let answer = self.target.api.post(address, path, order, LEASE);
             answer.with_context(|| format!("{address} did not take the order"))
         };
         let answers = for_all(&self.addresses, tell).into_iter();
         answers.filter(|it| !it.as_ref().is_ok_and(String::is_empty)).collect()
     }
 
-    fn prepare(&self, args: &Args, names: &[String]) -> Result<()> {
+    fn prepare(&self, args: &Args, names: &[String], turn: &Turn) -> Result<()> {
         let began = Instant::now();
         self.target.deadline.wait("handing over", || {
+            turn.keep_for(LEASE)?;
             let has_noticed = began.elapsed() >= args.notice;
             let stage = if has_noticed { Stage::CloseSessions } else { Stage::HandOver };
             let mut obstacles = self.order(stage, LEASE)?;
@@ -148,6 +218,7 @@ impl Nodes<'_> {
             }
             Ok(obstacles)
         })?;
+        turn.keep_for(LEASE)?;
         self.order(Stage::CloseSessions, args.grace)?;
         // The nodes now tell their partners of the full grace.
         std::thread::sleep(2 * REFRESH);

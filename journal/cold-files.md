@@ -120,7 +120,7 @@ The simulator's cold seeds found two more, both stalls:
    job waits up to 10 s for a learner.
 
 Those seeds also damage files. Whenever the cluster says that it is whole, they check both replicas' disks for every file.
-Of 2,430 seeds from nine ranges, none gave a wrong answer, and one was stuck after [an accepted loss](#what-is-left).
+Of 2,430 seeds from nine ranges, none gave a wrong answer, and one was stuck after [an accepted loss](lost-files.md).
 
 Fourteen mutants of the code are caught by [directed tests](../crates/replication/tests/versions/files.rs). Six of the model's rules have no
 mutant of the code: `HeldInThisEpoch`, `BeginIsCommitted`, `LogIsCurrent`, `JudgedAnew`, `CoversEarlierJobs` and `ClaimIsCommitted`.
@@ -138,7 +138,6 @@ while its successor restarted.
 | A full disk | A file is refused unless the log can still double, and a merge unless all of it fits. The job fails, and memory fills | Refuse new rows with 53100 at 85% of the disk, before that. Test it on a real small disk |
 | Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever, and delays each flush by 10 s | Add files to `Holdings` |
 | Failover | A replica that returns is taken back until the new backup is stocked, but only by the primary that failed over from it | Let the balancer prefer a node that has the files |
-| An accepted loss | The surviving replica may lack files that no node has. Their rows give 58030, and the cluster is never whole until their tables are emptied or dropped. Seed 1602000000152 is stuck for this reason | Decide what accepting the loss of a file means. Dropping it alone would bring back the rows that it hid, and leave indexes wrong |
 | Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_` | Bytes on disk, and bytes with one copy |
 | Memory | Filters may take a third of the limit, and count as no partition's | Shrink the cache when memory is short (`Cache::set_limit`) |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |
@@ -146,10 +145,9 @@ while its successor restarted.
 ## A holder that nobody watches
 
 A fetch left a node at the next tick if the failure detector called it silent. But a node that nobody pings is silent too, so a former replica had 5 ms to answer, and a read failed though the file was there.
-`a_primary_without_files_reads_them_from_a_former_replica` showed it once other changes had shifted its timing. For a read, each node now has 100 ms. Two stuck seeds in [the trials of link gaps](link-gaps.md) look alike, and were not run again.
+`a_primary_without_files_reads_them_from_a_former_replica` showed it once other changes had shifted its timing. Each node now has 100 ms. Two stuck seeds in [the trials of link gaps](link-gaps.md) look alike, and were not run again.
 
-Giving every fetch that time is probably right too. It was tried at `2c9ddee9`, and changed the history of seed 1600000000089, which then stuck after [an accepted loss](#what-is-left) with one partition changing.
-That looks like the known stall of a survivor without its files, which is not fixed. The narrower rule does not mend it: the seed only takes another course.
+That changed the history of seed 1600000000089, which then stuck after an accepted loss. For a while only reads had the 100 ms, which sent the seed another way and mended nothing. [The stall itself](lost-files.md) is now fixed.
 
 ## A restored node without files
 

@@ -67,6 +67,10 @@ pub enum CopyState {
     WaitsForRoom {
         bytes: u64,
     },
+    /// Since cluster version 6. A primary that serves, but for the cold rows of files that no node can supply.
+    FilesLost {
+        files: u64,
+    },
 }
 
 impl Status {
@@ -110,6 +114,17 @@ impl Status {
                  start the node that is down, or add one",
                 self.profile.name
             )
+        })
+    }
+
+    fn lost_files(&self) -> impl Iterator<Item = String> {
+        self.copies.iter().filter_map(|copy| match copy.state {
+            CopyState::FilesLost { files } => Some(format!(
+                "no node can supply {files} files of partition {}: \
+                 bring back a node that had them, restore a backup, or accept the loss",
+                copy.partition
+            )),
+            _ => None,
         })
     }
 
@@ -164,6 +179,7 @@ impl Status {
                 .push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
         }
         problems.extend(statuses.iter().filter_map(Status::lack_of_room));
+        problems.extend(statuses.iter().flat_map(Status::lost_files));
         match statuses.iter().filter_map(|status| status.moves_wanted).max() {
             None => problems.push("the balancer has no plan yet".into()),
             Some(0) => {}

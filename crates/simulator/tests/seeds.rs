@@ -237,6 +237,7 @@ fn every_promise_holds_with_nearly_every_row_in_a_file() {
         "cold_rows_merged",
         "cold_scan",
         "files damaged",
+        "files_given_up",
         "locked_rows_kept",
     ];
     run_theme(COLD_SEEDS, 150, &paths);

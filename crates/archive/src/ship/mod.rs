@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use shardline_replication::runs::FileError;
-use shardline_replication::{EpochNumber, Incarnation, PartitionId, RecordId};
+use shardline_replication::{EpochNumber, Incarnation, PartitionId, Recalled, RecordId};
 use shardline_store::{FileId, Rows, Run};
 use shardline_transaction::{ArchiveMarks, ClockReading, Shipment};
 use tokio::sync::Notify;
@@ -195,11 +195,16 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path
 }
 
 /// The archive's copy of a file that no node can supply, unchecked. It blocks.
-pub fn recall(monitor: &Monitor, partition: PartitionId, file: FileId) -> Result<Option<Vec<u8>>> {
-    let Some(Report { setting, .. }) = monitor.report() else { return Ok(None) };
+pub fn recall(monitor: &Monitor, partition: PartitionId, file: FileId) -> Result<Recalled> {
+    let Some(Report { setting, .. }) = monitor.report() else { return Ok(Recalled::NoArchive) };
     crate::block_on(async {
         let archive = Archive::open_impatiently(&setting.source).await?;
-        Ok(Some(archive.get(&crate::format::files::name(partition, file)).await?.into()))
+        match archive.get(&crate::format::files::name(partition, file)).await {
+            Err(error) if error.is::<crate::Lost>() => {
+                archive.check_presence().await.map(|()| Recalled::NoCopy)
+            }
+            found => Ok(Recalled::Copy(found?.into())),
+        }
     })
 }
 

@@ -240,7 +240,7 @@ impl Control<'_> {
             _ => {}
         };
         if state == MemberState::LostWithData {
-            self.cx.loss.ordered.insert(node);
+            self.cx.loss.order([node], self.cx.local.now);
         }
         if member.state != state {
             self.publish(Member { version: member.version + 1, state, ..member.clone() });

@@ -10,10 +10,12 @@ use std::time::Duration;
 use shardline_runs::FileError;
 use shardline_store::{File, FileId, JobId, Rows, Run};
 
-use super::io::Operation;
+use super::io::{Operation, Recalled};
+use super::lost::Finding;
 use super::stock::Stock;
 use super::{FileTopic, Opaque};
 use crate::control::Control;
+use crate::log::backlog::is_marked;
 use crate::net::throttle::{Direction, TRICKLE};
 use crate::replica::transfer::{LEAST_CHUNK_BYTES, meter};
 use crate::shard::Local;
@@ -57,6 +59,9 @@ pub(super) struct Fetching {
 pub(super) struct Failure {
     pub first: Time,
     pub last: Time,
+    /// At the last try.
+    pub on_nodes: Finding,
+    pub in_archive: Finding,
 }
 
 struct Fetch {
@@ -66,6 +71,8 @@ struct Fetch {
     sources: VecDeque<NodeId>,
     /// Whether the archive is still to be asked, after those.
     may_recall: bool,
+    on_nodes: Finding,
+    in_archive: Finding,
     bytes: Vec<u8>,
     step: Step,
     part_bytes: u64,
@@ -116,17 +123,23 @@ impl Stock {
 
     fn next_wanted(&self, now: Time) -> Option<(Need, &File)> {
         let is_due = |need: Need, file: &File| {
-            let is_rested = self.failure_of(file.id).is_none_or(|Failure { first, last }| {
-                let most = if need == Need::Read { HEARTBEAT } else { LONG_HOLD_DOWN };
-                now - last >= ((last - first) / 4).clamp(HEARTBEAT, most)
-            });
+            let is_rested =
+                self.failure_of(file.id).is_none_or(|Failure { first, last, .. }| {
+                    let most = if need == Need::Read { HEARTBEAT } else { LONG_HOLD_DOWN };
+                    now - last >= ((last - first) / 4).clamp(HEARTBEAT, most)
+                });
             is_rested
                 && !self.holds(file)
                 && !self.is_deleting(file.id)
                 && !self.fetching.is_busy_with(file.id)
         };
-        let first_of =
-            |need, files| Some((need, <[File]>::iter(files).find(|it| is_due(need, it))?));
+        // Files that are lost must not keep the others from being tried.
+        let first_of = |need, files| {
+            let due = || <[File]>::iter(files).filter(|it| is_due(need, it));
+            let failed_at = |file: &&File| self.failure_of(file.id).map(|it| it.last);
+            let untried = due().find(|it| failed_at(it).is_none());
+            Some((need, untried.or_else(|| due().min_by_key(failed_at))?))
+        };
         let urgent = self.fetching.urgent.iter().find(|it| is_due(Need::Read, it));
         let for_stock = || first_of(Need::Stock, &self.lacking);
         let for_job = || {
@@ -207,6 +220,8 @@ impl Control<'_> {
                 need,
                 sources,
                 may_recall,
+                on_nodes: Finding::NoCopy,
+                in_archive: Finding::Unknown,
                 bytes,
                 step,
                 part_bytes,
@@ -231,12 +246,15 @@ impl Control<'_> {
                 return false;
             } else if std::mem::take(&mut fetch.may_recall) {
                 fetch.step = Step::OnDisk;
-                self.cx.files.submit(partition, Operation::Recall(fetch.file.clone(), Vec::new()));
+                let recall = Operation::Recall(fetch.file.clone(), Recalled::NoArchive);
+                self.cx.files.submit(partition, recall);
                 return false;
             }
-            let (file, failures) = (fetch.file.id, &mut stock.fetching.failures);
+            let (file, on_nodes, in_archive) = (fetch.file.id, fetch.on_nodes, fetch.in_archive);
+            let failures = &mut stock.fetching.failures;
             failures.retain(|_, it| now - it.last < 2 * LONG_HOLD_DOWN);
-            failures.entry(file).or_insert(Failure { first: now, last: now }).last = now;
+            let first = failures.get(&file).map_or(now, |it| it.first);
+            failures.insert(file, Failure { first, last: now, on_nodes, in_archive });
             stock.fetching.current = None;
             self.cx.count("file_not_fetched");
             return false;
@@ -249,14 +267,21 @@ impl Control<'_> {
                 return false;
             }
             Step::Resting if now < fetch.next_at => return true,
-            Step::Resting => now,
-            // A node that nobody watches seems silent too. A read would fail, so it gives each time to answer.
+            Step::Resting => {
+                // One that is far away, and that nobody watches, would otherwise never have time to answer.
+                if stock.fetching.failures.contains_key(&fetch.file.id) {
+                    self.cx.detector.watch(source, now);
+                }
+                now
+            }
+            // A node that nobody watches seems silent too, so each has time to answer.
             Step::Asked { first, .. }
                 if now - first > EXPIRY
-                    || (fetch.need != Need::Read || now - first > HEARTBEAT)
-                        && self.cx.detector.is_silent(source, now) =>
+                    || now - first > HEARTBEAT && self.cx.detector.is_silent(source, now) =>
             {
-                return self.try_next_source(partition);
+                let is_member = self.cx.directory.state_of(source).is_present();
+                let finding = if is_member { Finding::Unknown } else { Finding::NoCopy };
+                return self.try_next_source(partition, finding);
             }
             Step::Asked { last, .. } if now - last < SUSPICION => return false,
             Step::Asked { first, .. } => {
@@ -275,9 +300,13 @@ impl Control<'_> {
         false
     }
 
-    fn try_next_source(&mut self, partition: PartitionId) -> bool {
+    /// Takes what the last one has shown.
+    fn try_next_source(&mut self, partition: PartitionId, finding: Finding) -> bool {
         if let Some(fetch) = &mut self.stocks.of(partition).fetching.current {
-            fetch.sources.pop_front();
+            match fetch.sources.pop_front() {
+                Some(_) => fetch.on_nodes = fetch.on_nodes.max(finding),
+                None => fetch.in_archive = finding,
+            }
             // The node that supplies a damaged copy is told so, and so all its parts come from one.
             (fetch.bytes, fetch.step, fetch.fastest) = (Vec::new(), Step::Resting, Duration::MAX);
         }
@@ -292,11 +321,23 @@ impl Control<'_> {
         (is_asked && fetch.file.id == file).then_some(fetch)
     }
 
-    pub(super) fn on_no_file(&mut self, from: NodeId, partition: PartitionId, file: FileId) {
+    pub(super) fn on_no_part(
+        &mut self,
+        from: NodeId,
+        partition: PartitionId,
+        file: FileId,
+        finding: Finding,
+    ) {
         if self.asking(from, partition, file).is_some() {
-            self.try_next_source(partition);
+            self.try_next_source(partition, finding);
             self.start_fetches();
         }
+    }
+
+    pub(super) fn on_not_recalled(&mut self, partition: PartitionId, finding: Option<Finding>) {
+        let rows = self.replicas.get(&partition).and_then(|it| it.rows());
+        let unasked = if rows.is_none_or(is_marked) { Finding::Unknown } else { Finding::NoCopy };
+        self.try_next_source(partition, finding.unwrap_or(unasked));
     }
 
     pub(super) fn on_part(
@@ -343,7 +384,7 @@ impl Control<'_> {
         let fetch = fetching.current.as_mut().expect("it waits for its disk");
         // None is the archive.
         let source = fetch.sources.front().copied();
-        match result {
+        let finding = match result {
             Ok(()) => {
                 fetching.last_source = source;
                 self.cx.count(if source.is_some() { "file_fetched" } else { "file_recalled" });
@@ -353,29 +394,36 @@ impl Control<'_> {
                 if let Some(source) = source {
                     self.tell_of_files(source, partition, FileTopic::Damaged(file.id));
                 }
+                Finding::DamagedCopy
             }
             Err(error @ (FileError::DiskFull | FileError::Failed(_))) => {
                 tracing::warn!(%partition, %error, "could not store a file from another node");
                 fetch.sources.clear();
-                fetch.may_recall = false;
+                (fetch.may_recall, fetch.on_nodes) = (false, Finding::Unknown);
+                Finding::Unknown
             }
-        }
-        self.try_next_source(partition);
+        };
+        self.try_next_source(partition, finding);
     }
 
-    pub(super) fn on_checked(&mut self, partition: PartitionId, file: &File, is_sound: bool) {
+    pub(super) fn on_checked(
+        &mut self,
+        partition: PartitionId,
+        file: &File,
+        result: Result<(), Finding>,
+    ) {
         let stock = self.stocks.of(partition);
-        if !is_sound {
+        if result.is_err() {
             tracing::error!(%partition, file = %file.id, "a file of cold rows is damaged or missing");
             self.cx.count("file_damaged");
             stock.suspect(file.id);
         }
         if stock.fetching.current.as_ref().is_none_or(|it| it.file.id != file.id) {
             stock.fetching.is_scrubbing = false;
-        } else if is_sound {
-            self.end_fetch(partition, file);
+        } else if let Err(finding) = result {
+            self.try_next_source(partition, finding);
         } else {
-            self.try_next_source(partition);
+            self.end_fetch(partition, file);
         }
     }
 
@@ -408,11 +456,18 @@ impl Control<'_> {
         to: NodeId,
         partition: PartitionId,
         (file, at): (FileId, u64),
-        bytes: Option<Vec<u8>>,
+        bytes: Result<Vec<u8>, Finding>,
     ) {
-        let Some(bytes) = bytes else {
-            self.stocks.suspect(partition, file);
-            return self.tell_of_files(to, partition, FileTopic::NoFile(file));
+        let bytes = match bytes {
+            Ok(bytes) => bytes,
+            Err(finding) => {
+                self.stocks.suspect(partition, file);
+                let answer = match finding {
+                    Finding::NoCopy => FileTopic::NoFile(file),
+                    Finding::DamagedCopy | Finding::Unknown => FileTopic::Unreadable(file),
+                };
+                return self.tell_of_files(to, partition, answer);
+            }
         };
         // The sender does not know where a file ends, so all of a partition's count as one flow.
         let flow = to.0 ^ u64::from(partition.0);

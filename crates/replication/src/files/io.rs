@@ -10,6 +10,7 @@ use shardline_runs::{Cache, Disk, Done, FileError, MemoryDisk, Sizes, Work, is_i
 use shardline_store::{File, FileId, FileKey, Run};
 
 use super::WorkId;
+use super::lost::Finding;
 use crate::{NodeId, PartitionId, Replication};
 
 /// The files that a node's disk durably has, with their lengths.
@@ -28,9 +29,18 @@ pub(super) enum Operation {
     /// Checks a file that has been fetched, mends it from any copy here, and then stores it.
     Store(File, Vec<u8>),
     /// The same with the archive's copy, which the driver supplies.
-    Recall(File, Vec<u8>),
+    Recall(File, Recalled),
     Check(File),
     Delete(Vec<FileId>),
+}
+
+/// The archive's answer to a request for a file.
+pub enum Recalled {
+    Copy(Vec<u8>),
+    NoCopy,
+    NoAnswer,
+    /// The driver knows of no archive, though it may only have yet to hear of it.
+    NoArchive,
 }
 
 /// What the layer above has asked for.
@@ -49,9 +59,11 @@ pub struct FileDone {
 enum Outcome {
     /// With the files that it has made, even if it then failed.
     Ran(WorkId, Result<Done, FileError>, Vec<(FileId, u64)>),
-    Served(NodeId, FileId, u64, Option<Vec<u8>>),
+    Served(NodeId, FileId, u64, Result<Vec<u8>, Finding>),
     Stored(File, Result<(), FileError>),
-    Checked(File, bool),
+    /// With what that shows, unless the driver knows of no archive.
+    NotRecalled(Option<Finding>),
+    Checked(File, Result<(), Finding>),
     /// Each with whether it has gone.
     Deleted(Vec<(FileId, bool)>),
 }
@@ -93,6 +105,10 @@ impl Disk for Watched<'_> {
     }
 }
 
+fn finding_of(error: io::Error) -> Finding {
+    if error.kind() == io::ErrorKind::NotFound { Finding::NoCopy } else { Finding::DamagedCopy }
+}
+
 impl FileWork {
     /// Whether it is a short read, which must not queue behind a merge.
     pub fn is_read(&self) -> bool {
@@ -114,10 +130,10 @@ impl FileWork {
         }
     }
 
-    /// If it wants the archive's copy of a file, with where to put that. Work that is run without one fails.
-    pub fn wanted_from_archive(&mut self) -> Option<(FileId, &mut Vec<u8>)> {
+    /// If it wants the archive's copy of a file, with where to put that.
+    pub fn wanted_from_archive(&mut self) -> Option<(FileId, &mut Recalled)> {
         match &mut self.operation {
-            Operation::Recall(file, bytes) => Some((file.id, bytes)),
+            Operation::Recall(file, answer) => Some((file.id, answer)),
             _ => None,
         }
     }
@@ -131,9 +147,15 @@ impl FileWork {
                 Outcome::Ran(id, work.run(&mut disk, cache, sizes), disk.created)
             }
             Operation::Serve(to, file, bytes) => {
-                Outcome::Served(to, file, bytes.start, disk.read(file, bytes).ok())
+                Outcome::Served(to, file, bytes.start, disk.read(file, bytes).map_err(finding_of))
             }
-            Operation::Store(file, mut bytes) | Operation::Recall(file, mut bytes) => {
+            Operation::Recall(_, Recalled::NoCopy) => Outcome::NotRecalled(Some(Finding::NoCopy)),
+            Operation::Recall(_, Recalled::NoAnswer) => {
+                Outcome::NotRecalled(Some(Finding::Unknown))
+            }
+            Operation::Recall(_, Recalled::NoArchive) => Outcome::NotRecalled(None),
+            Operation::Store(file, mut bytes)
+            | Operation::Recall(file, Recalled::Copy(mut bytes)) => {
                 let result =
                     match mend(&file, &mut bytes, |section| disk.read(file.id, section).ok()) {
                         true => disk.create(file.id, &bytes).map_err(|it| FileError::of_write(&it)),
@@ -142,9 +164,10 @@ impl FileWork {
                 Outcome::Stored(file, result)
             }
             Operation::Check(file) => {
-                let is_sound =
-                    disk.read(file.id, 0..file.bytes).is_ok_and(|it| is_intact(&file, it));
-                Outcome::Checked(file, is_sound)
+                let check =
+                    |bytes| is_intact(&file, bytes).then_some(()).ok_or(Finding::DamagedCopy);
+                let result = disk.read(file.id, 0..file.bytes).map_err(finding_of).and_then(check);
+                Outcome::Checked(file, result)
             }
             Operation::Delete(files) => Outcome::Deleted(
                 files.into_iter().map(|it| (it, disk.delete(it).is_ok())).collect(),
@@ -176,7 +199,8 @@ impl Replication {
                     return node.on_served(to, partition, (file, at), bytes);
                 }
                 Outcome::Stored(file, result) => node.on_stored(partition, &file, result),
-                Outcome::Checked(file, is_sound) => node.on_checked(partition, &file, is_sound),
+                Outcome::NotRecalled(finding) => node.on_not_recalled(partition, finding),
+                Outcome::Checked(file, result) => node.on_checked(partition, &file, result),
                 Outcome::Deleted(files) => return node.on_deleted(partition, &files),
             }
             node.review_files(partition);

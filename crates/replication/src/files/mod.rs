@@ -16,11 +16,13 @@
 //!
 //! A file that is missing or damaged is fetched from any node that has it, or else from the archive ([`fetch`]).
 //! That one path fills a new backup, repairs damage, and serves the reads of a primary that is not yet stocked ([`requests`]).
+//! One that nobody can supply is [`lost`].
 //! All this state is soft. After a restart it is rebuilt from the log and a listing of the disk.
 
 pub(crate) mod archived;
 pub(crate) mod fetch;
 mod io;
+pub(crate) mod lost;
 pub(crate) mod requests;
 pub(crate) mod spill;
 pub(crate) mod stock;
@@ -31,7 +33,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shardline_store::FileId;
 
-pub use io::{FileDone, FileWork, Inventory, MemoryFiles};
+pub use io::{FileDone, FileWork, Inventory, MemoryFiles, Recalled};
+use lost::Finding;
 pub use requests::WorkId;
 
 use crate::control::Control;
@@ -57,6 +60,8 @@ pub(crate) enum FileTopic {
     NoFile(FileId),
     /// To the node that a file came from: it failed its check.
     Damaged(FileId),
+    /// It has a copy, and could not read the part.
+    Unreadable(FileId),
 }
 
 /// Since cluster version 6.
@@ -101,7 +106,10 @@ impl Control<'_> {
             FileTopic::Part { file, at, bytes, bytes_per_second } => {
                 self.on_part(from.node, partition, (file, at), &bytes.0, bytes_per_second)
             }
-            FileTopic::NoFile(file) => self.on_no_file(from.node, partition, file),
+            FileTopic::NoFile(file) => self.on_no_part(from.node, partition, file, Finding::NoCopy),
+            FileTopic::Unreadable(file) => {
+                self.on_no_part(from.node, partition, file, Finding::DamagedCopy)
+            }
             FileTopic::Damaged(file) => self.stocks.suspect(partition, file),
         }
     }

@@ -161,7 +161,7 @@ impl Replication {
     }
 
     /// On the primary: gives up the records that it has spilled, which leaves a gap in the archive.
-    pub fn drop_spilled(&mut self, partition: PartitionId, why: &str) {
+    pub(super) fn drop_spilled(&mut self, partition: PartitionId, why: &str) {
         let rows = self.rows(partition).expect("a primary has rows");
         let bytes = rows.view(MARK).file_bytes();
         let Some(mark) = rows.get(MARK, &[]).filter(|_| bytes > 0) else { return };

@@ -15,10 +15,13 @@ use crate::cluster::directory::Directory;
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
+use crate::files::lost::ORDER_LASTS;
 use crate::message::{Message, Topic};
 use crate::old_disks::quarantine::Progresses;
 use crate::shard::summaries::ReplicaSummary;
-use crate::{Epoch, EpochNumber, MemberState, NodeId, PartitionId, Peer, RecordId, Replication};
+use crate::{
+    Epoch, EpochNumber, MemberState, NodeId, PartitionId, Peer, RecordId, Replication, Time,
+};
 
 #[derive(Default)]
 pub(crate) struct AcceptedLoss {
@@ -33,6 +36,15 @@ pub(crate) struct AcceptedLoss {
     has_asked_for_order: bool,
     /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
     pub must_stop: bool,
+    /// See [`crate::files::lost`].
+    pub covers_files_until: Time,
+}
+
+impl AcceptedLoss {
+    pub fn order(&mut self, nodes: impl IntoIterator<Item = NodeId>, now: Time) {
+        self.ordered.extend(nodes);
+        self.covers_files_until = now + ORDER_LASTS;
+    }
 }
 
 fn names_earlier_log(epoch: &Epoch, node: NodeId, directory: &Directory) -> bool {
@@ -117,7 +129,7 @@ impl Context<'_> {
     /// A node that was given up has the rows that the order went without. Only an operator may have it drop them.
     pub fn take_loss_order(&mut self, nodes: BTreeSet<NodeId>) {
         if self.loss.has_joined || !nodes.contains(&self.me.node) {
-            self.loss.ordered.extend(nodes);
+            self.loss.order(nodes, self.local.now);
         } else {
             self.loss.overheard.extend(nodes);
         }

@@ -34,6 +34,7 @@ pub(crate) use room::RoomTopic;
 use shardline_store::Rows;
 
 use crate::context::{Context, LocalRef};
+use crate::files::lost::LostFiles;
 use crate::log::history::History;
 use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RedoPoint};
@@ -60,6 +61,7 @@ pub(crate) struct Replica {
     pub owes_archive: bool,
     /// Whether its rows name a file that the node has no sound copy of.
     pub lacks_files: bool,
+    pub lost_files: LostFiles,
     following: Option<follower::Following>,
     proposal: Option<failover::Proposal>,
     absentee: Option<readmission::Absentee>,
@@ -95,6 +97,7 @@ impl Replica {
             leader: None,
             owes_archive: false,
             lacks_files: false,
+            lost_files: LostFiles::default(),
             following: None,
             proposal: None,
             absentee: None,
@@ -363,7 +366,10 @@ impl Replica {
     pub fn status(&self, cx: &Context<impl LocalRef>, sent_bytes: u64) -> Option<CopyStatus> {
         let epoch = cx.route(self.partition);
         let state = if let Some(leader) = self.leader.as_ref().filter(|_| self.recovery.is_none()) {
-            leader.state(cx, self.partition, sent_bytes)
+            match self.lost_files.count() as u64 {
+                0 => leader.state(cx, self.partition, sent_bytes),
+                files => CopyState::FilesLost { files },
+            }
         } else if let Some(recovery) = &self.recovery {
             let is_in_doubt = cx.stale_disk.is_copy || cx.stale_disk.is_in_doubt(cx.now);
             let own = is_in_doubt.then_some(cx.me.node);

@@ -314,6 +314,7 @@ impl Replica {
         }
         cx.count("epoch_started");
         self.owes_archive = true;
+        self.lost_files = Default::default();
         leader.epoch = epoch;
         (leader.backup, leader.learner) = (epoch.backup.map(Follower::new), None);
         leader.stocking = Stocking::new(self.partition, history, cx);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use shardline_replication::runs::{Done, FileError, Layers, Memory, Sizes, Work, next_merge};
 use shardline_replication::{
-    ClusterVersion, Config, EpochNumber, Incarnation, MARK, MemberState, MemoryFiles, PartitionId,
-    Replication, Status, WorkId,
+    ClusterVersion, Config, CopyState, EpochNumber, HELD, Incarnation, MARK, MemberState,
+    MemoryFiles, PartitionId, Replication, Status, WorkId,
 };
 use shardline_store::{Batch, FileId, JobId, LayerChange, Run, Space};
 
@@ -551,6 +551,128 @@ fn a_read_repairs_a_damaged_file_and_fails_only_if_every_copy_is_damaged() {
     site.bytes_of(backup, file).clone_from(&sound);
     assert_eq!(site.count_on_primary(), Ok(60));
     site.assert_tidy();
+}
+
+/// The primary's node has lost a file. So has the backup's, or else its copy is damaged.
+fn with_lost_file(leaves_damaged_copy: bool) -> (Site, FileId, u32) {
+    let mut site = Site::of(5);
+    site.primary().stop_archiving(PARTITION);
+    site.flush(3);
+    let ([primary, backup], file) = (site.pair(), site.runs()[1].files()[0].clone());
+    site.bytes_of(backup, file.id)[9] ^= 1;
+    for rank in [primary].into_iter().chain((!leaves_damaged_copy).then_some(backup)) {
+        site.disk(rank).partitions.get_mut(&PARTITION).unwrap().files.remove(&file.id);
+    }
+    assert!(site.count_on_primary().is_err());
+    (site, file.id, file.rows as u32)
+}
+
+impl Site {
+    /// As the layer above does.
+    fn let_go_for(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.run(SECOND);
+            if let Some(record) = self.primary().let_go_of_lost_files(PARTITION) {
+                self.primary().append(PARTITION, record);
+            }
+        }
+    }
+
+    /// Those that have no role in the partition.
+    fn bystanders(&mut self) -> Vec<usize> {
+        let placement = self.primary().placements()[PARTITION.index()];
+        let has_role = |rank| placement.nodes().any(|it| self.cluster.rank_of(it) == rank);
+        self.ranks().filter(|&it| !has_role(it)).collect()
+    }
+
+    fn accept_loss_of(&mut self, rank: usize) {
+        self.away.push(rank);
+        let node = self.cluster.processes[rank].node.me().node;
+        for told in self.ranks().filter(|it| !self.away.contains(it)) {
+            let told = &mut self.cluster.processes[told].node;
+            told.set_member_state(node, MemberState::LostWithData).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_lost_file_is_named_in_the_status_and_goes_only_on_an_order() {
+    let (mut site, file, rows) = with_lost_file(false);
+    site.begin_merge(0);
+    site.let_go_for(20);
+    assert!(site.named().contains(&file));
+    assert!(site.problems().iter().any(|it| it.contains("can supply 1 files of partition 1")));
+    let bystander = site.bystanders()[0];
+    site.accept_loss_of(bystander);
+    site.let_go_for(20);
+    assert_eq!(site.count_on_primary(), Ok(90 - rows));
+    let copies = site.cluster.processes[site.pair()[0]].node.status().copies;
+    assert!(copies.iter().any(|it| it.partition == PARTITION && it.state == CopyState::Primary));
+}
+
+#[test]
+fn a_file_is_not_given_up_while_a_member_is_silent() {
+    let (mut site, file, _) = with_lost_file(false);
+    let [silent, given_up] = site.bystanders()[..] else { panic!() };
+    site.away = vec![silent];
+    site.let_go_for(10);
+    site.accept_loss_of(given_up);
+    site.let_go_for(30);
+    assert!(site.named().contains(&file));
+    site.away = vec![given_up];
+    site.let_go_for(30);
+    assert!(!site.named().contains(&file));
+}
+
+#[test]
+fn a_file_is_not_given_up_while_a_damaged_copy_is_left_or_the_archive_may_have_one() {
+    for is_damaged in [true, false] {
+        let (mut site, file, _) = with_lost_file(is_damaged);
+        if !is_damaged {
+            site.primary().begin_archiving(PARTITION);
+        }
+        site.let_go_for(10);
+        let bystander = site.bystanders()[0];
+        site.accept_loss_of(bystander);
+        site.let_go_for(30);
+        assert!(site.named().contains(&file));
+    }
+}
+
+#[test]
+fn lost_files_that_only_the_archive_needs_go_without_an_order() {
+    for is_backlog in [true, false] {
+        let mut site = Site::of(3);
+        site.primary().begin_archiving(PARTITION);
+        site.flush(2);
+        site.merge();
+        site.run(SECOND);
+        if is_backlog {
+            let (id, mut begin) = (site.primary().new_job(PARTITION), Batch::new());
+            begin.change_layers(MARK, &LayerChange::BeginFlush(id));
+            site.primary().append(PARTITION, begin);
+            let memory = vec![site.primary().records_to_spill(PARTITION)];
+            let job = site.start(id, Layers { runs: vec![], memory }, vec![]);
+            site.run(2 * SECOND);
+            let Some(Ok(Done::Run(run))) = site.primary().take_file_work(job.work) else {
+                panic!()
+            };
+            let finish = site.primary().finish_of(PARTITION, MARK, id, run);
+            site.primary().append(PARTITION, finish);
+            site.run(SECOND);
+        }
+        let space = if is_backlog { MARK } else { HELD };
+        let file = site.primary().rows(PARTITION).unwrap().view(space).runs()[0].files()[0].id;
+        for rank in site.pair() {
+            site.disk(rank).partitions.get_mut(&PARTITION).unwrap().files.remove(&file);
+            site.restart(rank);
+        }
+        site.run(10 * SECOND);
+        assert!(!site.is_whole());
+        site.let_go_for(10);
+        site.settle();
+        assert_eq!(site.count_on_primary(), Ok(60));
+    }
 }
 
 #[test]

@@ -227,6 +227,7 @@ fn state_label(state: &CopyState) -> &'static str {
         CopyState::Retired => "retired",
         CopyState::Stalled { .. } => "stalled",
         CopyState::WaitsForRoom { .. } => "waits_for_room",
+        CopyState::FilesLost { .. } => "files_lost",
     }
 }
 

@@ -126,6 +126,7 @@ impl Scenario {
             }
             4 if self.world().machines_without(&[]) >= 3 => self.lose_both_copies().await,
             5 => self.check_tidiness().await,
+            6 if self.world().machines_without(&[]) >= 3 => self.lose_files().await,
             _ => Ok(()),
         }
     }
@@ -162,6 +163,16 @@ impl Scenario {
             }
         }
         self.accept_loss(&holders).await
+    }
+
+    /// Beyond one backup too: no disk has some files. The rest must be served once an operator accepts that.
+    async fn lose_files(&self) -> Result<(), Violation> {
+        if !self.world().delete_files_everywhere() {
+            return Ok(());
+        }
+        self.blackout(millis(500)).await;
+        self.sleep_between(millis(10), seconds(10)).await;
+        self.accept_loss(&[self.any_host()]).await
     }
 
     /// An operator gives these hosts up with their data. The cluster must then serve again.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use shardline_store::{File, Run};
 use shardline_transaction::replication::runs::is_intact;
 use shardline_transaction::replication::{
-    CopyState, CopyStatus, FileWork, MemoryFiles, Peer, ShardId,
+    CopyState, CopyStatus, FileWork, MemoryFiles, Peer, Recalled, ShardId,
 };
 
 use super::agenda::Event;
@@ -55,8 +55,9 @@ impl World {
             disk.earlier_files = disk.contents.files.clone();
         }
         let partition = work.partition;
-        if let Some((file, bytes)) = work.wanted_from_archive() {
-            *bytes = self.workload.archive.borrow().file(partition, file).unwrap_or_default();
+        if let Some((file, answer)) = work.wanted_from_archive() {
+            let found = self.workload.archive.borrow().file(partition, file);
+            *answer = found.map_or(Recalled::NoCopy, Recalled::Copy);
         }
         let done = disk.contents.files.run(work, self.rng.bits());
         self.feed_shard(host, shard, Input::FileDone(done));
@@ -89,6 +90,20 @@ impl World {
             }
         }
         has_files
+    }
+
+    /// Takes the same ones from every disk. Returns whether there were any.
+    pub fn delete_files_everywhere(&mut self) -> bool {
+        let named = self.running().into_iter().flat_map(|host| self.named_files(host));
+        let mut lost = BTreeSet::from_iter(named.map(|(_, file)| file.id));
+        lost.retain(|_| self.rng.chance(0.3));
+        for Host { disk, .. } in &mut self.hosts {
+            for files in [&mut disk.contents.files, &mut disk.earlier_files] {
+                let disks = files.partitions.values_mut();
+                disks.for_each(|it| it.files.retain(|file, _| !lost.contains(file)));
+            }
+        }
+        !lost.is_empty()
     }
 
     /// For a cluster that says it is whole: both replicas must have every file. Damage that no node has yet

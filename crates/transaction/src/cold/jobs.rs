@@ -56,6 +56,7 @@ impl State {
                 continue;
             }
             primary.cancel_orphans(replication);
+            primary.give_up_lost_files(replication);
             purges.extend(primary.advance_purges(replication));
             let (partition, views) = (primary.partition, primary.rows(replication).views());
             let is_mapped = primary.is_mapped(replication);
@@ -129,6 +130,15 @@ impl Primary {
         for (space, id) in Vec::from_iter(open.filter(|(_, id)| !cold.jobs.contains(id))) {
             replication.count("cold_job_canceled");
             self.change_layers(replication, space, &LayerChange::Cancel(id));
+        }
+    }
+
+    fn give_up_lost_files(&mut self, replication: &mut Replication) {
+        let Some(cold) = &mut self.cold else { return };
+        if let Some(record) = replication.let_go_of_lost_files(self.partition) {
+            // A lost tombstone hides its row no longer.
+            cold.absent.clear();
+            self.append(replication, record, true);
         }
     }
 

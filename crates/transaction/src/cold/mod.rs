@@ -20,7 +20,6 @@ mod spilled;
 mod warm;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::Time;
 use shardline_store::JobId;
 
 use crate::ids::Key;
@@ -33,6 +32,4 @@ pub(crate) struct ColdRows {
     /// The flushes and merges that tasks of this term are running.
     jobs: FxHashSet<JobId>,
     purges: purge::Purges,
-    /// Since when no node has had the next of the records that were spilled for the archive.
-    unreadable_since: Option<Time>,
 }

@@ -87,7 +87,10 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
     for copy in status.iter().flat_map(|status| &status.copies) {
         bytes += copy.bytes;
         match copy.state {
-            CopyState::Primary | CopyState::Copying { .. } | CopyState::Changing => {
+            CopyState::Primary
+            | CopyState::Copying { .. }
+            | CopyState::Changing
+            | CopyState::FilesLost { .. } => {
                 (primaries, load) = (primaries + 1, load + u64::from(copy.load));
             }
             CopyState::Backup => backups += 1,

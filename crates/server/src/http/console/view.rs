@@ -146,7 +146,7 @@ impl Watch {
             let state = match copy.state {
                 CopyState::Primary => "serving",
                 CopyState::Copying { .. } => "copying",
-                CopyState::Changing => "changing",
+                CopyState::Changing | CopyState::FilesLost { .. } => "changing",
                 _ => "stalled",
             };
             let backup = copy.placement.backup.and_then(|id| places.get(&id).copied());

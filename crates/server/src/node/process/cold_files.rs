@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use parking_lot::{FairMutex, Mutex};
 use shardline_archive::Monitor;
 use shardline_replication::runs::{Disk, is_intact};
-use shardline_replication::{FileDone, FileWork, Inventory, PartitionId};
+use shardline_replication::{FileDone, FileWork, Inventory, PartitionId, Recalled};
 use shardline_store::{FileId, FileKey};
 use shardline_wal::SEGMENT_BYTES;
 use tokio::runtime::{Builder, Runtime};
@@ -159,11 +159,12 @@ impl FileWorkers {
         disk.to_come = work.merged_bytes();
         let (archive, partition) = (self.archive.clone(), work.partition);
         pool.spawn_blocking(move || {
-            if let Some((file, bytes)) = work.wanted_from_archive() {
-                match shardline_archive::recall(&archive, partition, file) {
-                    Ok(found) => *bytes = found.unwrap_or_default(),
-                    Err(error) => tracing::warn!("the archive could not supply a file: {error:#}"),
-                }
+            if let Some((file, answer)) = work.wanted_from_archive() {
+                let recalled = shardline_archive::recall(&archive, partition, file);
+                *answer = recalled.unwrap_or_else(|error| {
+                    tracing::warn!("the archive could not supply a file: {error:#}");
+                    Recalled::NoAnswer
+                });
             }
             deliver(work.run(&mut disk))
         });

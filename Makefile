@@ -84,7 +84,7 @@ check-delay:
 	    --beside functions,transfers --faults kill,pause,kill-all --expect-events halves_paired
 check-ledger:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --read-only \
-	    --beside ledger,doors,bystanders,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
+	    --beside ledger,doors,readers,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
 	    --expect-events commit_by_last_agent,loan_shared,commit_in_group,row_amended
 check-feed:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 \

@@ -7,7 +7,7 @@
 | Every block begins on a snapshot | Each would cost a cut, and every block that reads before it writes would fail |
 | Abort the reader | A report that pauses would fail whenever payments flow |
 | Pin only the partition where the writer waits | The reader's later reads elsewhere could see that writer, or one that follows it |
-| **Get a cut while the locks are held, and then confirm and release them** | Chosen. `snapshot/idle_readers.rs` has the argument |
+| **Get a cut while the locks are held, and then confirm and release them** | Chosen. `snapshot/give_way.rs` has the argument |
 
 Only the last was built.
 
@@ -26,7 +26,8 @@ The simulator used to require each step of a block to be current. A step on a sn
 
 ## What is left
 
-- The writers still wait for the quarter of a second, and for as long as a statement runs. Only a user without rights to write, or `READ ONLY`, costs them nothing.
+- [Running statements give way too](running-readers.md) by now, and one clock has replaced these.
+- The writers still wait for the quarter of a second. Only a user without rights to write, or `READ ONLY`, costs them nothing.
 - A block that has written anything, even a temporary table, keeps all its locks.
 
 ## Attack

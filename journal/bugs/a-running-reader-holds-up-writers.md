@@ -19,5 +19,5 @@ A quarter of a second, as for an idle reader, was rejected. A payment's first re
 ## Cost
 The query starts again, once. Its block gets `40001` if it then writes, as after any giving way.
 
-## What is left
-A later statement still holds its block's locks while it runs. Those must be held at the cut, and a step cannot be stopped without [ending its transaction](clients-what-a-savepoint-cannot-undo.md). See `a-later-query-holds-up-writers.py`.
+## Since
+A later statement [gives way too](../running-readers.md).

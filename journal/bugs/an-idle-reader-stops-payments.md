@@ -14,7 +14,7 @@ A block's reads take locks, and nothing but its end freed them.
 
 ## Test
 
-`transaction/src/tests/idle_readers.rs`, and `an_idle_reader_goes_on_from_a_snapshot_unless_it_has_asked_for_locks` in the SQL engine's tests.
+`transaction/src/tests/give_way.rs`, and `an_idle_reader_goes_on_from_a_snapshot_unless_it_has_asked_for_locks` in the SQL engine's tests.
 
 ## Cost
 

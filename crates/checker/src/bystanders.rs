@@ -33,6 +33,8 @@ pub const SCHEMA: [&str; 9] = [
 ];
 
 const TAKINGS: &str = "SELECT sum(paid) FROM seats";
+const TAKINGS_AFTER_GATE: &str =
+    "SELECT sum(paid) FROM seats WHERE NOT EXISTS (SELECT FROM booths WHERE id = 1)";
 const PAYMENT: &str = "UPDATE seats SET paid = paid + (SELECT price FROM tariffs WHERE id = 2) \
     WHERE car = 1 AND seat = 2 RETURNING paid; SELECT paid FROM seats WHERE car = 1 AND seat = 3";
 
@@ -57,6 +59,10 @@ pub enum Hold {
     Read,
     /// The same, as a role that cannot write.
     Inspection,
+    /// As `Read`, but its second query is running during the payment. Since 0.6.
+    RunningRead,
+    /// Stores the sum of the bystander's table, which it has named as a snapshot's. Since 0.6.
+    Settlement,
 }
 
 impl Hold {
@@ -76,6 +82,12 @@ impl Hold {
         ][number as usize % 10]
     }
 
+    /// Half of them are the readers that give way in no earlier release.
+    pub fn nth_with_readers(number: i64) -> Hold {
+        [Hold::RunningRead, Hold::nth(number / 2), Hold::Settlement, Hold::nth(number / 2)]
+            [number as usize % 4]
+    }
+
     fn sql(self) -> &'static str {
         match self {
             Hold::Row | Hold::RowBeforeSchema | Hold::RowBeforeReport => {
@@ -90,7 +102,12 @@ impl Hold {
             Hold::Rights => {
                 "REVOKE ALL ON seats FROM conductor; GRANT SELECT ON seats TO conductor"
             }
-            Hold::Read => TAKINGS,
+            Hold::Read | Hold::RunningRead => TAKINGS,
+            Hold::Settlement => {
+                "SET LOCAL shardline.snapshot_tables = 'seats'; \
+                 INSERT INTO booths SELECT 2, sum(paid)::text FROM seats \
+                 ON CONFLICT (id) DO UPDATE SET name = excluded.name RETURNING name"
+            }
             Hold::Inspection => {
                 "SET LOCAL SESSION AUTHORIZATION inspector; SELECT sum(paid) FROM seats"
             }
@@ -124,10 +141,31 @@ impl Hold {
                 if let Some(sql) = self.follower() {
                     scope.spawn(|| connect()?.query(sql));
                 }
-                sleep(IDLE);
-                let paid = pay(&connect);
-                if matches!(self, Hold::Read | Hold::Inspection)
-                    && open.query(TAKINGS)?.concat().last() != first.last()
+                let paid = match self {
+                    Hold::RunningRead => {
+                        let mut gate = connect()?;
+                        gate.query("BEGIN; INSERT INTO booths VALUES (1, 'closed')")?;
+                        let payer = scope.spawn(|| {
+                            let _until_paid = gate;
+                            sleep(IDLE);
+                            pay(&connect)
+                        });
+                        let running = open.query(TAKINGS_AFTER_GATE);
+                        let paid = payer.join().expect("a bystander panicked");
+                        if running?.concat().last() != first.last() {
+                            return Ok(CHANGED.into());
+                        }
+                        paid
+                    }
+                    _ => {
+                        sleep(IDLE);
+                        pay(&connect)
+                    }
+                };
+                if matches!(
+                    self,
+                    Hold::Read | Hold::Inspection | Hold::RunningRead | Hold::Settlement
+                ) && open.query(TAKINGS)?.concat().last() != first.last()
                 {
                     return Ok(CHANGED.into());
                 }

@@ -50,6 +50,8 @@ pub enum Beside {
     Doors,
     /// Transactions that stay open until a bystander, who needs other rows, has been served.
     Bystanders,
+    /// The same, and also readers that are still running, or that store what they read.
+    Readers,
     /// New indexes, constraints and columns, each racing with a write.
     Migrations,
     /// A counter that only an advisory lock protects.
@@ -92,6 +94,7 @@ impl Beside {
             | Beside::Ledger
             | Beside::Doors
             | Beside::Bystanders
+            | Beside::Readers
             | Beside::Migrations
             | Beside::AdvisoryLocks
             | Beside::Pages

@@ -532,6 +532,10 @@ impl LockTable {
             && self.wanted(waiter).is_some_and(|(target, request)| self.is_barred(target, request))
     }
 
+    pub fn barrier_owners(&self) -> impl Iterator<Item = AttemptId> {
+        self.barriers.iter().map(|(_, it)| it.owner.attempt)
+    }
+
     pub fn raise_barriers(&mut self, owner: Owner, targets: Rc<[Target]>, mode: LockMode) {
         self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
         let request = Request { owner, mode, yields: false };

@@ -57,13 +57,13 @@ fn aborted(abort: Abort) -> SqlError {
         Abort::Mispredicted | Abort::Diverged | Abort::Postponed | Abort::NeedsSnapshot => {
             retry("could not serialize access due to a concurrent transaction")
         }
-        Abort::WroteOnSnapshot => {
-            retry("could not serialize access because the transaction reads a snapshot")
-                .with_detail(
-                    "It was idle while a writer waited for it, or its role has no right to write. \
+        Abort::WroteOnSnapshot => retry(
+            "could not serialize access because the transaction reads a snapshot",
+        )
+        .with_detail(
+            "It had only read while a writer waited for it, or its role has no right to write. \
                  The next transaction on this connection will keep its locks.",
-                )
-        }
+        ),
         Abort::Overloaded(partition) => retry(
             "could not run the transaction because a partition is overloaded",
         )
@@ -86,6 +86,7 @@ fn aborted(abort: Abort) -> SqlError {
             "the transaction has over a million changes of published tables",
         )
         .with_hint("Make them in batches, or set real_time_order = true on some publication."),
+        Abort::WroteInput => shardline_sql::wrote_snapshot_table(),
         Abort::TooManyColdRows => SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
             .with_detail("The transaction has locked more cold rows than fit in memory.")
             .with_hint("Work in smaller batches, or read them in a READ ONLY transaction."),

@@ -43,6 +43,7 @@ mod overload;
 mod pairs;
 mod procedures;
 mod protocol;
+mod readers;
 mod requests;
 mod restarts;
 mod routes;

@@ -38,7 +38,7 @@ pub use ddl::{
     review_old_tables,
 };
 pub use engine::{Coordinator, SqlEngine};
-pub use execute::{Suspended, Unfetched, boxed};
+pub use execute::{Suspended, Unfetched, boxed, check_snapshot_tables, wrote_snapshot_table};
 pub use expiry::{ExpiryMetrics, Sweeps, check_as_expiry, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
     FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedPages, FeedRelation, FeedRound, FeedStart,

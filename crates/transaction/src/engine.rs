@@ -121,6 +121,9 @@ pub enum Abort {
     /// It has read a hot row without a lock, and the rest of the job is left to its last agent's run.
     /// This leaves the attempt alive, and no client sees it. Since cluster version 6.
     Postponed,
+    /// It has written or locked a space that it [reads as an input](Txn::select_inputs).
+    /// Since cluster version 6.
+    WroteInput,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -144,6 +144,12 @@ pub(crate) enum ToPrimary<'a> {
     HoldsUpMove(AttemptId),
     /// To the system partition: a split has long waited for a transaction. Since cluster version 5.
     SplitWaits,
+    /// Stops so many of a branch's first steps, and leaves it its locks; see `snapshot::give_way`.
+    /// Since cluster version 6.
+    Interrupt {
+        attempt: AttemptId,
+        steps: u32,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -205,12 +211,14 @@ pub(crate) enum ToCoordinator {
         step: u32,
         is_backup: bool,
     },
-    /// A writer waits for a lock of its reads; see `snapshot::idle_readers`. Since cluster version 4.
+    /// A writer waits for a lock of its reads; see `snapshot::give_way`. Since cluster version 4.
     HoldsUpWriter,
     /// Since cluster version 4.
     LockNews(Box<crate::txn::account::LockNews>),
     /// As `Working`, with the number of the branch's op that is running. Since cluster version 6.
     WorkingOn(u32),
+    /// As `HoldsUpWriter`, but the reader is given no more time. Since cluster version 6.
+    MustGiveWay,
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.
@@ -645,6 +653,8 @@ pub(crate) enum Op {
     LockLate(Box<crate::last_agent::group::late::LateLocks>),
     /// Before a prepare; see `participant::amendments`. Since cluster version 6.
     TakeTurns,
+    /// For the jobs that follow; see `snapshot::inputs`. Since cluster version 6.
+    ReadInputs(Box<crate::snapshot::inputs::InputSpaces>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -280,8 +280,12 @@ impl Node {
                 drop(state);
                 self.handle_at_primary(from, partition, message);
             }
-            Message::About(attempt, _, ToCoordinator::HoldsUpWriter) => {
-                if state.on_holding_up_writer(attempt) {
+            Message::About(
+                attempt,
+                _,
+                ask @ (ToCoordinator::HoldsUpWriter | ToCoordinator::MustGiveWay),
+            ) => {
+                if state.on_holding_up_writer(attempt, matches!(ask, ToCoordinator::MustGiveWay)) {
                     self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().give_way(attempt)));
                 }
             }
@@ -398,6 +402,9 @@ impl Node {
             ToPrimary::HoldsUpMove(waiter) => state.tell_holders_of_move(partition, waiter),
             ToPrimary::Trace(attempt, trace) => state.on_trace(partition, attempt, trace),
             ToPrimary::TraceRequest(id, trace) => state.trace_request(partition, id, trace),
+            ToPrimary::Interrupt { attempt, steps } => {
+                state.on_interrupt(partition, attempt, steps)
+            }
             ToPrimary::SplitWaits => state.on_split_waiting(),
             ToPrimary::Victim(victim) => state.on_victim(partition, victim),
         }

@@ -18,9 +18,9 @@ pub const POLL: Duration = millis(40);
 /// The promise: a partition that is away for this long gives its clients an error.
 pub const GIVE_UP: Duration = millis(10_000);
 
-/// How long a block that has only read may idle in a writer's way. A program that is about to write
-/// does so sooner.
-pub const IDLE_READER: Duration = millis(250);
+/// How long a transaction that has only read may keep a lock that a writer wants. A program that is about
+/// to write does so sooner.
+pub const READER_GRACE: Duration = millis(250);
 
 /// How long the feed's readers have for an event, however full its outbox is.
 pub const FEED_GRACE: Duration = millis(5_000);
@@ -31,6 +31,12 @@ pub const OUTCOME_KEPT: Duration = millis(3_600_000);
 /// idle, or waiting itself.
 pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
+}
+
+/// How long a transaction that is known to write nothing waits for a writer, or has one wait, before it is
+/// run again on a snapshot.
+pub fn read_only_patience(replication: &Replication) -> Duration {
+    3 * commit_time(replication)
 }
 
 /// How long a transaction goes on losing deadlocks to younger ones, so as not to lock its hot rows,

@@ -163,6 +163,10 @@ impl Recorder {
         self.load.beside.contains(&work)
     }
 
+    fn has_holders(&self) -> bool {
+        self.has(Beside::Bystanders) || self.has(Beside::Readers)
+    }
+
     fn delivers(&self) -> bool {
         self.has(Beside::Copy) || self.has(Beside::Cancel)
     }
@@ -176,7 +180,7 @@ impl Recorder {
         let jars = transfers::schema().into_iter().filter(|_| self.has(Beside::Transfers));
         let ledger = ledger::schema().into_iter().filter(|_| self.has(Beside::Ledger));
         let shared = shared
-            .chain(bystanders::SCHEMA.iter().filter(|_| self.has(Beside::Bystanders)))
+            .chain(bystanders::SCHEMA.iter().filter(|_| self.has_holders()))
             .chain(migrations::SCHEMA.iter().filter(|_| self.has(Beside::Migrations)))
             .chain(pages::SCHEMA.iter().filter(|_| self.has(Beside::Pages)))
             .chain(holds::SCHEMA.iter().filter(|_| self.has(Beside::Constraints)))
@@ -223,8 +227,10 @@ impl Recorder {
             for (first_node, subject) in self.subjects().enumerate() {
                 clients.push(scope.spawn(move || self.writer(subject, first_node)));
             }
-            if self.has(Beside::Bystanders) {
-                clients.push(scope.spawn(|| self.roam(|number| Act::Hold(Hold::nth(number)))));
+            if self.has_holders() {
+                let nth =
+                    if self.has(Beside::Readers) { Hold::nth_with_readers } else { Hold::nth };
+                clients.push(scope.spawn(move || self.roam(|number| Act::Hold(nth(number)))));
             }
             if self.has(Beside::Migrations) {
                 let race = |number| Act::Race { number, rule: Rule::any() };

@@ -291,6 +291,8 @@ fn plan(
             }
             footprint.add_anything();
             footprint.may_change_settings = matches!(tree.root(), Node::DoStmt(_));
+            footprint.means_to_write =
+                !matches!(tree.root(), Node::DoStmt(_) | Node::VariableSetStmt(_));
         }
     }
     let mut fetched = None;

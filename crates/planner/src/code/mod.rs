@@ -245,7 +245,7 @@ pub enum Instruction {
     Lock { space: Space, mode: Mode },
     Decode { lookup: Rc<Lookup>, absent: Label },
     /// A locking clause begins.
-    KeepLocks,
+    KeepLocks(Space),
     DeclareRowLock { space: Space, mode: Mode },
     /// Goes on if an exclusive lock is needed.
     Add { lookup: Rc<Lookup>, addition: Box<Addition>, done: Label },

@@ -226,7 +226,7 @@ impl Builder<'_> {
 
     fn read(&mut self, relation: Rc<Relation>, scan: &Scan, absent: Label) -> Vec<Operand> {
         if scan.declared_lock().is_some() {
-            self.emit(Instruction::KeepLocks);
+            self.emit(Instruction::KeepLocks(relation.table.space));
         }
         let lookup = self.lookup(relation, scan, absent);
         self.emit(Instruction::Read(lookup.clone()));

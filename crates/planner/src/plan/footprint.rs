@@ -39,6 +39,8 @@ pub struct Footprint {
     pub scatters: bool,
     /// Whether it may write, or do anything else that the footprint does not show.
     pub writes: bool,
+    /// Whether it is known to write or lock. Work that cannot be looked into is not.
+    pub means_to_write: bool,
     /// Whether it may insert, update or delete.
     pub changes_rows: bool,
     /// Whether it changes what later statements mean: by a setting, or in a function by DDL.
@@ -230,6 +232,8 @@ impl Footprint {
                 self.roams = true;
                 self.needs_session |= builtin.needs_session();
                 self.writes |= builtin.writes();
+                // One that takes an advisory lock is about to write.
+                self.means_to_write |= builtin.needs_session();
                 self.reads_sequences |= builtin.reads_sequences();
                 if *builtin == Builtin::NextValue {
                     self.ledger_use.add_draw();
@@ -303,6 +307,7 @@ impl Footprint {
                 }
                 // `FOR UPDATE` must keep its locks, which a snapshot would not.
                 self.writes |= scan.locks_explicitly();
+                self.means_to_write |= scan.locks_explicitly();
                 self.roams |= scan.locks_explicitly() && table.is_reference();
                 if !is_sent && !table.is_reference() {
                     self.add_route(&scan.route_by(table, scan.key_columns(table)[0]));
@@ -326,7 +331,7 @@ impl Footprint {
                         self.ledger_use.lookups.add_step(LedgerStep::LookUp(part.table.0));
                     }
                 }
-                (self.writes, self.changes_rows) = (true, true);
+                (self.writes, self.changes_rows, self.means_to_write) = (true, true, true);
                 self.roams |= !is_sent;
                 if !is_sent && write.inserts() {
                     let table = &database.schema.tables[&write.table];
@@ -429,6 +434,7 @@ impl Footprint {
         self.needs_session |= other.needs_session;
         self.scatters |= other.scatters;
         self.writes |= other.writes;
+        self.means_to_write |= other.means_to_write;
         self.reads_clock |= other.reads_clock;
         self.reads_zone |= other.reads_zone;
         self.changes_settings |= other.changes_settings;

@@ -42,6 +42,8 @@ pub const RESTRICTED: [&str; 3] =
 pub const RESTORING: &str = "shardline.restoring";
 /// While it is on, deletes are published as those of row expiry are.
 pub const AS_EXPIRY: &str = "shardline.as_expiry";
+/// The tables that a transaction reads from a snapshot, though it writes others.
+pub const SNAPSHOT_TABLES: &str = "shardline.snapshot_tables";
 /// No parameter has these names, so no client can set them.
 const SWEEP: &str = "is_sweep";
 const PAUSED_TABLES: &str = "paused_tables";
@@ -83,6 +85,8 @@ pub struct Parsed {
     pub is_sweep: bool,
     /// Whether [`AS_EXPIRY`] is on.
     pub deletes_as_expiry: bool,
+    /// [`SNAPSHOT_TABLES`], unless that is empty.
+    pub snapshot_tables: Option<Rc<str>>,
     /// Whether `row_security` is off.
     pub refuses_policies: bool,
     /// See [`Context::parameters`].
@@ -476,6 +480,9 @@ impl Settings {
             is_sweep: self.at_login.contains_key(SWEEP),
             deletes_as_expiry: (self.values.get(AS_EXPIRY).or(self.at_login.get(AS_EXPIRY)))
                 .is_some_and(|it| it == "on"),
+            snapshot_tables: (self.values.get(SNAPSHOT_TABLES).map(|it| it.trim()))
+                .filter(|it| !it.is_empty())
+                .map(Rc::from),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             date_order: if self.get("datestyle") == "ISO, DMY" {
                 DateOrder::Dmy

@@ -25,6 +25,10 @@ impl Footprint {
         self.is_unbounded || later.is_unbounded || !self.written.is_disjoint(&later.used)
     }
 
+    pub fn only_reads(&self) -> bool {
+        self.written.is_empty()
+    }
+
     fn add(&mut self, here: PartitionId, steps: &[Step]) {
         for step in steps {
             match step {

@@ -14,6 +14,7 @@ use shardline_transaction::{
 
 use super::Workload;
 use super::feed::{Page, Published};
+use super::footprint::Footprint;
 use super::program::*;
 use crate::rng::millis;
 
@@ -39,6 +40,11 @@ impl Engine for Interpreter {
                 && !matches!(steps[..], [Step::Follow { .. }]);
             if txn.here().is_some() && (is_short || id.0.is_multiple_of(8)) {
                 txn.expect_read_only();
+            }
+            // And so is this.
+            if Footprint::of(&steps).only_reads() || txn.here().is_none() && id.0.is_multiple_of(3)
+            {
+                txn.note_reading();
             }
             let (report, at) = (Report::default(), txn.here().unwrap_or_default());
             let mut run =

@@ -102,6 +102,12 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
             }
         }
         tree::check_options_differ(tree.root())?;
+        // Any other reads rows to build or to check something, which must fit the current ones.
+        let stores_query = matches!(
+            tree.root(),
+            Node::CreateTableAsStmt(_) | Node::SelectStmt(_) | Node::RefreshMatViewStmt(_)
+        );
+        let _current = (!stores_query).then(|| run.txn.suspend_inputs());
         let caller = run.current_role();
         let is_open = is_open_to_caller(run, tree.root());
         let priority = match tree.root() {
@@ -245,7 +251,10 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         }
         abort => abort,
     };
-    Box::pin(async move { statement.await.map_err(with_names) })
+    Box::pin(async move {
+        let tag = statement.await.map_err(with_names)?;
+        run.follow_snapshot_tables().await.map(|()| tag)
+    })
 }
 
 fn may_make_objects(statement: Node) -> bool {

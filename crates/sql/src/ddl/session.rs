@@ -69,6 +69,7 @@ pub fn edit_stored(
     {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
     }
+    crate::check_snapshot_tables(&run.txn.client(), (&name, value.as_deref()), false)?;
     settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
     stored.retain(|(known, _)| *known != name);
     stored.extend(value.map(|value| (name, value)));

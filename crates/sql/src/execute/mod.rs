@@ -37,6 +37,7 @@ pub use machine::{Pool, Procedure};
 pub use memory::{Buffer, Bulk};
 pub use read::local_index::TermCounts;
 pub use read::scan::AFTER_ALL;
+pub use read::snapshot_tables::{check_snapshot_tables, wrote_snapshot_table};
 pub use read::upgrades::Upgrades;
 pub use remote::access::Access;
 pub(crate) use remote::edits::Edits;
@@ -94,6 +95,7 @@ impl From<Abort> for Stop {
             Abort::LockTimeout => {
                 crate::error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout").into()
             }
+            Abort::WroteInput => wrote_snapshot_table().into(),
             abort => Stop::Abort(abort),
         }
     }

@@ -279,11 +279,16 @@ impl Run {
                 self.txn.require_snapshot()?;
             } else if self.reads_without_right_to_write(&job.steps) {
                 self.txn.prefer_snapshot()?;
-            } else if self.txn.may_restart_on_snapshot() && self.is_report(&job.steps) {
-                self.txn.note_reading()?;
             }
         } else if self.modes.read_only || first.is_none_or(|it| !it.footprint.writes) {
             self.plan_reads(first, &job.steps)?;
+        }
+        if first.is_none_or(|it| !it.footprint.means_to_write)
+            && !self.script.only_reads()
+            && self.txn.has_only_read()
+            && self.may_be_report(&job.steps)
+        {
+            self.txn.note_reading();
         }
         Ok(())
     }
@@ -308,14 +313,12 @@ impl Run {
         if is_wide { self.txn.require_snapshot() } else { Ok(()) }
     }
 
-    /// Whether they only read. One that takes an advisory lock is about to write.
-    fn is_report(&self, steps: &[Step]) -> bool {
-        steps.iter().all(|step| {
-            let Step::Statement { key, .. } = step else { return false };
-            self.database().plan(key).is_ok_and(|it| {
-                it.plan.is_some() && !it.footprint.writes && !it.footprint.needs_session
+    fn may_be_report(&self, steps: &[Step]) -> bool {
+        !steps.is_empty()
+            && steps.iter().all(|step| {
+                let Step::Statement { key, .. } = step else { return false };
+                self.database().plan(key).is_ok_and(|it| !it.footprint.means_to_write)
             })
-        })
     }
 
     #[inline]
@@ -326,6 +329,9 @@ impl Run {
     /// Every statement of a client's begins here, and ends in [`Run::answer`] or with an error.
     #[inline(always)]
     async fn statement(&self, script: &mut Progress, step: &mut StatementStep<'_>) -> Flow<()> {
+        if self.has_snapshot_tables() {
+            Box::pin(self.follow_snapshot_tables()).await?;
+        }
         let planned = self.plan_statement(script, step)?;
         let partitions = self.charge_to(script, &planned);
         if let Some(checks) = &planned.domain_checks {

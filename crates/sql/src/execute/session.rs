@@ -70,6 +70,11 @@ impl SessionState {
         self.assigned.replace(assigned)
     }
 
+    #[inline(always)]
+    pub(super) fn snapshot_tables(&self) -> Option<Rc<str>> {
+        self.assigned.borrow().current.snapshot_tables.clone()
+    }
+
     pub(super) fn callers_settings(&self) -> Option<Rc<Settings>> {
         self.callers_settings.borrow().clone()
     }
@@ -191,6 +196,7 @@ impl Run {
             bail!(INSUFFICIENT_PRIVILEGE, "{message}");
         }
         crate::check_as_expiry(&self.txn.client(), name)?;
+        crate::check_snapshot_tables(&self.txn.client(), (name, value), is_local)?;
         let assignment = self.settings().assignment(&self.database().schema.access, name, value)?;
         self.assign_setting(assignment, is_local)
     }

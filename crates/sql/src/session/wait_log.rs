@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shardline_fiber::guard_future;
+use shardline_transaction::{Blocked, Mode};
 
 use super::backend::now;
+use super::waits::Waits;
 use super::{Backend, Sessions, State};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -41,6 +43,27 @@ impl Backend {
             });
         }
         is_due
+    }
+}
+
+/// What the application could do about a wait, if its kind has a cure.
+fn cure_for(blocked: &Blocked, waits: &Waits) -> Option<&'static str> {
+    const FEWEST_IN_A_QUEUE: usize = 4;
+    let held = blocked.blockers.first()?.holds?;
+    let row = |it: &Blocked| (it.partition, it.wait.space, it.wait.key.clone());
+    let queued = waits.all.iter().filter(|it| row(it) == row(blocked)).count();
+    if held.is_read() && held != Mode::Exists {
+        Some(
+            "The holder has only read this row. If it is a job that stores what it reads, begin it with \
+             SET LOCAL shardline.snapshot_tables. If it is a report, use BEGIN READ ONLY.",
+        )
+    } else if queued >= FEWEST_IN_A_QUEUE {
+        Some(
+            "Many wait for this row. A block that reads a hot row holds it through its client's round \
+             trips, so send the transaction whole: as one function call, or as one pipeline.",
+        )
+    } else {
+        None
     }
 }
 
@@ -79,6 +102,7 @@ impl Sessions {
                     statement = waits.statement_of(&wait.attempt),
                     holder_pid = waits.pid_of(holder),
                     holder_statement = waits.statement_of(holder),
+                    hint = cure_for(blocked, &waits),
                     "a statement is still waiting for a lock"
                 );
             }

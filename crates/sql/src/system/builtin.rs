@@ -78,6 +78,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
                 bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             }
             run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
+            run.follow_snapshot_tables().await?;
             run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
         }
         Builtin::NextValue => run.next_value(sequence()?).await?.into(),

@@ -49,6 +49,9 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::LockTable { mode, may_wait } => {
             if mode >= LockMode::SHARE {
                 run.txn.keep_locks()?;
+                run.check_not_snapshot_table(
+                    run.database().schema.table(Oid(first as u32))?.space,
+                )?;
             }
             let lock = Lock { key: LockKey { kind: KeyKind::Relation, ..key }, mode };
             if !run.backend()?.lock(Some(&run.txn), lock, true, may_wait, &run.settings()).await? {

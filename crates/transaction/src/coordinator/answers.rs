@@ -48,6 +48,8 @@ impl Attempt {
         match *result {
             // An interactive transaction runs just the step again.
             Err(Halt::Abort(Abort::StaleCatalog)) if self.coordinator.is_none() => {}
+            Err(Halt::Abort(Abort::NeedsSnapshot | Abort::LockTimeout))
+                if self.is_interrupted() => {}
             Err(Halt::Abort(Abort::LockTimeout)) if reply.is_some() => {}
             Err(Halt::Abort(Abort::Postponed)) if matches!(report, Report::Speculative(_)) => {
                 self.note_postponement()
@@ -124,7 +126,13 @@ impl State {
             }
             (ToCoordinator::HoldsUpMove, _) => self.on_holding_up_move(id, partition),
             (ToCoordinator::HoldsUpShare, _) => self.abort(id, Abort::Mispredicted),
-            (ToCoordinator::IsRunning | ToCoordinator::HoldsUpWriter, _) | (_, None) => {}
+            (
+                ToCoordinator::IsRunning
+                | ToCoordinator::HoldsUpWriter
+                | ToCoordinator::MustGiveWay,
+                _,
+            )
+            | (_, None) => {}
             (ToCoordinator::WorkingOn(op), Some(participant)) => {
                 participant.running_op = participant.running_op.max(op);
                 participant.has_named_op = true;

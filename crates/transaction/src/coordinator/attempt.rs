@@ -17,7 +17,7 @@ use crate::last_agent::handover::Handover;
 use crate::message::{Policy, ToPrimary};
 use crate::participant::deadlock::WideProbes;
 use crate::share::offer::ShareUse;
-use crate::snapshot::idle_readers::GivingWay;
+use crate::snapshot::give_way::GivingWay;
 use crate::snapshot::reader::SnapshotUse;
 use crate::state::{State, tell};
 use crate::txn::commands::{Commands, EngineState};
@@ -79,6 +79,7 @@ pub(crate) struct Rare {
     pub engine_locks: EngineLocks,
     pub long_run: LongRun,
     pub giving_way: GivingWay,
+    pub inputs: Option<crate::snapshot::inputs::Inputs>,
     pub amended: crate::participant::amendments::Amended,
 }
 

@@ -36,6 +36,10 @@ impl Standing {
         Standing { served_at: now, has_rights: None, role: 0, pass_on_at: now + FAILOVER }
     }
 
+    pub fn idle_for(&self, now: Time) -> Duration {
+        now - self.served_at
+    }
+
     pub fn note_served(&mut self, now: Time) {
         self.served_at = now;
     }

@@ -176,6 +176,7 @@ impl Shared {
                 Abort::Overdue => "abort_by_deadline",
                 Abort::TooManyEvents => "abort_by_event_count",
                 Abort::TooManyColdRows => "abort_by_cold_row_count",
+                Abort::WroteInput => "abort_by_write_of_input",
                 Abort::Unreadable(_) => "abort_by_unreadable_file",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
@@ -198,6 +199,7 @@ impl Shared {
             | Abort::TooManyEvents
             | Abort::TooManyColdRows
             | Abort::Unreadable(_)
+            | Abort::WroteInput
             | Abort::WroteOnSnapshot => {
                 return Err(Failure::Aborted(why));
             }

@@ -115,7 +115,7 @@ impl Interactive {
             }
             let kept = self.txn.clone().filter(|_| retries.count == 0);
             let mut txn = kept.unwrap_or_else(|| self.open(&retries));
-            if txn.end_idling() == Ok(true) {
+            if txn.is_giving_way() == Ok(true) {
                 Box::pin(txn.follow_to_snapshot()).await;
             }
             self.txn = Some(txn.clone());
@@ -427,6 +427,12 @@ impl Txn {
         let mut last_run = REPAIR_AFTER;
         for run in 1.. {
             let result = self.try_step(job, finish).await;
+            if self.end_reading()?
+                && matches!(result, Ok(_) | Err(Abort::StaleCatalog | Abort::NeedsSnapshot))
+            {
+                Box::pin(self.undo_interrupted(&savepoint)).await?;
+                continue;
+            }
             if !matches!(result, Ok(_) | Err(Abort::StaleCatalog)) {
                 return result;
             }
@@ -439,9 +445,9 @@ impl Txn {
                     Box::pin(self.release_definitions()).await?;
                 }
                 // Once its client has seen a result, an abort would show.
-                self.with_attempt(|it, node| {
+                self.with_attempt(|it, _| {
                     (it.phase, it.policy.is_cheap_to_retry) = (Phase::Idle, false);
-                    it.note_idle(node.now());
+                    it.snapshot.is_fresh = false;
                 })?;
                 return result;
             }

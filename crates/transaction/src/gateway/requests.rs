@@ -19,7 +19,7 @@ use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
 use crate::message::{self, Body, RequestId, ToGateway, ToPrimary};
 use crate::shards::own_number;
-use crate::snapshot::idle_readers::LateWriters;
+use crate::snapshot::give_way::LateWriters;
 use crate::state::{Shared, State, tell};
 use crate::table::Table;
 use crate::timeouts::{GIVE_UP, OUTCOME_KEPT, POLL, TICK};

@@ -8,6 +8,7 @@ use shardline_store::Slot;
 use super::bulk::LockWeight;
 use super::lock_wait::{TentativeLocks, Wait};
 use super::orphans::Watch;
+use super::readers::Asking;
 use super::row_locks::RowLocks;
 use super::work::Inbox;
 use super::writes::Writes;
@@ -19,7 +20,6 @@ use crate::last_agent::handover::AgentRole;
 use crate::last_agent::speculation::Speculation;
 use crate::message::{HotRows, Policy};
 use crate::share::offer::InShare;
-use crate::snapshot::idle_readers::Asking;
 use crate::snapshot::pin::SharedPin;
 use crate::split::wave::SplitRole;
 use crate::txn::long_runs::LongRunReport;
@@ -77,6 +77,7 @@ pub(crate) struct Rare {
     pub tentative: TentativeLocks,
     pub long_run: LongRunReport,
     pub asking: Asking,
+    pub inputs: Option<crate::snapshot::inputs::PinnedInputs>,
     pub amending: super::amendments::Amending,
     /// The keys that it has locked since its escrow locks were last upgraded, if it lists them; see
     /// `counter::adders`.

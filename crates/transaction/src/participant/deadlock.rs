@@ -10,7 +10,8 @@
 //!
 //! The victim is the youngest in the cycle, and keeps its age, so it cannot starve. But one whose
 //! retry no client would notice goes before any other, and next comes one that need only give back
-//! some locks; see `txn::everywhere`.
+//! some locks; see `txn::everywhere`. So does one that has only read, which goes on from a snapshot. Only its
+//! own node knows that, and names it as the victim when the probe passes; see `snapshot::give_way`.
 //!
 //! Crowded rows also make chains of waiters that close no cycle, or only one after another. So once a
 //! transaction is overdue, its probe ends the first younger whole transaction that it finds waiting. No
@@ -25,7 +26,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Destination, PartitionId, Replication, Time};
+use shardline_replication::{ClusterVersion, Destination, PartitionId, Replication, Time};
 
 use super::branch::Branch;
 use crate::coordinator::attempt::Phase;
@@ -43,6 +44,8 @@ pub(crate) const FAN_OUT: usize = 8;
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
 pub(crate) const MOST_PROBES_REMEMBERED: usize = 1024;
+/// In place of a wait's number, for a victim that is to give way. A real wait of its own goes first.
+const AS_READER: u64 = 0;
 
 /// Whose probes a wide attempt has lately passed on, and when.
 #[derive(Default)]
@@ -153,20 +156,23 @@ impl State {
             tracing::debug!(?partition, ?attempt, ?wanted, ?probe, "deadlock");
             let (victim, initiator) = (probe.victim, probe.initiator.attempt);
             let gives_way = victim.owner != victim.waiter();
-            if let Some((wanted, _)) =
-                wanted.filter(|_| victim.owner.attempt == initiator && !victim.is_cheap_to_retry)
-            {
-                let news = LockNews::Awaited(wanted.start().clone());
-                self.tell_of_lock(partition, initiator, news);
-                return tell(&mut self.replication, victim.partition, ToPrimary::Victim(victim));
-            }
-            if victim.is_cheap_to_retry || gives_way || victim.owner.attempt == initiator {
-                return tell(replication, victim.partition, ToPrimary::Victim(victim));
-            }
+            let is_own = victim.owner.attempt == initiator;
+            let may_give_way = || {
+                replication.version() >= ClusterVersion::RELEASE_0_6
+                    && primary.has_only_read(initiator)
+            };
+            let is_final = victim.is_cheap_to_retry || gives_way || is_own && !may_give_way();
             let is_here = self.attempts.contains_key(&initiator);
             let node = primary.branches[&initiator].attempt_node(replication, is_here);
+            if let Some((wanted, _)) = wanted.filter(|_| is_own && !victim.is_cheap_to_retry) {
+                let news = LockNews::Awaited(wanted.start().clone());
+                self.tell_of_lock(partition, initiator, news);
+            }
+            if is_final {
+                return tell(&mut self.replication, victim.partition, ToPrimary::Victim(victim));
+            }
             let returned = Message::About(initiator, partition, ToCoordinator::Probe(probe));
-            return replication.send(node, &returned);
+            return self.replication.send(node, &returned);
         }
         if is_whole
             && probe.initiator < wait.id.waiter()
@@ -210,10 +216,25 @@ impl State {
     }
 
     /// At an attempt's node: passes a probe to wherever the attempt may be waiting.
-    pub fn forward_probe(&mut self, id: AttemptId, probe: Probe) {
-        let now = self.now();
+    pub fn forward_probe(&mut self, id: AttemptId, mut probe: Probe) {
+        let (now, has_returned) = (self.now(), probe.initiator.attempt == id);
+        let is_interrupted = self.attempts.get(&id).is_some_and(|it| it.is_interrupted());
+        if (has_returned || is_interrupted) && self.interrupt_reader(id) {
+            return;
+        } else if has_returned && probe.victim.owner.attempt == id {
+            let victim = probe.victim;
+            return tell(&mut self.replication, victim.partition, ToPrimary::Victim(victim));
+        }
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         attempt.note_waiter(probe.initiator);
+        if attempt.is_running_reader()
+            && self.replication.version() >= ClusterVersion::RELEASE_0_6
+            && let Some(partition) = attempt.awaited().chain(attempt.coordinator).min()
+        {
+            let owner = Owner { age: attempt.age.after_all(), attempt: id };
+            let reader = WaitId { is_cheap_to_retry: false, owner, partition, number: AS_READER };
+            probe.victim = probe.victim.max(reader);
+        }
         let awaited: Vec<PartitionId> = match attempt.phase {
             Phase::Running if attempt.participants.unanswered() > FAN_OUT => {
                 // Its own come back from each of its waits, and one for each victim is enough.
@@ -247,7 +268,10 @@ impl State {
     }
 
     pub fn on_victim(&mut self, partition: PartitionId, victim: WaitId) {
-        if let Some(branch) = self.branch(partition, victim.owner.attempt)
+        if victim.number == AS_READER {
+            let primary = &self.primaries[&partition];
+            primary.ask_to_give_way(&mut self.replication, victim.owner.attempt, true);
+        } else if let Some(branch) = self.branch(partition, victim.owner.attempt)
             && let Some(wait) = branch.wait.as_mut().filter(|wait| wait.id == victim)
         {
             wait.is_victim = true;

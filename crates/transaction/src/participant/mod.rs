@@ -11,6 +11,7 @@ pub mod lock_wait;
 pub mod orphans;
 pub mod primary;
 mod range_times;
+pub mod readers;
 pub mod row_locks;
 pub mod step;
 pub mod switchover;

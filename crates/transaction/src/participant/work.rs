@@ -37,6 +37,11 @@ impl Inbox {
         self.steps
     }
 
+    /// For a branch that is at work.
+    pub(super) fn running_step(&self) -> u32 {
+        self.steps.saturating_sub(1 + self.queue.len() as u32)
+    }
+
     pub(super) fn clear(&mut self) {
         match self.queue.capacity() == 0 && !self.marks.spilled() {
             true => (self.steps, self.marks) = Default::default(),
@@ -74,9 +79,10 @@ pub(crate) fn refusal(
 }
 
 impl Halt {
-    /// After a stale catalog an interactive transaction runs its step again, and keeps its locks.
+    /// After a stale catalog or an interruption, an interactive transaction runs its step again. It keeps
+    /// its locks meanwhile.
     pub(super) fn ends_branch(&self) -> bool {
-        matches!(self, Halt::Abort(why) if !matches!(why, Abort::StaleCatalog | Abort::LockTimeout | Abort::Postponed))
+        matches!(self, Halt::Abort(why) if !matches!(why, Abort::StaleCatalog | Abort::NeedsSnapshot | Abort::LockTimeout | Abort::Postponed))
     }
 }
 
@@ -328,6 +334,7 @@ impl Txn {
             }
             Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
             Op::LockLate(keys) => return Ok(Box::pin(self.lock_late_keys(*keys)).await?),
+            Op::ReadInputs(spaces) => self.read_inputs(*spaces)?,
             Op::TakeTurns => Box::pin(self.take_turns()).await?,
             Op::RollBack(ops) => self.with_branch(|branch| {
                 if let Some(&(mark, _)) = branch.inbox.marks.get(ops as usize) {

@@ -22,7 +22,8 @@
 //! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
 pub mod admission;
-pub mod idle_readers;
+pub mod give_way;
+pub mod inputs;
 pub mod leader;
 pub mod members;
 pub mod pause;

@@ -85,9 +85,9 @@ impl Cut {
 pub(crate) struct SnapshotUse {
     cut: Option<Rc<Cut>>,
     /// Whether it can be run again on a snapshot.
-    is_allowed: bool,
+    pub(super) is_allowed: bool,
     /// Whether the cut was made during the request at hand.
-    pub(super) is_fresh: bool,
+    pub is_fresh: bool,
     /// Whether it has been turned away from the queue of reports, and so is not to be tried again.
     pub is_refused: bool,
     /// What that is to cover, if not the partitions that it has visited.

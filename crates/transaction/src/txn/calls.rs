@@ -53,8 +53,17 @@ impl Txn {
             Some(rerun) if Some(partition) != self.here() => {
                 Call(Called::Here(rerun.call(self, partition, job)))
             }
+            None if self.here.is_none() => self.call_from_gateway(partition, job),
             Some(_) | None => self.do_op(partition, Op::Job(Bytes(job))),
         }
+    }
+
+    fn call_from_gateway(&self, partition: PartitionId, job: Vec<u8>) -> Call {
+        if let Err(why) = self.check_not_interrupted() {
+            return Call(Called::Here(Box::pin(async move { Err(why.into()) })));
+        }
+        self.send_inputs_to(partition);
+        self.send_op(partition, Op::Job(Bytes(job)), None)
     }
 
     /// Like `call`, for a job that writes and is probably the last to be sent anywhere. The prepares

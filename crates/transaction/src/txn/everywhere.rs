@@ -97,7 +97,7 @@ impl Txn {
         keys: impl Iterator<Item = (PartitionId, &[u8])>,
         mode: Mode,
     ) -> Result<(), Abort> {
-        if !self.locks_for_itself() {
+        if !self.locks_for_itself() || self.is_input(space) {
             return Ok(());
         }
         let mut shares = BTreeMap::<_, Vec<_>>::new();
@@ -127,11 +127,15 @@ impl Txn {
 
     /// `None` if the job takes no locks of its own there.
     fn lock_for(&self, stretches: &[Stretch], mode: Mode) -> Option<LockSet> {
-        let targets = stretches.iter().map(|(space, from, to)| {
+        if stretches.is_empty() || !self.locks_for_itself() || self.partition_count() == 1 {
+            return None;
+        }
+        let locked = stretches.iter().filter(|it| !self.is_input(it.0));
+        let targets = Vec::from_iter(locked.map(|(space, from, to)| {
             Target::range(Key::new(*space, from), Key::end(*space, to.as_deref()))
-        });
-        (self.locks_for_itself() && !stretches.is_empty() && self.partition_count() > 1)
-            .then(|| LockSet { targets: self.in_runs(targets.collect()).into(), mode: Some(mode) })
+        }));
+        (!targets.is_empty())
+            .then(|| LockSet { targets: self.in_runs(targets).into(), mode: Some(mode) })
     }
 
     fn in_all_partitions(&self, set: LockSet) -> Vec<(PartitionId, LockSet)> {

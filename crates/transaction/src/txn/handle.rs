@@ -77,7 +77,7 @@ impl Txn {
         self.run_deferred_here().await?;
         let mut row = RowHandle { key: Key::new(space, key), mode, pinned: None };
         let target = Target::Key(row.key.clone());
-        match self.source(mode)? {
+        match self.source(space, mode)? {
             RowSource::Snapshot(pin) => {
                 let read = |rows: &Rows| rows.view(space).clone();
                 let view = Box::pin(self.read_pin(&pin, target, read)).await?;
@@ -157,7 +157,9 @@ impl Txn {
         let protected = self.with_engine(|primary, node, engine| {
             let (branch, mut grant) = (&primary.branches[&self.attempt], Grant::Again);
             let hot_rows = branch.policy.hot_rows;
-            if matches!(branch.state, BranchState::Snapshot(_)) && if_blocked == IfBlocked::Refuse {
+            let is_pinned = matches!(branch.state, BranchState::Snapshot(_))
+                || branch.input_pin(target.start().space(), *mode).is_some();
+            if is_pinned && if_blocked == IfBlocked::Refuse {
                 return Ok(false);
             }
             let may_speculate = branch.is_speculative() || primary.hot_keys.has_any();
@@ -268,6 +270,7 @@ impl Txn {
         let admitted = self.with_engine(|primary, replication, engine| {
             let rows = primary.rows(replication);
             let branch = primary.branches.get_mut(&self.attempt)?;
+            branch.input_pin(key.space(), Mode::Shared).is_none().then_some(())?;
             branch.writes.have_room_for_claims(replication.config()).then_some(())?;
             let (row, deltas) = (branch.writes.base(rows, key)?, branch.writes.deltas(key)?);
             let holds = match branch.is_speculative() {

@@ -41,6 +41,13 @@ impl Txn {
         if self.here().is_some() && self.is_redefined() && reads_latest() {
             return Err(Abort::StaleCatalog);
         }
+        match self.here() {
+            None => self.check_not_interrupted()?,
+            Some(_) if self.with_branch(|it| it.is_interrupted()) == Ok(true) => {
+                return Err(Abort::NeedsSnapshot);
+            }
+            Some(_) => {}
+        }
         // A last agent's run waits for no lock, and a snapshot needs none.
         if self.rerun.is_some() {
             return self.check_run_in_group();

@@ -70,7 +70,7 @@ impl Primary {
 impl Txn {
     /// Whether `get` would have to wait.
     pub fn is_locked(&self, space: Space, key: &[u8], mode: Mode) -> Result<bool, Abort> {
-        match self.source(mode)? {
+        match self.source(space, mode)? {
             RowSource::Primary => {}
             RowSource::Snapshot(_) => return Err(Abort::Mispredicted),
             RowSource::Copy => return Err(Abort::Diverged),

@@ -53,7 +53,7 @@ impl Txn {
         self.run_deferred_here().await?;
         let mut cursor = RowCursor::over(Tree::new(), space, from, to);
         let Some((from, to)) = cursor.ends() else { return Ok(cursor) };
-        if let RowSource::Snapshot(pin) = self.source(mode)? {
+        if let RowSource::Snapshot(pin) = self.source(space, mode)? {
             Box::pin(self.open_on_pin(&mut cursor, &pin, Target::range(from, to))).await?;
             return Ok(cursor);
         }
@@ -103,7 +103,7 @@ impl Txn {
     ) -> Result<RowCursor, Abort> {
         self.run_deferred_here().await?;
         let mut cursor = RowCursor::over(Tree::new(), space, from, to);
-        match (self.source(Mode::Shared)?, cursor.ends()) {
+        match (self.source(space, Mode::Shared)?, cursor.ends()) {
             (RowSource::Copy, _) => return Err(Abort::Diverged),
             (RowSource::Snapshot(pin), Some((from, to))) => {
                 Box::pin(self.open_on_pin(&mut cursor, &pin, Target::range(from, to))).await?
@@ -152,7 +152,7 @@ impl Txn {
 
     /// For choosing what to read.
     pub fn glance_at(&self, space: Space) -> Result<Glance, Abort> {
-        Ok(Glance(match self.source(Mode::Shared)? {
+        Ok(Glance(match self.source(space, Mode::Shared)? {
             RowSource::Snapshot(pin) => pin.borrow().kept().view(space).clone(),
             RowSource::Primary | RowSource::Copy => {
                 self.with_rows(|_, rows, _| rows.view(space).clone())?
@@ -170,7 +170,7 @@ impl Txn {
         skipped: usize,
         is_backward: bool,
     ) -> Result<Option<Vec<u8>>, Abort> {
-        if let RowSource::Snapshot(_) = self.source(Mode::Shared)? {
+        if let RowSource::Snapshot(_) = self.source(space, Mode::Shared)? {
             return Ok(None);
         }
         let find = |rows: &Rows| {

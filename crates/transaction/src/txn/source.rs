@@ -1,6 +1,6 @@
 //! Where a job finds the rows of its partition.
 
-use shardline_store::Rows;
+use shardline_store::{Rows, Space};
 
 use crate::participant::writes::Writes;
 use crate::snapshot::pin::SharedPin;
@@ -17,14 +17,18 @@ pub(crate) enum RowSource {
 
 impl Txn {
     /// The source for an access in this mode.
-    pub(crate) fn source(&self, mode: Mode) -> Result<RowSource, Abort> {
+    pub(crate) fn source(&self, space: Space, mode: Mode) -> Result<RowSource, Abort> {
         if self.is_shadow() {
             return Ok(RowSource::Copy);
         }
-        match self.with_branch(|branch| branch.pin())? {
+        let pin = self.with_branch(|branch| match branch.input_pin(space, mode) {
+            Some(pin) => Some((pin.clone(), Abort::WroteInput)),
+            None => Some((branch.pin()?, Abort::Mispredicted)),
+        })?;
+        match pin {
             None => Ok(RowSource::Primary),
-            Some(pin) if mode.is_read() => Ok(RowSource::Snapshot(pin)),
-            Some(_) => Err(Abort::Mispredicted),
+            Some((pin, _)) if mode.is_read() => Ok(RowSource::Snapshot(pin)),
+            Some((_, refusal)) => Err(refusal),
         }
     }
 

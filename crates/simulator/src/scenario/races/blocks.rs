@@ -1,8 +1,8 @@
 //! An interactive transaction loses its read locks in a failover, and is not told.
 
-use super::{DROPS, LOOK, Scenario, TOUCH, WAIT, at};
+use super::{DROPS, LOOK, OWN_SLOT, Scenario, TOUCH, WAIT, at};
 use crate::rng::millis;
-use crate::workload::program::Step;
+use crate::workload::program::{Step, Table, Write};
 use crate::world::Effect;
 
 impl Scenario {
@@ -71,6 +71,35 @@ impl Scenario {
             self.transact(other.backup, other.partition, write(other.partition), WAIT).await?;
             self.unblock(&[wanted.primary], &[other.primary]);
         }
+        self.within(4 * WAIT, block).await
+    }
+
+    /// A writer waits for a block whose second step is running: it sleeps, or waits for that writer. The step
+    /// may have written meanwhile, and a primary may fail: `interrupt-keeps-locks`, `interrupt-undone`.
+    pub(super) async fn write_past_running_reader(&self) -> Option<()> {
+        let [wanted, other] = self.casts_apart()?;
+        let (read, pause) = (at(wanted.partition, LOOK), 16 * self.moment());
+        let is_deadlock = self.rng.chance(0.5);
+        let mut slow = vec![Step::Sleep(if is_deadlock { pause } else { millis(500) }), LOOK];
+        let mut parts = vec![vec![read.clone()], Vec::new(), vec![read]];
+        if self.rng.chance(0.5) {
+            slow.insert(0, Step::Write(OWN_SLOT + 1, Write::Add(0)));
+            parts[2].extend([at(other.partition, Step::Read(Table::Accounts, OWN_SLOT + 1))]);
+            parts[2].push(Step::Sign(other.partition));
+        }
+        parts[1].push(Step::Visit(vec![(other.partition, slow)]));
+        let block = self.submit_block(wanted.primary, parts);
+        let first = if is_deadlock { at(other.partition, TOUCH) } else { Step::Pause };
+        let write = vec![Step::Sleep(2 * pause), at(wanted.partition, TOUCH)];
+        let parts = vec![vec![first], write, vec![Step::Sign(wanted.partition)]];
+        let writer = self.submit_block(other.primary, parts);
+        self.await_step_on(wanted.primary, "reader_interrupted").await?;
+        if self.rng.chance(0.25) {
+            self.block(&self.hosts_but(&[other.primary]), &[other.primary], DROPS);
+            self.fail_over(other).await?;
+            self.unblock(&[wanted.primary], &[other.primary]);
+        }
+        self.within(4 * WAIT, writer).await?;
         self.within(4 * WAIT, block).await
     }
 

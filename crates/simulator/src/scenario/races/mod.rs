@@ -67,6 +67,7 @@ pub enum Race {
     CopyWithoutRoom,
     OvertakenAmendment,
     ExpectedAbsentee,
+    RunningReader,
 }
 
 impl Race {
@@ -151,6 +152,7 @@ impl Scenario {
                 Race::WriteBetweenReads => self.write_between_reads().await,
                 Race::DeposedBetweenReads => self.depose_between_reads().await,
                 Race::IdleReader => self.write_past_idle_reader().await,
+                Race::RunningReader => self.write_past_running_reader().await,
                 Race::PostBehindGroup => self.post_behind_group().await,
                 Race::OvertakenAmendment => self.overtake_amendment().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,

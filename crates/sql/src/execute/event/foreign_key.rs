@@ -280,6 +280,7 @@ impl Run {
         key: &ForeignKey,
         values: &[Value],
     ) -> Flow<bool> {
+        let _current = self.txn.suspend_inputs();
         let probe = self.parent_probe(parent, key, values.iter().cloned())?;
         if let Some((spot, _)) = &probe
             && !parent.outdated.is_empty()
@@ -307,7 +308,7 @@ impl Run {
         let owner = self.database().schema.access.owner_of(child.id);
         let clauses = self.path_for_cascade(owner, child.namespace);
         let _path = if clauses.is_empty() { None } else { self.override_with(&clauses)? };
-        let _owner = self.act_as(owner);
+        let (_owner, _current) = (self.act_as(owner), self.txn.suspend_inputs());
         let database = self.database();
         let statement = action.statement(&database.schema, child, key, &values);
         let planned = database.plan_for_key(child.id, &statement, &types)?;

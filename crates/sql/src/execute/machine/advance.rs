@@ -123,7 +123,7 @@ impl Machine<'_> {
                 Instruction::Decode { ref lookup, absent } => {
                     jump_if!(!self.decode(lookup), absent)
                 }
-                Instruction::KeepLocks => self.run.begin_locking_clause()?,
+                Instruction::KeepLocks(space) => self.run.begin_locking_clause(space)?,
                 Instruction::DeclareRowLock { space, mode } => {
                     self.run.txn.declare_row_lock(space, &self.bytes, mode)
                 }

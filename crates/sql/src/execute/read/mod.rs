@@ -9,6 +9,7 @@ pub(super) mod scan;
 pub(super) mod size;
 mod skip_locked;
 pub(super) mod snapshot;
+pub(super) mod snapshot_tables;
 pub(super) mod upgrades;
 
 use std::cell::{Cell, RefCell};

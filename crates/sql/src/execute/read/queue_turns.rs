@@ -83,7 +83,7 @@ impl Run {
                     false => self.places_of_entries(table, scan, range)?,
                 };
                 let (Some(to), Some(&place)) = (&range.to, places.first()) else { continue };
-                self.begin_locking_clause()?;
+                self.begin_locking_clause(table.space)?;
                 let start = if scan.is_backward { to } else { &range.from };
                 let (key, verb) =
                     ([&[AFTER_ALL], &start[..]].concat(), Verb::Examine(Mode::Update));

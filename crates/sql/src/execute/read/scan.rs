@@ -139,10 +139,10 @@ impl Run {
             } else if scan.intent == Intent::KeyShare {
                 self.check_writable("SELECT FOR KEY SHARE")?;
             }
-            if scan.declared_lock().is_some() {
-                self.begin_locking_clause()?;
-            }
             let relation = self.relation(frame, scan.table)?;
+            if scan.declared_lock().is_some() {
+                self.begin_locking_clause(relation.table.space)?;
+            }
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
             reader.declares = scan.lock_to_declare(table).map(|mode| (&self.txn, mode));
             if scan.is_point(table) {
@@ -169,7 +169,8 @@ impl Run {
 
     /// From here on a block keeps its locks, whether or not the clause finds a row.
     #[inline]
-    pub(crate) fn begin_locking_clause(&self) -> Flow<()> {
+    pub(crate) fn begin_locking_clause(&self, space: Space) -> Flow<()> {
+        self.check_not_snapshot_table(space)?;
         if self.is_in_block() {
             self.check_can_lock()?;
             self.txn.note_locking_clause()?;

@@ -63,6 +63,7 @@ impl Run {
         self.check_writable("SELECT FOR UPDATE")?;
         let relation = self.relation(frame, scan.table)?;
         let table = &relation.table;
+        self.check_not_snapshot_table(table.space)?;
         let is_key_enough = scan.index.is_none() && scan.needs_only_key(&relation);
         let mode = if is_key_enough { Mode::Exists } else { scan.mode };
         // Its passes tell the end of the entries by their number, so no row may have several.

@@ -191,7 +191,7 @@ impl Run {
             history.count_read();
             reads.push(Read { space, from: from.into(), to: to.map(Key::from), mode, history });
         }
-        if !is_usually_upgraded || !self.may_change(space) {
+        if !is_usually_upgraded || !self.may_change(space) || self.txn.is_input(space) {
             return mode;
         }
         if to.is_none() {

@@ -1,4 +1,4 @@
-//! An interactive transaction that has only read *gives way* to writers: it trades its locks for a snapshot.
+//! A transaction that has only read *gives way* to writers: it trades its locks for a snapshot.
 //!
 //! It first gets a cut, and then has each participant confirm and release its locks. Those were
 //! therefore held at the cut, so all that it has read is in the snapshot, unchanged. The cut becomes its
@@ -6,38 +6,37 @@
 //!
 //! A write would need a later place, so it fails. The retry keeps its locks, or it could starve.
 //!
-//! A first step that only reads, and takes long, is instead run again on a snapshot.
+//! A step that is running is *interrupted* first, and run again afterwards. Nothing of its first run is
+//! shown, so only the earlier steps' locks matter. If there are none, as in a whole transaction, it is
+//! simply aborted and begun again on a snapshot.
+//!
+//! `participant::readers` says when a reader is asked to, and `participant::deadlock` asks one in a cycle.
 
 use std::collections::VecDeque;
 use std::mem::take;
 use std::task::Waker;
-use std::time::Duration;
 
-use shardline_replication::{Replication, Time};
+use shardline_replication::ClusterVersion;
 
 use super::Scope;
 use crate::coordinator::attempt::{Attempt, Phase};
 use crate::gateway::interactive::Guard;
 use crate::ids::{Age, AttemptId};
-use crate::message::{Finish, Message, Op, ToCoordinator, encode};
-use crate::participant::primary::Primary;
-use crate::state::{Shared, State};
-use crate::timeouts::{FAILOVER, IDLE_READER, POLL};
-use crate::{Abort, Halt, Txn};
+use crate::message::{Finish, Op, ToPrimary, encode};
+use crate::state::{Shared, State, tell};
+use crate::timeouts::{FAILOVER, READER_GRACE};
+use crate::{Abort, Halt, Savepoint, Txn};
 
-/// A client that keeps sending small queries is never idle for long, so its pauses add up too.
-const IDLE_IN_ALL: Duration = IDLE_READER.saturating_mul(4);
 const MOST_LATE_WRITERS: usize = 1024;
 
 /// An attempt's part.
 #[derive(Default)]
 pub(crate) struct GivingWay {
     stage: Stage,
-    /// None during a step.
-    idle_since: Option<Time>,
-    idle_before: Duration,
-    /// When the running step began, if it is the first and only reads.
-    reading_since: Option<Time>,
+    /// Whether a job is running that is not known to write.
+    is_reading: bool,
+    /// Whether that has been told to stop. Its result is then not used, whatever it is.
+    is_interrupted: bool,
 }
 
 #[derive(Default)]
@@ -50,15 +49,6 @@ enum Stage {
     /// It has its snapshot, and has yet to read it.
     Done,
     OnSnapshot,
-}
-
-/// A branch's part.
-#[derive(Default)]
-pub(crate) struct Asking {
-    /// When its attempt may next be asked to give way.
-    next_at: Time,
-    /// Whether it waits on behalf of a change of the catalog.
-    pub is_for_catalog: bool,
 }
 
 /// The ages of the transactions that have lately failed for writing on a snapshot.
@@ -77,77 +67,75 @@ impl LateWriters {
 }
 
 impl Attempt {
-    pub fn note_idle(&mut self, now: Time) {
-        let own = &mut self.make_rare().giving_way;
-        (own.idle_since, own.reading_since) = (Some(now), None);
-        self.snapshot.is_fresh = false;
-    }
-
-    fn may_give_way(&self) -> bool {
-        self.rare().is_some_and(|it| matches!(it.giving_way.stage, Stage::Willing))
-            && self.coordinator.is_none()
+    fn has_only_read(&self) -> bool {
+        self.rare().is_none_or(|it| matches!(it.giving_way.stage, Stage::Willing))
             && !self.is_snapshot()
             && !self.catalog.is_changed()
             && !self.participants.values().any(|it| it.wrote)
     }
-}
 
-impl Primary {
-    /// Tells the readers that a writer waits for them. As in PostgreSQL, a change of a table's
-    /// definition just waits. So does a split, which changes no row, until a writer has long waited behind it.
-    pub fn ask_readers_to_give_way(&mut self, node: &mut Replication, waiter: AttemptId) {
-        let Some((target, mode)) = self.locks.wanted_by(waiter) else { return };
-        let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
-            it.split.has_shadows || it.asking.is_for_catalog && target.is_whole_spaces()
-        });
-        if mode.access().is_read() || just_waits {
-            return;
-        }
-        let now = node.now();
-        let is_long =
-            self.branches[&waiter].wait.as_ref().is_some_and(|it| now - it.since > FAILOVER);
-        let split = self.splitter().filter(|&it| is_long && self.locks.is_barred_by(waiter, it));
-        for holder in
-            split.into_iter().chain([waiter]).flat_map(|it| self.locks.holders_blocking(it))
-        {
-            if let Some(branch) = self.branches.get_mut(&holder)
-                && let Some(gateway) = branch.sender
-                && (branch.task.is_none() || now - branch.began_at >= IDLE_IN_ALL)
-                && branch.writes.is_empty()
-                && !branch.is_prepared()
-                && branch.make_rare().asking.next_at <= now
-            {
-                branch.make_rare().asking.next_at = now + POLL / 2;
-                let request = ToCoordinator::HoldsUpWriter;
-                node.send(gateway, &Message::About(holder, self.partition, request));
-            }
-        }
+    fn may_give_way(&self) -> bool {
+        self.coordinator.is_none() && self.has_only_read()
+    }
+
+    /// Whether it would stop its job for a writer.
+    pub fn is_running_reader(&self) -> bool {
+        (self.policy.is_read_only || self.rare().is_some_and(|it| it.giving_way.is_reading))
+            && self.phase == Phase::Running
+            && self.has_only_read()
+            && (self.coordinator.is_none() || self.snapshot.is_allowed)
+            && !self.deferred.has_assumed()
+            && !self.participants.are_ending()
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.rare().is_some_and(|it| it.giving_way.is_interrupted)
     }
 }
 
 impl State {
-    /// Returns whether [`Shared::give_way`] must be started.
-    pub fn on_holding_up_writer(&mut self, id: AttemptId) -> bool {
+    /// Unless that `is_urgent`, the reader is probably about to write, and is given more time. Returns
+    /// whether [`Shared::give_way`] must be started.
+    pub fn on_holding_up_writer(&mut self, id: AttemptId, is_urgent: bool) -> bool {
         let now = self.now();
-        let reader =
-            self.attempts.get(&id).filter(|it| it.phase == Phase::Running && it.may_give_way());
-        let reading_since = reader.and_then(|it| it.rare()?.giving_way.reading_since);
-        if reading_since.is_some_and(|since| now - since >= IDLE_IN_ALL) {
-            self.abort(id, Abort::NeedsSnapshot);
+        let Some(attempt) = self.attempts.get_mut(&id) else { return false };
+        let is_due = is_urgent || now - attempt.started_at >= FAILOVER;
+        if attempt.phase != Phase::Idle {
+            if is_due {
+                self.interrupt_reader(id);
+            }
+            return false;
         }
-        let attempt = self.attempts.get_mut(&id);
-        let Some(attempt) = attempt.filter(|it| it.phase == Phase::Idle && it.may_give_way())
+        let is_due = is_due || attempt.standing.idle_for(now) >= READER_GRACE;
+        let gives_way = is_due && attempt.may_give_way();
+        if gives_way {
+            attempt.make_rare().giving_way.stage = Stage::UnderWay(None);
+        }
+        gives_way
+    }
+
+    /// Stops its job, if that only reads. Returns whether it is stopping.
+    pub fn interrupt_reader(&mut self, id: AttemptId) -> bool {
+        let reader = self.attempts.get_mut(&id);
+        let Some(attempt) = reader.filter(|it| it.is_interrupted() || it.is_running_reader())
         else {
             return false;
         };
-        let own = &mut attempt.make_rare().giving_way;
-        let idle = own.idle_since.map(|since| now - since);
-        let is_due =
-            idle.is_some_and(|it| it >= IDLE_READER || own.idle_before + it >= IDLE_IN_ALL);
-        if is_due {
-            own.stage = Stage::UnderWay(None);
+        if attempt.snapshot.is_allowed {
+            self.replication.count("reader_begun_again");
+            self.abort(id, Abort::NeedsSnapshot);
+            return true;
+        } else if self.replication.version() < ClusterVersion::RELEASE_0_6 {
+            return false;
         }
-        is_due
+        if !std::mem::replace(&mut attempt.make_rare().giving_way.is_interrupted, true) {
+            self.replication.count("reader_interrupted");
+        }
+        for (&partition, it) in attempt.participants.iter().filter(|(_, it)| it.is_awaited()) {
+            let interrupt = ToPrimary::Interrupt { attempt: id, steps: it.steps };
+            tell(&mut self.replication, partition, interrupt);
+        }
+        true
     }
 }
 
@@ -178,14 +166,44 @@ impl Txn {
         if is_possible { Err(Abort::NeedsSnapshot) } else { Ok(()) }
     }
 
-    /// Whether this is a step that could be run again on a snapshot, unseen.
-    pub fn may_restart_on_snapshot(&self) -> bool {
-        self.with_attempt(|it, _| it.policy.is_cheap_to_retry && it.may_give_way()) == Ok(true)
+    /// Whether [`Txn::note_reading`] would make a difference.
+    #[inline]
+    pub fn has_only_read(&self) -> bool {
+        self.with_attempt(|it, _| it.has_only_read()) == Ok(true)
     }
 
-    /// Says that such a step only reads.
-    pub fn note_reading(&self) -> Result<(), Abort> {
-        self.with_attempt(|it, node| it.make_rare().giving_way.reading_since = Some(node.now()))
+    /// Says that this job is not known to write or lock rows. It may then be stopped for a writer, and
+    /// run again on a snapshot.
+    pub fn note_reading(&self) {
+        _ = self.with_attempt(|it, _| it.make_rare().giving_way.is_reading = true);
+    }
+
+    /// For a job of an interactive transaction, at a point where it can stop.
+    pub(crate) fn check_not_interrupted(&self) -> Result<(), Abort> {
+        let is_interrupted = self.with_attempt(|it, _| it.is_interrupted())?;
+        if is_interrupted { Err(Abort::NeedsSnapshot) } else { Ok(()) }
+    }
+
+    /// Comes after each run of a step. Returns whether `undo_interrupted` must too.
+    pub(crate) fn end_reading(&self) -> Result<bool, Abort> {
+        self.with_attempt(|attempt, _| {
+            attempt.policy.is_read_only = false;
+            attempt.make_rare().giving_way.is_reading = false;
+            attempt.is_interrupted()
+        })
+    }
+
+    /// Fails with [`Abort::NeedsSnapshot`], unless the step has turned out to need its locks.
+    pub(crate) async fn undo_interrupted(&self, savepoint: &Savepoint) -> Result<(), Abort> {
+        self.all_answered().await?;
+        let verdict = self.prefer_snapshot();
+        self.roll_back(savepoint);
+        self.with_attempt(|attempt, _| {
+            attempt.schema.clear_stale();
+            attempt.schema.set_unchecked(true);
+            attempt.make_rare().giving_way.is_interrupted = false;
+        })?;
+        verdict.and_then(|()| self.keep_locks())
     }
 
     /// Ends with a snapshot, or with its locks for good.
@@ -217,7 +235,7 @@ impl Txn {
     }
 
     /// An attempt that fetches the snapshot, since one attempt cannot have two branches in a partition.
-    fn open_helper(&self) -> Result<Txn, Abort> {
+    pub(super) fn open_helper(&self) -> Result<Txn, Abort> {
         let (age, catalog) = self.with_attempt(|it, _| (it.age, it.catalog.base.clone()))?;
         let id = self.shared.state().new_attempt_id();
         let attempt = Attempt::new(id, age, None, catalog, self.shared.state().now());
@@ -232,17 +250,17 @@ impl Txn {
             attempt.schema.forget_definers();
             attempt.schema.set_unchecked(false);
         })?;
-        if !self.has_only_read(Finish::Nothing).await? {
+        if !self.all_have_only_read(Finish::Nothing).await? {
             return Ok(false);
         }
         self.shared.state().replication.count("reader_asks_for_cut");
         helper.begin_snapshot(&Scope::All).await?;
-        let were_held = self.has_only_read(Finish::Release).await?;
+        let were_held = self.all_have_only_read(Finish::Release).await?;
         if were_held { Ok(true) } else { Err(Abort::Canceled) }
     }
 
     /// Asks every participant. One that has lost the locks aborts the attempt.
-    async fn has_only_read(&self, finish: Finish) -> Result<bool, Abort> {
+    async fn all_have_only_read(&self, finish: Finish) -> Result<bool, Abort> {
         let all = self.with_attempt(|it, _| Vec::from_iter(it.participants.partitions()))?;
         let calls = all.into_iter().map(|it| self.send_op(it, Op::HasOnlyRead, Some(finish)));
         let mut has_only_read = true;
@@ -256,11 +274,9 @@ impl Txn {
     }
 
     /// Comes before each step. Returns whether `follow_to_snapshot` must too.
-    pub(crate) fn end_idling(&self) -> Result<bool, Abort> {
-        self.with_attempt(|attempt, node| {
-            let own = &mut attempt.make_rare().giving_way;
-            own.idle_before += own.idle_since.take().map_or(Duration::ZERO, |it| node.now() - it);
-            matches!(own.stage, Stage::UnderWay(_) | Stage::Done)
+    pub(crate) fn is_giving_way(&self) -> Result<bool, Abort> {
+        self.with_attempt(|attempt, _| {
+            matches!(attempt.make_rare().giving_way.stage, Stage::UnderWay(_) | Stage::Done)
         })
     }
 

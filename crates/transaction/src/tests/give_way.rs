@@ -1,6 +1,6 @@
 //! A block that has only read gives way to a writer, and goes on from a snapshot.
 
-use super::cluster::{Cluster, Job, NODES, Reply, millis};
+use super::cluster::{Cluster, Job, NODES, Pending, Reply, millis};
 use crate::{Abort, Failure, Interactive, Mode, PartitionId};
 
 impl Cluster {
@@ -52,6 +52,83 @@ fn short_pauses_add_up() {
         assert_eq!(reply.unwrap(), b"");
     }
     assert!(writing.is_done());
+}
+
+/// A step that is not known to write, and runs these jobs.
+fn send_report(
+    cluster: &mut Cluster,
+    mut block: Interactive,
+    calls: &[(PartitionId, Job)],
+) -> Pending<(Interactive, Reply)> {
+    let calls = calls.to_vec();
+    let job = cluster.job(async move |txn| {
+        txn.note_reading();
+        let mut replies = Vec::new();
+        for (partition, job) in &calls {
+            replies.extend(txn.call(*partition, job.clone()).await?);
+        }
+        Ok(replies)
+    });
+    cluster.spawn(async move {
+        let reply = block.step(job).await;
+        (block, reply)
+    })
+}
+
+#[test]
+fn a_running_step_is_run_again_on_the_snapshot() {
+    let cluster = &mut Cluster::start();
+    let [read, slow] = [1, 2].map(|rank| cluster.partition_on(rank));
+    cluster.transact(read, cluster.putter(b"k", b"old"));
+    let get = cluster.getter(b"k", Mode::Shared);
+    let sleep = cluster.job(async |txn| Ok(txn.sleep(millis(2000)).await.map(|()| Vec::new())?));
+    let block = cluster.begin(read, get.clone());
+    let report = send_report(cluster, block, &[(slow, sleep), (read, get)]);
+    let writing = cluster.submit(read, cluster.putter(b"k", b"new"));
+    cluster.wait(millis(360), writing).unwrap();
+    assert_eq!(cluster.wait(millis(3000), report).1.unwrap(), b"old");
+}
+
+#[test]
+fn a_deadlock_with_a_reader_has_no_victim_whoever_is_older_or_closes_it() {
+    for (is_reader_older, reader_closes) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let cluster = &mut Cluster::start();
+        let [read, written] = [1, 2].map(|rank| cluster.partition_on(rank));
+        let (get, put) = (cluster.getter(b"k", Mode::Shared), cluster.putter(b"k", b"new"));
+        let early = is_reader_older.then(|| cluster.begin(read, get.clone()));
+        let writer = cluster.begin(written, put.clone());
+        let reader = early.unwrap_or_else(|| cluster.begin(read, get.clone()));
+        let (report, writing);
+        if reader_closes {
+            writing = cluster.send_step(Some(writer), read, put);
+            cluster.run(millis(20));
+            report = send_report(cluster, reader, &[(written, get)]);
+        } else {
+            report = send_report(cluster, reader, &[(written, get)]);
+            cluster.run(millis(20));
+            writing = cluster.send_step(Some(writer), read, put);
+        }
+        let (writer, reply) = cluster.wait(millis(50), writing);
+        assert_eq!((reply, cluster.commit(writer)), (Ok(Vec::new()), Ok(())));
+        assert_eq!(cluster.wait(millis(100), report).1, Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn the_time_in_a_queue_does_not_count_against_a_reader() {
+    let cluster = &mut Cluster::start();
+    let (partition, put) = (cluster.partition_on(1), cluster.putter(b"k", b"new"));
+    let holder = cluster.begin(partition, put.clone());
+    let reading = cluster.send_step(None, partition, cluster.getter(b"k", Mode::Shared));
+    cluster.run(millis(500));
+    cluster.commit(holder).unwrap();
+    let (reader, _) = cluster.wait(millis(100), reading);
+    let _writing = cluster.submit(partition, put.clone());
+    cluster.run(millis(100));
+    let (reader, _) = cluster.next_step(reader, partition, put);
+    assert_eq!(cluster.commit(reader), Ok(()));
 }
 
 #[test]

@@ -1,0 +1,206 @@
+//! What only reads does not hold up or abort a payment.
+
+use postgres::Client;
+
+use crate::harness::{Cluster, eventually};
+use crate::sessions::{ask, log_in, wait_in};
+
+const SCHEMA: &str = "CREATE TABLE wallets (id int PRIMARY KEY, city int, balance int);
+    CREATE INDEX ON wallets (city);
+    INSERT INTO wallets SELECT i, i % 2, 100 FROM generate_series(1, 20) i;
+    CREATE TABLE agencies (id int PRIMARY KEY, balance int); INSERT INTO agencies VALUES (1, 0);
+    CREATE TABLE closing (id int PRIMARY KEY REFERENCES wallets, balance int)";
+const PAY: &str = "UPDATE wallets SET balance = balance - 1 WHERE id = 7";
+const FROM_SNAPSHOT: &str = "BEGIN; SET LOCAL shardline.snapshot_tables = 'wallets'";
+
+fn start() -> (Cluster, [Client; 3]) {
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let mut clients = [0, 1, 2].map(|node| cluster.connect(node));
+    assert_eq!(ask(&mut clients[0], SCHEMA), "");
+    clients.iter_mut().for_each(|it| _ = ask(it, "SET lock_timeout = '30s'"));
+    (cluster, clients)
+}
+
+#[test]
+fn a_reader_in_a_deadlock_goes_on_from_a_snapshot() {
+    let (cluster, [mut report, mut payment, mut observer]) = start();
+    for (round, query) in
+        ["SELECT sum(balance) FROM wallets", "SELECT balance + 1900 FROM wallets WHERE id = 7"]
+            .into_iter()
+            .enumerate()
+    {
+        let first = ask(&mut report, "BEGIN; SELECT sum(balance) FROM agencies");
+        assert_eq!(ask(&mut payment, &format!("BEGIN; {PAY}")), "");
+        let second = wait_in(report, query, "tuple", &mut observer);
+        assert_eq!(ask(&mut payment, "UPDATE agencies SET balance = balance + 1; COMMIT"), "");
+        let wallets;
+        (report, wallets) = second();
+        assert_eq!([first, wallets], [round, 2000 - round].map(|it| it.to_string()));
+        assert_eq!(ask(&mut report, "DELETE FROM closing"), "40001");
+        // This connection's next block would keep its locks.
+        report = cluster.connect(0);
+    }
+}
+
+#[test]
+fn a_running_report_gives_way_however_it_is_sent() {
+    let (cluster, [mut gate, mut payment, mut observer]) = start();
+    let function = "CREATE FUNCTION dynamic() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
+        EXECUTE 'SELECT balance FROM wallets WHERE id = 7' INTO n;
+        PERFORM pg_sleep(0.1) FROM generate_series(1, 600) WHERE (SELECT balance FROM agencies WHERE id = 1) = 0;
+        RETURN n; END $$";
+    assert_eq!(ask(&mut gate, function), "");
+    let sleep = "SELECT balance, pg_sleep(60) FROM wallets WHERE id = 7";
+    let reports = [
+        ("", sleep),
+        ("", "SELECT sum(balance), pg_sleep(60) FROM wallets WHERE city = 1"),
+        ("", "SELECT dynamic()"),
+        (
+            "",
+            "SELECT set_config('app.x', '1', true), balance, pg_sleep(60) FROM wallets WHERE id = 7",
+        ),
+        ("BEGIN; SELECT balance FROM wallets WHERE id = 7", "SELECT pg_sleep(60)"),
+        ("BEGIN; SELECT balance FROM wallets WHERE id = 8", "SELECT dynamic()"),
+    ];
+    for (before, query) in reports {
+        let mut report = cluster.connect(0);
+        let pid = ask(&mut report, "SELECT pg_backend_pid()");
+        ask(&mut report, before);
+        let report = std::thread::spawn(move || ask(&mut report, query));
+        let state = format!(
+            "SELECT now() - query_start > '0.2s' AND state = 'active' FROM pg_stat_activity WHERE pid = {pid}"
+        );
+        eventually("it runs", || ask(&mut observer, &state) == "t");
+        assert_eq!(ask(&mut payment, PAY), "", "{query}");
+        assert_eq!(ask(&mut observer, &format!("SELECT pg_cancel_backend({pid})")), "t");
+        assert_eq!(report.join().unwrap(), "57014", "{query}");
+    }
+}
+
+#[test]
+fn a_job_stores_what_it_reads_from_snapshot_tables_beside_payments() {
+    let (_cluster, [mut job, mut payment, _]) = start();
+    let copy = format!("{FROM_SNAPSHOT}; CREATE TABLE copy AS SELECT * FROM wallets");
+    assert_eq!(ask(&mut job, &copy), "");
+    let changes = format!(
+        "{PAY}; INSERT INTO wallets VALUES (21, 1, 5); UPDATE wallets SET city = 0 WHERE id = 3"
+    );
+    assert_eq!(ask(&mut payment, &changes), "");
+    assert_eq!(
+        ask(&mut job, "INSERT INTO closing SELECT id, balance FROM wallets WHERE city = 1"),
+        ""
+    );
+    assert_eq!(ask(&mut payment, PAY), "");
+    let joined =
+        "UPDATE closing c SET balance = c.balance + w.balance FROM wallets w WHERE w.id = c.id";
+    assert_eq!(ask(&mut job, joined), "");
+    assert_eq!(ask(&mut job, "SELECT balance FROM wallets WHERE id = 7"), "100");
+    assert_eq!(ask(&mut payment, PAY), "");
+    assert_eq!(ask(&mut job, "COMMIT"), "");
+    let sums = "SELECT (SELECT sum(balance) FROM copy), (SELECT sum(balance) FROM closing), sum(balance) FROM wallets";
+    assert_eq!(ask(&mut job, sums), "2000|2000|2002");
+
+    let block = "DO $$ BEGIN SET LOCAL shardline.snapshot_tables = 'public.wallets';
+        UPDATE agencies SET balance = (SELECT sum(balance) FROM wallets); END $$";
+    assert_eq!(ask(&mut payment, &format!("BEGIN; {PAY}")), "");
+    assert_eq!(ask(&mut job, block), "");
+    assert_eq!(ask(&mut job, "SELECT balance FROM agencies"), "2002");
+}
+
+#[test]
+fn snapshot_tables_cannot_be_written_locked_or_misnamed() {
+    let (cluster, [mut job, ..]) = start();
+    for sql in [
+        PAY,
+        "UPDATE wallets SET city = 2",
+        "INSERT INTO wallets VALUES (30, 0, 0)",
+        "DELETE FROM wallets WHERE city = 1",
+        "SELECT * FROM wallets WHERE id = 7 FOR SHARE",
+        "SELECT * FROM wallets WHERE city = 1 FOR KEY SHARE",
+        "SELECT * FROM wallets FOR SHARE SKIP LOCKED",
+        "SELECT * FROM wallets WHERE id = 7 FOR UPDATE",
+        "LOCK TABLE wallets IN SHARE MODE",
+        "TRUNCATE wallets CASCADE",
+        "CREATE INDEX ON wallets (balance)",
+        "SELECT 1; SET LOCAL shardline.snapshot_tables = ''; UPDATE wallets SET balance = 0 WHERE id = 7",
+    ] {
+        assert_eq!(ask(&mut job, &format!("{FROM_SNAPSHOT}; {sql}")), "25006", "{sql}");
+        ask(&mut job, "ROLLBACK");
+    }
+    let written =
+        format!("BEGIN; {PAY}; SET LOCAL shardline.snapshot_tables = wallets; TABLE wallets");
+    assert_eq!(ask(&mut job, &written), "25006");
+    let others = "ROLLBACK; CREATE VIEW v AS TABLE wallets; CREATE USER clerk PASSWORD 'pw';
+        CREATE TABLE fares (id int PRIMARY KEY); SELECT create_reference_table('fares')";
+    assert_eq!(ask(&mut job, others), "");
+    for (names, code) in
+        [("wallets, nothing", "42P01"), ("v", "42809"), ("fares", "0A000"), ("wallets,", "42602")]
+    {
+        let sql = format!("BEGIN; SET LOCAL shardline.snapshot_tables = '{names}'; SELECT 1");
+        assert_eq!(ask(&mut job, &sql), code, "{names}");
+        ask(&mut job, "ROLLBACK");
+    }
+    for lasting in ["", "ALTER ROLE clerk"] {
+        assert_eq!(
+            ask(&mut job, &format!("{lasting} SET shardline.snapshot_tables = 'wallets'")),
+            "22023"
+        );
+    }
+    assert_eq!(ask(&mut log_in(&cluster, "clerk"), &format!("{FROM_SNAPSHOT}; SELECT 1")), "42501");
+}
+
+#[test]
+fn constraints_go_by_the_current_rows_of_snapshot_tables() {
+    let (_cluster, [mut job, mut other, _]) = start();
+    let cases = [
+        (
+            "wallets",
+            "DELETE FROM wallets WHERE id = 1",
+            "INSERT INTO closing SELECT id FROM wallets WHERE id = 1",
+        ),
+        ("closing", "INSERT INTO closing VALUES (2, 0)", "DELETE FROM wallets WHERE id = 2"),
+        (
+            "wallets",
+            "DELETE FROM wallets WHERE id = 3",
+            "CREATE TABLE copy AS TABLE wallets; ALTER TABLE copy ADD FOREIGN KEY (id) REFERENCES wallets",
+        ),
+    ];
+    for (table, change, sql) in cases {
+        assert_eq!(
+            ask(
+                &mut job,
+                &format!("BEGIN; SET LOCAL shardline.snapshot_tables = {table}; SELECT 1")
+            ),
+            "1"
+        );
+        assert_eq!(ask(&mut other, change), "");
+        assert_eq!(ask(&mut job, sql), "23503", "{sql}");
+        ask(&mut job, "ROLLBACK");
+    }
+    // The snapshot lacks the new index.
+    assert_eq!(ask(&mut job, &format!("{FROM_SNAPSHOT}; SELECT count(*) FROM wallets")), "18");
+    assert_eq!(ask(&mut other, "CREATE INDEX ON wallets (balance)"), "");
+    assert_eq!(ask(&mut job, "SELECT count(*) FROM wallets WHERE balance = 100"), "40001");
+}
+
+#[test]
+fn the_log_of_lock_waits_names_the_cure() {
+    let (cluster, [mut job, mut payment, mut observer]) = start();
+    ask(&mut job, "BEGIN; INSERT INTO closing SELECT id, balance FROM wallets");
+    ask(&mut payment, "SET log_lock_waits = on; SET deadlock_timeout = 100");
+    let payment = wait_in(payment, PAY, "tuple", &mut observer);
+    eventually("it is logged", || {
+        cluster.messages(1).contains("SET LOCAL shardline.snapshot_tables")
+    });
+    ask(&mut job, "COMMIT; BEGIN; SELECT balance FROM agencies WHERE id = 1 FOR UPDATE");
+    assert_eq!(payment().1, "");
+
+    let queue = [0; 4].map(|node| {
+        let mut client = cluster.connect(node);
+        ask(&mut client, "SET log_lock_waits = on; SET deadlock_timeout = '3s'");
+        wait_in(client, "SELECT id FROM agencies WHERE id = 1 FOR UPDATE", "tuple", &mut observer)
+    });
+    eventually("it is logged", || cluster.messages(0).contains("send the transaction whole"));
+    ask(&mut job, "COMMIT");
+    assert_eq!(queue.map(|it| it().1), ["1"; 4]);
+}

@@ -15,7 +15,7 @@ been [checked again](promise-checks.md) since.
 | Storage | [Rows](row-storage.md) · [the log's files](log-files.md) · [cold rows](cold-rows.md) and [their files](cold-files.md), [lost ones](lost-files.md) too · [encryption and erasure](encryption-and-erasure.md) · [backups](backups.md) · [the archive](the-archive.md) with [its files](files-in-the-archive.md) and [its backlog](the-backlog-on-disk.md) · [LSNs after a restore](lsns-after-a-restore.md) · [the standby](the-standby.md) · [its copies](keeping-a-standbys-copy.md) |
 | SQL | [Plans](plans.md) · [bound definitions](bound-definitions.md) · [names and owners](names-and-owners.md) · [partitioned and temporary tables](partitioned-tables.md) · [rights](rights.md) · [row security](row-security.md) · [advisory locks](advisory-locks.md) · [command ids](command-ids.md) · [triggers](triggers.md) · [procedures that commit](procedures-that-commit.md) · [the catalog](the-catalog.md) · [join order](join-order.md) · [ranges and pages](ranges.md) · [choosing locks](choosing-locks.md) · [locks in open transactions](interactive-locks.md) · [SKIP LOCKED](skip-locked.md) · [online indexes](online-indexes.md) · [concurrent DDL](concurrent-ddl.md) · [expiry](expiry.md), and [its permission](expiry-permission.md) · [the change feed](change-feed.md) · [values](values.md) · [JSON and users' types](users-types.md) · [costly statements](costly-statements.md) · [statement budget](statement-budget.md) · [client connections](client-connections.md), and [their layers](the-connection.md) · [making room](making-room.md) · [compiled programs](compiled-programs.md) · [one description of a write](one-description-of-a-write.md) · [local indexes](local-indexes.md) · [narrow locks](narrow-locks.md) · [repartitioning](repartitioning.md) |
 | Testing | [Real applications](real-applications.md) · [the simulator](simulator.md) · [the scale simulator](scale-simulator.md) · [the model check](model-check.md) · [checking snapshot reads](checking-cuts.md) · [fuzzing peers](fuzzing-peers.md) · [comparing with PostgreSQL](comparing-with-postgresql.md) · [scripted races](races.md) · [a quick CI](quick-ci.md) |
-| Tools | [The load generator](the-load-generator.md) · [the console](the-console.md) · [lock waits, statistics and the audit log](statistics-and-audit.md) |
+| Tools | [The load generator](the-load-generator.md) · [the console](the-console.md) · [lock waits, statistics and the audit log](statistics-and-audit.md) · [time by phase](time-by-phase.md) · [one judgment of health](one-judgment-of-health.md) |
 
 ## Investigations
 

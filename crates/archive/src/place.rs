@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::{DELIMITER, Path};
@@ -156,6 +156,8 @@ fn s3_client(environment: Environment, silence: Option<Duration>) -> Result<Amaz
     let mut client = AmazonS3Builder::new()
         .with_client_options(silence.into_iter().fold(options, ClientOptions::with_read_timeout))
         .with_credentials(Arc::new(credentials))
+        // A bucket with Object Lock takes no object without one.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     if let Some(region) = region {
         client = client.with_region(region);

@@ -49,6 +49,16 @@ pub struct Manifest {
     /// The OID of the database that was read, while the backup is being taken.
     #[serde(skip)]
     pub source: Option<i64>,
+    /// The sums of the other databases' own manifests.
+    #[serde(skip)]
+    pub in_others: Totals,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    tables: usize,
+    rows: u64,
+    bytes: u64,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -95,6 +105,18 @@ impl Manifest {
         if self.predates_schemas() { "public" } else { "" }
     }
 
+    pub fn count_other(&mut self, other: &Manifest) {
+        self.in_others = other.added_to(self.in_others);
+    }
+
+    fn added_to(&self, sums: Totals) -> Totals {
+        Totals {
+            tables: sums.tables + self.tables.len(),
+            rows: sums.rows + self.tables.iter().map(|table| table.rows).sum::<u64>(),
+            bytes: sums.bytes + self.bytes(),
+        }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.bytes).sum()
     }
@@ -102,12 +124,12 @@ impl Manifest {
 
 impl fmt::Display for Manifest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let rows = HumanCount(self.tables.iter().map(|table| table.rows).sum());
-        let (tables, bytes) = (self.tables.len(), HumanBytes(self.bytes()));
+        let Totals { tables, rows, bytes } = self.added_to(self.in_others);
+        let (rows, bytes) = (HumanCount(rows), HumanBytes(bytes));
         write!(f, "{rows} rows of {tables} tables ({bytes}) as of {}", self.taken_at)?;
         match &self.databases[..] {
             [] => self.only.iter().try_for_each(|it| write!(f, ", of the database {it} alone")),
-            others => write!(f, ", and the other databases ({})", others.join(", ")),
+            others => write!(f, ", the other databases ({}) included", others.join(", ")),
         }
     }
 }
@@ -237,7 +259,9 @@ impl Archive {
         open: impl Fn(&Path) -> Result<Archive>,
     ) -> Result<Archive> {
         let others = (0..manifest.databases.len()).map(|it| open(&database_dir(&files.dir, it)));
-        Ok(Archive { others: others.collect::<Result<_>>()?, files, manifest })
+        let (others, mut manifest) = (others.collect::<Result<Vec<Archive>>>()?, manifest);
+        others.iter().for_each(|it| manifest.count_other(&it.manifest));
+        Ok(Archive { others, files, manifest })
     }
 
     pub fn rows(&self, table: usize) -> Result<Box<dyn BufRead>> {

@@ -159,6 +159,7 @@ async fn try_to_save(
             saved.roles.extend(roles);
         }
         manifest.databases.push(name);
+        manifest.count_other(&saved);
         // A role that is newer than the first instant may own something at this one.
         for role in saved.roles.into_iter().filter(|role| roles.insert(role.clone())) {
             eprintln!("The role {role} is newer than the backup, which has only its name.");

@@ -14,6 +14,8 @@ pub struct Copy {
     /// For `COPY TO`, run it like any query.
     pub query: Query,
     pub is_from: bool,
+    /// Empty if it copies a query's rows.
+    pub table: String,
     pub binary: bool,
     pub options: Options,
     /// Whether the header must name the columns.
@@ -89,6 +91,7 @@ impl Copy {
         Ok(Copy {
             query: Query::new(text, &[]),
             is_from: statement.is_from,
+            table: statement.relation().and_then(|it| it.relname()).unwrap_or_default().into(),
             binary,
             options,
             checks_header,

@@ -12,6 +12,7 @@ mod name;
 mod outline;
 mod redact;
 mod replication;
+mod trace;
 pub mod tree;
 
 use std::rc::Rc;
@@ -27,6 +28,7 @@ use pg_raw_parse::Node;
 pub use redact::{Bookmark, redacted, redacted_within};
 pub use replication::{ReplicationCommand, SlotSnapshot};
 use shardline_value::{Result, Type, Value, bail, codec, error, refuse};
+pub use trace::trace_id;
 use tree::Tree;
 pub use tree::boolean;
 

@@ -226,6 +226,9 @@ impl<'a> Connection<'a> {
                 self.pipeline.session.backend.take_cancel();
                 let session = &self.pipeline.session;
                 session.backend.audit_error(&error, &session.settings.current);
+                if error.code == shardline_value::SqlState::DEADLOCK_DETECTED {
+                    session.backend.counts.deadlocks.update(|it| it + 1);
+                }
                 self.pipeline.link.output.error(&error);
                 self.pipeline.session.fail();
                 self.skipping = true;

@@ -33,6 +33,7 @@ mod results;
 mod retained;
 mod scram;
 mod session;
+mod slow_log;
 mod startup;
 mod stop;
 mod timing;

@@ -1,5 +1,7 @@
 //! What the connections of one shard have done, for `/metrics` and the console.
 
+use std::time::Instant;
+
 pub use shardline_sql::Histogram;
 
 /// Counters only grow; `connections`, `running` and `waiting` are gauges.
@@ -22,7 +24,12 @@ pub struct Metrics {
     pub unknown: u64,
     /// Of committed transactions, from the first statement's arrival to the outcome.
     pub latency: Histogram,
-    /// Where that time went.
+    /// The same of the others, to their error.
+    pub failure_latency: Histogram,
+    /// When the latest was shed, and the latest outcome unknown.
+    pub shed_at: Option<Instant>,
+    pub unknown_at: Option<Instant>,
+    /// Where the committed ones' time went.
     pub phases: crate::PhaseTotals,
 }
 
@@ -39,6 +46,9 @@ impl Metrics {
         self.shed += other.shed;
         self.unknown += other.unknown;
         self.latency.add(&other.latency);
+        self.failure_latency.add(&other.failure_latency);
+        self.shed_at = self.shed_at.max(other.shed_at);
+        self.unknown_at = self.unknown_at.max(other.unknown_at);
         self.phases.add(&other.phases);
         self
     }

@@ -119,7 +119,14 @@ impl<'a> Pipeline<'a> {
         let took = clock::instant() - began;
         transaction.effort.time += took;
         transaction.timing.busy += took;
-        frontend.engine.statistics().record(script, reply, &mut transaction.effort);
+        let slow = frontend.engine.statistics().record(script, reply, &mut transaction.effort);
+        for (statement, took) in slow {
+            dispatch.session.log_slow_statement(script, &statement, took);
+        }
+        // The pieces of a `COPY` are one statement.
+        if then == Then::Continue && dispatch.session.transaction.effort.time.is_zero() {
+            dispatch.session.keep_for_slow_log();
+        }
         if changes_schema && then == Then::Commit && reply.error.is_none() {
             Box::pin(dispatch.learn_own_change()).await;
         }

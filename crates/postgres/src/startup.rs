@@ -171,12 +171,20 @@ impl Startup<'_> {
 
     /// Answers special requests until the startup message comes.
     async fn negotiate(&mut self) -> Result<Body, Closed> {
+        if let Some(current) = &self.frontend.options.tls
+            && self.link.socket.begins_with_tls().await?
+        {
+            self.link
+                .socket
+                .encrypt_directly(self.tls.insert(current()).sql_config.clone())
+                .await?;
+        }
         loop {
             let packet = self.link.socket.startup_packet().await?;
             let mut fields = Fields::new(&packet);
             match (fields.u32()?, &self.frontend.options.tls) {
                 (TLS_REQUEST, Some(current)) if self.tls.is_none() => {
-                    self.link.socket.encrypt(self.tls.insert(current()).config.clone()).await?;
+                    self.link.socket.encrypt(self.tls.insert(current()).sql_config.clone()).await?;
                 }
                 (TLS_REQUEST | GSS_REQUEST, _) => self.link.socket.send(b"N").await?,
                 (CANCEL_REQUEST, _) => {

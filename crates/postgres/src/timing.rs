@@ -15,7 +15,7 @@ const DOUBLINGS: usize = 17;
 const LEAST_BOUND_LOG: u32 = 8;
 
 /// Of one transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Timing {
     pub phases: Phases,
     pub admission: Duration,
@@ -28,6 +28,22 @@ pub struct Timing {
 }
 
 impl Timing {
+    pub fn since(&self, earlier: &Timing) -> Timing {
+        Timing {
+            phases: self.phases.since(&earlier.phases),
+            admission: self.admission - earlier.admission,
+            before_start: self.before_start - earlier.before_start,
+            busy: self.busy - earlier.busy,
+            is_block: self.is_block,
+        }
+    }
+
+    pub fn phases_of(&self, whole: Duration) -> BTreeMap<&'static str, Duration> {
+        let mut alone = Cohort::default();
+        self.split(whole.as_micros() as u64, |part, micros| alone.micros[part] = micros);
+        alone.phases()
+    }
+
     /// Gives each part that took any time, by its number, with its microseconds.
     #[inline]
     fn split(&self, whole: u64, mut give: impl FnMut(usize, u64)) {

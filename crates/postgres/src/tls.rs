@@ -8,9 +8,15 @@ use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::der::oid::db::rfc5912 as oids;
 
+/// The name of PostgreSQL's protocol in TLS's own negotiation, ALPN.
+pub(crate) const PROTOCOL: &[u8] = b"postgresql";
+
 #[derive(Clone)]
 pub struct Tls {
+    /// For the node's other ports.
     pub config: Arc<ServerConfig>,
+    /// The same, but it speaks only [`PROTOCOL`].
+    pub(crate) sql_config: Arc<ServerConfig>,
     /// The `tls-server-end-point` of RFC 5929. Some kinds of signature have none.
     pub(crate) end_point: Option<Digest>,
 }
@@ -29,6 +35,12 @@ impl Tls {
             }
             _ => None,
         };
-        Tls { config: Arc::new(config), end_point: hash.map(|it| digest::digest(it, certificate)) }
+        let mut sql_config = config.clone();
+        sql_config.alpn_protocols = vec![PROTOCOL.into()];
+        Tls {
+            config: Arc::new(config),
+            sql_config: Arc::new(sql_config),
+            end_point: hash.map(|it| digest::digest(it, certificate)),
+        }
     }
 }

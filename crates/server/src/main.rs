@@ -2,6 +2,7 @@
 
 mod certs;
 mod cli;
+mod health;
 mod http;
 mod node;
 mod peers;

@@ -110,6 +110,41 @@ fn slow_statements_and_long_waits_are_logged_if_a_superuser_says_so() {
 }
 
 #[test]
+fn a_slow_line_has_its_trace_its_application_and_where_the_time_went() {
+    let cluster = Cluster::start(3);
+    let (mut holder, mut client) = (cluster.connect(0), cluster.connect(1));
+    ask(&mut holder, SCHEMA);
+    ask(
+        &mut client,
+        "SET application_name = 'tap-service'; SET log_min_duration_statement = '200ms'",
+    );
+    let trace = |id: u32| format!("/*traceparent='00-{id:032x}-00f067aa0ba902b7-01'*/");
+    let line_with = |id: u32, message: &str| {
+        let (all, id) = (cluster.messages(1), format!("trace_id=\"{id:032x}\""));
+        let line = all.lines().find(|it| it.contains(&id) && it.contains(message)).expect(&all);
+        assert!(line.contains("application=\"tap-service\""), "{line}");
+        line.to_owned()
+    };
+    let millis = |line: &str, phase: &str| -> f64 {
+        let (_, rest) = line.split_once(&format!(" {phase}_ms=")).expect(line);
+        rest.split(' ').next().unwrap().parse().unwrap()
+    };
+
+    ask(&mut holder, "BEGIN; UPDATE cards SET pin = 'held' WHERE id = 2");
+    // The comment is beyond what `pg_stat_activity` keeps.
+    let sql = format!("SELECT set_pin(2, '{}') {}", "x".repeat(2000), trace(1));
+    let waiter = wait_in(client, sql.leak(), "tuple", &mut cluster.connect(2));
+    ask(&mut holder, "SELECT pg_sleep(0.3); COMMIT");
+    let (mut client, _) = waiter();
+    assert!(millis(&line_with(1, "a slow statement"), "locks") >= 250.0);
+
+    ask(&mut client, &format!("BEGIN; SELECT set_pin(3, 'a') {}", trace(2)));
+    (0..3).for_each(|_| drop(ask(&mut client, "SELECT pg_sleep(0.1)")));
+    ask(&mut client, "COMMIT");
+    assert!(millis(&line_with(2, "a slow transaction"), "execution") >= 250.0);
+}
+
+#[test]
 fn a_deadlocks_error_names_its_rows() {
     let cluster = Cluster::start(3);
     ask(&mut cluster.connect(0), SCHEMA);

@@ -514,9 +514,27 @@ impl SqlEngine {
         space: Space,
         key: &[u8],
     ) -> Option<(String, String)> {
+        self.database_with(catalog, space)?.schema.describe_key(space, key)
+    }
+
+    /// The same, with the database and the schema before the name.
+    pub fn describe_key_in_full(
+        &self,
+        catalog: &Catalog,
+        space: Space,
+        key: &[u8],
+    ) -> Option<(String, String)> {
+        let schema = &self.database_with(catalog, space)?.schema;
+        let namespace = schema.namespace_name(schema.table_with_space(space)?.namespace);
+        let (name, key) = schema.describe_key(space, key)?;
+        Some((format!("{}.{namespace}.{name}", schema.database_name()), key))
+    }
+
+    fn database_with(&self, catalog: &Catalog, space: Space) -> Option<Rc<Database>> {
         let first = self.database(catalog, DATABASE_ID).ok()?;
-        let mut all = first.schema.access.databases.values();
-        all.find_map(|&id| self.database(catalog, id).ok()?.schema.describe_key(space, key))
+        let ids = first.schema.access.databases.values();
+        let mut all = ids.filter_map(|&id| self.database(catalog, id).ok());
+        all.find(|it| it.schema.table_with_space(space).is_some())
     }
 
     #[inline(always)]

@@ -80,6 +80,14 @@ impl Phases {
         self.lacks_commit |= other.lacks_commit;
     }
 
+    pub fn since(&self, earlier: &Phases) -> Phases {
+        let mut later = Phases { lacks_commit: self.lacks_commit, ..Phases::default() };
+        for (phase, micros) in self.iter() {
+            later.add(phase, micros.saturating_sub(earlier.micros[phase as usize]).into());
+        }
+        later
+    }
+
     #[inline]
     pub fn has(&self, phase: Phase) -> bool {
         self.taken >> phase as u8 & 1 == 1

@@ -95,27 +95,31 @@ impl Binder<'_> {
         for item in items {
             first = Some(match first {
                 None => self.source(item)?,
-                Some(left) => {
-                    let (right, lateral) = self.source_beside(&left.names, item)?;
-                    let names = self.both_names(&left, &right)?;
-                    let join = Join { lateral, ..Join::new(JoinKind::Inner, Vec::new()) };
-                    Source { plan: left.plan.join(join, right.plan), names }
-                }
+                Some(left) => self.cross_join(left, item)?,
             });
         }
         self.level().clause = clause;
         Ok(first.unwrap_or(Source { plan: Plan::row(Vec::new()), names: Vec::new() }))
     }
 
+    fn cross_join(&mut self, left: Source, item: Node) -> Result<Source> {
+        // `a, b JOIN c` is the same as `(a, b) JOIN c`, in which `b` and `c` can take values from `a`.
+        if let Node::JoinExpr(join) = item
+            && can_begin_with_earlier_items(join)
+        {
+            return self.nested(|binder| binder.join(join, Some(left)));
+        }
+        let (right, lateral) = self.source_beside(&left.names, item)?;
+        let names = self.both_names(&left, &right)?;
+        let join = Join { lateral, ..Join::new(JoinKind::Inner, Vec::new()) };
+        Ok(Source { plan: left.plan.join(join, right.plan), names })
+    }
+
     /// Binds an item that may be `LATERAL`, and says what it takes from the row on its left.
     fn source_beside(&mut self, left: &[Name], item: Node) -> Result<(Source, Vec<(Slot, Expr)>)> {
-        let is_lateral = match item {
-            Node::RangeSubselect(subselect) => subselect.lateral,
-            other => matches!(other, Node::RangeFunction(_)),
-        };
         let beyond = &mut self.level().beyond_join;
         let count = beyond.len();
-        let visible = if is_lateral { [left, beyond].concat() } else { Vec::new() };
+        let visible = if is_lateral(item) { [left, beyond].concat() } else { Vec::new() };
         if let Node::JoinExpr(_) = item {
             beyond.extend(left.iter().map(|it| Name { is_out_of_reach: true, ..it.clone() }));
         }
@@ -145,7 +149,7 @@ impl Binder<'_> {
             }
             Node::RangeFunction(function) => binder.function_source(function),
             Node::RangeTableSample(sample) => binder.one_partition(sample),
-            Node::JoinExpr(join) => binder.join(join)?.aliased(join.alias()),
+            Node::JoinExpr(join) => binder.join(join, None)?.aliased(join.alias()),
             _ => refuse!("this kind of FROM item"),
         })
     }
@@ -369,13 +373,17 @@ impl Binder<'_> {
         source.aliased(item.alias())
     }
 
-    fn join(&mut self, join: &JoinExpr) -> Result<Source> {
+    /// The `earlier` items are joined to its left side, but its condition cannot see them.
+    fn join(&mut self, join: &JoinExpr, earlier: Option<Source>) -> Result<Source> {
+        let hidden = earlier.as_ref().map_or(0, |it| it.names.len());
         let nullable = |unless| {
             (![JoinType::JOIN_INNER, unless].contains(&join.jointype)).then_some("an outer join")
         };
-        let (left, _) = self.barring_recursion(nullable(JoinType::JOIN_LEFT), |binder| {
-            binder.source_beside(&[], join.larg())
-        })?;
+        let left =
+            self.barring_recursion(nullable(JoinType::JOIN_LEFT), |binder| match earlier {
+                Some(earlier) => binder.cross_join(earlier, join.larg()),
+                None => Ok(binder.source_beside(&[], join.larg())?.0),
+            })?;
         let (right, lateral) = self
             .barring_recursion(nullable(JoinType::JOIN_RIGHT), |binder| {
                 binder.source_beside(&left.names, join.rarg())
@@ -401,7 +409,7 @@ impl Binder<'_> {
         };
         let mut names = self.both_names(&left, &right)?;
         let mut conditions =
-            self.seeing(&names, |binder| binder.conditions("JOIN/ON", join.quals()))?;
+            self.seeing(&names[hidden..], |binder| binder.conditions("JOIN/ON", join.quals()))?;
         let mut merged = Vec::new();
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());
@@ -429,6 +437,29 @@ impl Binder<'_> {
         };
         Ok(Source { plan, names })
     }
+}
+
+fn is_lateral(item: Node) -> bool {
+    match item {
+        Node::RangeSubselect(subselect) => subselect.lateral,
+        other => matches!(other, Node::RangeFunction(_)),
+    }
+}
+
+/// Whether a join has a `LATERAL` item, and would give the same rows and names with others on its left.
+fn can_begin_with_earlier_items(mut join: &JoinExpr) -> bool {
+    while [JoinType::JOIN_INNER, JoinType::JOIN_LEFT].contains(&join.jointype)
+        && join.alias().is_none()
+        && join.using_clause().is_empty()
+        && !join.is_natural
+    {
+        match join.larg() {
+            left if is_lateral(left) || is_lateral(join.rarg()) => return true,
+            Node::JoinExpr(left) => join = left,
+            _ => break,
+        }
+    }
+    false
 }
 
 pub(super) fn right_join(left: Plan, conditions: Vec<Expr>, right: Plan) -> Plan {

@@ -107,6 +107,8 @@ pub const MEANINGFUL: &[Parameter] = &[
     quiet("tcp_keepalives_idle", "0", Kind::Any),
     quiet("tcp_keepalives_interval", "0", Kind::Any),
     quiet("tcp_user_timeout", "0", Kind::Any),
+    // PostgreSQL 17 has added it, and every dump since then begins by turning it off.
+    quiet("transaction_timeout", "0", Kind::Limited(|it| (milliseconds(it)? == 0).then_some("0"))),
 ];
 
 /// Facts about the server that clients ask for.
@@ -349,6 +351,7 @@ mod tests {
         assert_eq!(set("Statement_Timeout", "120 s"), "2min");
         assert_eq!(set("client_encoding", "'utf-8'"), "UTF8");
         assert_eq!(set("datestyle", "iso"), "ISO");
+        assert_eq!(set("transaction_timeout", "0ms"), "0");
         assert_eq!(set("datestyle", "iso, us"), "ISO, MDY");
         assert_eq!(set("default_transaction_isolation", "read committed"), "serializable");
     }
@@ -356,6 +359,7 @@ mod tests {
     #[test]
     fn what_cannot_be_honoured_is_refused() {
         assert_eq!(set("DateStyle", "German"), "0A000");
+        assert_eq!(set("transaction_timeout", "5s"), "0A000");
         assert_eq!(set("wal_compression", "on"), "0A000");
         assert_eq!(set("statement_timeout", "-1"), "22023");
         assert_eq!(set("is_superuser", "on"), "55P02");

@@ -87,5 +87,19 @@ pub fn later_tables() -> Vec<SystemTable> {
              lock_waits int8, lock_wait_time float8, partitions int8, reruns int8",
             Live::Statements,
         ),
+        SystemTable::new("shardline_table_rows", "relid oid, row_count int8", Live::TableRows),
+        SystemTable::live_catalog(
+            "pg_stat_database",
+            "blk_read_time=0 blk_write_time=0 checksum_failures=null",
+            Live::Databases,
+        ),
+        // These are about parts that only PostgreSQL has, but its monitoring tools fail without them.
+        SystemTable::catalog("pg_stat_database_conflicts", "", |_| Vec::new()),
+        SystemTable::catalog("pg_stat_archiver", "", |_| Vec::new()),
+        SystemTable::catalog(
+            "pg_stat_bgwriter",
+            "checkpoint_write_time=0 checkpoint_sync_time=0",
+            |_| vec![Vec::new()],
+        ),
     ]
 }

@@ -57,6 +57,8 @@ pub enum Live {
     IndexProgress,
     PartitionSizes,
     Statements,
+    Databases,
+    TableRows,
 }
 
 impl SystemTable {
@@ -79,6 +81,14 @@ impl SystemTable {
             table.defaults[position] = default_value(table.columns[position].1, Some(text));
         }
         table
+    }
+
+    /// The same, but its rows are worked out at each read.
+    pub fn live_catalog(name: &'static str, defaults: &str, source: Live) -> Self {
+        SystemTable {
+            source: Source::Live(source),
+            ..Self::catalog(name, defaults, |_| Vec::new())
+        }
     }
 
     pub fn view(name: &'static str, query: &'static str) -> Self {

@@ -68,7 +68,7 @@ async fn copy_in(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
 
     let context = pipeline.session.context();
     let (mut rows, mut count, mut stored) = (Vec::new(), 0, 0);
-    let (mut piece_bytes, mut row_bytes) = (0, 0);
+    let (mut piece_bytes, mut row_bytes, mut bad_field) = (0, 0, None);
     let mut done = false;
     let deadline =
         pipeline.session.settings.current.statement_timeout.map(|limit| Instant::now() + limit);
@@ -100,16 +100,21 @@ async fn copy_in(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
         piece_bytes += frame.body.len();
         row_bytes += frame.body.len();
         loop {
-            let row =
-                match guard(|| reader.next_row(types, done, &context)).map_err(SqlError::from)? {
-                    Ok(Some(row)) => row,
-                    Ok(None) => break,
-                    Err(error) => {
-                        Box::pin(note_unread_row(pipeline, copy, &insert, &error)).await?;
-                        let line = reader.line(count);
-                        return Err(error.with_context(format!("COPY, line {line}")).into());
+            let row = match guard(|| reader.next_row(types, done, &context, &mut bad_field))
+                .map_err(SqlError::from)?
+            {
+                Ok(Some(row)) => row,
+                Ok(None) => break,
+                Err(error) => {
+                    Box::pin(note_unread_row(pipeline, copy, &insert, &error)).await?;
+                    let mut place = format!("COPY {}, line {}", copy.table, reader.line(count));
+                    if let Some((column, text)) = bad_field {
+                        let name = &insert.copied_columns()[column];
+                        place += &format!(", column {name}: \"{text}\"");
                     }
-                };
+                    return Err(error.with_context(place).into());
+                }
+            };
             if piece_bytes >= PIECE_BYTES || rows.len() * types.len() >= PIECE_VALUES {
                 let outcome = Pending::default();
                 pipeline.defer(Sink::Pending(outcome.clone())).push_rows(
@@ -189,8 +194,15 @@ impl Reader {
         }
     }
 
-    /// `done` says that all the data has been fed.
-    fn next_row(&mut self, types: &[Type], done: bool, cx: &Context) -> Result<Option<Vec<Value>>> {
+    /// `done` says that all the data has been fed. A text that is no value of its type is left in
+    /// `bad_field`, with its position.
+    fn next_row(
+        &mut self,
+        types: &[Type],
+        done: bool,
+        cx: &Context,
+        bad_field: &mut Option<(usize, String)>,
+    ) -> Result<Option<Vec<Value>>> {
         match self {
             Reader::Text(decoder) => {
                 if done {
@@ -204,10 +216,12 @@ impl Reader {
                     return Ok(Some(Vec::new()));
                 }
                 check_width(fields.len(), types.len())?;
-                let values = fields.iter().zip(types).map(|(field, &ty)| match field {
-                    Some(text) => Value::from_text(text, ty, cx),
-                    None => Ok(Value::Null),
-                });
+                let values =
+                    fields.iter().zip(types).enumerate().map(|(at, (field, &ty))| match field {
+                        Some(text) => Value::from_text(text, ty, cx)
+                            .inspect_err(|_| *bad_field = Some((at, abridged(text)))),
+                        None => Ok(Value::Null),
+                    });
                 values.collect::<Result<_>>().map(Some)
             }
             Reader::Binary(reader) => match reader.next_row(types, cx)? {
@@ -253,6 +267,13 @@ impl BinaryReader {
         let row = values.collect::<Result<_>>()?;
         self.data.advance(self.data.len() - reader.remaining());
         Ok(Some(row))
+    }
+}
+
+fn abridged(text: &str) -> String {
+    match text.split_at(text.floor_char_boundary(100)) {
+        (whole, "") => whole.into(),
+        (start, _) => format!("{start}..."),
     }
 }
 

@@ -58,7 +58,8 @@ impl<'a> Pass<'a> {
         }
         let verdict = poll_fn(|cx| admission.borrow_mut().poll(&mut pass.pass, cx.waker()));
         if watch.over(verdict).await.map_err(refusal::interrupted)? == Verdict::Refused {
-            frontend.metrics.borrow_mut().shed += 1;
+            let metrics = &mut *frontend.metrics.borrow_mut();
+            (metrics.shed, metrics.shed_at) = (metrics.shed + 1, Some(clock::instant()));
             return Err(refusal::overloaded());
         }
         pass.wait_left = admission.borrow().wait_left(clock::instant() - came);
@@ -113,14 +114,14 @@ impl Dispatch<'_, '_> {
                 (session.backend.share(), session.settings.current.statement_timeout);
             let watch = &mut Watch::new(*peer, &backend, limit);
             let came = clock::instant();
-            session.early_pass =
-                Some(Box::new(Pass::enter(session.frontend, Priority::Normal, watch).await?));
+            let pass = Pass::enter(session.frontend, Priority::Normal, watch).await;
             let (waited, transaction) = (clock::instant() - came, &mut session.transaction);
             transaction.timing.admission += waited;
             transaction.timing.busy += waited;
             if transaction.start.is_none() {
                 transaction.timing.before_start += waited;
             }
+            session.early_pass = Some(Box::new(pass?));
         }
         Ok(())
     }

@@ -351,9 +351,13 @@ impl<'a> Session<'a> {
         if let (true, Some((start, _))) = (self.transaction.has_run, self.transaction.start) {
             let mut metrics = self.frontend.metrics.borrow_mut();
             metrics.committed += 1;
+            self.backend.counts.commits.update(|it| it + 1);
             let whole = clock::instant() - start + self.transaction.timing.before_start;
             metrics.latency.record(whole);
             metrics.phases.record(&self.transaction.timing, whole);
+            if self.transaction.earlier.is_some() {
+                self.log_if_slow_transaction(whole);
+            }
         }
         self.end();
         self.cursors.commit(&mut self.sequences);
@@ -361,6 +365,9 @@ impl<'a> Session<'a> {
     }
 
     pub fn roll_back(&mut self) {
+        if self.transaction.has_statements && !self.transaction.is_outcome_unknown() {
+            self.backend.counts.rollbacks.update(|it| it + 1);
+        }
         self.cursors.roll_back();
         if let Some(settings) = &self.transaction.settings_before {
             self.settings.roll_back(settings);
@@ -390,8 +397,13 @@ impl<'a> Session<'a> {
         let transaction = &mut self.transaction;
         transaction.effort = Effort::default();
         let mut metrics = self.frontend.metrics.borrow_mut();
+        if transaction.status != Status::Failed {
+            let ran = transaction.start.map_or(Duration::ZERO, |(it, _)| clock::instant() - it);
+            metrics.failure_latency.record(ran + transaction.timing.before_start);
+        }
         if transaction.is_outcome_unknown() {
             metrics.unknown += 1;
+            metrics.unknown_at = Some(clock::instant());
             // Its reply may have had later numbers.
             self.sequences = Sequences::default();
         } else if transaction.status != Status::Failed {

@@ -29,6 +29,7 @@ pub struct Transaction {
     pub commit: CommitState,
     pub effort: Effort,
     pub timing: crate::timing::Timing,
+    pub earlier: Option<Box<crate::slow_log::Earlier>>,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
     /// Why the block was given up, if the transaction has outlived it.

@@ -122,10 +122,35 @@ impl Socket {
             return Err(violation("received unencrypted data after SSL request").into());
         }
         self.send(b"S").await?;
-        let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
-        self.stream =
-            Box::new(CLIENT_HANDSHAKES.run(TlsAcceptor::from(config).accept(plain)).await?);
+        Ok(self.shake_hands(config).await.map(drop)?)
+    }
+
+    /// Whether the client's first byte is that of a TLS handshake, as with `sslnegotiation=direct`.
+    pub async fn begins_with_tls(&self) -> io::Result<bool> {
+        const HANDSHAKE_RECORD: u8 = 0x16;
+        let (mut first, tcp) = ([0], self.tcp().ok_or(io::ErrorKind::NotConnected)?);
+        Ok(tcp.peek(&mut first).await? == 1 && first == [HANDSHAKE_RECORD])
+    }
+
+    /// Such a client must name our protocol. Otherwise it may have meant to reach another kind of server.
+    pub async fn encrypt_directly(
+        &mut self,
+        config: Arc<rustls::ServerConfig>,
+    ) -> Result<(), Closed> {
+        if !self.shake_hands(config).await? {
+            let message = "received direct SSL connection request without ALPN protocol negotiation extension";
+            return Err(violation(message).into());
+        }
         Ok(())
+    }
+
+    /// Returns whether the client has named our protocol.
+    async fn shake_hands(&mut self, config: Arc<rustls::ServerConfig>) -> io::Result<bool> {
+        let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        let secure = CLIENT_HANDSHAKES.run(TlsAcceptor::from(config).accept(plain)).await?;
+        let is_named = secure.get_ref().1.alpn_protocol() == Some(crate::tls::PROTOCOL);
+        self.stream = Box::new(secure);
+        Ok(is_named)
     }
 
     /// Reads one of the first messages of a connection, which have no tag.

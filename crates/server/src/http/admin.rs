@@ -11,12 +11,14 @@ use shardline_replication::{MemberState, NodeId, Refusal, Status};
 use signal_hook::consts::SIGTERM;
 
 use super::add_counts;
+use crate::health::Facts;
 use crate::node::{Handle, Server};
 
 pub const STATUS: &str = "/admin/status";
 /// The status with no member but the node itself. A thousand nodes would list a million.
 pub const BRIEF_STATUS: &str = "/admin/status/brief";
 pub const RESILIENCE: &str = "/admin/resilience";
+pub const HEALTH: &str = "/admin/health";
 pub const ORDER: &str = "/admin/order";
 pub const MAX_PARTITIONS: u32 = 1 << 16;
 
@@ -61,6 +63,7 @@ pub fn routes() -> Router<Handle> {
             BRIEF_STATUS,
             get(async |State(node): State<Handle>| Json(abridge(node.status().await))),
         )
+        .route(HEALTH, get(async |State(node)| Json(Facts::gather(&node).await.health())))
         .route(RESILIENCE, get(resilience))
         .route("/admin/placements", get(placements))
         .route("/admin/activity", get(activity))

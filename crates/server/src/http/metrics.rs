@@ -18,13 +18,16 @@ use shardline_sql::{ExpiryMetrics, FeedMetrics};
 
 use super::add_counts;
 use crate::certs::Credentials;
+use crate::health::Facts;
 use crate::node::ReplayProgress;
 use crate::node::standby::Standby;
 use crate::node::{Handle, Server, Shard};
 
 pub async fn scrape(State(node): State<Handle>) -> impl IntoResponse {
     let shards = node.gather(Shards::take, Shards::merge).await;
-    let snapshot = node.ask(|server| Snapshot::take(server, shards)).await;
+    let facts = Facts::gather(&node).await;
+    let problems = facts.judge().map(|(check, has_failed)| (check.name, has_failed)).collect();
+    let snapshot = node.ask(|server| Snapshot::take(server, shards, problems)).await;
     page(snapshot)
 }
 
@@ -71,6 +74,9 @@ struct Plain(Vec<(MetricType, &'static str, &'static str, u64)>);
 #[derive(Debug)]
 struct Snapshot {
     plain: Plain,
+    problems: Vec<(&'static str, bool)>,
+    failure_latency: Histogram,
+    statement_wait: Duration,
     replicas: BTreeMap<&'static str, u64>,
     events: BTreeMap<&'static str, u64>,
     resilience: Option<Resilience>,
@@ -92,6 +98,7 @@ struct Shards {
     feed: FeedMetrics,
     status: Status,
     lock_wait: Duration,
+    statement_wait: Duration,
     backup_acks: Histogram,
     events: BTreeMap<&'static str, u64>,
 }
@@ -105,6 +112,13 @@ impl Shards {
             feed: shard.engine.feed_metrics().get(),
             status: shard.node().status(),
             lock_wait: shard.node().client().longest_lock_wait(),
+            statement_wait: shard
+                .frontend
+                .sessions
+                .current_waits()
+                .into_iter()
+                .max()
+                .unwrap_or_default(),
             backup_acks: shard.node().backup_acks(),
             events: shard.node().counts(),
         }
@@ -125,6 +139,7 @@ impl Shards {
             feed: if other.feed.slots > self.feed.slots { other.feed } else { self.feed },
             status: self.status.merge(other.status),
             lock_wait: self.lock_wait.max(other.lock_wait),
+            statement_wait: self.statement_wait.max(other.statement_wait),
             backup_acks: self.backup_acks,
             events: add_counts(self.events, other.events),
         }
@@ -134,7 +149,8 @@ impl Shards {
 impl Snapshot {
     fn take(
         server: &Server,
-        Shards { count, sql, expiry, feed, status, lock_wait, backup_acks, events }: Shards,
+        Shards { count, sql, expiry, feed, status, lock_wait, statement_wait, backup_acks, events }: Shards,
+        problems: Vec<(&'static str, bool)>,
     ) -> Snapshot {
         let (disk, memory) = (server.common.disk.progress(), &server.memory);
         let (peers, pacing) = (server.peers.traffic(), &server.peers.network.pacing);
@@ -176,7 +192,8 @@ impl Snapshot {
             (Gauge, "memory_reserved_bytes", "For rows that rebuilds, moves and splits have yet to bring", server.shard.node().memory_use().reserved),
             (Gauge, "memory_limit_bytes", "The --memory-limit", memory.limit),
             (Gauge, "memory_limit_reached", "1 while adding data is refused", memory.is_short().into()),
-            (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", (server.disk_space.is_short() || server.common.disk.was_lately_full()).into()),
+            (Gauge, "disk_nearly_full", "1 while adding data is refused for the disk's sake", server.is_disk_nearly_full().into()),
+            (Gauge, "archive_enabled", "1 while the cluster has an archive", server.archive.report().is_some().into()),
         ];
         plain.extend(server.credentials.as_ref().map(certificate_expiry));
         if let Some(archive) = server.archive.report() {
@@ -202,6 +219,9 @@ impl Snapshot {
         let resilience = server.shard.node().resilience();
         Snapshot {
             plain: Plain(plain),
+            problems,
+            failure_latency: sql.failure_latency,
+            statement_wait,
             replicas,
             events,
             resilience,
@@ -257,11 +277,17 @@ impl Collector for Snapshot {
         let spans = [
             (Counter, "log_fsync_seconds_total", "Time spent in fsync", self.fsync_time),
             (Gauge, "oldest_lock_wait_seconds", "How long the longest wait for a row here has lasted", self.lock_wait),
+            (Gauge, "oldest_statement_seconds", "How long the oldest statement that a client of this node waits for has run", self.statement_wait),
             (Gauge, "peer_standing_queue_seconds", "Delay in the network that all packets from nodes share", self.standing_queue),
             (Gauge, "peer_gap_seconds", "Least time between writes on each link to a node, as this node asks", self.gap),
         ];
         for (kind, name, help, span) in spans {
             encoder.encode_descriptor(name, help, None, kind)?.encode_gauge(&span.as_secs_f64())?;
+        }
+        let help = "1 while the node has this problem";
+        let mut problems = encoder.encode_descriptor("problem", help, None, Gauge)?;
+        for &(name, has_it) in &self.problems {
+            problems.encode_family(&[("name", name)])?.encode_gauge(&i64::from(has_it))?;
         }
         let mut replicas =
             encoder.encode_descriptor("replicas", "Replicas held, by state", None, Gauge)?;
@@ -280,6 +306,7 @@ impl Collector for Snapshot {
         #[rustfmt::skip]
         let histograms = [
             ("transaction_duration_seconds", "Latency of committed transactions", &self.latency),
+            ("transaction_failure_duration_seconds", "How long the others ran before their error", &self.failure_latency),
             ("log_sync_duration_seconds", "Time to write and fsync one group of records", &self.sync_times),
             ("backup_ack_duration_seconds", "From sending records to a backup replica until it says that they are on its disk", &self.backup_acks),
         ];

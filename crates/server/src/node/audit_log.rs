@@ -7,17 +7,33 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use serde_json::{Map, json};
 use shardline_value::Value;
 
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+static IS_FAILING: AtomicBool = AtomicBool::new(false);
+
+pub fn is_audit_failing() -> bool {
+    IS_FAILING.load(Relaxed)
+}
+
 struct Line {
     file: String,
     text: String,
     done: Sender<io::Result<()>>,
+}
+
+impl Line {
+    fn new(fields: &[(&str, Value)], done: Sender<io::Result<()>>) -> Line {
+        let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+        Line { file: format!("{now:.10}.jsonl"), text: line_of(&now, fields), done }
+    }
 }
 
 pub fn start(folder: PathBuf) -> Result<()> {
@@ -26,10 +42,8 @@ pub fn start(folder: PathBuf) -> Result<()> {
     let (queue, lines) = mpsc::channel();
     std::thread::Builder::new().name("audit".into()).spawn(move || write_all(&folder, &lines))?;
     shardline_sql::turn_on_audit(Box::new(move |fields| {
-        let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
         let (done, outcome) = mpsc::channel();
-        let line = Line { file: format!("{now:.10}.jsonl"), text: line_of(&now, fields), done };
-        queue.send(line).map_err(io::Error::other)?;
+        queue.send(Line::new(fields, done)).map_err(io::Error::other)?;
         loop {
             match outcome.try_recv() {
                 Ok(outcome) => return outcome,
@@ -43,13 +57,12 @@ pub fn start(folder: PathBuf) -> Result<()> {
 
 /// The lines that arrive during one sync share the next.
 fn write_all(folder: &Path, lines: &Receiver<Line>) {
-    let mut is_failing = false;
-    while let Ok(first) = lines.recv() {
+    while let Some(first) = next_line(lines) {
         let batch = Vec::from_iter([first].into_iter().chain(lines.try_iter()));
         for day in batch.chunk_by(|one, other| one.file == other.file) {
             let text = String::from_iter(day.iter().map(|it| &*it.text));
             let written = append(folder, &day[0].file, &text).map_err(|error| error.to_string());
-            match (&written, std::mem::replace(&mut is_failing, written.is_err())) {
+            match (&written, IS_FAILING.swap(written.is_err(), Relaxed)) {
                 (Err(error), false) => {
                     tracing::error!(%error, "could not write the audit log, so what it records is refused")
                 }
@@ -59,6 +72,15 @@ fn write_all(folder: &Path, lines: &Receiver<Line>) {
             day.iter().for_each(|it| _ = it.done.send(written.clone().map_err(io::Error::other)));
         }
     }
+}
+
+/// Load balancers send no clients to a node whose log is failing, so it tries again by itself.
+fn next_line(lines: &Receiver<Line>) -> Option<Line> {
+    if !is_audit_failing() {
+        return lines.recv().ok();
+    }
+    let own = || Line::new(&[("event", "log_resumed".into())], mpsc::channel().0);
+    Some(lines.recv_timeout(RETRY_PAUSE).unwrap_or_else(|_| own()))
 }
 
 fn create(folder: &Path) -> io::Result<()> {

@@ -24,6 +24,7 @@ use shardline_replication::ShardId;
 use tracing::error;
 
 pub use args::{Args, zone_label};
+pub use audit_log::is_audit_failing;
 pub use process::{Directory, Handle, ReplayProgress, Server, default_limit, restoring, standby};
 pub use shard::Shard;
 

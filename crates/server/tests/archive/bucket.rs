@@ -137,6 +137,10 @@ async fn serve(
     }
     let objects = &mut *contents.objects.lock();
     let answer = match method {
+        // As with Object Lock.
+        Method::PUT if !headers.contains_key("x-amz-checksum-sha256") => {
+            StatusCode::BAD_REQUEST.into_response()
+        }
         Method::PUT => {
             objects.insert(name.into(), body.clone());
             [("etag", tag(&body))].into_response()

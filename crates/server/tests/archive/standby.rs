@@ -310,7 +310,7 @@ fn the_alert_rules_name_metrics_that_a_cluster_or_its_standby_has() {
         it.starts_with("shardline_") && *it != "shardline_certificate_expiry_timestamp_seconds"
     });
     let names = Vec::from_iter(names);
-    for needed in ["archive_lag_seconds", "standby_lag_seconds", "disk_nearly_full"] {
+    for needed in ["problem", "standby_lag_seconds"] {
         assert!(names.iter().any(|it| it.ends_with(needed)), "no rule for {needed}");
     }
     for name in names {

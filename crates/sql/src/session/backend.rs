@@ -25,10 +25,14 @@ pub struct Backend {
     /// What a cancel request must show.
     pub secret: u32,
     pub(super) database: Oid,
+    /// Those of its database.
+    pub counts: Rc<super::DatabaseCounts>,
     pub(super) sessions: Rc<Sessions>,
     pub(super) activity: RefCell<Activity>,
     pub(super) is_canceled: Cell<bool>,
     pub(super) wait_log: Cell<WaitLog>,
+    /// From the end of the latest statement that was too long for its activity.
+    cut_trace_id: Cell<Option<u128>>,
     termination: RefCell<Option<SqlError>>,
     waker: Cell<Option<Waker>>,
     pub(super) claims: RefCell<Claims>,
@@ -235,9 +239,12 @@ impl Backend {
         };
         let (is_canceled, termination, waker, claims, inbox, transaction) = Default::default();
         let (secret, activity) = (rand::random(), RefCell::new(activity));
+        let counts = sessions.counts.borrow_mut().entry(settings.database).or_default().clone();
         let backend = Backend {
+            counts,
             requests: RefCell::default(),
             wait_log: Cell::default(),
+            cut_trace_id: Cell::default(),
             request: RefCell::default(),
             reply: RefCell::default(),
             reads_ahead: RefCell::default(),
@@ -287,6 +294,17 @@ impl Backend {
         (activity.state, activity.state_change) = (State::Active, now);
         activity.query_start = Some(now);
         activity.transaction_start.get_or_insert(now);
+        if text.len() + char::MAX.len_utf8() > Backend::LONGEST_QUERY {
+            let end = text.floor_char_boundary(text.len().saturating_sub(Backend::LONGEST_QUERY));
+            self.cut_trace_id.set(crate::parse::trace_id(&text[end..]));
+        }
+    }
+
+    /// That of its latest statement.
+    pub fn trace_id(&self) -> Option<u128> {
+        let query = &self.activity.borrow().query;
+        let may_be_cut = query.len() + char::MAX.len_utf8() > Backend::LONGEST_QUERY;
+        self.cut_trace_id.get().filter(|_| may_be_cut).or_else(|| crate::parse::trace_id(query))
     }
 
     #[inline]

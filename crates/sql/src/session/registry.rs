@@ -37,6 +37,7 @@ pub struct Sessions {
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
     pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
+    pub(super) counts: RefCell<FxHashMap<Oid, Rc<super::DatabaseCounts>>>,
     pub(crate) last_survey: RefCell<Option<Rc<Survey>>>,
     /// Once it has been read. It is written only as a cluster begins.
     pub(super) timeline: std::cell::OnceCell<crate::Timeline>,
@@ -106,6 +107,10 @@ pub(crate) enum Request {
     Reserve(crate::backup_room::Reservation),
     /// One stage of the order with this id. Since cluster version 6.
     Checkpoint(u64, super::checkpoint::Stage),
+    /// Since cluster version 6.
+    DatabaseCounts,
+    /// Since cluster version 6.
+    SpaceSizes(Vec<shardline_store::Space>),
 }
 
 impl Sessions {
@@ -123,6 +128,7 @@ impl Sessions {
             backends,
             roster,
             keeper,
+            counts: RefCell::default(),
             last_survey: RefCell::default(),
             timeline: Default::default(),
             engine: engine.clone(),
@@ -141,6 +147,8 @@ impl Sessions {
     ) -> Registration {
         let backend = Rc::new(Backend::new(self.clone(), seat.pid, settings, addresses));
         self.backends.borrow_mut().insert(seat.pid, backend.clone());
+        backend.counts.sessions.update(|it| it + 1);
+        backend.counts.open_sessions.update(|it| it + 1);
         Registration { backend, _seat: seat }
     }
 
@@ -358,6 +366,8 @@ impl Sessions {
                 return job::encode(&Vec::from_iter(backends.map(|it| it.activity())));
             }
             Request::PartitionSizes => return job::encode(&self.client.partition_sizes()),
+            Request::DatabaseCounts => return job::encode(&self.own_database_counts()),
+            Request::SpaceSizes(spaces) => return job::encode(&self.own_space_sizes(spaces)),
             Request::Statistics => return job::encode(&self.engine.statistics().totals()),
             Request::ResetStatistics => {
                 self.engine.statistics().reset();
@@ -422,6 +432,7 @@ impl Deref for Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.sessions.backends.borrow_mut().remove(&self.pid);
+        self.counts.open_sessions.update(|it| it - 1);
         self.unlock_where(|_| true);
         self.discard();
     }

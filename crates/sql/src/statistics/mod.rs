@@ -152,13 +152,20 @@ impl Statistics {
     }
 
     /// At its gateway. Statements that were sent together share their time equally.
+    ///
+    /// Returns those that `log_min_duration_statement` asks for: each one's text, and the time of all.
     #[inline]
-    pub fn record(&self, script: &Script, reply: &Reply, effort: &mut Effort) {
+    pub fn record(
+        &self,
+        script: &Script,
+        reply: &Reply,
+        effort: &mut Effort,
+    ) -> Vec<(String, Duration)> {
         if let [Entry::Statement { piece: Some(CopyPiece::Early), .. }] = script.entries[..]
             && reply.error.is_none()
         {
             effort.rows += reply.outcomes.iter().map(|it| it.tag.count()).sum::<u64>();
-            return;
+            return Vec::new();
         }
         let Effort { time: took, stoppage, rows } = std::mem::take(effort);
         let reached = match stoppage {
@@ -169,6 +176,7 @@ impl Statistics {
         };
         let (settings, ran) = (&script.session.settings, script.len().min(reached));
         let each = if ran > 1 { took / ran as u32 } else { took };
+        let mut slow = Vec::new();
         for (number, query) in script.queries(0).take(ran).enumerate() {
             let tally = self.tally(
                 &query.source.bookmark,
@@ -181,14 +189,15 @@ impl Statistics {
             let count = reply.outcomes.get(number).map_or(0, |it| rows + it.tag.count());
             tally.record(each, (!has_failed).then_some(count));
             if settings.log_min_duration.is_some_and(|least| took >= least) {
-                log_slow(script, &tally, took);
+                slow.push((tally.text.clone(), took));
             }
         }
+        slow
     }
 
     /// Counts an error under the text of all a script's statements, so that none is blamed for another's.
     #[cold]
-    fn record_as_one(&self, script: &Script, took: Duration) {
+    fn record_as_one(&self, script: &Script, took: Duration) -> Vec<(String, Duration)> {
         let texts = shardline_fiber::unbroken(|| {
             Vec::from_iter(script.queries(0).map(|it| redacted(it.text())))
         });
@@ -196,9 +205,8 @@ impl Statistics {
         let owner = (settings.role().id, settings.database);
         let tally = self.tally(&Bookmark::default(), &texts.join("; "), owner, true);
         tally.record(took, None);
-        if settings.log_min_duration.is_some_and(|least| took >= least) {
-            log_slow(script, &tally, took);
-        }
+        let is_slow = settings.log_min_duration.is_some_and(|least| took >= least);
+        Vec::from_iter(is_slow.then(|| (tally.text.clone(), took)))
     }
 
     pub fn totals(&self) -> Vec<StatementTotals> {
@@ -226,18 +234,6 @@ impl Run {
         let who = (self.current_role(), self.session.assigned().current.database);
         self.engine.statistics().tally(bookmark, text, who, is_top_level)
     }
-}
-
-#[cold]
-fn log_slow(script: &Script, tally: &Tally, took: Duration) {
-    tracing::info!(
-        duration_ms = took.as_micros() as f64 / 1000.0,
-        pid = script.session.pid,
-        user = script.session.settings.user().name,
-        statement = tally.text,
-        sent_together = Some(script.len()).filter(|&count| count > 1),
-        "a slow statement"
-    );
 }
 
 impl Tally {

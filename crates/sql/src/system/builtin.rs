@@ -114,7 +114,13 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         }
         Builtin::Size(extent) => {
             let named = arguments[0].as_str().map(|it| database.schema.access.database_named(it));
-            run.size_of(named.transpose()?.unwrap_or_else(relation), extent).await?.into()
+            let object = named.transpose()?.unwrap_or_else(relation);
+            match run.size_of(object, extent).await? {
+                None if extent == super::Extent::Database => {
+                    Box::pin(super::databases::size_for_monitor(run, object)).await?.into()
+                }
+                size => size.into(),
+            }
         }
         Builtin::DumpSequence => {
             run.require_superuser("dump a sequence")?;

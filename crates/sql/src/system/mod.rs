@@ -3,6 +3,7 @@
 
 mod builtin;
 mod cluster;
+mod databases;
 mod dump;
 mod replication;
 mod session;
@@ -66,6 +67,8 @@ async fn records(live: Live, run: &Run) -> Flow<Vec<Record>> {
         Live::LockWaits => Box::pin(waits::lock_waits(run)).await?,
         Live::PartitionSizes => Box::pin(cluster::partition_sizes(run)).await?,
         Live::Statements => Box::pin(statements::statements(run)).await?,
+        Live::Databases => Box::pin(databases::statistics(run)).await?,
+        Live::TableRows => Box::pin(databases::table_rows(run)).await?,
         Live::InDoubt => cluster::in_doubt(run),
         Live::HotRows => cluster::hot_rows(run),
         Live::Expiry => cluster::expiry(run),

@@ -60,15 +60,15 @@ SELECT rolname AS groname, oid AS grosysid,
 FROM pg_roles
 WHERE NOT rolcanlogin;
 
--- No statistics are gathered, so these only list the tables and the indexes.
+-- Beyond the tables' rows nothing is counted, so the others only list the tables and the indexes.
 CREATE VIEW pg_stat_all_tables AS
-SELECT c.oid AS relid, nspname AS schemaname, relname
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'p');
+SELECT t.*, coalesce(row_count, 0) AS n_live_tup, 0 AS n_dead_tup
+FROM (SELECT relid, schemaname, relname FROM pg_statio_all_tables) t
+    LEFT JOIN shardline_table_rows r ON r.relid = t.relid;
 
 CREATE VIEW pg_stat_all_indexes AS
 SELECT relid, indexrelid, schemaname, t.relname, i.relname AS indexrelname
-FROM pg_stat_all_tables t JOIN pg_index ON indrelid = relid JOIN pg_class i ON i.oid = indexrelid;
+FROM pg_statio_all_tables t JOIN pg_index ON indrelid = relid JOIN pg_class i ON i.oid = indexrelid;
 
 CREATE VIEW pg_stat_user_tables AS
 SELECT * FROM pg_stat_all_tables WHERE schemaname <> 'pg_catalog';
@@ -77,10 +77,12 @@ CREATE VIEW pg_stat_user_indexes AS
 SELECT * FROM pg_stat_all_indexes WHERE schemaname <> 'pg_catalog';
 
 CREATE VIEW pg_statio_all_tables AS
-SELECT relid, schemaname, relname FROM pg_stat_all_tables;
+SELECT c.oid AS relid, nspname AS schemaname, relname
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_statio_user_tables AS
-SELECT relid, schemaname, relname FROM pg_stat_user_tables;
+SELECT * FROM pg_statio_all_tables WHERE schemaname <> 'pg_catalog';
 
 CREATE VIEW pg_statio_user_indexes AS
 SELECT relid, indexrelid, schemaname, relname, indexrelname FROM pg_stat_user_indexes;

@@ -9,8 +9,12 @@ use shardline_replication::{CopyState, Member, MemberState, Status};
 
 use super::archiving::Reports;
 use super::standby::Roles;
+use super::survey::Survey;
 use super::target::Target;
 use super::{resilience, upgrade};
+use crate::health::{self, Health, Problem};
+use crate::http::admin::HEALTH;
+use crate::http::client::{Api, for_all};
 use crate::text::count;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
@@ -25,11 +29,13 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     let problems = survey.until_whole();
     let resilience = resilience::ask(&target.api, &survey, problems.is_empty());
     let archive = Reports::ask(&target.api, &survey);
+    let health = problems_of_nodes(&target.api, &survey);
     let mut out = std::io::stdout().lock();
     if json {
         let mut report = serde_json::to_value(&survey)?;
         report["problems"] = problems.into();
         report["resilience"] = serde_json::to_value(resilience)?;
+        report["health"] = serde_json::to_value(health)?;
         report["archive"] = serde_json::to_value(archive)?;
         return Ok(writeln!(out, "{report:#}")?);
     }
@@ -65,6 +71,14 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     } else {
         writeln!(out, "\nThe cluster is not whole:\n  {}", problems.join("\n  "))?;
     }
+    for Problem { severity, text, advice, .. } in health {
+        let heading = match severity {
+            health::Severity::Page => "URGENT: ",
+            health::Severity::Ticket => "Warning: ",
+            health::Severity::Notice => "",
+        };
+        writeln!(out, "{}", format!("{heading}{text}. {advice}").trim_end())?;
+    }
     for line in resilience.iter().flat_map(resilience::describe).chain(archive.describe()) {
         writeln!(out, "{line}")?;
     }
@@ -72,6 +86,16 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     let present = members.iter().filter(|member| member.is_present());
     warn_of_few_machines(present.map(|m| &m.profile.machine).collect::<BTreeSet<_>>().len());
     Ok(())
+}
+
+/// A node of an earlier release reports none.
+fn problems_of_nodes(api: &Api, survey: &Survey) -> Vec<Problem> {
+    let answers = for_all(&survey.answers, |Status { profile, .. }| {
+        let address =
+            survey.address_of(&profile.name).filter(|_| !survey.has_left(&profile.name))?;
+        Some((profile.name.clone(), api.get::<Health>(address, HEALTH).ok()?))
+    });
+    health::summarize(answers.iter().flatten().map(|(name, health)| (name.as_str(), health)))
 }
 
 fn row(member: &Member, status: Option<&Status>) -> [String; 10] {

@@ -6,15 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use shardline_replication::{NodeId, PartitionId};
 
+use super::past::{Pasts, STEP_MS};
 use super::view::{Round, state_of};
-use crate::text::count;
-
-/// More nodes than this are counted, not named.
-const NAMES_LISTED: usize = 2;
+use crate::text::{count, names};
 
 #[derive(Clone, Serialize)]
 pub struct Event {
-    at: u64,
+    pub at: u64,
     kind: Kind,
     pub text: String,
 }
@@ -39,6 +37,7 @@ pub struct Changes {
     nodes: BTreeMap<NodeId, Seen>,
     /// Who last served each partition, even if nobody does now.
     servers: BTreeMap<PartitionId, NodeId>,
+    is_moving: bool,
 }
 
 impl Changes {
@@ -96,13 +95,41 @@ impl Changes {
                 ),
             )
         });
-        news.chain(moves).map(|(kind, text)| Event { at: round.at, kind, text }).collect()
+        let is_moving = round.moves_left().map_or(self.is_moving, |left| left > 0);
+        let has_ended = std::mem::replace(&mut self.is_moving, is_moving) && !is_moving;
+        let end = has_ended.then(|| (Kind::Up, "All moves are done".into()));
+        news.chain(moves)
+            .chain(end)
+            .map(|(kind, text)| Event { at: round.at, kind, text })
+            .collect()
     }
 }
 
-fn list(names: &BTreeSet<&str>) -> String {
-    if names.len() > NAMES_LISTED {
-        return count(names.len(), "node");
+/// What the nodes' pasts show of deaths and restarts, the oldest first.
+pub fn recall(pasts: &Pasts, is_down: impl Fn(&str) -> bool, now: u64) -> Vec<Event> {
+    let mut news = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, past) in pasts {
+        let mut add = |at: u64, kind, did| {
+            news.entry((at.min(now), kind, did)).or_default().insert(name.as_str());
+        };
+        for ((then, earlier), (later_at, later)) in past.iter().zip(past.iter().skip(1)) {
+            if earlier.incarnation != later.incarnation {
+                add(then + STEP_MS / 2, Kind::Down, "stopped answering");
+                add(*later_at, Kind::Up, "came back");
+            }
+        }
+        if let Some((last, _)) = past.last_key_value().filter(|_| is_down(name)) {
+            add(last + STEP_MS / 2, Kind::Down, "stopped answering");
+        }
     }
-    Vec::from_iter(names.iter().copied()).join(" and ")
+    let events = news.into_iter().map(|((at, kind, did), names)| Event {
+        at,
+        kind,
+        text: format!("{} {did}", list(&names)),
+    });
+    events.collect()
+}
+
+fn list(nodes: &BTreeSet<&str>) -> String {
+    names(&Vec::from_iter(nodes.iter().copied()))
 }

@@ -1,18 +1,19 @@
 //! The console: a page, built into the binary, that shows the whole cluster from any node.
 //!
-//! It costs nothing while nobody looks. While someone does, this node asks every member for its
+//! It costs next to nothing while nobody looks. While someone does, this node asks every member for its
 //! stats and puts the answers together. All browsers share each round, and rounds are spaced by the
 //! size of the cluster, so neither many viewers nor many nodes can swamp this one.
 
 mod events;
+mod findings;
 mod past;
 mod statements;
 mod stats;
 #[cfg(test)]
 mod tests;
 mod view;
-mod waits;
 
+use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -26,17 +27,21 @@ use parking_lot::Mutex;
 use shardline_replication::{Member, Status};
 
 use crate::certs::{Credentials, NodeCredentials};
+use crate::health::Facts;
 use crate::http::client::{Api, for_all};
-use crate::node::Handle;
+use crate::node::{Handle, Shard};
 use stats::NodeStats;
 use view::{Round, Watch};
 
-const PAST: &str = "/console/past";
 const NODE_STATS: &str = "/console/stats";
 /// A node that takes longer is shown as down. Any more, and one paused node would slow the page.
 const TIMEOUT: Duration = Duration::from_millis(900);
 /// A round a second up to 250 nodes, and one in four seconds at 1,000.
 const NODE_STATSS_A_SECOND: u64 = 250;
+
+/// Any shorter is the usual wait for another's commit.
+const LONG_WAIT: Duration = Duration::from_millis(250);
+const QUEUES_SHOWN: usize = 50;
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 6] = [
@@ -50,29 +55,50 @@ const FILES: [(&str, &str, &str); 6] = [
 /// The browser holds the administrator's token, so the page may run nothing but its own files.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-struct Console {
-    api: Api,
+/// Calls other nodes, with this one's current credentials.
+struct Caller {
     credentials: Option<Credentials>,
-    api_credentials: Weak<NodeCredentials>,
+    api: Mutex<(Arc<Api>, Weak<NodeCredentials>)>,
+}
+
+impl Caller {
+    fn api(&self) -> Arc<Api> {
+        let (api, made_with) = &mut *self.api.lock();
+        if let Some(current) = self.credentials.as_ref().map(Credentials::current)
+            && made_with.as_ptr() != Arc::as_ptr(&current)
+        {
+            *api = Api::with_credentials(Some(&current.operator), TIMEOUT).into();
+            *made_with = Arc::downgrade(&current);
+        }
+        api.clone()
+    }
+}
+
+struct Console {
+    caller: Arc<Caller>,
     watch: Watch,
     /// The last view as JSON, and until when it is fresh enough.
     latest: Option<(Bytes, Instant)>,
 }
 
 pub fn routes(node: &Handle, credentials: Option<Credentials>) -> Router<Handle> {
-    let past = Arc::<Mutex<past::Past>>::default();
-    tokio::spawn(past::keep(node.clone(), past.clone()));
-    let (api, watch) = (Api::with_credentials(None, TIMEOUT), Watch::default());
-    let console = Console { api, credentials, api_credentials: Weak::new(), watch, latest: None };
-    let console = Arc::new(Mutex::new(console));
+    let api = Mutex::new((Api::with_credentials(None, TIMEOUT).into(), Weak::new()));
+    let (caller, kept) =
+        (Arc::new(Caller { credentials, api }), Arc::<Mutex<past::Kept>>::default());
+    tokio::spawn(past::keep(node.clone(), kept.clone(), caller.clone()));
+    let console = Arc::new(Mutex::new(Console { caller, watch: Watch::default(), latest: None }));
+    let (own, latest, wards) = (kept.clone(), kept.clone(), kept);
     let mut router = Router::new()
         .route(
             NODE_STATS,
             get(async |State(node): State<Handle>| {
-                Json(node.gather(NodeStats::take, NodeStats::merge).await)
+                let stats = node.gather(NodeStats::take, NodeStats::merge).await;
+                Json(NodeStats { health: Facts::gather(&node).await.health(), ..stats })
             }),
         )
-        .route(PAST, get(move || std::future::ready(Json(past.lock().clone()))))
+        .route(past::OWN, get(move || std::future::ready(Json(own.lock().own.clone()))))
+        .route(past::LATEST, get(move || std::future::ready(Json(latest.lock().latest()))))
+        .route(past::WARDS, get(move || std::future::ready(Json(wards.lock().wards.clone()))))
         .route("/console/view", get(move |State(node)| view(node, console.clone())));
     for (path, kind, text) in FILES {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)];
@@ -99,18 +125,15 @@ impl Console {
         if let Some((json, _)) = self.latest.as_ref().filter(|(_, until)| began < *until) {
             return json.clone();
         }
-        if let Some(current) = self.credentials.as_ref().map(Credentials::current)
-            && self.api_credentials.as_ptr() != Arc::as_ptr(&current)
-        {
-            self.api = Api::with_credentials(Some(&current.operator), TIMEOUT);
-            self.api_credentials = Arc::downgrade(&current);
-        }
+        let api = self.caller.api();
         let members: Vec<Member> = status.members.into_iter().filter(Member::is_present).collect();
         let all_stats: Vec<Option<NodeStats>> =
-            for_all(&members, |m| self.api.get(&m.profile.http_address, NODE_STATS).ok());
+            for_all(&members, |m| api.get(&m.profile.http_address, NODE_STATS).ok());
         let refresh_ms = 1000 * (members.len() as u64).div_ceil(NODE_STATSS_A_SECOND).max(1);
-        let is_held_up =
-            all_stats.iter().flatten().any(|it| it.longest_lock_wait >= waits::LONG_WAIT);
+        let is_held_up = all_stats
+            .iter()
+            .flatten()
+            .any(|it| it.longest_lock_wait >= LONG_WAIT || it.awaits_other_lock);
         let mut view = self.watch.see(Round {
             at: unix_millis(),
             source: status.profile.name,
@@ -119,14 +142,17 @@ impl Console {
             nodes: members.iter().cloned().zip(all_stats).collect(),
         });
         if view.history.is_empty() {
-            let pasts = for_all(&members, |m| {
-                self.api.get(&m.profile.http_address, PAST).unwrap_or_default()
-            });
-            view.history = self.watch.recall(&pasts);
+            let pasts = past::collect(&self.caller, &members, |name| view.is_down(name));
+            self.watch.recall(&pasts, &mut view);
         }
         if is_held_up {
-            view.queues = tokio::runtime::Handle::current().block_on(node.inquire(waits::survey));
+            let survey =
+                async |shard: Rc<Shard>| shard.frontend.sessions.lock_queues(LONG_WAIT).await;
+            view.queues = tokio::runtime::Handle::current().block_on(node.inquire(survey));
+            view.more_queues = view.queues.len().saturating_sub(QUEUES_SHOWN);
+            view.queues.truncate(QUEUES_SHOWN);
         }
+        view.findings = findings::of(&view);
         let json = Bytes::from(serde_json::to_vec(&view).expect("a view is plain data"));
         // A little short, so that a page that asks on time never gets the same view twice.
         self.latest = Some((json.clone(), began + Duration::from_millis(refresh_ms * 9 / 10)));

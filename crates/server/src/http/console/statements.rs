@@ -8,7 +8,8 @@ use crate::node::Shard;
 
 /// Of each shard's, by their time since it started.
 const MOST_REPORTED: usize = 100;
-const MOST_SHOWN: usize = 6;
+const MOST_SHOWN: usize = 100;
+const LONGEST_TEXT: usize = 300;
 /// What a round has seen fades by a factor of e in this long.
 const MEMORY_MS: f64 = 30_000.0;
 
@@ -20,6 +21,9 @@ pub struct Count {
     calls: f64,
     errors: f64,
     millis: f64,
+    /// It never fades, and is no sum.
+    #[serde(default)]
+    longest_ms: f64,
 }
 
 #[derive(Serialize)]
@@ -30,6 +34,7 @@ pub struct Statement {
     calls_a_second: f64,
     errors_a_second: f64,
     mean_ms: f64,
+    longest_ms: f64,
 }
 
 /// Sums over the last rounds, in which the older count for less.
@@ -46,6 +51,7 @@ impl Count {
             calls: sum(self.calls, other.calls),
             errors: sum(self.errors, other.errors),
             millis: sum(self.millis, other.millis),
+            longest_ms: self.longest_ms.max(other.longest_ms),
         }
     }
 }
@@ -53,10 +59,13 @@ impl Count {
 pub fn counts_of(shard: &Shard) -> Counts {
     let all = shard.engine.statistics().costliest(MOST_REPORTED).into_iter().map(|it| {
         let millis = it.times.sum().as_secs_f64() * 1000.0;
-        (
-            it.text.chars().take(300).collect(),
-            Count { calls: it.calls as f64, errors: it.errors as f64, millis },
-        )
+        let longest_ms = millis.min(it.times.quantile(1.0).as_secs_f64() * 1000.0);
+        // With its `queryid`, since two may differ only in the rest.
+        let text = match it.text.split_at(it.text.floor_char_boundary(LONGEST_TEXT)) {
+            (whole, "") => whole.into(),
+            (start, _) => format!("{start}… (queryid {})", it.key.id.cast_signed()),
+        };
+        (text, Count { calls: it.calls as f64, errors: it.errors as f64, millis, longest_ms })
     });
     add(Counts::new(), all)
 }
@@ -97,6 +106,7 @@ impl Recent {
             calls_a_second: it.calls / seconds,
             errors_a_second: it.errors / seconds,
             mean_ms: it.millis / it.calls,
+            longest_ms: it.longest_ms,
         });
         shown.collect()
     }

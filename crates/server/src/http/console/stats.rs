@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::{CopyStatus, Resilience};
+use shardline_sql::{Histogram, Running};
 
-use super::statements;
+use super::{LONG_WAIT, statements};
+use crate::health::Health;
 use crate::http::add_counts;
 use crate::node::Shard;
 
 pub const HOT_ROWS_SHOWN: usize = 6;
+pub const RUNNING_SHOWN: usize = 20;
 
 /// Counts are since the node started, so that any number of consoles can take differences.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -22,8 +25,11 @@ pub struct NodeStats {
     pub commits: u64,
     pub refusals: u64,
     pub failovers: u64,
-    /// How many commits took just under each number of microseconds.
+    /// How many transactions, committed or not, took just under each number of microseconds.
     pub waits: BTreeMap<u64, u64>,
+    /// The same for the statements that have yet to end.
+    #[serde(default)]
+    pub current_waits: BTreeMap<u64, u64>,
     pub copies: Vec<CopyStatus>,
     pub hot_rows: Vec<HotRow>,
     pub resilience: Option<Resilience>,
@@ -31,6 +37,14 @@ pub struct NodeStats {
     pub longest_lock_wait: Duration,
     #[serde(default)]
     pub statements: statements::Counts,
+    #[serde(default)]
+    pub running: Vec<Running>,
+    /// Whether a session has long waited for a lock that is on no row.
+    #[serde(default)]
+    pub awaits_other_lock: bool,
+    pub moves_wanted: Option<u32>,
+    #[serde(default)]
+    pub health: Health,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -49,7 +63,7 @@ impl NodeStats {
         hot.sort_by_key(|row| Reverse(row.meetings_per_second));
         let catalog = node.client().catalog();
         let hot_rows = hot.iter().filter_map(|row| {
-            let (table, key) = shard.engine.describe_key(&catalog, row.space, &row.key)?;
+            let (table, key) = shard.engine.describe_key_in_full(&catalog, row.space, &row.key)?;
             Some(HotRow {
                 table,
                 key,
@@ -57,7 +71,11 @@ impl NodeStats {
                 rate: row.meetings_per_second,
             })
         });
+        let running = shard.frontend.sessions.longest_running(LONG_WAIT, RUNNING_SHOWN);
         NodeStats {
+            awaits_other_lock: running.iter().any(|it| it.awaits_lock),
+            running,
+            moves_wanted: status.moves_wanted,
             failovers: node.counts().get("failover").copied().unwrap_or(0),
             hot_rows: hot_rows.take(HOT_ROWS_SHOWN).collect(),
             copies: status.copies,
@@ -70,14 +88,15 @@ impl NodeStats {
 
     /// Only what the plots need.
     pub fn counts(shard: &Shard) -> NodeStats {
-        let sql = shard.frontend.metrics();
-        let waits = sql.latency.buckets().filter(|(_, count)| *count > 0);
+        let (sql, mut current) = (shard.frontend.metrics.borrow(), Histogram::default());
+        shard.frontend.sessions.current_waits().into_iter().for_each(|it| current.record(it));
         NodeStats {
             incarnation: shard.node().hello().incarnation.0,
             millis: shard.driver.uptime().as_millis() as u64,
             commits: sql.committed,
-            refusals: sql.refused,
-            waits: waits.map(|(bound, count)| (bound.as_micros() as u64, count)).collect(),
+            refusals: sql.refused + sql.unknown,
+            waits: add_counts(buckets(&sql.latency), buckets(&sql.failure_latency)),
+            current_waits: buckets(&current),
             ..NodeStats::default()
         }
     }
@@ -88,6 +107,12 @@ impl NodeStats {
         self.refusals += other.refusals;
         self.failovers += other.failovers;
         self.waits = add_counts(self.waits, other.waits);
+        self.current_waits = add_counts(self.current_waits, other.current_waits);
+        self.awaits_other_lock |= other.awaits_other_lock;
+        self.moves_wanted = self.moves_wanted.max(other.moves_wanted);
+        self.running.extend(other.running);
+        self.running.sort_by_key(|it| Reverse(it.millis));
+        self.running.truncate(RUNNING_SHOWN);
         self.longest_lock_wait = self.longest_lock_wait.max(other.longest_lock_wait);
         self.statements = statements::add(self.statements, other.statements);
         self.copies.extend(other.copies);
@@ -97,4 +122,9 @@ impl NodeStats {
         self.hot_rows.truncate(HOT_ROWS_SHOWN);
         self
     }
+}
+
+fn buckets(histogram: &Histogram) -> BTreeMap<u64, u64> {
+    let used = histogram.buckets().filter(|(_, count)| *count > 0);
+    used.map(|(bound, count)| (bound.as_micros() as u64, count)).collect()
 }

@@ -98,3 +98,28 @@ fn the_banner_counts_as_not_serving_what_the_map_draws_so() {
     };
     assert_eq!(counts(change_hands), (0, 0));
 }
+
+#[test]
+fn a_partition_that_changes_hands_is_no_outage_unless_that_lasts() {
+    let mut watch = Watch::default();
+    let mut see = |second, moves| {
+        // The new primary has answered just before it took over, and the old one just after.
+        let mut round = round(second, 1, ["a", "b"], "");
+        let stats = round.nodes[0].1.as_mut().unwrap();
+        (stats.copies[0].state, stats.moves_wanted) = (CopyState::Backup, Some(moves));
+        let view = watch.see(round);
+        let findings = super::findings::of(&view).into_iter().map(|it| it.text);
+        (Vec::from_iter(findings), story(&view).join(", "))
+    };
+    assert_eq!(see(1, 2), (vec!["2 partitions left to move".into()], String::new()));
+    assert_eq!(see(2, 0), (Vec::new(), "All moves are done".into()));
+    assert_eq!(see(5, 0).0, ["1 of 1 partitions are not serving"]);
+}
+
+#[test]
+fn a_time_that_nobody_watched_is_left_to_the_nodes_own_pasts() {
+    let mut watch = Watch::default();
+    watch.see(round(1, 1, ["a", "b"], ""));
+    assert_eq!(watch.see(round(2, 1, ["a", "b"], "")).history.len(), 1);
+    assert!(watch.see(round(22, 1, ["a", "b"], "")).history.is_empty());
+}

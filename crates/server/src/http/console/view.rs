@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Serialize;
 use shardline_replication::{CopyState, CopyStatus, Member, NodeId, PartitionId, Resilience};
+use shardline_sql::{LockQueue, Running};
 
 use super::events::{self, Event};
-use super::past::{KEPT_MS, Past};
+use super::past::{KEPT_MS, Pasts, STEP_MS};
 use super::statements::{Recent, Statement};
-use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats};
-use super::waits::Queue;
+use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats, RUNNING_SHOWN};
+use crate::health::{self, Problem, Vitals};
 
 const EVENTS_KEPT: usize = 100;
-/// After this long unwatched, a difference between rounds would say little about the present.
-const LONGEST_GAP_MS: u64 = 90_000;
+/// Nodes answer at slightly different moments, so for a while a partition that moves can seem to have no
+/// primary or no replica.
+const CHANGE_OF_HANDS_MS: u64 = 3000;
 
 /// What every member said at about one moment.
 pub struct Round {
@@ -28,6 +30,11 @@ pub struct Round {
 }
 
 impl Round {
+    /// None without a placement driver. A node that is leaving counts only its own.
+    pub fn moves_left(&self) -> Option<u32> {
+        self.nodes.iter().filter_map(|(_, stats)| stats.as_ref()?.moves_wanted).max()
+    }
+
     /// Each partition's copy of the latest epoch, with its holder. Among equals, the primary's.
     fn leading_copies(&self) -> BTreeMap<PartitionId, (NodeId, &CopyStatus)> {
         let rank =
@@ -51,29 +58,46 @@ pub struct View {
     at: u64,
     source: String,
     refresh_ms: u64,
-    partition_count: u32,
+    pub partition_count: u32,
+    pub findings: Vec<Problem>,
+    #[serde(skip)]
+    pub node_problems: Vec<Problem>,
+    pub moves_left: u32,
     pub serving: usize,
     /// Those that the map shows as not serving. The rest are changing hands.
     pub stalled: usize,
     pub replicated: usize,
+    /// Those that have lacked a replica for longer than a move explains.
+    pub long_unreplicated: usize,
     resilience: Option<Resilience>,
     pub nodes: Vec<Node>,
     pub history: VecDeque<Sample>,
     hot_rows: Vec<HotRow>,
-    pub queues: Vec<Queue>,
+    pub queues: Vec<LockQueue>,
+    pub more_queues: usize,
+    running: Vec<Running>,
     statements: Vec<Statement>,
     /// The newest first.
     pub events: VecDeque<Event>,
 }
 
+impl View {
+    pub fn is_down(&self, name: &str) -> bool {
+        self.nodes.iter().any(|it| it.name == name && it.state == "down")
+    }
+}
+
 #[derive(Serialize)]
 pub struct Node {
-    name: String,
+    pub name: String,
     machine: String,
     zone: Option<String>,
     pub state: &'static str,
     commits: f32,
     bytes: u64,
+    vitals: Option<Vitals>,
+    /// The gravest of its own problems.
+    severity: Option<health::Severity>,
     partitions: Vec<Partition>,
     backups: usize,
     backups_on: BTreeSet<String>,
@@ -93,6 +117,7 @@ pub struct Sample {
     refusals: f32,
     p50_ms: Option<f32>,
     pub p99_ms: Option<f32>,
+    pub longest_ms: Option<f32>,
 }
 
 /// What the console remembers between rounds.
@@ -103,6 +128,9 @@ pub struct Watch {
     all_stats: BTreeMap<NodeId, NodeStats>,
     /// Where each partition was last drawn.
     primaries: BTreeMap<PartitionId, NodeId>,
+    /// Since when each has seemed to lack a primary, or a replica.
+    unled: BTreeMap<PartitionId, u64>,
+    unreplicated: BTreeMap<PartitionId, u64>,
     changes: events::Changes,
     statements: Recent,
     history: VecDeque<Sample>,
@@ -111,7 +139,8 @@ pub struct Watch {
 
 impl Watch {
     pub fn see(&mut self, mut round: Round) -> View {
-        if round.at.abs_diff(self.last_at) > LONGEST_GAP_MS {
+        // The nodes' own pasts say more of such a gap than the difference between two rounds would.
+        if round.at.abs_diff(self.last_at) > STEP_MS + 2 * round.refresh_ms {
             *self = Watch { events: std::mem::take(&mut self.events), ..Watch::default() };
         }
         self.statements.begin_round(if self.all_stats.is_empty() {
@@ -131,6 +160,15 @@ impl Watch {
             round.nodes.iter().enumerate().map(|(place, (m, _))| (m.profile.id(), place)).collect();
         let (mut servers, mut replicated) = (BTreeMap::new(), 0);
         let copies = round.leading_copies();
+        let (unled, unreplicated) =
+            (std::mem::take(&mut self.unled), std::mem::take(&mut self.unreplicated));
+        let lasts = |partition, earlier: &BTreeMap<_, u64>, now: &mut BTreeMap<_, u64>| {
+            let since = earlier.get(&partition).copied().unwrap_or(round.at);
+            now.insert(partition, since);
+            round.at.saturating_sub(since) >= CHANGE_OF_HANDS_MS
+        };
+        let is_silent = |id| places.get(&id).is_some_and(|&it: &usize| round.nodes[it].1.is_none());
+        let mut long_unreplicated = 0;
         // A partition of which no copy has answered must be on the map too.
         let silent = round.nodes.iter().position(|(_, stats)| stats.is_none()).unwrap_or(0);
         for partition in
@@ -147,7 +185,10 @@ impl Watch {
                 CopyState::Primary => "serving",
                 CopyState::Copying { .. } => "copying",
                 CopyState::Changing | CopyState::FilesLost { .. } => "changing",
-                _ => "stalled",
+                CopyState::Stalled { .. } => "stalled",
+                _ if is_silent(copy.placement.primary) => "stalled",
+                _ if lasts(partition, &unled, &mut self.unled) => "stalled",
+                _ => "changing",
             };
             let backup = copy.placement.backup.and_then(|id| places.get(&id).copied());
             if matches!(copy.state, CopyState::Primary | CopyState::Copying { .. }) {
@@ -156,8 +197,11 @@ impl Watch {
                     kept.partition == partition && kept.state == CopyState::Backup
                 };
                 let stats = backup.and_then(|place| round.nodes[place].1.as_ref());
-                replicated +=
-                    usize::from(stats.is_some_and(|stats| stats.copies.iter().any(is_whole)));
+                if stats.is_some_and(|stats| stats.copies.iter().any(is_whole)) {
+                    replicated += 1;
+                } else if lasts(partition, &unreplicated, &mut self.unreplicated) {
+                    long_unreplicated += 1;
+                }
             }
             let backup_name = backup.map(|place| nodes[place].name.clone());
             let node = &mut nodes[*places.get(&copy.placement.primary).unwrap_or(&places[&holder])];
@@ -170,10 +214,15 @@ impl Watch {
             .into_iter()
             .for_each(|event| self.events.push_front(event));
         self.events.truncate(EVENTS_KEPT);
-        let (mut hot_rows, mut resilience) = (Vec::new(), None);
+        let (mut hot_rows, mut running, mut resilience) = (Vec::new(), Vec::new(), None);
+        let healths = round.nodes.iter().filter_map(|(member, stats)| {
+            Some((member.profile.name.as_str(), &stats.as_ref()?.health))
+        });
+        let (node_problems, moves_left) = (health::summarize(healths), round.moves_left());
         for (member, stats) in round.nodes {
             if let Some(mut stats) = stats {
                 hot_rows.append(&mut stats.hot_rows);
+                running.append(&mut stats.running);
                 resilience = resilience.or(stats.resilience.take());
                 self.all_stats
                     .insert(member.profile.id(), NodeStats { copies: Vec::new(), ..stats });
@@ -181,7 +230,15 @@ impl Watch {
         }
         hot_rows.sort_by_key(|row| Reverse(row.rate));
         hot_rows.truncate(HOT_ROWS_SHOWN);
+        running.sort_by_key(|it| Reverse(it.millis));
+        running.truncate(RUNNING_SHOWN);
         View {
+            findings: Vec::new(),
+            node_problems,
+            moves_left: moves_left.unwrap_or(0),
+            long_unreplicated,
+            running,
+            more_queues: 0,
             at: round.at,
             source: round.source,
             refresh_ms: round.refresh_ms,
@@ -219,13 +276,21 @@ impl Watch {
     }
 
     /// Fills an empty history from what the nodes have kept.
-    pub fn recall(&mut self, pasts: &[Past]) -> VecDeque<Sample> {
-        let times = BTreeSet::from_iter(pasts.iter().flat_map(|past| past.keys().copied()));
+    pub fn recall(&mut self, pasts: &Pasts, view: &mut View) {
+        let times = BTreeSet::from_iter(pasts.values().flat_map(|past| past.keys().copied()));
         let steps = times.iter().zip(times.iter().skip(1)).map(|(from, to)| {
-            Sample::between(*to, pasts.iter().map(|past| past.get(from).zip(past.get(to)))).0
+            Sample::between(*to, pasts.values().map(|past| past.get(from).zip(past.get(to)))).0
         });
         self.history = steps.filter(|it| it.at <= self.last_at).collect();
-        self.history.clone()
+        // An earlier visit may have seen the same, at its exact time.
+        let known_until = self.events.front().map_or(0, |it| it.at + STEP_MS);
+        let recalled = events::recall(pasts, |name| view.is_down(name), self.last_at);
+        recalled
+            .into_iter()
+            .filter(|it| it.at > known_until)
+            .for_each(|it| self.events.push_front(it));
+        self.events.truncate(EVENTS_KEPT);
+        (view.history, view.events) = (self.history.clone(), self.events.clone());
     }
 }
 
@@ -250,10 +315,16 @@ impl Sample {
                 *waits.entry(*bound).or_default() +=
                     count.saturating_sub(*then.waits.get(bound).unwrap_or(&0));
             }
+            for (bound, count) in &now.current_waits {
+                *waits.entry(*bound).or_default() += count;
+            }
             rate(now.commits, then.commits)
         }));
-        let (p50_ms, p99_ms) = (percentile_ms(&waits, 50), percentile_ms(&waits, 99));
-        (Sample { at, commits: commits.iter().sum(), refusals, p50_ms, p99_ms }, commits)
+        let [p50_ms, p99_ms, longest_ms] = [50, 99, 100].map(|it| percentile_ms(&waits, it));
+        (
+            Sample { at, commits: commits.iter().sum(), refusals, p50_ms, p99_ms, longest_ms },
+            commits,
+        )
     }
 }
 
@@ -277,6 +348,8 @@ impl Node {
             state: state_of(member, stats.as_ref()),
             commits,
             bytes: copies.clone().map(|copy| copy.bytes).sum(),
+            vitals: stats.as_ref().map(|it| it.health.vitals.clone()),
+            severity: stats.iter().flat_map(|it| &it.health.problems).map(|it| it.severity).min(),
             partitions: Vec::new(),
             backups: copies.filter(|copy| copy.state == CopyState::Backup).count(),
             backups_on: BTreeSet::new(),

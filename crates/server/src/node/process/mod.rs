@@ -75,6 +75,11 @@ pub struct Server {
 }
 
 impl Server {
+    /// Whether adding data is refused for the disk's sake.
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.disk_space.is_short() || self.common.disk.was_lately_full()
+    }
+
     /// The write that holds the last of what has been logged for the node as a whole.
     pub fn log_horizon(&self) -> WriteNumber {
         self.shard.node().submit_write();

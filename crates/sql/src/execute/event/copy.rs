@@ -6,7 +6,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::deferred::Deferred;
 use super::{Cause, Event};
 use crate::bind::Planned;
-use crate::execute::{Flow, Run};
+use crate::execute::{Flow, Run, Stop};
 use crate::job::CopyPiece;
 use crate::plan::{Operator, Plan, stable_calls_may_read};
 use crate::{Tag, refuse};
@@ -25,6 +25,17 @@ impl Run {
             CopyPiece::Early => *it.copy_start.get_or_insert(now),
             CopyPiece::Last => it.copy_start.take().unwrap_or(now),
         }));
+        let piece_rows = match rows.first() {
+            Some(Value::Array(rows)) => rows.clone(),
+            _ => Default::default(),
+        };
+        let earlier = self.with_deferred(|it| match piece {
+            CopyPiece::Early => {
+                it.copied_rows += piece_rows.len() as u64;
+                it.copied_rows - piece_rows.len() as u64
+            }
+            CopyPiece::Last => std::mem::take(&mut it.copied_rows),
+        });
         let frame = self.frame(planned.arguments(rows, &self.context())?);
         let work = async || {
             // These keep the `BEFORE` triggers from firing again.
@@ -60,7 +71,12 @@ impl Run {
             });
             Ok(planned.tag.with_count(count))
         };
-        self.with_events(work).await
+        self.with_events(work).await.map_err(|stop| match stop {
+            Stop::Error(error) => {
+                Stop::Error(self.with_copied_line(error, (planned, &frame), (&piece_rows, earlier)))
+            }
+            abort => abort,
+        })
     }
 
     /// The old rows of reference tables are kept for only one step.

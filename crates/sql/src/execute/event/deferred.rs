@@ -24,6 +24,8 @@ pub(crate) struct Deferred {
     pub copy_command: Option<CommandId>,
     /// Its `statement_timestamp()`.
     pub copy_start: Option<i64>,
+    /// How many rows its earlier pieces had.
+    pub copied_rows: u64,
     /// What `SET CONSTRAINTS` has said of all constraints, and since then of single ones.
     all: Option<bool>,
     named: Rc<BTreeMap<Oid, bool>>,

@@ -2,6 +2,7 @@
 //! triggers does. The events of work that was sent to a partition come back with its reply.
 
 mod copy;
+mod copy_line;
 pub(super) mod deferred;
 mod exclusion;
 mod foreign_key;

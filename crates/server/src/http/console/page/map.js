@@ -55,7 +55,7 @@ export function drawMap(latest) {
       width: Math.round(tiles.width - gap),
       height: Math.round(tiles.height - gap),
     };
-    const trouble = { down: "bad", draining: "warm" }[node.state];
+    const trouble = { down: "bad", draining: "warm" }[node.state] ?? { page: "bad", ticket: "warm" }[node.severity];
     const outline = node === pointed ? "text" : pointed?.backups_on.includes(node.name) ? "cool" : trouble;
     const [side, above] = labelled ? [10, 32] : [3, 3];
     const grid = fit(fullest, box.width - 2 * side, box.height - above - side, 1);
@@ -76,7 +76,7 @@ export function drawMap(latest) {
 }
 
 function drawLabel(pen, node, box, trouble) {
-  const note = trouble ? node.state : `${brief(node.commits)}/s`;
+  const note = node.state !== "up" ? node.state : `${brief(node.commits)}/s`;
   pen.font = font(12);
   pen.textAlign = "right";
   pen.fillStyle = colour(trouble ?? "faint");
@@ -120,8 +120,10 @@ function showTip(node) {
     `${whole(node.commits)} commits a second for its clients`,
     `Serves ${node.partitions.length} partitions, backs up ${node.backups}`,
     `${size(node.bytes).join(" ")} of rows`,
+    node.vitals?.memory_bytes ? `Memory: ${size(node.vitals.memory_bytes).join(" ")} of ${size(node.vitals.memory_limit).join(" ")}` : "",
+    Number.isFinite(node.vitals?.disk_free_bytes) ? `Disk: ${size(node.vitals.disk_free_bytes).join(" ")} free` : "",
     node.backups_on.length ? `Its backups: ${node.backups_on.join(", ")}` : "",
-  ].join("\n");
+  ].filter(Boolean).join("\n");
   const [x, y] = pointer;
   tip.style.left = `${canvas.offsetLeft + (x > canvas.clientWidth - 270 ? x - 266 : x + 16)}px`;
   tip.style.top = `${canvas.offsetTop + Math.min(y + 16, HEIGHT - tip.offsetHeight)}px`;

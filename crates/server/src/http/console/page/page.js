@@ -6,6 +6,7 @@ import { drawMap } from "./map.js";
 import { drawPlot } from "./plot.js";
 
 const EVENT_TONES = { down: "bad", failover: "warm", move: "cool", up: "calm" };
+const SEVERITY_TONES = { page: "bad", ticket: "warm", notice: "cool" };
 const unbroken = (text) => text.replaceAll("-", "-\u2060");
 const byId = (id) => document.getElementById(id);
 
@@ -24,6 +25,29 @@ function health(text, tone) {
   Object.assign(byId("health"), { textContent: text, className: tone });
 }
 
+function drawFindings(findings) {
+  const headline = findings.find(({ severity, name }) => severity !== "notice" || ["moving", "no_cluster"].includes(name));
+  if (headline) health(headline.text, SEVERITY_TONES[headline.severity]);
+  else health("All partitions are serving, with two copies each", "calm");
+  byId("findings").hidden = !findings.length;
+  byId("findings").replaceChildren(...findings.map(({ severity, text, advice }) =>
+    element("li", [element("i", "", SEVERITY_TONES[severity]), `${text}. `, element("small", advice.replaceAll("`", ""))])));
+}
+
+function drawLimits({ nodes, findings }) {
+  const tone = (...names) => SEVERITY_TONES[findings.find(({ name }) => names.includes(name))?.severity] ?? "";
+  const worst = (measure) => nodes
+    .map((node) => [node.vitals && measure(node.vitals), node.name])
+    .filter(([value]) => Number.isFinite(value))
+    .sort(([one], [other]) => other - one)[0];
+  const memory = worst((it) => it.memory_bytes && it.memory_bytes / it.memory_limit);
+  figure("memory", memory ? `${whole(100 * memory[0])}%` : "–", memory?.[1], tone("memory_full"));
+  const disk = worst((it) => -(it.disk_free_bytes ?? NaN));
+  figure("disk", disk ? size(-disk[0]).join(" ") : "–", disk?.[1], tone("disk_full"));
+  const lag = worst((it) => it.archive_lag_seconds);
+  figure("archive", lag ? lag[0].toFixed(1) : "none", lag ? "s" : "", tone("archive_behind", "archive_failing", "archive_stale"));
+}
+
 function survived(resilience) {
   if (!resilience) return ["–"];
   const losses = [["a zone", resilience.zone], ["a machine", resilience.machine]];
@@ -35,12 +59,14 @@ function survived(resilience) {
 const number = (text) => element("td", text, "number");
 
 function party(who) {
-  if (!who?.pid) return element("td", element("small", "no session"));
-  const cell = element("td", [element("small", `pid ${who.pid} `), element("code", who.statement ?? "")]);
-  return Object.assign(cell, { title: who.statement ?? "" });
+  if (!who) return element("td", element("small", "no session"));
+  const cell = element("td", [element("small", `pid ${who.pid}, ${who.state} `), element("code", who.statement)]);
+  return Object.assign(cell, { title: who.statement });
 }
 
-function drawQueues(queues) {
+function drawQueues({ queues, more_queues }) {
+  const all = queues.length + more_queues;
+  byId("queue-count").textContent = `(${more_queues ? `${queues.length} of ` : ""}${whole(all)} lock${all === 1 ? "" : "s"})`;
   byId("queues-panel").hidden = !queues.length;
   byId("queues").replaceChildren(...queues.map(({ table, key, waiters, longest_ms, holder, waiter }) =>
     element("tr", [
@@ -52,28 +78,31 @@ function drawQueues(queues) {
     ])));
 }
 
+const code = (text) => Object.assign(element("td", element("code", text)), { title: text });
+
+function drawRunning(running) {
+  byId("running-panel").hidden = !running.length;
+  byId("running").replaceChildren(...running.map(({ statement, application, state, pid, millis }) =>
+    element("tr", [code(statement), element("td", application), element("td", state), number(`${pid}`), number(`${brief(millis / 1000)} s`)])));
+}
+
 function drawStatements(statements) {
-  const rows = statements.map(({ text, share, calls_a_second, mean_ms, errors_a_second }) =>
+  for (const button of byId("orders").querySelectorAll("button")) button.ariaPressed = button.value === order;
+  const sorted = statements.toSorted((one, other) => other[order] - one[order]);
+  const rows = sorted.map(({ text, share, calls_a_second, mean_ms, longest_ms, errors_a_second }) =>
     element("tr", [
-      Object.assign(element("td", element("code", text)), { title: text }),
+      code(text),
       number(`${whole(100 * share)}%`),
-      ...[calls_a_second, mean_ms, errors_a_second].map((value) => number(brief(value))),
+      ...[calls_a_second, mean_ms, longest_ms, errors_a_second].map((value) => number(brief(value))),
     ]));
   const none = element("tr", element("td", element("small", "None has ended since the console was opened.")));
   byId("statements").replaceChildren(...(rows.length ? rows : [none]));
 }
 
 function draw(view) {
-  const { nodes, partition_count: all, serving, stalled, replicated } = view;
+  const { nodes, partition_count: all, replicated } = view;
   const down = nodes.filter((node) => node.state === "down").length;
-  if (!all) health("Not in a cluster yet", "warm");
-  else if (stalled) health(`${whole(stalled)} of ${whole(all)} partitions are not serving`, "bad");
-  else if (serving < all) health(`${whole(all - serving)} of ${whole(all)} partitions are changing hands`, "warm");
-  else if (view.queues[0]?.longest_ms >= 1000) health(`Serving, but a lock on ${view.queues[0].table} holds transactions up`, "warm");
-  else if (nodes.length === 1) health("One node alone: no replicas", "warm");
-  else if (replicated < all) health("Serving, but some partitions lack a whole replica", "warm");
-  else if (down) health(`Serving, with ${down} of ${whole(nodes.length)} nodes down`, "warm");
-  else health("All partitions are serving, with two copies each", "calm");
+  drawFindings(view.findings);
   byId("source").textContent = `seen from ${view.source} at ${clock(view.at)}`;
 
   const last = view.history.at(-1);
@@ -86,9 +115,11 @@ function draw(view) {
   figure("survives", ...survived(view.resilience));
 
   drawPlot(byId("throughput"), view, [["refusals", "bad"], ["commits", "calm"]]);
-  drawPlot(byId("latency"), view, [["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
+  drawPlot(byId("latency"), view, [["longest_ms", "bad"], ["p50_ms", "cool"], ["p99_ms", "warm"]], { logarithmic: true });
   drawMap(nodes);
-  drawQueues(view.queues);
+  drawLimits(view);
+  drawQueues(view);
+  drawRunning(view.running);
   drawStatements(view.statements);
 
   byId("hot-rows").replaceChildren(...view.hot_rows.map(({ table, key, node, rate }) => {
@@ -101,19 +132,37 @@ function draw(view) {
 }
 
 let view;
-addEventListener("resize", () => view && draw(view));
+let order = "share";
+let watchdog;
+
+const isStale = () => document.body.className === "stale";
+const redraw = () => view && !isStale() && draw(view);
+
+function markStale() {
+  document.body.className = "stale";
+  health("This node does not answer; any other serves the same page", "bad");
+}
+
+addEventListener("resize", redraw);
+byId("orders").onclick = ({ target }) => {
+  order = target.value ?? order;
+  redraw();
+};
 
 for (;;) {
-  const pause = new Promise((resolve) => setTimeout(resolve, view?.refresh_ms ?? 1000));
+  const interval = view?.refresh_ms ?? 1000;
+  const pause = new Promise((resolve) => setTimeout(resolve, interval));
+  // A paused node accepts the request, and says nothing.
+  watchdog = setTimeout(markStale, 3 * interval);
   try {
     const address = new URL("console/view", location.origin + location.pathname);
     const response = await fetch(address, { signal: AbortSignal.timeout(20_000) });
     view = await response.json();
     document.body.className = "";
   } catch {
-    document.body.className = "stale";
-    health("This node does not answer; any other serves the same page", "bad");
+    markStale();
   }
-  if (view && !document.body.className) draw(view);
+  clearTimeout(watchdog);
+  redraw();
   await pause;
 }

@@ -49,8 +49,11 @@ export function drawPlot(canvas, view, series, { logarithmic = false } = {}) {
   series.forEach(([field, tone], index) => {
     const known = samples.filter((sample) => sample[field] !== null);
     if (!known.length) return;
-    const line = `M${known.map((sample) => `${x(sample.at)} ${y(sample[field])}`).join("L")}`;
-    if (index === series.length - 1) {
+    // A sample with no value leaves a gap.
+    const line = samples
+      .map((sample, at) => sample[field] === null ? "" : `${at && samples[at - 1][field] !== null ? "L" : "M"}${x(sample.at)} ${y(sample[field])}`)
+      .join("");
+    if (index === series.length - 1 && known.length === samples.length) {
       pen.fillStyle = pen.createLinearGradient(0, top, 0, bottom);
       pen.fillStyle.addColorStop(0, `${colour(tone)}44`);
       pen.fillStyle.addColorStop(1, `${colour(tone)}05`);

@@ -14,8 +14,8 @@ CORES   := $(shell nproc)
 TESTS   := --workspace --locked
 SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
-.PHONY: build build-quick package demo stop test prepare-tests build-tests nextest clients applications previous-release \
-    test-checker test-s3 test-applications test-upgrade test-known-issues test-training test-faults test-promises \
+.PHONY: build build-quick package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
+    test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-training test-faults test-promises \
     soak simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
@@ -30,6 +30,11 @@ build-quick: packages
 package: build
 	@scripts/install-packages debian
 	package=$$(packaging/build $(BINARY) dist) && packaging/test "$$package"
+
+# An OCI image in dist/.
+image: build
+	@scripts/install-packages image
+	packaging/image $(BINARY) dist
 
 # Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
 demo: build-quick stop
@@ -145,6 +150,11 @@ test-applications: applications
 
 applications:
 	crates/server/tests/applications/install
+
+# The files of packaging/ in the programs that they are for, and the console in a browser.
+test-deploy: build-quick
+	@scripts/install-packages deploy
+	SHARDLINE=$(BINARY) /usr/bin/python3 -B -m unittest discover --start-directory tests/deploy $(ARGS)
 
 # The continuous archive, in a real S3-compatible server.
 test-s3: packages

@@ -20,6 +20,7 @@ What no single node can know, a dead node or a partition that nobody leads, stay
 | p99 improved in an outage | It counted commits | It counts errors too, and the age of each statement that has not ended. Those count once in a sample, so a few stuck clients among many commits show only in the new line of the longest wait |
 | A gap was drawn as a straight line | Two rounds up to 90 s apart made one sample | A gap of over 7 s is filled from the nodes' pasts |
 | Red during moves | Nodes answer at different moments, so a partition that swaps can seem to have no primary | That counts only after 3 s, unless the primary's node is silent |
+| Found in the trial: with a node down, the survey of locks took 3 s, and the page with it | Each of its three rounds waits for that node | The page shows the last survey if the new one is late |
 | Green while its node was paused | The fetch waited 20 s | A timer of three rounds, apart from the fetch |
 
 ## The line of a `COPY`

@@ -73,6 +73,9 @@ fn a_monitor_reads_the_statistics_of_every_database() {
     for view in ["pg_stat_bgwriter", "pg_stat_archiver", "pg_stat_database_conflicts"] {
         admin.batch_execute(&format!("TABLE {view}")).unwrap();
     }
+    // Prometheus's exporter takes no NULL in these.
+    let nulls = "SELECT count(*) FROM pg_settings, pg_stat_bgwriter WHERE short_desc IS NULL OR stats_reset IS NULL";
+    assert_eq!(ask(&mut admin, nulls), "0");
     ask(&mut admin, "SET ROLE stranger");
     assert_eq!(ask(&mut admin, size), "");
     let rows = "SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 'wallets'";

@@ -98,7 +98,7 @@ pub fn later_tables() -> Vec<SystemTable> {
         SystemTable::catalog("pg_stat_archiver", "", |_| Vec::new()),
         SystemTable::catalog(
             "pg_stat_bgwriter",
-            "checkpoint_write_time=0 checkpoint_sync_time=0",
+            "checkpoint_write_time=0 checkpoint_sync_time=0 stats_reset=2000-01-01",
             |_| vec![Vec::new()],
         ),
     ]

@@ -15,7 +15,7 @@ use crate::catalog::Oid;
 const MOST_WAITS_FOR_ROWS: usize = 2000;
 
 /// Since cluster version 6.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct LockQueue {
     /// A table with its database and schema, or else what kind of lock it is.
     pub table: String,
@@ -28,7 +28,7 @@ pub struct LockQueue {
 }
 
 /// Since cluster version 6.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Party {
     pid: u32,
     state: &'static str,

@@ -310,7 +310,7 @@ pub fn settings(run: &Run) -> Vec<Record> {
         Some(record! {
             name: parameter.name, setting: setting, unit: unit, vartype: vartype, source: source,
             context: if parameter.is_fixed() { "internal" } else { "user" },
-            boot_val: parameter.in_base_unit(parameter.default).0,
+            short_desc: "", boot_val: parameter.in_base_unit(parameter.default).0,
             reset_val: parameter.in_base_unit(reset).0,
         })
     });

@@ -25,6 +25,9 @@ use axum::routing::get;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use shardline_replication::{Member, Status};
+use shardline_sql::LockQueue;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use crate::certs::{Credentials, NodeCredentials};
 use crate::health::Facts;
@@ -42,6 +45,10 @@ const NODE_STATSS_A_SECOND: u64 = 250;
 /// Any shorter is the usual wait for another's commit.
 const LONG_WAIT: Duration = Duration::from_millis(250);
 const QUEUES_SHOWN: usize = 50;
+/// A survey of the locks waits seconds for a node that is down, and the page must not.
+const SURVEY_WAIT: Duration = Duration::from_millis(300);
+/// After so long unwatched, the last survey is not shown.
+const QUEUES_LAST: Duration = Duration::from_secs(5);
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 6] = [
@@ -77,6 +84,8 @@ impl Caller {
 struct Console {
     caller: Arc<Caller>,
     watch: Watch,
+    /// The last survey's, and the survey that is under way.
+    queues: (Vec<LockQueue>, Option<JoinHandle<Vec<LockQueue>>>),
     /// The last view as JSON, and until when it is fresh enough.
     latest: Option<(Bytes, Instant)>,
 }
@@ -86,7 +95,12 @@ pub fn routes(node: &Handle, credentials: Option<Credentials>) -> Router<Handle>
     let (caller, kept) =
         (Arc::new(Caller { credentials, api }), Arc::<Mutex<past::Kept>>::default());
     tokio::spawn(past::keep(node.clone(), kept.clone(), caller.clone()));
-    let console = Arc::new(Mutex::new(Console { caller, watch: Watch::default(), latest: None }));
+    let console = Arc::new(Mutex::new(Console {
+        caller,
+        watch: Watch::default(),
+        queues: Default::default(),
+        latest: None,
+    }));
     let (own, latest, wards) = (kept.clone(), kept.clone(), kept);
     let mut router = Router::new()
         .route(
@@ -145,17 +159,30 @@ impl Console {
             let pasts = past::collect(&self.caller, &members, |name| view.is_down(name));
             self.watch.recall(&pasts, &mut view);
         }
+        if !is_held_up || self.latest.as_ref().is_none_or(|(_, until)| began > *until + QUEUES_LAST)
+        {
+            self.queues = Default::default();
+        }
         if is_held_up {
-            let survey =
-                async |shard: Rc<Shard>| shard.frontend.sessions.lock_queues(LONG_WAIT).await;
-            view.queues = tokio::runtime::Handle::current().block_on(node.inquire(survey));
-            view.more_queues = view.queues.len().saturating_sub(QUEUES_SHOWN);
-            view.queues.truncate(QUEUES_SHOWN);
+            let queues = self.survey_locks(node);
+            view.more_queues = queues.len().saturating_sub(QUEUES_SHOWN);
+            view.queues = queues.iter().take(QUEUES_SHOWN).cloned().collect();
         }
         view.findings = findings::of(&view);
         let json = Bytes::from(serde_json::to_vec(&view).expect("a view is plain data"));
         // A little short, so that a page that asks on time never gets the same view twice.
         self.latest = Some((json.clone(), began + Duration::from_millis(refresh_ms * 9 / 10)));
         json
+    }
+
+    fn survey_locks(&mut self, node: &Handle) -> &[LockQueue] {
+        let ((queues, under_way), node) = (&mut self.queues, node.clone());
+        let survey = async |shard: Rc<Shard>| shard.frontend.sessions.lock_queues(LONG_WAIT).await;
+        let task = under_way
+            .get_or_insert_with(|| tokio::spawn(async move { node.inquire(survey).await }));
+        if let Ok(ended) = tokio::runtime::Handle::current().block_on(timeout(SURVEY_WAIT, task)) {
+            (*queues, *under_way) = (ended.unwrap_or_default(), None);
+        }
+        queues
     }
 }

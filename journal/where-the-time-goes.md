@@ -10,3 +10,101 @@ One machine cannot answer these, since its nodes share a kernel, a disk and a lo
 3. Does `production`, with its feed and its archive, hold 220,000 a second through a zone's loss, the rebuild and its return?
 
 Nine machines first rehearse the script, with the large cluster's 3,200 partitions.
+
+## The method
+
+Commit `69be913b`, optimised but without LTO or a profile, ran on 200 virtual machines of four CPUs in three zones. MinIO and the feed's reader had one more.
+The load was `production` with its archive, from 54,000 clients with timeouts of 1.5 s. There was no TLS.
+**The machines and the rate are full size, but the data is not:** 38 million riders are about 3 GB of rows, where Kestrel has 3 TB. These machines have 8 GB of disk each.
+
+Every machine sampled `/proc` and `/metrics` every two seconds, and timed a bare TCP round trip 100 times a second beside the load. The phases are the nodes' own (`shardline_transaction_cohort_seconds_total`).
+The machines' traffic goes through tunnels that use their own CPUs, and their hosts are shared. Each row is **one run**, and all but the first are shorter than a minute.
+
+| Run | Offered | Served | Cross-shard p50 / p99, ms | Failed |
+|---|--:|---|---|--:|
+| **A. Kestrel's mix** | 220,000 | **216,000 for 10 s, and then 40,000 to 110,000, before any fault** | 130 / 1,100 in those 10 s | 149,365 |
+| B. Without households | 220,000 | All for 28 s; 110,000 to 180,000 after a zone was cut off | 120 / 530 before that | 11,075 |
+| C. Without households, reports or reads of the hot account | 220,000 | All | 76 / 342 | 0 |
+| D. Kestrel's mix | 110,000 | All | 46 / 279 | 0 |
+
+After all four, each wallet agreed with its statement, and no money had appeared or vanished. The check of each account [did not end](#what-else-it-showed), and acknowledged commits were not counted against the rows.
+
+## The table
+
+**The limit.** A cross-shard payment needs five round trips in a row: client to gateway, gateway to coordinator, the prepare, its backup, and the decision's backup. It also needs two syncs, of 0.6 ms each.
+A bare round trip took 1.6 ms on idle machines, so the limit is **9 ms**. Beside the load it took 4.6 ms, and 15 at p99, which makes it 24 ms. The target for the p99 is seven bare ones: 105 ms.
+
+| | The limit | A, seconds 2 to 12 | C | D |
+|---|--:|--:|--:|--:|
+| Bare round trip beside the load, p50 / p99, ms | 1.6 / 5.1 | 5.5 / 24, partly after the collapse | 4.6 / 15 | 2.6 / 9.5 |
+| **The typical payment** (the mean of the power of two that holds the median), ms | 9 | **95** | **91**; the faster 47% took 45 | **44** |
+| Waiting for votes | 3.8 | 40 | 45 | 15 |
+| Held for a ticket or a cut | 0 | 19 | 12.5 | 11 |
+| The decision's sync and backup | 2.2 | 14.5 | 15 | 7 |
+| Gateway to coordinator and back | 1.6 | 15 | 16.5 | 6 |
+| Running statements; locks, last agents and retries; admission | Under 0.1 | 1.4; 3; 1.2 | 1.1; 0.7; 0 | 0.6; 3.3; 0 |
+| **The slowest 1%** (the power of two that holds the p99), ms | | **1,506** | **331** | **173** |
+| Waiting for votes | | 30 | 136 | 36 |
+| Held for a ticket or a cut | | 24 | 33 | 79 |
+| The decision, and the gateway's trips | | 73 | 120 | 37 |
+| Locks, last agents, turns and retries | | 1,366 | 37 | 20 |
+
+The phases leave out the client's own round trip.
+
+| What the four CPUs did in run C, % of their time | Median machine | 90th percentile | Worst |
+|---|--:|--:|--:|
+| Computing: the shards, with their system calls | 13 | 15 | 21, the hot account's |
+| Sending and storing: the tunnel and the kernel's workers | 32 | 38 | 42 |
+| The load generator, on two machines of three | 2.5 | 2.7 | 3 |
+| Idle while the disk works | 5 | 6 | 10 |
+| Idle, waiting for other machines | 32 | 39 | 58 |
+| Taken by the host | 12 | 41 | 63 |
+| And: the log had a sync under way | 73 | 80 | 87 |
+
+A shard waited for a CPU about as long as it ran. Each machine sent 14,500 packets a second, of which 8,000 were the node's own to its peers.
+
+| Phase | Half of the machines | 90% | The last |
+|---|--:|--:|--:|
+| Loading 42 million rows, with their indexes, s | 57 | 60 | 62 |
+| A gateway's median transaction in C, ms | 53 | 71 | 110 |
+| A backup's acknowledgment in C, median, ms | 8 | 22 | 59 |
+| A sync in C, mean, ms | 0.8 | 2.7 | 13 |
+| A link's gap in C, ms | 0.3 | 29 | 50, the ceiling |
+
+**Why the last were last: their hosts took their CPUs.** A machine's stolen time correlates with its gateway's median at 0.8, and with its syncs' time at 0.8. The slow ones sent fewer packets, not more.
+But a payment needs about eight machines, so most payments meet one of the slowest tenth. **The machines mostly waited, so the cure is in how they coordinate.**
+
+## What made them wait
+
+1. **A cut paused commits until the slowest of 200 machines had answered.** In A and B a quarter of all commits were paused, with their locks, and three cuts in four were spoilt.
+   A read of a busy wallet that waits too long asks for a snapshot, whose pause makes more such reads wait. In B those grew from 40 to 400 a second.
+2. **Links' gaps opened on stolen time, not on queues.** A tenth of the machines had gaps of 29 ms or more, though the standing queue was zero on nine in ten.
+3. **Healthy nodes were failed over as slow:** 8 partitions a second in the idle cluster, and 10 to 60 under load. Each is moved back, aborts its open transactions, and can spoil a cut.
+4. **Households then passed their limit.** A's last agents ran 36,000 attempts a second and committed 1,500. Waiters sent up to a million deadlock probes a second, and the retrying clients soon had every connection.
+5. **A ticket took 10 to 25 ms,** by way of a relay. That is half of a tap.
+6. **The hot account was hardly in shares:** 120 to 480 payments a second of 17,600.
+
+## Households by themselves
+
+[A patch](patches/household-trials.patch) has these trials. The simulator ran only the busy riders' transactions, each row at Kestrel's rate, on 18 or 36 nodes, with one seed.
+They held with an extra round trip of 28 ms, with 62% of the median machine stolen, through a zone's loss, and through a surge to three times the rate. One run at 30 ms collapsed.
+So the households are what breaks first, but **they did not break alone at the machines' round trips.** The first three causes come first.
+
+| At 28 ms | Probes a second | Transfers' p99, ms |
+|---|--:|--:|
+| As it is | 6,582 | 1,077 |
+| A waiter passes on only a ration of others' probes | 7,301 | 1,482 |
+| A waiter's rounds are eight round trips apart | 3,281 | 2,802 |
+| No waiter is wounded | 6,289 | 1,066 |
+| Two turns at a row, not eight | 11,142 | 2,528 |
+| Rows stay hot eight times as long | 8,786 | 1,482 |
+
+None was kept. **A wrong guess:** that probes multiply as they are passed on. Three in four are a waiter's own, sent again.
+
+## What else it showed
+
+- The feed's one reader ended 13 to 29 s behind, even at half the rate. Its node sent 17 to 30 MB a second through its tunnel. That is not traced.
+- The check of each account had not ended after 90 s, where the other two checks took 0.5 s. It joins 10,001 accounts to a grouping of the ledger. Those count as few, so every row of the ledger is fetched by its index through one node.
+- On nine machines, `--cores 1` and `--no-direct-io` changed the median by less than the hosts did: 37 and 26 ms by default, 45 and 35 with one core, and 29 and 37 with both.
+
+**What we got wrong.** The first run is void, since copying files to 200 machines took longer than the time allowed for it. That cost a sixth of the visit.

@@ -50,7 +50,8 @@ fn rewrite_cards(source: &Cluster) {
 
 #[test]
 fn any_instant_is_restored_with_its_files_and_so_is_one_table() {
-    let (source, target) = (cold(3), start(2));
+    // A split would read the restored rows into memory, and so delete the very files that are looked for.
+    let (source, target) = (cold(3), Cluster::start_with(2, &["--", "--no-splits"]));
     run(&source, CARDS);
     settle(&source);
     succeed(&mut archive(&source));
@@ -70,7 +71,7 @@ fn any_instant_is_restored_with_its_files_and_so_is_one_table() {
     eventually("the files have been let go", || (0..3).all(|it| on_disk(&source, it).is_empty()));
 
     succeed(&mut restore(&source, &target, before));
-    assert!(!on_disk(&target, 0).is_empty());
+    assert!((0..2).all(|node| !on_disk(&target, node).is_empty()));
     assert_eq!(digest(&target, "cards"), wanted);
     let again = target.connect(1).batch_execute("INSERT INTO cards VALUES (77, 'again')");
     assert_eq!(again.unwrap_err().code(), Some(&SqlState::UNIQUE_VIOLATION));

@@ -16,7 +16,7 @@ SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
 .PHONY: build build-quick package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
     test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-training test-faults test-promises \
-    soak simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
+    soak soak-cold simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
 build: packages
@@ -69,7 +69,7 @@ clients:
 
 # The black-box checker on the optimised build: every fault once, and each kind of work briefly.
 # It judges waits, so each run has eight cores: five for its nodes, and the rest for its clients.
-CHECKS := every-fault growth rights ledger feed splits shares archive two-disks delay
+CHECKS := every-fault growth rights ledger feed splits shares archive two-disks delay cold
 test-checker: build-checker
 	rm -rf target/tmp/check-*
 	@$(MAKE) $(SIDE_BY_SIDE) --jobs=$$(($(CORES) < 8 ? 1 : $(CORES) / 8)) $(CHECKS:%=timed-check-%)
@@ -107,6 +107,10 @@ check-archive:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --partitions 2 \
 	    --beside ledger,transfers,functions,sequences,copy,feed,switches --faults kill,add,pause,remove,drain-and-restart \
 	    --wrong-clock --restores 6 --standby --expect-events split_finished -- --split-size 2MB
+check-cold:
+	$(CHECKER) local --dir target/tmp/$@ --seconds 20 --rate 200 --partitions 4 \
+	    --beside ledger,transfers,constraints,pages,feed --faults kill,pause,empty-disk,kill-all \
+	    --restores 2 --expect-events cold_rows_merged,cold_row_warmed,file_fetched -- --cold-rows tiny
 check-two-disks:
 	$(CHECKER) two-disks --dir target/tmp/$@ --circumstances whole,after-failover
 
@@ -143,6 +147,10 @@ test-promises: build-checker
 # Payments, bulk writes, reports and kills for 30 minutes, within limits of memory and disk. Needs root.
 soak: build-quick
 	tests/soak $(ARGS)
+
+# The same length, with a history that grows to ten times the memory, and is then restored from its archive.
+soak-cold: build-quick
+	tests/soak-cold $(ARGS)
 
 # Frameworks, migration tools, ledgers and queues that were written for PostgreSQL, each on a cluster.
 test-applications: applications

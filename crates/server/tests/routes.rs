@@ -54,6 +54,12 @@ fn with_no_write_compiled_or_deferred() {
 }
 
 #[test]
+fn with_nearly_every_row_in_a_file() {
+    let flags = ["--partitions", "7", "--", "--cold-rows", "tiny"];
+    assert_same_as_postgres(&Cluster::start_with(3, &flags), 3);
+}
+
+#[test]
 fn with_every_join_repartitioned() {
     let cluster = Cluster::unstarted();
     let flags = ["--nodes", "3", "--partitions", "7"];

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::files::room::FileRoom;
 use crate::replica::Replica;
 use crate::timeouts::FAILOVER;
 use crate::{NodeId, PartitionId, Replication, ShardId, Time};
@@ -58,6 +59,7 @@ pub(crate) struct Ledger {
     /// Each with when it lapses.
     reservations: BTreeMap<Claim, (u64, Time)>,
     refused_until: Time,
+    pub files: FileRoom,
 }
 
 impl Ledger {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use crate::harness::{Cluster, ask, eventually};
+use crate::harness::{Cluster, ask, eventually, succeed};
+use crate::limits::bad_disks;
 
 const ROWS: u32 = 300;
 const SUM: &str = "SELECT count(*) || ' ' || sum(n) FROM t";
@@ -31,8 +32,12 @@ fn files(cluster: &Cluster, node: u16) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 fn count(cluster: &Cluster, event: &str) -> u64 {
-    let metrics = String::from_iter((0..3).map(|node| cluster.metrics(node)));
-    let lines = metrics.lines().filter(|line| line.contains(event));
+    (0..3).map(|node| count_on(cluster, node, event)).sum()
+}
+
+fn count_on(cluster: &Cluster, node: u16, name: &str) -> u64 {
+    let metrics = cluster.metrics(node);
+    let lines = metrics.lines().filter(|line| line.contains(name) && !line.starts_with('#'));
     lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
 }
 
@@ -101,4 +106,61 @@ fn damaged_files_are_repaired_and_lost_ones_give_an_error() {
     }
     restore(pair[1]);
     assert_eq!(ask(&mut cluster.connect(0), SUM), sum);
+}
+
+#[test]
+fn files_that_are_damaged_while_their_node_is_down_are_mended_before_the_cluster_is_whole() {
+    let (cluster, sum) = with_cold_table();
+    let [first, second] = holders(&cluster);
+    cluster.kill(first);
+    for (name, mut bytes) in files(&cluster, first) {
+        bytes[0] ^= 1;
+        fs::write(directory(&cluster, first).join(name), bytes).unwrap();
+    }
+    cluster.restart(first);
+    cluster.wait();
+    cluster.kill(second);
+    fs::remove_dir_all(cluster.node_dir(second).join("log")).unwrap();
+    cluster.restart(second);
+    assert_eq!(ask(&mut cluster.connect(0), SUM), sum);
+}
+
+#[test]
+fn a_disk_that_files_have_filled_refuses_new_rows_and_loses_none() {
+    const SIZE: u64 = 256 << 20;
+    let cluster = Cluster::unstarted();
+    let on_small_disk = bad_disks(&cluster);
+    fs::write(cluster.dir().join("size"), SIZE.to_string()).unwrap();
+    let flags = ["--nodes", "1", "--partitions", "4", "--", "--cold-rows", "real", "--no-splits"];
+    succeed(on_small_disk(cluster.start_command()).args(flags));
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, noise bytea)").unwrap();
+    let noise = "SELECT string_agg(sha512((id * 64 + n)::text::bytea), '' ORDER BY n) FROM generate_series(1, 64) n";
+    let insert = |first: u32| {
+        format!("INSERT INTO t SELECT id, ({noise}) FROM generate_series({first}, {first} + 99) id")
+    };
+    let (mut rows, mut refusals) = (0, 0);
+    // Flushes and merges that are under way make room for a while.
+    while refusals < 20 {
+        match client.batch_execute(&insert(rows)) {
+            Ok(()) => (rows, refusals) = (rows + 100, 0),
+            Err(error) => {
+                assert_eq!(error.code().unwrap().code(), "53100", "{error:?}");
+                refusals += 1;
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+        }
+    }
+    let stored = count_on(&cluster, 0, "shardline_cold_file_bytes");
+    assert!((SIZE / 4..SIZE).contains(&stored), "{stored} bytes in files");
+    assert!(count_on(&cluster, 0, "shardline_row_bytes") < stored / 4, "flushes failed first");
+
+    cluster.kill(0);
+    succeed(&mut on_small_disk(cluster.command(&["start"])));
+    let mut client = cluster.connect(0);
+    client.batch_execute("UPDATE t SET noise = noise WHERE id < 50").unwrap();
+    let sound = format!("SELECT count(*) FROM t WHERE noise = ({noise})");
+    assert_eq!(ask(&mut client, &sound), rows.to_string());
+    client.batch_execute("TRUNCATE t").unwrap();
+    eventually("there is room", || client.batch_execute(&insert(0)).is_ok());
 }

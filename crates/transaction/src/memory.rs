@@ -17,13 +17,19 @@ pub struct DiskRoom {
     pub for_log: u64,
     /// For the writes of those that are still open.
     pub for_transactions: u64,
+    /// For all its files of cold rows, if it flushes any.
+    pub for_files: Option<u64>,
     /// Whether it can take no more rows.
     pub is_short: bool,
 }
 
 impl DiskRoom {
-    pub const UNLIMITED: DiskRoom =
-        DiskRoom { for_log: u64::MAX, for_transactions: u64::MAX, is_short: false };
+    pub const UNLIMITED: DiskRoom = DiskRoom {
+        for_log: u64::MAX,
+        for_transactions: u64::MAX,
+        for_files: None,
+        is_short: false,
+    };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,6 +112,7 @@ impl State {
     pub fn set_disk_room(&mut self, room: DiskRoom) {
         self.memory.disk = room;
         self.replication.set_log_room(room.for_log);
+        self.replication.set_file_capacity(room.for_files);
         self.feed.set_log_room(room.for_log);
         self.set_memory_short(self.memory.is_short);
     }

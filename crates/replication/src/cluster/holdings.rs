@@ -61,10 +61,18 @@ impl Control<'_> {
             let epoch = Some(cx.route(partition)).filter(|it| it.has_copy_on(cx.me.node))?;
             let answers = |peer| peer == cx.me || cx.detector.is_live(peer, cx.now);
             let is_ready = summary.row_bytes.is_some() && epoch.peers().all(answers);
-            let bytes = summary.row_bytes.unwrap_or(0);
+            let of_files = cx.ledger.files.weight(partition, cx.ledger.capacity, cx.now);
+            let bytes = summary.row_bytes.map_or(0, |it| it.max(of_files));
             Some(Holding { partition, epoch: epoch.number, bytes, is_ready })
         });
-        Holdings { capacity: cx.ledger.capacity, replicas: replicas.collect() }
+        let (replicas, mut capacity) = (Vec::from_iter(replicas), cx.ledger.capacity);
+        // A replica weighs more on a smaller disk, which the driver cannot know. So a node that has had to refuse
+        // one says that it is too full to take any, though not so full that it must shed some.
+        if cx.ledger.files.has_lately_refused(cx.now) {
+            let held = replicas.iter().map(|it| it.bytes).fold(0, u64::saturating_add);
+            capacity = capacity.map(|it| it.min(held.saturating_mul(100) / (ADMIT_PERCENT + 1)));
+        }
+        Holdings { capacity, replicas }
     }
 
     /// Whether this node has no memory to spare for replicas that are no longer needed.

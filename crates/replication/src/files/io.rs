@@ -13,8 +13,8 @@ use super::WorkId;
 use super::lost::Finding;
 use crate::{NodeId, PartitionId, Replication};
 
-/// The files that a node's disk durably has, with their lengths.
-pub type Inventory = BTreeMap<PartitionId, BTreeMap<FileId, u64>>;
+/// The files that a node's disk durably has. One without a length is read through before it counts as held.
+pub type Inventory = BTreeMap<PartitionId, BTreeMap<FileId, Option<u64>>>;
 
 /// Any number may run at once, in any order. Each one's result goes to the shard that it came from.
 pub struct FileWork {
@@ -222,10 +222,8 @@ pub struct MemoryFiles {
 
 impl MemoryFiles {
     pub fn inventory(&self) -> Inventory {
-        let lengths = |disk: &MemoryDisk| {
-            disk.files.iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect()
-        };
-        self.partitions.iter().map(|(&partition, disk)| (partition, lengths(disk))).collect()
+        let unchecked = |disk: &MemoryDisk| disk.files.keys().map(|&file| (file, None)).collect();
+        self.partitions.iter().map(|(&partition, disk)| (partition, unchecked(disk))).collect()
     }
 
     /// The names and keys of new files follow from the seed, so give another each time.

@@ -24,6 +24,7 @@ pub(crate) mod fetch;
 mod io;
 pub(crate) mod lost;
 pub(crate) mod requests;
+pub(crate) mod room;
 pub(crate) mod spill;
 pub(crate) mod stock;
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_store::{File, FileId, JobId, Rows, Run, WeakRun};
 
+use super::archived::restored_runs;
 use super::fetch::Fetching;
 use super::io::Operation;
 use super::{FileTopic, Holding, Inventory, Notice};
@@ -26,6 +27,8 @@ pub(crate) struct Stock {
     surveyed: Option<Survey>,
     /// The files that its rows name, and that it has no sound copy of.
     pub(super) lacking: Vec<File>,
+    /// Of the files that its tables name, here or not.
+    table_bytes: u64,
     /// The files that its rows have no use for.
     unused: BTreeMap<FileId, Unused>,
     /// On a follower: the new files of the jobs that wait for it.
@@ -41,7 +44,7 @@ pub(crate) struct Stock {
 enum OnDisk {
     /// With its length.
     Sound(u64),
-    /// A read of it has failed. It stays until it is replaced, since its other blocks may be the only copy.
+    /// A read of it has failed, or it has yet to be checked. It stays until it is replaced, since its other blocks may be the only copy.
     Suspect,
     Deleting,
 }
@@ -71,7 +74,9 @@ impl Stocks {
     pub fn new(inventory: Inventory) -> Stocks {
         let mut stocks = Stocks::default();
         for (partition, files) in inventory {
-            files.into_iter().for_each(|(file, bytes)| stocks.of(partition).add(file, bytes));
+            for (file, bytes) in files {
+                stocks.of(partition).set(file, Some(bytes.map_or(OnDisk::Suspect, OnDisk::Sound)));
+            }
         }
         stocks
     }
@@ -145,6 +150,7 @@ impl Stock {
         let mut seen = BTreeSet::new();
         self.lacking =
             named().filter(|it| !self.holds(it) && seen.insert(it.id)).cloned().collect();
+        self.table_bytes = basis.rows.into_iter().flat_map(restored_runs).map(Run::bytes).sum();
         let named = BTreeSet::from_iter(named().map(|file| file.id));
         let is_unused = |file: &&FileId| !named.contains(file) && !jobs.contains(&file.job);
         let mut from_now = || {
@@ -219,6 +225,7 @@ impl Control<'_> {
         let commit_point = basis.as_ref().map(|it| it.commit_point);
         if let Some(basis) = &basis {
             stock.survey(basis, self.cx.local);
+            self.cx.ledger.files.hold(partition, stock.table_bytes, self.cx.local.now);
             stocked_at = basis.rows.filter(|_| stock.lacking.is_empty()).map(|_| basis.end);
             let garbage = stock.take_garbage(basis, self.cx.log.synced());
             if !garbage.is_empty() {

@@ -9,8 +9,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use shardline_store::Run;
+
 use super::Replica;
 use crate::context::Context;
+use crate::files::archived::restored_runs;
 use crate::ledger::{Ceiling, Claim};
 use crate::log::snapshot::SnapshotReceiver;
 use crate::message::Topic;
@@ -23,8 +26,8 @@ const RETAINED: u64 = 64;
 /// Since cluster version 6.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) enum RoomTopic {
-    /// The size of the sender's rows and tail. It answers a request for them, or asks who has room.
-    Offer(u64),
+    /// The size of the sender's rows and tail, and of its files. It answers a request for them, or asks who has room.
+    Offer { bytes: u64, file_bytes: u64 },
     /// In reply, from a node that does not follow the sender: it has reserved that much.
     Reserved,
     /// From a follower, for as long as it waits. It also says whether it can keep more records.
@@ -35,6 +38,7 @@ pub(crate) enum RoomTopic {
 #[derive(Default)]
 pub(super) struct Reservation {
     offered: Option<u64>,
+    file_bytes: u64,
     is_held: bool,
     pub is_waiting: bool,
     told_at: Time,
@@ -63,14 +67,16 @@ fn tell(cx: &mut Context, to: NodeId, partition: PartitionId, topic: RoomTopic) 
 impl Replica {
     pub fn offer_rows(&self, cx: &mut Context, to: NodeId) {
         if self.history.as_ref().is_some_and(|it| it.is_complete()) {
-            tell(cx, to, self.partition, RoomTopic::Offer(self.row_bytes() + self.tail_bytes()));
+            let bytes = self.row_bytes() + self.tail_bytes();
+            let file_bytes = self.rows().into_iter().flat_map(restored_runs).map(Run::bytes).sum();
+            tell(cx, to, self.partition, RoomTopic::Offer { bytes, file_bytes });
         }
     }
 
     pub(super) fn on_room_topic(&mut self, cx: &mut Context, from: Peer, topic: RoomTopic) {
         match topic {
-            RoomTopic::Offer(bytes) => {
-                self.reservation.offered = Some(bytes);
+            RoomTopic::Offer { bytes, file_bytes } => {
+                (self.reservation.offered, self.reservation.file_bytes) = (Some(bytes), file_bytes);
                 if self.awaits_rows() {
                     self.review_reservation(cx);
                 }
@@ -135,13 +141,22 @@ impl Replica {
     fn reserve_rows(&mut self, cx: &mut Context) -> bool {
         self.abandon_copy_if_overdrawn(cx);
         let (claim, bytes, now) = (Claim::Copy(self.partition), self.bytes_lacking(), cx.now);
+        let (partition, file_bytes) = (self.partition, self.reservation.file_bytes);
         if self.receiver.is_under_way() {
             cx.ledger.renew(claim, bytes, now);
+            cx.ledger.files.hold(partition, file_bytes, now);
             return true;
         }
         let ceiling = self.ceiling(cx);
-        let bytes = if now < self.reservation.retry_at { u64::MAX } else { bytes };
-        cx.ledger.reserve(claim, bytes, ceiling, now)
+        // As a last resort, the rows in memory get their second copy even if the files cannot.
+        let has_disk = matches!(ceiling, Ceiling::Overdraft)
+            || cx.ledger.files.fits(partition, file_bytes, now);
+        let bytes = if now < self.reservation.retry_at || !has_disk { u64::MAX } else { bytes };
+        let has_room = cx.ledger.reserve(claim, bytes, ceiling, now);
+        if has_room {
+            cx.ledger.files.hold(partition, file_bytes, now);
+        }
+        has_room
     }
 
     pub(super) fn review_reservation(&mut self, cx: &mut Context) {

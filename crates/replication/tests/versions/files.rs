@@ -519,6 +519,60 @@ fn a_partition_moves_only_to_a_node_that_has_its_files() {
 }
 
 #[test]
+fn a_file_that_was_damaged_while_its_node_was_down_does_not_count() {
+    let mut site = Site::of(3);
+    site.flush(1);
+    let ([primary, backup], file) = (site.pair(), site.named().pop_first().unwrap());
+    let sound = site.bytes_of(primary, file).clone();
+    site.bytes_of(backup, file)[9] ^= 1;
+    site.restart(backup);
+    site.settle();
+    site.pair().into_iter().for_each(|rank| assert_eq!(*site.bytes_of(rank, file), sound));
+}
+
+#[test]
+fn rebuilds_and_moves_pass_over_a_disk_that_has_no_room_for_the_files() {
+    for (is_drained, roomy) in [(false, 0), (false, 1), (false, 2), (true, 0), (true, 1), (true, 2)]
+    {
+        let mut site = Site::of(5);
+        site.flush(4);
+        let pair = site.pair();
+        let roomy = site.ranks().filter(|it| !pair.contains(it)).nth(roomy).unwrap();
+        let bytes = site.runs().iter().map(Run::bytes).sum::<u64>();
+        site.leave_room_only_on(&[pair[0], pair[1], roomy]);
+        for rank in site.ranks() {
+            let has_room = site.disk(rank).limit.is_none();
+            site.shard(rank).set_row_capacity(1 << 30);
+            site.shard(rank).set_file_capacity(Some(if has_room { 4 * bytes } else { bytes / 2 }));
+        }
+        site.run(2 * SECOND);
+        match is_drained {
+            true => site.drain(pair[1]),
+            false => site.away = vec![pair[1]],
+        }
+        site.run(40 * SECOND);
+        assert_eq!(site.files_on(roomy), site.named(), "{is_drained}, {roomy}");
+    }
+}
+
+#[test]
+fn filters_give_way_while_memory_is_short() {
+    let mut site = Site::of(1);
+    site.flush(2);
+    let read = |site: &mut Site| {
+        let (runs, keys) = (site.runs(), (0..site.rows).map(key).collect());
+        site.primary().start_file_work(PARTITION, Work::Get { runs, keys });
+        site.run(10);
+        site.primary().file_cache_bytes()
+    };
+    let all = read(&mut site);
+    site.primary().fit_file_cache(0, true);
+    assert!(read(&mut site) <= all / 2);
+    site.primary().fit_file_cache(usize::MAX, false);
+    assert_eq!(read(&mut site), all);
+}
+
+#[test]
 fn a_cluster_is_not_whole_while_a_primary_lacks_a_file() {
     let mut site = Site::of(3);
     site.flush(1);

@@ -59,6 +59,23 @@ int fdatasync(int file) {
     return is("failing") ? fail(EIO) : syscall(SYS_fdatasync, file);
 }
 
+/* Of a log's files, and of those of its cold rows. */
+static long bytes_in(int parent, const char *name, int is_cold) {
+    DIR *files = fdopendir(openat(parent, name, O_RDONLY | O_DIRECTORY));
+    long bytes = 0;
+    struct stat about;
+    for (struct dirent *file; files && (file = readdir(files));) {
+        if (fstatat(dirfd(files), file->d_name, &about, 0))
+            continue;
+        bytes += about.st_size;
+        if (S_ISDIR(about.st_mode) && (is_cold ? file->d_name[0] != '.' : !strcmp(file->d_name, "cold")))
+            bytes += bytes_in(dirfd(files), file->d_name, 1);
+    }
+    if (files)
+        closedir(files);
+    return bytes;
+}
+
 int fstatvfs(int directory, struct statvfs *out) {
     long left = LONG_MAX / 2;
     char path[PATH_MAX];
@@ -69,11 +86,7 @@ int fstatvfs(int directory, struct statvfs *out) {
         fclose(size);
     }
     *out = (struct statvfs){.f_frsize = 1, .f_blocks = left, .f_files = is("no-inodes")};
-    DIR *files = fdopendir(openat(directory, ".", O_RDONLY));
-    struct stat about;
-    for (struct dirent *file; (file = readdir(files));)
-        left -= fstatat(directory, file->d_name, &about, 0) ? 0 : about.st_size;
-    closedir(files);
+    left -= bytes_in(directory, ".", 0);
     out->f_bavail = left > 0 ? left : 0;
     return 0;
 }

@@ -43,6 +43,7 @@ impl State {
         if !moves_rows && spills.is_empty() && with_files.is_empty() {
             return Vec::new();
         }
+        self.replication.fit_file_cache(self.memory.room(), self.memory.is_short());
         for partition in with_files {
             self.replication.release_files_unless_archived(partition);
             if self.is_disk_short_for(partition) {

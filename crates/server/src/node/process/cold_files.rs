@@ -4,12 +4,14 @@
 //! slice of a file on its way to the disk, and then leaves the disk alone for as long as that took. A file is
 //! refused if it would take room that the log may need.
 
-use std::fs::{self, File};
+use std::cmp::Reverse;
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -29,9 +31,33 @@ const UNFINISHED: &str = "unfinished";
 /// An fsync of the log can wait for this much: a quarter of a millisecond at 2 GB/s.
 const SLICE_BYTES: usize = 512 << 10;
 
-/// Lists the files that are there, and makes sure that they would be after a power cut too.
+/// A start checks so much of the files that changed last, which takes about a second. Those are the ones that a
+/// power cut, or another program, can have damaged. To check all would make restarts as long as the history.
+const CHECKED_BYTES: u64 = 1 << 30;
+
 pub fn take_inventory(log: &Path) -> Result<Inventory> {
-    let (root, mut inventory) = (log.join(COLD), Inventory::new());
+    Ok(inventory_of(list_files(log)?, CHECKED_BYTES))
+}
+
+fn inventory_of(mut files: Vec<(PartitionId, FileId, Metadata)>, checked_bytes: u64) -> Inventory {
+    files.sort_by_key(|(.., it)| Reverse((it.ctime(), it.ctime_nsec())));
+    let (mut inventory, mut newer_bytes) = (Inventory::new(), 0);
+    for (partition, file, metadata) in files {
+        let length = (newer_bytes >= checked_bytes).then_some(metadata.len());
+        inventory.entry(partition).or_default().insert(file, length);
+        newer_bytes += metadata.len();
+    }
+    inventory
+}
+
+/// For a disk that has damaged its log, or that is a copy.
+pub fn check_all(inventory: &mut Inventory) {
+    inventory.values_mut().flat_map(|it| it.values_mut()).for_each(|length| *length = None);
+}
+
+/// It also makes sure that they would be there after a power cut.
+fn list_files(log: &Path) -> Result<Vec<(PartitionId, FileId, Metadata)>> {
+    let (root, mut files) = (log.join(COLD), Vec::new());
     let mut list = || -> io::Result<()> {
         for directory in fs::read_dir(&root)? {
             let directory = directory?;
@@ -41,8 +67,7 @@ pub fn take_inventory(log: &Path) -> Result<Inventory> {
             for entry in fs::read_dir(directory.path())? {
                 let entry = entry?;
                 if let Some(file) = entry.file_name().to_str().and_then(FileId::parse) {
-                    let files = inventory.entry(PartitionId(partition)).or_default();
-                    files.insert(file, entry.metadata()?.len());
+                    files.push((PartitionId(partition), file, entry.metadata()?));
                 } else if entry.path().extension().is_some_and(|it| it == UNFINISHED) {
                     fs::remove_file(entry.path())?;
                 }
@@ -54,7 +79,7 @@ pub fn take_inventory(log: &Path) -> Result<Inventory> {
     if root.exists() {
         list().with_context(|| format!("could not list {}", root.display()))?;
     }
-    Ok(inventory)
+    Ok(files)
 }
 
 /// Those in a partition's directory, and its own and its parent's.
@@ -67,7 +92,7 @@ pub struct IdleFiles(Arc<Shared>);
 
 impl IdleFiles {
     pub fn new(log: PathBuf) -> IdleFiles {
-        IdleFiles(Arc::new(Shared { log, turn: None, promised: Mutex::new(0) }))
+        IdleFiles(Arc::new(Shared { log, turn: None, promised: Mutex::new(0), stored: 0.into() }))
     }
 
     fn of(&self, partition: PartitionId) -> PartitionFiles {
@@ -119,10 +144,13 @@ struct Shared {
     turn: Option<FairMutex<()>>,
     /// The bytes of the files that are being written.
     promised: Mutex<u64>,
+    /// And of those that are there.
+    stored: AtomicU64,
 }
 
 impl FileWorkers {
-    pub fn new(log: PathBuf, cores: usize, archive: Arc<Monitor>) -> io::Result<FileWorkers> {
+    pub fn new(log: PathBuf, cores: usize, archive: Arc<Monitor>) -> Result<FileWorkers> {
+        let stored = list_files(&log)?.iter().map(|it| it.2.len()).sum::<u64>().into();
         let pool = |name: &str, threads: usize| {
             Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()
         };
@@ -137,15 +165,20 @@ impl FileWorkers {
                 log,
                 turn: Some(FairMutex::new(())),
                 promised: Mutex::new(0),
+                stored,
             }),
         })
     }
 
-    /// `log_bytes` is what the log's files take. It is left room to double.
+    pub fn stored_bytes(&self) -> u64 {
+        self.shared.stored.load(Relaxed)
+    }
+
+    /// So much of the disk is to stay free.
     pub fn start(
         &self,
         mut work: FileWork,
-        log_bytes: u64,
+        reserve: u64,
         deliver: impl FnOnce(FileDone) + Send + 'static,
     ) {
         let pool = match (work.is_read(), work.merged_bytes()) {
@@ -154,8 +187,7 @@ impl FileWorkers {
             (false, 0) => &self.writes,
             (false, _) => &self.merges,
         };
-        let mut disk =
-            PartitionFiles::new(self.shared.clone(), work.partition, log_bytes + 2 * SEGMENT_BYTES);
+        let mut disk = PartitionFiles::new(self.shared.clone(), work.partition, reserve);
         disk.to_come = work.merged_bytes();
         let (archive, partition) = (self.archive.clone(), work.partition);
         pool.spawn_blocking(move || {
@@ -210,8 +242,21 @@ impl PartitionFiles {
                 }
             }
         }
-        fs::rename(unfinished, path)?;
+        self.replace(path, bytes.len() as u64, || fs::rename(unfinished, path))?;
         sync_names(&self.directory)
+    }
+
+    /// Counts a step that leaves so many bytes at this path.
+    fn replace(
+        &self,
+        path: &Path,
+        bytes: u64,
+        step: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let before = fs::metadata(path).map_or(0, |it| it.len());
+        step()?;
+        self.shared.stored.update(Relaxed, Relaxed, |it| (it + bytes).saturating_sub(before));
+        Ok(())
     }
 }
 
@@ -234,7 +279,8 @@ impl Disk for PartitionFiles {
     }
 
     fn delete(&mut self, file: FileId) -> io::Result<()> {
-        match fs::remove_file(self.path(file)) {
+        let path = self.path(file);
+        match self.replace(&path, 0, || fs::remove_file(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result,
         }
@@ -274,10 +320,13 @@ mod tests {
         [&unfinished, &stranger].iter().for_each(|path| fs::write(path, "x").unwrap());
 
         let length = bytes.len() as u64;
-        assert_eq!(
-            take_inventory(log.path()).unwrap(),
-            [(PartitionId(7), [(FILE, length)].into())].into()
-        );
+        for (checked, known) in [(0, Some(length)), (1, None)] {
+            assert_eq!(
+                inventory_of(list_files(log.path()).unwrap(), checked),
+                [(PartitionId(7), [(FILE, known)].into())].into()
+            );
+        }
+        assert_eq!(files.shared.stored.load(Relaxed), length);
         assert!(!unfinished.exists() && stranger.exists());
         assert_eq!(files.read(FILE, 0..length).unwrap(), bytes);
         assert!(files.read(FILE, 1..length + 1).is_err());

@@ -17,6 +17,15 @@ use crate::node::shard::Room;
 /// A log usually takes two to three times its rows. The rest is for those of a neighbour that fails.
 const LOG_BYTES_PER_ROW_BYTE: u64 = 4;
 
+/// Files of cold rows may take this much of their room. The rest is for merges, and for the rows that change.
+const FILES_PERCENT: u64 = 85;
+
+/// What files must leave free, so that the log can double, or take half as much again as its rows should need.
+pub fn reserve_for_log(allocated: u64, rows: u64) -> u64 {
+    let needed = rows * LOG_BYTES_PER_ROW_BYTE * 3 / 2;
+    allocated.min(needed.saturating_sub(allocated)) + 2 * shardline_wal::SEGMENT_BYTES
+}
+
 pub struct DiskWatch {
     directory: File,
     is_short: Cell<bool>,
@@ -48,12 +57,15 @@ impl DiskWatch {
         (status == 0 && system.f_blocks > 0).then(|| blocks.saturating_mul(system.f_frsize))
     }
 
-    /// Lowers the room that memory leaves to what the disk can hold. `allocated` is for the log's files.
-    pub fn restrict(&self, room: Room, allocated: u64, rows: u64) -> Room {
+    /// Lowers the room that memory leaves to what the disk can hold. `allocated` is for the log's files, and
+    /// `files` for those of cold rows, on a node that flushes any.
+    pub fn restrict(&self, room: Room, allocated: u64, rows: u64, files: Option<u64>) -> Room {
         let Some(free) = self.free_bytes() else { return room };
         let for_log = free.saturating_add(allocated).saturating_sub(shardline_wal::OVERHEAD_BYTES);
         let capacity = for_log / LOG_BYTES_PER_ROW_BYTE;
-        let is_short = rows >= capacity;
+        let spare = free.saturating_sub(reserve_for_log(allocated, rows));
+        let for_files = files.map(|it| spare.saturating_add(it) / 100 * FILES_PERCENT);
+        let is_short = rows >= capacity || files > for_files;
         match (self.is_short.replace(is_short), is_short) {
             (false, true) => {
                 warn!(free, rows, "the disk is nearly full; refusing writes that add data")
@@ -69,7 +81,7 @@ impl DiskWatch {
         let for_copies = capacity + self.reclaimable.get() / LOG_BYTES_PER_ROW_BYTE;
         Room {
             row_capacity: room.row_capacity.min(for_copies).min(for_log / 2),
-            disk: DiskRoom { for_log, for_transactions, is_short },
+            disk: DiskRoom { for_log, for_transactions, for_files, is_short },
             ..room
         }
     }

@@ -13,6 +13,7 @@ use tokio::task::spawn_local;
 
 use super::cold_files::FileWorkers;
 use super::disk::Disk;
+use super::disk_space::reserve_for_log;
 use super::memory::Readings;
 use super::{Server, background};
 use crate::node::shard::{Host, Jobs, Room, Shard, Usage};
@@ -26,7 +27,8 @@ const CHECKS_PER_MEMORY: u64 = 32;
 
 pub struct Common {
     pub disk: Disk,
-    pub(super) files: FileWorkers,
+    pub files: FileWorkers,
+    pub(super) has_cold_rows: bool,
     pub(super) network: Arc<Network>,
     pub(super) memory: Readings,
     /// As each shard has last measured it.
@@ -88,7 +90,13 @@ impl Host for ShardHost {
     fn start_file_work(&mut self, work: FileWork) {
         let (results, waker) = (self.files_done.0.clone(), self.shard.driver.waker());
         self.files_awaited += 1;
-        self.common.files.start(work, self.common.disk.allocated_bytes(), move |done| {
+        let reserve = match work.is_read() {
+            true => 0,
+            false => {
+                reserve_for_log(self.common.disk.allocated_bytes(), self.common.memory.usage().rows)
+            }
+        };
+        self.common.files.start(work, reserve, move |done| {
             _ = results.send(done);
             waker.wake();
         });
@@ -138,6 +146,7 @@ impl ShardHost {
                 server.memory.room(usage),
                 allocated,
                 usage.rows,
+                self.common.has_cold_rows.then(|| self.common.files.stored_bytes()),
             ));
         }
         if let Some(room) = memory.room() {

@@ -98,6 +98,9 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let start = |replay| {
         let mut config = config.clone();
         promoted_files.get().inspect(|files| config.files.clone_from(files));
+        if config.is_copy || config.is_put_back || set_aside::BY_THIS_START.get().is_some() {
+            cold_files::check_all(&mut config.files);
+        }
         if is_new.get() {
             (config.is_copy, config.is_put_back) = (false, false);
             config.seeds.clear();
@@ -187,6 +190,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let common = Arc::new(Common {
         disk: Disk::start(log, (directory.log(), storage), queue, cpus.disk, wakers)?,
         files: cold_files::FileWorkers::new(directory.log(), count, archive.clone())?,
+        has_cold_rows: config.cold_rows.is_some(),
         network: peers.network.clone(),
         memory: Readings::new(count),
         starvation: vec![0.0; count].into(),

@@ -129,17 +129,15 @@ while its successor restarted.
 
 ## What is left
 
+[Disks, restarts and the soak](cold-rows-under-load.md) have their own entry.
+
 | Part | Today | Next |
 |---|---|---|
 | Keys | In the log, in the clear | Encrypt the log |
-| Damage | A restarted node counts its files as held without reading them, even if it found its log damaged. The scrub takes a week. So `cluster wait` can succeed with one sound copy, and [a read got 58030](promise-checks.md#the-promises-under-faults) | Check every file before it counts, at least after a damaged log |
 | Many small files | With `tiny`, a node fetched about 50 files a second on a crowded host, and [was not whole in 90 s](promise-checks.md#the-promises-under-faults) | Fetch and fsync small files in batches. Try `real` under the checker |
 | Reads elsewhere | A read waits for its whole file, and fails if the disk has no room for it | Ask for the block alone |
-| A full disk | A file is refused unless the log can still double, and a merge unless all of it fits. The job fails, and memory fills | Refuse new rows with 53100 at 85% of the disk, before that. Test it on a real small disk |
-| Moves | A learner must have every file, but the balancer counts only memory. A move to a full disk waits for ever, and delays each flush by 10 s | Add files to `Holdings` |
 | Failover | A replica that returns is taken back until the new backup is stocked, but only by the primary that failed over from it | Let the balancer prefer a node that has the files |
-| Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_` | Bytes on disk, and bytes with one copy |
-| Memory | Filters may take a third of the limit, and count as no partition's | Shrink the cache when memory is short (`Cache::set_limit`) |
+| Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_`, and `shardline_cold_file_bytes` has the bytes on disk | Show those in `cluster status`, with the bytes that have one copy |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |
 
 ## A holder that nobody watches
@@ -151,5 +149,9 @@ That changed the history of seed 1600000000089, which then stuck after an accept
 
 ## A restored node without files
 
-At `d534ea3c`, `any_instant_is_restored_with_its_files_and_so_is_one_table` failed once in nine runs, on a crowded host: just after the restore, the target's first node had no file. The test stopped before it compared the rows.
-It is not traced. Either the test assumes too much about where the files are by then, or a restore can succeed without them.
+`any_instant_is_restored_with_its_files_and_so_is_one_table` failed in 3 runs of 9 on a crowded host: just after the restore, the target's first node had no file.
+With the rows compared first, they were right each time. The first guess was that no flush had finished by the instant, but the source's counts showed five on each node.
+The target's log had the answer. A restored cluster splits at once if it has too few partitions for its nodes. A split reads cold rows into memory, and the target ran without
+`--cold-rows`, so it flushed none and deleted its files. The test's target no longer splits.
+
+So a restore of a large history needs `--cold-rows` on its target, and its first splits write all of that history again.

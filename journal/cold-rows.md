@@ -109,7 +109,7 @@ cargo test --test sql_files with_cold_rows
 cargo test --test cluster cold_rows::
 ```
 
-`SHARDLINE_COLD_ROWS=tiny` runs the black-box checker on cold rows, also with `--restores` and `--standby`. The random comparisons with PostgreSQL and the scale simulator have not been run on them.
+`SHARDLINE_COLD_ROWS=tiny` runs the black-box checker on cold rows, also with `--restores` and `--standby`. CI has one such run, and one of the random comparison with PostgreSQL. The scale simulator has not been run on them.
 
 ## What comes next
 

@@ -16,7 +16,7 @@ The node serves meanwhile. Older damage is still found only by a read, or by the
 
 ## A full disk
 
-A flush used to fail once the log could no longer double. Memory then filled, and rows were refused late and with the wrong code.
+A flush used to fail once the log could no longer double. Memory then filled, and rows were refused only when they outgrew what the log could hold, with no room left for merges.
 Now new rows get 53100 once files take 85% of their room. That room is what they have and what is free, less what the log may need.
 It is not 85% of the disk, since a large disk that is shared may be fuller than that and still have plenty.
 
@@ -62,7 +62,7 @@ Two things failed.
 | | Target | Found |
 |---|---|---|
 | Data that fits | 1% more instructions | 0.3% for `tap:production` and 0.4% for `pay:production`, in a debug build with the flag on and off |
-| `production` at ten times the limit | 85% of its rate | Not measured. The host was too busy to load that much |
+| `production` at ten times the limit | 85% of its rate | Not measured. The host was too busy to load that much. With 2.2 million payments in files and 3,000 a second, one node took 173 to 182 µs of CPU for each, and 188 to 195 with none: noise hides the cost. One payment in 50 read a block in vain |
 | Memory for a cold row | 2 bytes | [1.9 for small rows](cold-files.md#the-format). The index takes about 20 bytes for each 4 KiB, so by arithmetic these rows take about 5 |
 | Write amplification | 6 | 4.5 and 5.6, above |
 | A restart | As long as its hot rows take | 0.5 and 1.1 s to replay, with 240 to 380 MiB of files. The check of the newest files was added later |
@@ -71,6 +71,8 @@ The test that rolls a loaded cluster from release 0.5 and finalizes it passed on
 
 ## What is left
 
+- **The planner does not know that cold rows cost more through an index.** Kestrel's check of its accounts joins 5,000 of them to the ledger, and chose the index. Over 2.2 million cold rows it ran for minutes, where a scan took 1.3 s.
+  `look_up` reads one key at a time.
 - `--cold-dir`, and files in `cluster status`.
 - `CHECKPOINT` leaves a dropped column's values in the rows, in memory and in files alike.
 - A node without `--cold-rows` that splits a partition with files reads all its rows into memory, and has reserved no room for them.

@@ -184,6 +184,49 @@ fn constraints_go_by_the_current_rows_of_snapshot_tables() {
 }
 
 #[test]
+fn cascades_and_their_triggers_cannot_write_snapshot_tables() {
+    let (_cluster, [mut job, ..]) = start();
+    let schema = "CREATE TABLE routes (id int PRIMARY KEY, agency int REFERENCES agencies ON DELETE CASCADE);
+        INSERT INTO routes VALUES (1, 1);
+        CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE TG_ARGV[0]; RETURN OLD; END $$;
+        CREATE TRIGGER a BEFORE DELETE ON routes FOR EACH ROW
+            EXECUTE FUNCTION run('UPDATE wallets SET balance = 100 WHERE id = 7');
+        CREATE TRIGGER b AFTER TRUNCATE ON routes
+            EXECUTE FUNCTION run('UPDATE wallets SET balance = balance + 1 WHERE id = 7')";
+    assert_eq!(ask(&mut job, schema), "");
+    for (table, sql) in [
+        ("wallets", "DELETE FROM agencies"),
+        ("wallets", "TRUNCATE routes"),
+        ("routes", "DELETE FROM agencies"),
+    ] {
+        let block = format!("BEGIN; SET LOCAL shardline.snapshot_tables = {table}; {sql}");
+        assert_eq!(ask(&mut job, &block), "25006", "{table}: {sql}");
+        ask(&mut job, "ROLLBACK");
+    }
+}
+
+#[test]
+fn a_snapshot_table_is_not_read_with_other_partitions_than_it_had() {
+    let (_cluster, [mut job, mut other, _]) = start();
+    let schema = "CREATE TABLE trips (day int PRIMARY KEY) PARTITION BY LIST (day);
+        CREATE TABLE first PARTITION OF trips FOR VALUES IN (1); INSERT INTO trips VALUES (1)";
+    assert_eq!(ask(&mut job, schema), "");
+    for change in [
+        "CREATE TABLE second PARTITION OF trips FOR VALUES IN (2); UPDATE trips SET day = 2",
+        "ALTER TABLE trips DETACH PARTITION second; UPDATE second SET day = 3;
+            ALTER TABLE trips ATTACH PARTITION second FOR VALUES IN (3)",
+        "ALTER TABLE trips DETACH PARTITION second",
+    ] {
+        let block = "BEGIN; SET LOCAL shardline.snapshot_tables = trips; SELECT 1";
+        assert_eq!(ask(&mut job, block), "1");
+        assert_eq!(ask(&mut other, change), "");
+        let count = "SELECT count(*) FROM trips WHERE day < 3";
+        assert_eq!(ask(&mut job, count), "40001", "{change}");
+        ask(&mut job, "ROLLBACK");
+    }
+}
+
+#[test]
 fn the_log_of_lock_waits_names_the_cure() {
     let (cluster, [mut job, mut payment, mut observer]) = start();
     ask(&mut job, "BEGIN; INSERT INTO closing SELECT id, balance FROM wallets");

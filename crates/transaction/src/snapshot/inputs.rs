@@ -31,8 +31,11 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
-    fn spaces(&self) -> &[Space] {
-        if self.suspensions == 0 { &self.spaces } else { &[] }
+    /// A suspension lets no write through: a trigger could store what was read from the snapshot.
+    fn covers(&self, space: Space, mode: Mode) -> bool {
+        mode != Mode::Exists
+            && (self.suspensions == 0 || !mode.is_read())
+            && self.spaces.contains(&space)
     }
 }
 
@@ -48,9 +51,9 @@ pub(crate) struct Inputs {
 /// A branch's part.
 pub(crate) struct PinnedInputs(SharedPin, Selection);
 
-/// Since cluster version 6.
+/// With the number of suspensions. Since cluster version 6.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct InputSpaces(CutId, Vec<Space>);
+pub(crate) struct InputSpaces(CutId, Vec<Space>, u32);
 
 /// While it lives, nothing is read as an input.
 pub struct CurrentRows<'a>(Option<&'a Txn>);
@@ -66,7 +69,7 @@ impl Branch {
     #[inline(always)]
     pub fn input_pin(&self, space: Space, mode: Mode) -> Option<&SharedPin> {
         let PinnedInputs(pin, selection) = self.rare()?.inputs.as_ref()?;
-        (mode != Mode::Exists && selection.spaces().contains(&space)).then_some(pin)
+        selection.covers(space, mode).then_some(pin)
     }
 }
 
@@ -114,7 +117,7 @@ impl Txn {
     }
 
     pub fn is_input(&self, space: Space) -> bool {
-        self.with_selection(|it| it.spaces().contains(&space)) == Some(true)
+        self.with_selection(|it| it.covers(space, Mode::Shared)) == Some(true)
     }
 
     fn with_inputs<T>(&self, act: impl FnOnce(&mut Inputs) -> T) -> Option<T> {
@@ -134,14 +137,16 @@ impl Txn {
     pub(crate) fn send_inputs_to(&self, partition: PartitionId) {
         _ = self.with_attempt(|attempt, _| {
             let Inputs { snapshot, selection, .. } = attempt.rare()?.inputs.as_ref()?;
-            let spaces = InputSpaces(snapshot.cut()?.id, selection.spaces().to_vec());
+            let spaces =
+                InputSpaces(snapshot.cut()?.id, selection.spaces.to_vec(), selection.suspensions);
             attempt.queue(partition, Op::ReadInputs(Box::new(spaces)));
             Some(())
         });
     }
 
     /// In each partition: see `Op::ReadInputs`.
-    pub(crate) fn read_inputs(&self, InputSpaces(cut, spaces): InputSpaces) -> Result<(), Abort> {
+    pub(crate) fn read_inputs(&self, inputs: InputSpaces) -> Result<(), Abort> {
+        let InputSpaces(cut, spaces, suspensions) = inputs;
         let (here, is_wanted) = (self.partition(), !spaces.is_empty());
         let pin = self.shared.state().cuts.member.pin(cut, here).cloned();
         self.with_branch(|branch| {
@@ -154,7 +159,7 @@ impl Txn {
             } else if is_wanted && pin.is_none() {
                 return Err(Abort::Lost(here));
             }
-            let selection = Selection { spaces: spaces.into(), suspensions: 0 };
+            let selection = Selection { spaces: spaces.into(), suspensions };
             branch.make_rare().inputs = pin.map(|pin| PinnedInputs(pin, selection));
             Ok(())
         })?

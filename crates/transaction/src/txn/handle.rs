@@ -270,7 +270,7 @@ impl Txn {
         let admitted = self.with_engine(|primary, replication, engine| {
             let rows = primary.rows(replication);
             let branch = primary.branches.get_mut(&self.attempt)?;
-            branch.input_pin(key.space(), Mode::Shared).is_none().then_some(())?;
+            branch.input_pin(key.space(), Mode::Exclusive).is_none().then_some(())?;
             branch.writes.have_room_for_claims(replication.config()).then_some(())?;
             let (row, deltas) = (branch.writes.base(rows, key)?, branch.writes.deltas(key)?);
             let holds = match branch.is_speculative() {

@@ -68,15 +68,17 @@ impl Run {
             (self.session.snapshot_tables(), self.txn.inputs().unwrap_or_default());
         // The names keep their meaning, whatever the search path and the role become.
         for name in list.iter().filter(|it| **it != last_list).flat_map(|it| names_in(it)) {
-            tables.extend(self.leaves_named(&database.schema, name)?);
+            tables.extend(self.family_named(&database.schema, name)?);
         }
         let catalog = self.txn.catalog_of_inputs().await?;
         let at_cut = self.engine.database(&catalog, database.schema.database)?;
         let known = at_cut.schema.tables.values().filter(|it| known.contains(&it.space));
         tables.extend(known.map(|it| it.id));
-        let layout = |schema: &Schema, id| {
+        let layout = |schema: &Schema, id: &Oid| {
             let table = schema.tables.get(id);
-            job::encode(&table.map(|it| (it.space, &it.columns, &it.indexes, &it.distribution)))
+            let place = (schema.family(*id), table.map(|it| &it.partition_of));
+            let own = table.map(|it| (it.space, &it.columns, &it.indexes, &it.distribution));
+            job::encode(&(own, place))
         };
         if let Some(id) =
             tables.iter().find(|&id| layout(&at_cut.schema, id) != layout(&database.schema, id))
@@ -92,7 +94,7 @@ impl Run {
         Ok(self.txn.select_inputs(list.unwrap_or(last_list), spaces.collect())?)
     }
 
-    fn leaves_named(&self, schema: &Schema, name: &str) -> Result<Vec<Oid>> {
+    fn family_named(&self, schema: &Schema, name: &str) -> Result<Vec<Oid>> {
         let Some(id) = QualifiedName::within(name, |it| Ok(schema.find_relation(it)))? else {
             bail!(UNDEFINED_TABLE, "relation \"{name}\" in {SNAPSHOT_TABLES} does not exist");
         };
@@ -104,7 +106,7 @@ impl Run {
         if schema.leaves(id).any(|it| it.is_reference()) {
             refuse!("a reference table in {SNAPSHOT_TABLES}");
         }
-        Ok(schema.leaves(id).map(|it| it.id).collect())
+        Ok(schema.family(id))
     }
 
     /// A snapshot's rows refuse a lock for writing, but would take a shared one for a read.

@@ -5,7 +5,7 @@ use std::slice;
 
 use prefetch_index::prefetch_index;
 
-const CACHE_LINE: usize = 64;
+pub(crate) const CACHE_LINE: usize = 64;
 
 /// Starts loading a value, but nothing that it points to.
 #[inline(always)]
@@ -21,4 +21,10 @@ pub(crate) fn prefetch_first<T>(items: &[T], count: usize) {
     for line in 0..(count * size_of::<T>()).div_ceil(CACHE_LINE) {
         prefetch_index(origin, start.wrapping_add(line * CACHE_LINE));
     }
+}
+
+/// The same for one line. The offset may be past the end.
+#[inline(always)]
+pub(crate) fn prefetch_at(bytes: &[u8], offset: usize) {
+    prefetch_index(bytes, offset);
 }

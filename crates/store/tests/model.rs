@@ -1,6 +1,7 @@
 //! Trees and rows behave as `BTreeMap`s do, and pinned views never change.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -76,6 +77,15 @@ fn assert_same_range(tree: &Tree, model: &Model, from: &[u8], to: Option<&[u8]>,
     let mut actual = tree.range(from, to);
     let mut expected = (model.iter().map(|(key, value)| (&key[..], &value[..])))
         .filter(|(key, _)| *key >= from && to.is_none_or(|to| *key < to));
+    let (mut visited, mut rest) = (Vec::new(), Some(from));
+    while let Some(from) = rest {
+        let keep = |key: &[u8], value: &[u8]| {
+            visited.push((key.to_vec(), value.to_vec()));
+            ControlFlow::<()>::Continue(())
+        };
+        rest = tree.range(from, to).visit(turns as usize % 10_000, keep).continue_value().unwrap();
+    }
+    assert!(expected.clone().eq(visited.iter().map(|(key, value)| (&key[..], &value[..]))));
     for turn in 0.. {
         let (actual, expected) = match turns.rotate_left(turn) & 1 {
             0 => (actual.next(), expected.next()),

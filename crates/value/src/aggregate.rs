@@ -140,6 +140,7 @@ fn overloads(name: &str, operation: Operation) -> Vec<(Vec<Parameter>, Parameter
 
 impl Aggregate {
     /// For `min` and `max`: how its result compares with the other values.
+    #[inline]
     pub fn extreme(self) -> Option<std::cmp::Ordering> {
         match self.operation {
             Operation::Min => Some(std::cmp::Ordering::Less),
@@ -195,9 +196,26 @@ enum State {
 
 impl Accumulator {
     /// Takes in one row's arguments.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, arguments: &[Value]) -> Result<()> {
-        use Operation::{Collect, JsonArray, JsonObject, Stack};
+        match (arguments, &mut self.state) {
+            ([], _) => {}
+            ([Value::Int(int)], State::Whole(sum)) => *sum += i128::from(*int),
+            ([Value::Int(next)], State::Running(Value::Int(kept)))
+            | ([Value::TimestampTz(next)], State::Running(Value::TimestampTz(kept)))
+                if self.aggregate.extreme().is_some() =>
+            {
+                let is_least = self.aggregate.operation == Operation::Min;
+                *kept = if is_least { i64::min(*kept, *next) } else { i64::max(*kept, *next) };
+            }
+            _ => return self.add_any(arguments),
+        }
+        self.count += 1;
+        Ok(())
+    }
+
+    fn add_any(&mut self, arguments: &[Value]) -> Result<()> {
+        use Operation::{Average, Collect, JsonArray, JsonObject, Max, Min, Stack, Sum};
         match (self.aggregate.operation, arguments, &mut self.state) {
             (_, _, State::Collected(values)) => values.extend_from_slice(arguments),
             (Collect | Stack | JsonArray | JsonObject, _, _) => {
@@ -205,7 +223,11 @@ impl Accumulator {
             }
             (_, [Value::Null, ..], _) => return Ok(()),
             (Operation::Count, _, _) => {}
-            (_, [Value::Int(int)], State::Whole(sum)) => *sum += i128::from(*int),
+            (Min, [next], State::Running(least)) if *next > *least => {}
+            (Max, [next], State::Running(greatest)) if *next < *greatest => {}
+            (Sum | Average, [Value::Numeric(next)], State::Running(Value::Numeric(sum))) => {
+                *sum = sum.add(next)?;
+            }
             _ => return self.absorb(1, self.state_of_one(arguments)?),
         }
         self.count += 1;

@@ -194,7 +194,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The next column's bytes, which can be appended to another row as they are.
-    #[inline]
+    #[inline(always)]
     pub fn next_raw(&mut self) -> Option<&'a [u8]> {
         let before = self.0;
         self.next_parts()?;
@@ -207,11 +207,30 @@ impl<'a> Reader<'a> {
         let Some((tag, body)) = self.pass(skipped).and_then(|()| self.next_parts()) else {
             return false;
         };
-        match integer(tag, body) {
-            Some(int) => place.assign(Value::Int(int)),
-            None => decode_into(tag, body, place),
+        match (integer(tag, body), place) {
+            (Some(int), Value::Int(place)) => *place = int,
+            (Some(int), place) => place.assign(Value::Int(int)),
+            (None, Value::TimestampTz(place)) if tag == TIMESTAMP_TZ => {
+                *place = i64::from_le_bytes(array(body));
+            }
+            (None, place) => decode_into(tag, body, place),
         }
         true
+    }
+
+    /// Like `nth`, but packs the column into the low bytes of a number, and says how many those are.
+    /// The lowest is its tag, so only identical values are packed alike. `None` for a long one.
+    #[inline(always)]
+    pub fn nth_packed(&mut self, skipped: usize) -> Option<(u128, usize)> {
+        self.pass(skipped)?;
+        let raw = self.next_raw()?;
+        let unsigned =
+            |bytes: &[u8]| u128::from(signed(bytes) as u64 & u64::MAX >> (64 - 8 * bytes.len()));
+        match raw.len() {
+            ..=8 => Some((unsigned(raw), raw.len())),
+            9..=16 => Some((unsigned(&raw[..8]) | unsigned(&raw[8..]) << 64, raw.len())),
+            _ => None,
+        }
     }
 
     /// The columns that have not been read.
@@ -265,15 +284,24 @@ impl Iterator for Reader<'_> {
 fn integer(tag: u8, body: &[u8]) -> Option<i64> {
     match tag {
         ..SHORT_TEXT => Some(tag.into()),
-        INT..SMALL_NUMERIC => {
-            let (&last, mut rest) = body.split_last()?;
-            let mut int = i64::from(last as i8);
-            while let Some(&byte) = rest.split_off_last() {
-                int = int << 8 | i64::from(byte);
-            }
-            Some(int)
-        }
+        INT..SMALL_NUMERIC => Some(signed(body)),
         _ => None,
+    }
+}
+
+/// From one to eight bytes. The loads may overlap, since the end of a loop could not be predicted.
+#[inline(always)]
+fn signed(bytes: &[u8]) -> i64 {
+    let last = bytes.len() - 1;
+    match bytes.first_chunk().zip(bytes.last_chunk()) {
+        Some((low, high)) => {
+            i64::from(u32::from_le_bytes(*low))
+                | i64::from(i32::from_le_bytes(*high)) << (8 * (last - 3))
+        }
+        None => {
+            let low = i64::from(bytes[0]) | i64::from(bytes[last / 2]) << (last / 2 * 8);
+            low | i64::from(bytes[last] as i8) << (8 * last)
+        }
     }
 }
 
@@ -282,6 +310,9 @@ fn decode_other(tag: u8, body: &[u8]) -> Value {
     match tag {
         SHORT_TEXT..INT | TEXT => text(body).into(),
         TIMESTAMP_TZ => Value::TimestampTz(i64::from_le_bytes(array(body))),
+        SMALL_NUMERIC..NULL if body.len() <= 9 => {
+            Numeric::new(signed(&body[1..]).into(), body[0].into()).into()
+        }
         _ => decode_rarer(tag, body),
     }
 }

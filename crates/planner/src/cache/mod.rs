@@ -11,6 +11,7 @@
 //! So all of them together keep to an [`allowance`], and beyond it the heaviest gives something up.
 
 mod database;
+mod decoder;
 mod relation;
 
 use std::cell::{Cell, RefCell};
@@ -27,6 +28,7 @@ use shardline_fiber::FiberId;
 use shardline_value::Result;
 
 pub use self::database::{CompiledPiece, Database};
+pub use self::decoder::Decoder;
 pub use self::relation::{Columns, Relation};
 use crate::plan::LARGEST_PLAN_BYTES;
 

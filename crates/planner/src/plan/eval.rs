@@ -130,6 +130,16 @@ impl<'a> Evaluator<'a> {
         }
     }
 
+    /// The same, into a place that likely has a value of the same type. For loops over many rows.
+    #[inline(always)]
+    pub fn eval_into(&self, expr: &Expr, row: &[Value], place: &mut Value) -> Result<()> {
+        match (integer(expr, row), place) {
+            (Some(int), Value::Int(place)) => *place = int,
+            (_, place) => place.assign(self.eval(expr, row)?),
+        }
+        Ok(())
+    }
+
     fn field(&self, expr: &Expr) -> Option<Value> {
         step(OPERATION_STEPS);
         expr.field_in(&self.variables.borrow()).map(copy)
@@ -145,9 +155,19 @@ impl<'a> Evaluator<'a> {
         Ok(())
     }
 
+    #[inline]
     pub fn holds(&self, conditions: &[Expr], row: &[Value]) -> Result<bool> {
         for condition in conditions {
-            if self.eval(condition, row)?.as_bool() != Some(true) {
+            let verdict = if let Expr::Apply(Op::Compare(comparison), sides) = condition
+                && let [left, right] = &sides[..]
+                && let Some((left, right)) = at_hand(left, row).zip(at_hand(right, row))
+            {
+                step(OPERATION_STEPS);
+                comparison.between(left, right)
+            } else {
+                self.eval(condition, row)?.as_bool()
+            };
+            if verdict != Some(true) {
                 return Ok(false);
             }
         }
@@ -283,6 +303,28 @@ impl<'a> Evaluator<'a> {
             }
             _ => return Err(SqlError::internal("an expression cannot be evaluated in this place")),
         })
+    }
+}
+
+/// The value of a column or a constant, which need not be copied.
+#[inline(always)]
+fn at_hand<'v>(expr: &'v Expr, row: &'v [Value]) -> Option<&'v Value> {
+    match expr {
+        Expr::Column(column) => row.get(*column),
+        Expr::Constant(value) => Some(value),
+        _ => None,
+    }
+}
+
+/// The value of an integer that is at hand, or of arithmetic on two such that does not fail.
+#[inline(always)]
+fn integer(expr: &Expr, row: &[Value]) -> Option<i64> {
+    match expr {
+        Expr::Apply(Op::Function(function), arguments) if let [left, right] = &arguments[..] => {
+            let (left, right) = (at_hand(left, row)?.as_int()?, at_hand(right, row)?.as_int()?);
+            function.integer_operator()?.apply(left, right)
+        }
+        _ => at_hand(expr, row)?.as_int(),
     }
 }
 

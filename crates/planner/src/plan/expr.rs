@@ -195,6 +195,13 @@ pub struct AggregateCall {
     pub order: Vec<SortKey>,
 }
 
+impl AggregateCall {
+    /// Whether it can start only when it has all its rows.
+    pub fn needs_all_rows(&self) -> bool {
+        self.is_distinct || !self.order.is_empty()
+    }
+}
+
 impl Comparison {
     /// `None` if either is NULL.
     #[inline]

@@ -13,11 +13,12 @@
 
 use std::cell::Cell;
 use std::cmp::Ordering;
+use std::ops::ControlFlow;
 
 use triomphe::Arc;
 
 use super::{MAX_PREFIX, Node, Sibling, search};
-use crate::cache::prefetch_first;
+use crate::cache::{CACHE_LINE, prefetch_at, prefetch_first};
 use crate::varint;
 
 /// The reference count in front of a page. With it, its size is one that allocators have.
@@ -95,6 +96,34 @@ impl Leaf {
     /// For a scan, which will read all the cells, and not in the order in which they lie.
     pub fn warm(&self) {
         self.0.chunks(512).take(MAX_PAGE.div_ceil(512)).for_each(|it| prefetch_first(it, 512));
+    }
+
+    /// Shows a scan some of its rows. Meanwhile it loads the `next` leaf, a little with each row: asking
+    /// for all of that at once would stall the CPU until most of it had come.
+    #[inline(always)]
+    pub fn visit<Stop>(
+        &self,
+        rows: std::ops::Range<usize>,
+        next: Option<&Leaf>,
+        visitor: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop> {
+        let ahead = &next.unwrap_or(self).0[..];
+        let (offsets, mut loaded) = (&self.directory().offsets[rows], 0);
+        let stride = ahead.len().min(MAX_PAGE).div_ceil(offsets.len().max(1));
+        for offset in offsets {
+            prefetch_at(ahead, loaded);
+            loaded += stride;
+            let (key, row) = read_cell(&self.0[u16::from_le_bytes(*offset).into()..]);
+            visitor(key, row)?;
+        }
+        // Long rows have left gaps.
+        next.filter(|_| stride > CACHE_LINE).inspect(|next| next.warm());
+        ControlFlow::Continue(())
+    }
+
+    /// Its size in memory, which is known without a look at it.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
     }
 
     /// Slots seldom take more than this, and the header need not be awaited.

@@ -3,6 +3,8 @@
 //! Leaves have no links to their neighbours, since a link would drag them into every copy. A cursor
 //! remembers the separator at the edge of its leaf, and descends again from the root to cross it.
 
+use std::ops::ControlFlow;
+
 use super::{Leaf, Node};
 
 #[derive(Clone)]
@@ -34,6 +36,31 @@ impl<'a> Range<'a> {
             back: Cursor::backwards(root, to),
         }))
     }
+
+    /// Shows a visitor its first rows, a whole leaf at a time, until the leaves have `bytes` between
+    /// them. That costs far less than iterating. Gives the key from which to go on, if rows may be left.
+    #[inline(always)]
+    pub fn visit<Stop>(
+        self,
+        mut bytes: usize,
+        mut visitor: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop, Option<&'a [u8]>> {
+        let Some(Ends { root, mut front, back }) = self.0 else {
+            return ControlFlow::Continue(None);
+        };
+        loop {
+            let is_last = std::ptr::eq(front.leaf, back.leaf);
+            let rest = front.edge.filter(|_| !is_last);
+            let next = rest.map(|edge| Cursor::at_start_of(root, edge));
+            let end = if is_last { back.index } else { front.leaf.len() };
+            front.leaf.visit(front.index..end, next.as_ref().map(|it| it.leaf), &mut visitor)?;
+            bytes = bytes.saturating_sub(front.leaf.bytes());
+            match next {
+                Some(next) if bytes > 0 => front = next,
+                _ => return ControlFlow::Continue(rest),
+            }
+        }
+    }
 }
 
 impl Ends<'_> {
@@ -54,7 +81,7 @@ impl<'a> Iterator for Range<'a> {
                 front.index += 1;
                 return Some(front.leaf.row(front.index - 1));
             }
-            *front = Cursor::forwards(ends.root, front.edge?);
+            *front = Cursor::at_start_of(ends.root, front.edge?);
             front.leaf.warm();
         }
         None
@@ -79,7 +106,13 @@ impl DoubleEndedIterator for Range<'_> {
 }
 
 impl<'a> Cursor<'a> {
-    fn forwards(mut node: &'a Node, from: &[u8]) -> Cursor<'a> {
+    fn forwards(node: &'a Node, from: &[u8]) -> Cursor<'a> {
+        let start = Cursor::at_start_of(node, from);
+        Cursor { index: gap_before(start.leaf, from), ..start }
+    }
+
+    /// In the leaf where a key belongs, which it does not touch.
+    fn at_start_of(mut node: &'a Node, from: &[u8]) -> Cursor<'a> {
         let mut edge = None;
         loop {
             match node {
@@ -88,7 +121,7 @@ impl<'a> Cursor<'a> {
                     edge = branch.separator(index).or(edge);
                     node = branch.child(index);
                 }
-                Node::Leaf(leaf) => return Cursor { leaf, index: gap_before(leaf, from), edge },
+                Node::Leaf(leaf) => return Cursor { leaf, index: 0, edge },
             }
         }
     }

@@ -4,6 +4,7 @@
 //! writes. Callers must not assume that a range fits in one batch, or in memory.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use futures_util::future::Either;
 use shardline_replication::runs::{Memory, Piece, Work};
@@ -180,6 +181,30 @@ impl ColdLayers {
 }
 
 impl RowBatch {
+    /// For a long scan, forwards: shows a visitor about so many bytes of rows, from a key on, or else
+    /// from the start. Gives the key from which to go on, if rows may be left.
+    #[inline(always)]
+    pub fn visit<Stop>(
+        &self,
+        from: Option<&[u8]>,
+        bytes: usize,
+        mut visitor: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+    ) -> ControlFlow<Stop, Option<&[u8]>> {
+        match &self.0 {
+            BatchRows::Tree(tree, extent) => {
+                let to = extent.to.as_ref().map(Key::bytes);
+                tree.range(from.unwrap_or(extent.from.bytes()), to).visit(bytes, visitor)
+            }
+            // It is of a bounded size, and cannot be searched.
+            BatchRows::Piece(piece) => {
+                for (key, row) in piece.rows().skip_while(|(key, _)| Some(*key) < from) {
+                    visitor(key, row)?;
+                }
+                ControlFlow::Continue(None)
+            }
+        }
+    }
+
     /// Each key and its row, in the cursor's order.
     #[inline]
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {

@@ -72,6 +72,7 @@ impl Function {
         work::call(self.0.body, arguments, context)
     }
 
+    #[inline]
     pub fn integer_operator(self) -> Option<IntegerOperator> {
         if let Operator::Integer(operator) = self.0.operator? { Some(operator) } else { None }
     }

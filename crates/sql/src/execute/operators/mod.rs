@@ -2,7 +2,7 @@
 //!
 //! Each returns whether its sink still wants rows.
 
-mod aggregate;
+pub(super) mod aggregate;
 mod join;
 pub(super) mod lazy;
 mod measure;

@@ -3,9 +3,11 @@
 pub(super) mod index_merge;
 pub(super) mod local_index;
 mod lock_order;
+pub(super) mod long_scan;
 mod queue_turns;
 pub(super) mod reservations;
 pub(super) mod scan;
+mod sieve;
 pub(super) mod size;
 mod skip_locked;
 pub(super) mod snapshot;

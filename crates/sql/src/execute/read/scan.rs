@@ -8,6 +8,7 @@ use shardline_transaction::{Mode, PartitionId, RowCursor, Span, Stretch, Txn};
 use shardline_value::{Result, SqlState, Value, key};
 
 use super::index_merge::IndexMerge;
+use super::long_scan::{Grouping, LongScan, ROWS_OF_A_SHORT_SCAN};
 use crate::access::Privilege;
 use crate::cache::Relation;
 use crate::catalog::{BucketWidth, Index, Table};
@@ -58,11 +59,20 @@ struct Reader<'a> {
     values: ShortRow,
     /// The row lock to declare for each row that meets the conditions.
     declares: Option<(&'a Txn, Mode)>,
+    /// What the sink does, if it is known to group the rows.
+    grouping: Option<&'a Grouping<'a>>,
 }
 
 impl<'a> Reader<'a> {
     fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
-        Reader { frame, relation, scan, values: nulls(relation.width()), declares: None }
+        let values = nulls(relation.width());
+        Reader { frame, relation, scan, values, declares: None, grouping: None }
+    }
+
+    /// Whether the rest of a range may be left to a [`LongScan`].
+    fn may_read_in_bulk(&self) -> bool {
+        let Scan { is_backward, conditions, .. } = self.scan;
+        !is_backward && self.declares.is_none() && conditions.iter().all(Expr::is_movable)
     }
 
     /// How many rows the scan will probably be stopped after.
@@ -131,6 +141,17 @@ impl Run {
         scan: &'a Scan,
         sink: Sink<'a>,
     ) -> Boxed<'a, bool> {
+        self.scan_for(frame, scan, None, sink)
+    }
+
+    /// Each row goes either to the sink or, with the same effect, straight to the grouping.
+    pub(crate) fn scan_for<'a>(
+        &'a self,
+        frame: &'a Frame,
+        scan: &'a Scan,
+        grouping: Option<&'a Grouping<'a>>,
+        sink: Sink<'a>,
+    ) -> Boxed<'a, bool> {
         Box::pin(async move {
             if scan.mode != Mode::Shared {
                 self.check_writable("SELECT FOR UPDATE")?;
@@ -145,6 +166,7 @@ impl Run {
             }
             let (table, mut reader) = (&relation.table, Reader::new(frame, &relation, scan));
             reader.declares = scan.lock_to_declare(table).map(|mode| (&self.txn, mode));
+            reader.grouping = grouping;
             if scan.is_point(table) {
                 let mut key = self.engine.pool().bytes();
                 let wants_more = !append_key(frame, scan, &mut key)?
@@ -153,7 +175,8 @@ impl Run {
                 return Ok(wants_more);
             }
             let Some(ranges) = self.ranges_to_read(frame, scan, table).await? else {
-                return self.scan(frame, &Box::new(scan.without_index(table)), sink).await;
+                let scan = Box::new(scan.without_index(table));
+                return self.scan_for(frame, &scan, grouping, sink).await;
             };
             match scan.index {
                 Some(index) => {
@@ -485,12 +508,23 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         let mut cursor = cursor.backward_if(reader.scan.is_backward);
+        let mut count = 0;
         while let Some(batch) = cursor.next_batch().await? {
+            let mut rest = None;
             for (key, row) in batch.rows() {
-                if !reader.read(key, row, sink)? {
+                if count == ROWS_OF_A_SHORT_SCAN && reader.may_read_in_bulk() {
+                    rest = Some(key.to_vec());
+                    break;
+                } else if !reader.read(key, row, sink)? {
                     return Ok(false);
                 }
+                count += 1;
                 breathe!(self);
+            }
+            if let Some(from) = rest {
+                let Reader { frame, relation, scan, grouping, .. } = *reader;
+                let long = LongScan { run: self, frame, relation, scan, grouping };
+                return Box::pin(long.finish(cursor, batch, from, sink)).await;
             }
         }
         Ok(true)

@@ -3,6 +3,7 @@
 //! Rows come in order, so whoever applies them only ever appends, and ends up with full leaves.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 
 use crate::{
     Batch, JobId, LayerChange, Rows, Run, SLOT_OVERHEAD, Slot, SlotSpace, Space, Tree, View,
@@ -72,10 +73,16 @@ impl Image {
                     fits.then(|| chunk.change_layers(space, change))
                 };
                 let left_out = match part {
-                    Part::Rows(tree) => tree.range(&self.next_key, None).find(|(key, value)| {
-                        let fits = has_room(&chunk, Batch::size_of_put(space, key, value));
-                        fits.then(|| chunk.put(space, key, value)).is_none()
-                    }),
+                    Part::Rows(tree) => {
+                        let put = |key, value| {
+                            if !has_room(&chunk, Batch::size_of_put(space, key, value)) {
+                                return ControlFlow::Break((key, value));
+                            }
+                            chunk.put(space, key, value);
+                            ControlFlow::Continue(())
+                        };
+                        tree.range(&self.next_key, None).visit(usize::MAX, put).break_value()
+                    }
                     Part::Tombstones(tree) => tree
                         .range(&self.next_key, None)
                         .find(|(key, _)| add(&LayerChange::AddTombstone(key)).is_none()),

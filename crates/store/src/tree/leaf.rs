@@ -101,11 +101,11 @@ impl Leaf {
     /// Shows a scan some of its rows. Meanwhile it loads the `next` leaf, a little with each row: asking
     /// for all of that at once would stall the CPU until most of it had come.
     #[inline(always)]
-    pub fn visit<Stop>(
-        &self,
+    pub fn visit<'a, Stop>(
+        &'a self,
         rows: std::ops::Range<usize>,
         next: Option<&Leaf>,
-        visitor: &mut impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+        visitor: &mut impl FnMut(&'a [u8], &'a [u8]) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
         let ahead = &next.unwrap_or(self).0[..];
         let (offsets, mut loaded) = (&self.directory().offsets[rows], 0);

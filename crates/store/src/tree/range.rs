@@ -43,7 +43,7 @@ impl<'a> Range<'a> {
     pub fn visit<Stop>(
         self,
         mut bytes: usize,
-        mut visitor: impl FnMut(&[u8], &[u8]) -> ControlFlow<Stop>,
+        mut visitor: impl FnMut(&'a [u8], &'a [u8]) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop, Option<&'a [u8]>> {
         let Some(Ends { root, mut front, back }) = self.0 else {
             return ControlFlow::Continue(None);

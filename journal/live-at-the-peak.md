@@ -153,3 +153,61 @@ More needs rows that are stored by time, with local indexes, so that a whole tre
 At 100,000 for 60 s (wait 2.0), the two seconds with the kill had p99s of 442 and 365 ms. Two later ones were over 25 ms, at 33 and 35. No fsync took over 7 ms, so the rebuild's bytes held up no commit for long on this disk.
 For that reason **rebuilds, splits and bases are still not under [the checkpoints' budget](background-bytes.md).** It would limit a rebuild to 128 KiB for each fsync, which on a slow disk prolongs the time with one copy.
 A disk with a quota of bytes may need it, and was not tried.
+
+## Without the report on the shards
+From here on `live` also encrypts its logs and its archive, and [its report's scan runs on spare CPUs](long-scans.md). **Every target is still missed.** These are guided builds, on two machines.
+
+| | Wait | Thousand tx/s | p50, ms | p99 | p99.9 |
+|---|---|---|---|---|---|
+| Flat out for 5 s | 1.9; 0.3; 0.3 | 225; 269; 248 | 12; 9.6; 11 | 29; 21; 25 | 43; 29; 35 |
+| At 180,000 for 180 s | 10; 7.5 | 180 | 5.3; 5.2 | 827; 72 | 987; 222 |
+| At 170,000 for 110 s, on the other machine, in fresh memory | 27 | 170 | 5.8 | 29 | 55 |
+| The same with the old scan, in used memory | 2.8 | 170 | 4.9 | 17 | 32 |
+
+**A wrong guess: the report was not the spells' only cause.** Its scan took 0.6 µs for each payment, all off the shards, and spells came all the same. They were not traced.
+A report's median time fell from 106 ms to 71 in the last two rows. Their tails cannot be compared, since the host and the memory differed.
+One more run changed between the old scan, the loop on the shard and the spare thread every 8 s. It is void: its CPUs waited 184 s, and all three fell seconds behind.
+
+### Where the time goes
+Four nodes of five shards, flat out at 180,000 a second, by `perf` on the whole machine for 5 s. This build has no profile, and its wait was 2.9. A cross-shard payment took 14 ms, and 43 at p99.
+
+| The machine's 32 CPUs | % | | A payment's 110 µs on shards | µs |
+|---|--:|---|---|--:|
+| Shards, in our code | 49 | | The kernel, mostly TCP | 23 |
+| Shards, in the kernel | 13 | | Transactions and locks | 21 |
+| The load generator | 13 | | SQL and values | 13 |
+| Writing the log | 2.5 | | Trees and batches | 11 |
+| The archive and the feed's reader | 1.7 | | Replication | 4.6 |
+| Other | 1.4 | | TLS; `memmove` | 4.2; 4.2 |
+| Idle | 19 | | Allocating; the connection; tokio | 3.5; 3.4; 2.9 |
+| | | | The rest, much of it inlined futures | 19 |
+
+The shards never wait, so a payment's time is queueing for them. No function of ours has 3%. There is no such table from before the change, but [the one above](#what-the-cpu-is-made-of) is as flat.
+
+| Added to plain Kestrel | A tap's instructions | `pay`'s | User + system µs, in one run of 6 s |
+|---|--:|--:|--:|
+| Plain itself | 50,600 | 98,000 | 60 + 20 |
+| Foreign keys | 500 | 4,800 | Not timed |
+| Indexes | 4,600 | 16,000 | 6 + 2 |
+| The feed, with its tickets and its reader | 19,000 | 28,300 | 9 + 3 |
+| All three, and when timed the report | 23,800 | 47,900 | 17 + 5 |
+| The archive, and when timed TLS, on top of those | 7,400 | 17,800 | 13 + 2 |
+| Encryption, on top of that | Not counted | Not counted | 1 − 1, which is noise |
+
+**The limit.** The mix is about 105,000 instructions. At one a cycle and 3 GHz, both assumed, that is 35 µs. With the kernel's 25 and the load generator's 23, the 32 CPUs would do about 385,000 a second.
+Those instructions really take 57 to 93 µs. We take it that they wait for caches, since a payment runs through its code only once and a core has 512 kB of L2. The machines have no counters to show it.
+
+| Tried, flat out for 5 s, guided, with a wait of 64 in all | Thousand tx/s |
+|---|---|
+| As it is | 206; 213 |
+| 80 partitions, not 256, so that runs of records are longer | 218; 206 |
+| The binary on a file system of huge pages; its mapping was not checked | 204; 217 |
+| Each shard pinned to a CPU | 220; 217 |
+| Six shards a node | 195 |
+
+None was kept. Pinning's 4% is within the noise. On a third machine five, six and seven shards did 184, 182 and 148 thousand, so the default of five stays.
+**No part of a payment was removed.** The largest that could go is the feed's, a tenth of the time, and it is spread over dozens of functions.
+
+### Expiry, like for like
+From the 33rd second to the 48th, `live` did 217,000 a second without expiry and 162,000 with it. That is **0.75,** in one pair of runs with waits of 1.5.
+The sweeps deleted 239,000 rows a second meanwhile. Nothing in expiry was changed.

@@ -1,0 +1,49 @@
+# Long scans
+
+## The problem
+`live`'s report sums a ledger that only grows, on the shards that serve payments. That was [the likely cause](live-at-the-peak.md#the-spells) of its slow spells.
+A row of a plain sum took 85 ns, and one with a filter or a grouping over 200. Each row worked out again which columns to decode, copied each operand, and evaluated `now() - interval` anew.
+
+**Scans are now two to six times cheaper, and a report's are off the shards. [The spells are still there.](live-at-the-peak.md#without-the-report-on-the-shards)**
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **One loop over a leaf's rows,** with constants settled and columns decoded only when needed | Built ([`sieve.rs`](../crates/sql/src/execute/read/sieve.rs)). It uses the same evaluator and accumulators as every other operator |
+| **That loop on a thread that gets only idle CPUs** | Built ([`long_scan.rs`](../crates/sql/src/execute/read/long_scan.rs), [`spare.rs`](../crates/fiber/src/spare.rs)) |
+| Typed columns, a batch at a time | Not built. It is a second evaluator, and would serve only integers without NULLs. We estimate another factor of two for those |
+| Keep the sums of unchanged subtrees | Not built. The ledger's keys are random, so at the peak every branch and a large part of the leaves change between two reports |
+| Scan at the backups | Not built. They are on the same shards |
+| The workers of `aside` | They have the shards' priority, and a long scan would hold up the parser's calls |
+| A pin that keeps old rows instead of old leaves | Not built. Copying shared leaves had about 0.1% of the shards' samples, with a small ledger. A pin that lasts for seconds still costs a leaf for each write |
+
+A thread with `SCHED_IDLE` cannot raise its priority again, and on a full machine it gets next to nothing. So it works on a copy of the position, a portion at a time.
+If it has had under a tenth of a CPU for 100 ms, the shard does the work itself for a second. On a machine with five times its load, the shard did half to nearly all of it.
+Scans under locks stay on the shard, and so do those that yield over an eighth of what they read. That includes a sort's input, even under a `LIMIT`, and the input of a join.
+
+## What a row costs
+`scripts/measure-scans`, on a quiet AMD EPYC with 2 or 3 million rows of about 50 bytes. Each figure is the mean of three scans in one run. The last two columns are of a guided build on another such machine.
+
+| ns a row | Before | The loop | Of that, on the shard | And groups by their stored bytes, and arguments in place | On the shard |
+|---|--:|--:|--:|--:|--:|
+| `count(*)` | 47 | 12 | 0.7 | 16 | 0.9 |
+| A sum of differences | 85 | 31 | 1.4 | 30 | 1.4 |
+| `min`, `max` and a numeric sum | 252 | 101 | 3.1 | 55 | 2.6 |
+| A sum with two conditions | 279 | 63 | 1.9 | 50 | 1.6 |
+| Three groups, by a text | 240 | 168 | 6.6 | 75 | 2.4 |
+| 10,000 uneven groups | 220 | 128 | 21 | 116 | 25 |
+| A search for a few rows | 180 | 22 | 1.3 | 28 | 1.4 |
+
+| Instructions a row, in that order | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The old loop | 417 | 746 | 1,227 | 2,038 | 1,907 | 2,385 | 1,324 |
+| The new | 157 | 373 | 642 | 508 | 740 | 1,735 | 269 |
+
+Those are of one guided binary with only 60,000 rows, so they include each statement's fixed work and the node's idle turns under callgrind.
+That build's training had few long scans, and its sum took 46 ns beside two other runs. The training's ledger now starts fifty times larger.
+
+**The limit** is a row's 50 bytes, or 0.8 cache lines. At an assumed 10 GB/s for one core that is 5 ns. The machines have no counters, so misses were not measured.
+A sum is at six times that. What stands in the way is the row's format: each tag must be read before the next column can be found.
+
+A checkpoint reads its rows by the same walk over leaves. Its gain was not measured.

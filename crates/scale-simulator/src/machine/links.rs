@@ -13,12 +13,13 @@ use super::MachineId;
 use super::network::PeerMessage;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
-const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+/// As in the server, it doubles with each refusal.
+const BACK_OFF: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(200);
 
 enum Link {
-    Connecting { since: Duration, waiting: Vec<Packet> },
+    Connecting { since: Duration, back_off: Duration, waiting: Vec<Packet> },
     Open { to: Incarnation, lane: Lane, path: Path, waiting: Vec<Vec<u8>> },
-    Closed { since: Duration },
+    Closed { since: Duration, back_off: Duration },
 }
 
 #[derive(Default)]
@@ -53,10 +54,10 @@ impl Links {
                 waiting.push(packet.bytes);
                 self.unflushed.insert(to, now);
             }
-            Some(Link::Connecting { since, waiting }) if now < *since + CONNECT_TIMEOUT => {
+            Some(Link::Connecting { since, waiting, .. }) if now < *since + CONNECT_TIMEOUT => {
                 waiting.push(packet);
             }
-            Some(Link::Closed { since }) if now < *since + RECONNECT_PAUSE => {}
+            Some(Link::Closed { since, back_off }) if now < *since + *back_off => {}
             _ => {
                 self.on_dial(to, vec![packet], now);
                 return true;
@@ -66,7 +67,11 @@ impl Links {
     }
 
     pub fn on_dial(&mut self, to: MachineId, waiting: Vec<Packet>, now: Duration) {
-        self.links.insert(to, Link::Connecting { since: now, waiting });
+        let back_off = match self.links.get(&to) {
+            Some(Link::Closed { back_off, .. }) => *back_off,
+            _ => Duration::ZERO,
+        };
+        self.links.insert(to, Link::Connecting { since: now, back_off, waiting });
     }
 
     pub fn open(&mut self, peer: MachineId, to: Incarnation, now: Duration) {
@@ -82,11 +87,15 @@ impl Links {
 
     /// Returns whether that is news.
     pub fn close(&mut self, peer: MachineId, now: Duration) -> bool {
-        let is_news = !matches!(self.links.get(&peer), None | Some(Link::Closed { .. }));
-        if is_news {
-            self.links.insert(peer, Link::Closed { since: now });
-        }
-        is_news
+        let back_off = match self.links.get(&peer) {
+            None | Some(Link::Closed { .. }) => return false,
+            Some(Link::Open { .. }) => BACK_OFF.start,
+            Some(Link::Connecting { back_off, .. }) => {
+                (2 * *back_off).clamp(BACK_OFF.start, BACK_OFF.end)
+            }
+        };
+        self.links.insert(peer, Link::Closed { since: now, back_off });
+        true
     }
 
     pub fn on_stamp(&mut self, from: MachineId, stamp: Stamp) {

@@ -31,8 +31,8 @@ use crate::{Abort, Txn};
 pub(crate) const COVERED: Timestamp = Timestamp(0);
 /// Tickets count as being in use for this long after the last.
 pub(super) const IN_USE: Duration = Duration::from_millis(100);
-/// A commit whose tickets keep being outdated, by cuts or by a fast clock, asks for a stamp instead.
-const MOST_TICKETS: u32 = 3;
+/// A commit whose tickets are outdated for so long, by cuts or by a fast clock, asks for a stamp instead.
+const MOST_ROUND_TRIPS: u32 = 3;
 
 /// The numbers of a shard's tickets, which its primaries share.
 #[derive(Default)]
@@ -255,7 +255,8 @@ impl Txn {
         let (for_locks, version) =
             self.with_primary(|it, _| (it.ticket_for_locks(self.attempt), it.catalog.version))?;
         let is_ticketed = self.needs_tickets() || version != self.catalog.version;
-        for waits in 0..=MOST_TICKETS {
+        let (mut round_trips, mut round_ends_with) = (0, 0);
+        loop {
             if self.shared.state().cuts.member.is_paused() {
                 Box::pin(self.shared.until_resumed(involved()?)).await;
             }
@@ -286,11 +287,17 @@ impl Txn {
                         return Ok(Some(state.stamp_at(timestamp)));
                     }
                     state.replication.count("clock_passed_ticket");
-                    ticket = state.clock.tickets.next();
+                    // Its own is good, so any answer that opens later generations will do.
+                    ticket = state.clock.tickets.answered.get() + 1;
                 }
                 state.replication.count("commit_awaited_ticket");
+                if state.clock.tickets.has(round_ends_with) {
+                    (round_trips, round_ends_with) = (round_trips + 1, state.clock.tickets.next());
+                }
             }
-            if waits < MOST_TICKETS && !self.await_ticket(ticket, limit).await? {
+            if round_trips > MOST_ROUND_TRIPS {
+                break;
+            } else if !self.await_ticket(ticket, limit).await? {
                 return Err(Abort::Lost(PartitionId::SYSTEM));
             }
         }

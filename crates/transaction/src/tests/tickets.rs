@@ -152,6 +152,37 @@ fn needs_another_after(happen: impl FnOnce(&mut Cluster, PartitionId)) -> bool {
 }
 
 #[test]
+fn a_writer_whose_clock_has_passed_its_ticket_makes_do_with_one_that_is_under_way() {
+    let (mut cluster, [primary, _, own, _]) = start();
+    let (may_go_on, client) = (Rc::new(Cell::new(false)), cluster.client(own));
+    let gate = may_go_on.clone();
+    let job = cluster.job(async move |txn| {
+        while !gate.get() {
+            txn.sleep(millis(1)).await?;
+        }
+        super::cluster::put(txn, b"late", b"new").await?;
+        txn.publish(b"late");
+        Ok(Vec::new())
+    });
+    cluster.spawn(client.submit(cluster.partition_on(own), job));
+    assert!(is_stamped(&mut cluster, own, 10));
+    cluster.run(millis(5));
+    let clock = client.0.state().replication.clock().clone();
+    clock.observe(clock.opened_through() + 1);
+    cluster.held = vec![(primary, own)];
+    assert!(!is_stamped(&mut cluster, own, 2));
+
+    cluster.held.push((own, primary));
+    may_go_on.set(true);
+    let [stamped, passed] = ["commit_ticketed", "clock_passed_ticket"].map(|it| cluster.count(it));
+    cluster.run(millis(2));
+    assert_eq!(cluster.count("clock_passed_ticket"), passed + 1);
+    cluster.held.remove(0);
+    cluster.run(millis(2));
+    assert_eq!(cluster.count("commit_ticketed"), stamped + 2);
+}
+
+#[test]
 fn a_snapshot_outdates_the_tickets_of_later_writers() {
     assert!(!needs_another_after(|cluster, _| cluster.run(millis(20))));
     assert!(needs_another_after(|cluster, partition| {

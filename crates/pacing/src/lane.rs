@@ -8,7 +8,7 @@ use crate::Stamp;
 const REQUEST_LIFE: Duration = Duration::from_millis(300);
 /// So much is a full packet already, and waiting would only slow a bulk transfer.
 const FULL_BYTES: usize = 32 << 10;
-/// Every commit waits for log shipping, and a node has few replicas. So that keeps this part of the gap.
+/// A packet that many commits wait for keeps only this part of the gap. Few links carry those.
 const URGENT_DIVISOR: u32 = 3;
 /// A link may be written this part of its gap early, so that several share one wake-up.
 const EARLY_DIVISOR: u32 = 8;
@@ -27,8 +27,7 @@ pub struct Lane {
 }
 
 impl Lane {
-    /// A packet waits for the next write. It is urgent if it has log records or their acknowledgements,
-    /// which is asked only while there is a gap.
+    /// A packet waits for the next write. Whether it is urgent is asked only while there is a gap.
     pub fn on_packet(&mut self, own_gap: Duration, bytes: usize, is_urgent: impl FnOnce() -> bool) {
         self.waiting_bytes += bytes;
         let has_gap = !own_gap.is_zero() || !self.requested.0.is_zero();

@@ -120,10 +120,13 @@ impl Frame<'_> {
 }
 
 impl Packet {
-    /// Whether it has log records, or acknowledgements of some.
-    pub fn ships_log(&self) -> bool {
-        let mut frames = frames(&self.bytes).flatten();
-        frames.any(|it| it.kind == Kind::Replication && Message::ships_log(it.body))
+    /// Whether it has log records, acknowledgements of some, or an urgent message of the layer above.
+    pub fn is_urgent(&self, is_urgent_above: impl Fn(&[u8]) -> bool) -> bool {
+        frames(&self.bytes).flatten().any(|it| match it.kind {
+            Kind::Replication => Message::ships_log(it.body),
+            Kind::Upper => is_urgent_above(it.body),
+            Kind::Relayed | Kind::Aggregated => false,
+        })
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shardline_pacing::{Lane, Pacer, Path, Stamp};
+use shardline_transaction::is_urgent;
 use shardline_transaction::replication::{Incarnation, Packet, Peer};
 
 use super::MachineId;
@@ -50,7 +51,7 @@ impl Links {
     pub fn queue(&mut self, to: MachineId, packet: Packet, now: Duration) -> bool {
         match self.links.get_mut(&to) {
             Some(Link::Open { lane, waiting, .. }) => {
-                lane.on_packet(self.pacer.gap(), packet.bytes.len(), || packet.ships_log());
+                lane.on_packet(self.pacer.gap(), packet.bytes.len(), || is_urgent(&packet));
                 waiting.push(packet.bytes);
                 self.unflushed.insert(to, now);
             }

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use shardline_pacing::{Lane, Path, Stamp};
 use shardline_replication::{ClusterVersion, Hello, Packet, Peer};
+use shardline_transaction::is_urgent;
 
 use super::frame::{self, Kind, Splitter};
 use super::pacing::Pacing;
@@ -144,7 +145,7 @@ impl Link {
     /// The same for a packet, which may have to wait for the link's gap.
     pub fn queue_packet(&self, now: Instant, packet: &Packet) -> bool {
         let (state, bytes) = (&mut *self.state.lock(), &packet.bytes);
-        state.sending.lane.on_packet(self.pacing.gap(), bytes.len(), || packet.ships_log());
+        state.sending.lane.on_packet(self.pacing.gap(), bytes.len(), || is_urgent(packet));
         state.queue(now, Kind::Packet, bytes)
     }
 

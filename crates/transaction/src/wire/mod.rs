@@ -10,7 +10,9 @@ mod tests;
 mod whole;
 
 use serde::Serialize;
-use shardline_replication::{Destination, EpochNumber, Incarnation, PartitionId, Replication};
+use shardline_replication::{
+    Destination, EpochNumber, Incarnation, Packet, PartitionId, Replication,
+};
 use shardline_store::varint::append;
 
 use crate::Phases;
@@ -46,6 +48,15 @@ impl HotRows {
     pub fn path(self) -> Path {
         if self.are_locked() { Path::Unaggregated } else { Path::Any }
     }
+}
+
+// Positions among those variants.
+const CUT: u8 = 4;
+const TICKET: u8 = 14;
+
+/// Whether many commits wait for this one packet, as they do for the log, a ticket or the end of a cut.
+pub fn is_urgent(packet: &Packet) -> bool {
+    packet.is_urgent(|message| matches!(message, [CUT | TICKET, ..]))
 }
 
 #[inline]

@@ -218,3 +218,17 @@ fn no_derived_message_starts_as_a_compact_one_does() {
         assert!(postcard::from_bytes::<Message>(&[&[kind], &[0; 100][..]].concat()).is_err());
     }
 }
+
+#[test]
+fn the_messages_of_tickets_and_cuts_start_as_is_urgent_expects() {
+    use crate::feed::exchange::TicketMessage;
+    use crate::snapshot::CutMessage;
+
+    let first_byte = |message| {
+        let mut bytes = Vec::new();
+        encode(&message, &mut bytes);
+        bytes[0]
+    };
+    assert_eq!(first_byte(Message::Ticket(1, TicketMessage::AskRelay)), TICKET);
+    assert_eq!(first_byte(Message::Cut(CutMessage::LastStamps(Vec::new()))), CUT);
+}

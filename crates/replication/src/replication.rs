@@ -504,12 +504,6 @@ impl Replication {
         self.local.cache.present
     }
 
-    /// Whether there are more than [`crate::timeouts::FEW_NODES`].
-    #[inline]
-    pub fn is_large(&self) -> bool {
-        self.node_count() > crate::timeouts::FEW_NODES
-    }
-
     #[inline]
     pub fn partition_count(&self) -> u32 {
         self.local.routes.len() as u32

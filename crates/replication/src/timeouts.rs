@@ -49,6 +49,3 @@ pub const ABSENCE: Duration = millis(20_000);
 /// The longest that a node is kept from its roles for having been slow, or a slow path is taken for
 /// a fault rather than for distance.
 pub const LONG_HOLD_DOWN: Duration = millis(60_000);
-
-/// In a cluster of up to so many nodes, all can ask one a question at once, and not swamp it.
-pub const FEW_NODES: usize = 32;

@@ -58,9 +58,7 @@ impl State {
         let lags = lag > TIDY.as_micros() as u64 && self.now() >= self.ages.may_correct_at;
         if (!age.is_dated() || lags) && from != self.replication.address() {
             // To a node that is swamped, all seem to lag.
-            if self.replication.is_large() {
-                self.ages.may_correct_at = self.now() + TICK;
-            }
+            self.ages.may_correct_at = self.now() + TICK;
             self.send(from, &Message::LatestAge(Age { micros: self.age_clock(), ..age }));
         }
     }

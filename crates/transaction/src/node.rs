@@ -543,9 +543,8 @@ impl Node {
         if due(&self.polled_at, self.poll_every.get()) {
             let branches: usize = state.primaries.values().map(|p| p.branches.len()).sum();
             self.poll_every.set((TICK_A_BRANCH * branches as u32).clamp(TICK, TIDY));
-            let (limit, is_large) =
-                (2 * commit_time(&state.replication), state.replication.is_large());
-            state.flow_control.borrow_mut().expire(limit, is_large, now);
+            let limit = 2 * commit_time(&state.replication);
+            state.flow_control.borrow_mut().expire(limit, now);
             state.settle_shares();
             if state.flushes_eagerly() {
                 self.begin_cold_jobs(state);

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use shardline_replication::Replication;
-use shardline_replication::timeouts::REFRESH;
 /// `TIDY` is the period of housekeeping that nobody waits for.
-pub use shardline_replication::timeouts::{FAILOVER, FEW_NODES, HEARTBEAT as TIDY, TICK};
+pub use shardline_replication::timeouts::{FAILOVER, HEARTBEAT as TIDY, TICK};
+use shardline_replication::timeouts::{REFRESH, SUSPICION};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -61,11 +61,22 @@ pub fn backup_lag(replication: &Replication) -> Duration {
     queueing_threshold(replication) / 2
 }
 
+/// How long a late node that is still heard from is not asked after. All nodes may be waiting for it, and
+/// their questions would keep it late, so the more they are, the longer each waits.
+pub fn patience(replication: &Replication) -> Duration {
+    (millis(10) * replication.node_count() as u32).min(SUSPICION)
+}
+
+/// From one to four: how many times less often to repeat what may reach one node from all the others.
+pub fn crowding(replication: &Replication) -> u32 {
+    (replication.node_count() as u32 / 8).clamp(1, 4)
+}
+
 /// How long the leader of a cut keeps commits paused for a node that does not reply.
 pub fn pause_limit(replication: &Replication, usual: Duration, tries: u32) -> Duration {
-    let others = replication.node_count().saturating_sub(FEW_NODES);
-    ((commit_time(replication) + fan_out(others)).max(3 * usual) * (1 << tries.min(4)))
-        .min(FAILOVER / 6)
+    ((commit_time(replication) + fan_out(replication.node_count())).max(3 * usual)
+        * (1 << tries.min(4)))
+    .min(FAILOVER / 6)
 }
 
 /// The time that one node may take to get round so many participants, which is added to every wait

@@ -12,7 +12,7 @@ use crate::cluster::holdings::{Holdings, Occupancy};
 use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
-use crate::timeouts::{ABSENCE, FEW_NODES, REFRESH};
+use crate::timeouts::{ABSENCE, REFRESH};
 use crate::{
     Epoch, EpochNumber, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed,
 };
@@ -27,9 +27,10 @@ const MAX_WAITING_PER_NODE: usize = 28;
 const TURNOVER: Duration = Duration::from_secs(16);
 const FEWEST_PARTITIONS: u32 = 256;
 const BUSY_LOAD: u32 = 100;
-/// In a large cluster, every node finds out each move for itself, with its transactions' locks held. So
-/// under load, swaps that only even out the work come this far apart, or a few at once.
-const SWAP_GAP: Duration = Duration::from_millis(50);
+/// Every node finds out each move for itself, with its transactions' locks held. So under load, swaps
+/// that only even out the work come this far apart for each node, up to a limit, or a few at once.
+const SWAP_GAP_A_NODE: Duration = Duration::from_micros(1500);
+const LONGEST_SWAP_GAP: Duration = Duration::from_millis(50);
 const SWAPS_AT_ONCE: u32 = 8;
 /// After so many intervals without a report, a node is asked for one, and then counts as down. A
 /// report through a collector can take two.
@@ -460,19 +461,19 @@ impl PlacementDriver {
     /// Whether a partition may start to move now.
     fn take_turn(&mut self, cx: &Context, partition: PartitionId) -> bool {
         let primary = cx.route(partition).primary.node;
-        let is_unhurried_swap = cx.cache.present > FEW_NODES
-            && self.planned_from.0.values().any(|&load| load >= BUSY_LOAD)
+        let is_unhurried_swap = self.planned_from.0.values().any(|&load| load >= BUSY_LOAD)
             && self.goal(partition).primary != primary
             && self.hosts.contains(&primary)
             && self.is_up(cx, primary)
             && self.newcomers(cx, partition).next().is_none();
-        let (gap, most_unused) = if is_unhurried_swap {
-            (SWAP_GAP, SWAPS_AT_ONCE * SWAP_GAP)
-        } else if self.planned_from.0.get(&partition) >= Some(&BUSY_LOAD) {
+        let for_swap = is_unhurried_swap.then(|| {
+            let gap = (SWAP_GAP_A_NODE * cx.cache.present as u32).min(LONGEST_SWAP_GAP);
+            (gap, SWAPS_AT_ONCE * LONGEST_SWAP_GAP)
+        });
+        let for_load = (self.planned_from.0.get(&partition) >= Some(&BUSY_LOAD)).then(|| {
             (TURNOVER / FEWEST_PARTITIONS.max(cx.routes.len() as u32), report_interval(cx))
-        } else {
-            return true;
-        };
+        });
+        let Some((gap, most_unused)) = for_swap.max(for_load) else { return true };
         let has_come = self.next_turn <= cx.now;
         if has_come {
             // Unused slots carry over from one survey to the next.

@@ -11,15 +11,16 @@ use crate::net::echo::{Echo, Echoes, Inquiry};
 use crate::net::health::Health;
 use crate::net::lost_time::LostTime;
 use crate::net::probe_limiter::{MAX_CONCURRENT, ProbeLimiter};
-use crate::timeouts::{ECHO, EXPIRY, FAILURE, FEW_NODES, HEARTBEAT, LATE, REFRESH, SUSPICION};
+use crate::timeouts::{ECHO, EXPIRY, FAILURE, HEARTBEAT, LATE, REFRESH, SUSPICION};
 use crate::{Incarnation, NodeId, Peer, Time};
 
 /// An RTT this long most likely includes a retransmission.
 const RESENT: Duration = Duration::from_millis(150);
 
 /// Every node of a cluster may be waiting for the same late one, whose network their questions alone
-/// would fill. So each asks less often, by this much for every node beyond [`FEW_NODES`].
-const PAUSE_A_NODE: Duration = Duration::from_micros(400);
+/// would fill. So each asks less often, by one pause for every so many nodes.
+const NODES_A_PAUSE: usize = 25;
+const PAUSE: Duration = Duration::from_millis(10);
 
 /// Why a peer is considered failed.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -48,7 +49,7 @@ pub(crate) struct FailureDetector {
     /// Added to every timeout, where many nodes share a machine's CPUs. Looking into each late pong
     /// would make all the next ones late.
     cpu_allowance: Duration,
-    /// See [`PAUSE_A_NODE`]. A node's few partners, who would fail it over, never pause.
+    /// See [`NODES_A_PAUSE`]. A node's few partners, who would fail it over, never pause.
     callers_pause: Duration,
     limiter: ProbeLimiter,
     pub echoes: Echoes,
@@ -109,7 +110,7 @@ impl FailureDetector {
     }
 
     pub fn set_cluster_size(&mut self, nodes: usize) {
-        self.callers_pause = PAUSE_A_NODE * nodes.saturating_sub(FEW_NODES) as u32;
+        self.callers_pause = PAUSE * (nodes / NODES_A_PAUSE) as u32;
     }
 
     pub fn callers_pause(&self) -> Duration {

@@ -1,4 +1,4 @@
-//! In a large cluster, a node that has taken over partitions tells its recent callers so.
+//! A node that has taken over partitions tells its recent callers so.
 //!
 //! Otherwise each finds each new primary by itself, after a late reply and a rate-limited probe of the
 //! old one. When a zone is lost that takes seconds. News may be lost, so that way remains.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::control::Control;
-use crate::timeouts::{EXPIRY, FEW_NODES, TICK};
+use crate::timeouts::{EXPIRY, TICK};
 use crate::{NodeId, PartitionId, Time};
 
 /// About a tenth of the packets that a machine can send.
@@ -23,9 +23,6 @@ pub(crate) struct RouteNews {
 impl Control<'_> {
     /// This node has replaced a primary that cannot redirect its callers.
     pub fn note_takeover(&mut self, partition: PartitionId) {
-        if self.cx.cache.present <= FEW_NODES {
-            return;
-        }
         for node in self.cx.directory.present().filter(|&it| it != self.cx.me.node) {
             if self.cx.now - self.summaries.heard_at(self.cx.local, node) < EXPIRY {
                 self.routing.news.untold.entry(node).or_default().push(partition);

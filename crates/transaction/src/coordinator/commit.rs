@@ -155,10 +155,7 @@ impl Txn {
     /// Has every participant prepare that has not, or has had more work since.
     fn send_prepares(&self, is_speculative: bool) -> Result<(), Abort> {
         let is_alone = self.with_attempt(|Attempt { participants, .. }, node| {
-            // Among few nodes, the work that is wasted mostly shares its packets.
-            if node.is_large() {
-                participants.check_windows(node)?;
-            }
+            participants.check_windows(node)?;
             Ok(participants.is_empty())
         })??;
         if is_alone {

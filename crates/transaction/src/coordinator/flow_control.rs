@@ -31,7 +31,7 @@ const ALL_FIRST_WINDOWS: usize = 2048;
 const LONG_QUEUE: usize = 128;
 /// Work is taken to be queued for this many times as long as the last reply was, since queues grow.
 const DELAY_MARGIN: u32 = 3;
-/// Clients retry a refusal at once, and a large cluster has enough of them to be swamped by that.
+/// Clients retry a refusal at once, and a crowd of them would swamp their gateways.
 const REFUSAL_PAUSE: Duration = TIDY.saturating_mul(2);
 
 /// How many divide the first windows.
@@ -101,6 +101,11 @@ impl Flow {
 }
 
 impl FlowControl {
+    /// Whether no partition has a window, or has lately been late.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Whether an attempt may send a partition its first work. If so, it takes a place in the window.
     pub fn admits(&mut self, partition: PartitionId, callers: usize, age: Age, now: Time) -> bool {
         if callers * LEAST_WINDOW > ALL_FIRST_WINDOWS {
@@ -159,9 +164,9 @@ impl FlowControl {
     }
 
     /// Work that has gone unanswered for long is waiting for something else than its node.
-    pub fn expire(&mut self, limit: Duration, is_large: bool, now: Time) {
+    pub fn expire(&mut self, limit: Duration, now: Time) {
         self.0.retain(|_, flow| {
-            let limit = limit + if is_large { flow.queueing_time(now) } else { Duration::ZERO };
+            let limit = limit + flow.queueing_time(now);
             flow.in_flight.retain(|&(_, since)| now - since < limit);
             flow.admit_waiters(now);
             !flow.waiting.is_empty()
@@ -189,15 +194,14 @@ impl Shared {
             }
             (!flow.waiting.contains_key(&age)).then_some(true)
         });
-        let is_large = self.state().replication.is_large();
         let is_admitted = admitted.await.unwrap_or_else(|| {
             let state = self.state();
             let flows = &mut state.flow_control.borrow_mut().0;
             flows.entry(partition).and_modify(|flow| _ = flow.waiting.remove(&age));
             let is_swamped = |it: &Flow| state.now() - it.late_at < TIDY + it.delay;
-            !(is_large && flows.get(&partition).is_some_and(is_swamped))
+            !flows.get(&partition).is_some_and(is_swamped)
         });
-        if is_large && !is_admitted {
+        if !is_admitted {
             self.sleep(REFUSAL_PAUSE).await;
         }
         is_admitted

@@ -111,7 +111,8 @@ impl Participants {
 
     /// Fails if flow control would hold back the first work of any, so that the others are spared theirs.
     pub(super) fn check_windows(&self, node: &Replication) -> Result<(), Abort> {
-        let Some(mut flow_control) = self.flow_control.as_ref().map(|it| it.borrow_mut()) else {
+        let flow_control = self.flow_control.as_ref().map(|it| it.borrow_mut());
+        let Some(mut flow_control) = flow_control.filter(|it| !it.is_empty()) else {
             return Ok(());
         };
         let full = self.iter().find(|&(&partition, it)| {

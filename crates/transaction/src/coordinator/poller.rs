@@ -3,21 +3,21 @@
 
 use std::time::Duration;
 
-use shardline_replication::timeouts::SUSPICION;
 use shardline_replication::{NodeId, PartitionId, Replication, Time};
 
-use crate::timeouts::{FAILOVER, POLL};
+use crate::timeouts::{FAILOVER, POLL, patience};
 
 const LONGEST_BACKOFF: Duration = POLL.saturating_mul(5);
+/// A question that is seldom needed waits up to so many times as long for a busy node.
+const PATIENCE_WHEN_SELDOM: u32 = 3;
 
-/// Whether a late node of a large cluster seems only to be busy. If hundreds asked after it, their
-/// questions would keep it so.
-pub(crate) fn is_only_busy(replication: &Replication, node: NodeId) -> bool {
-    replication.is_large() && replication.is_audible(node)
+/// Whether a node that has been late for so long is to be spared a question, since it seems only to be busy.
+pub(crate) fn is_only_busy(replication: &Replication, node: NodeId, late: Duration) -> bool {
+    late < patience(replication) && replication.is_audible(node)
 }
 
-pub(crate) fn is_primary_busy(replication: &Replication, partition: PartitionId) -> bool {
-    is_only_busy(replication, replication.primary_peer(partition).node)
+fn is_primary_busy(replication: &Replication, partition: PartitionId, late: Duration) -> bool {
+    is_only_busy(replication, replication.primary_peer(partition).node, late)
 }
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Poller {
         let now = replication.now();
         let began_at = *self.began_at.get_or_insert(now);
         let is_suspect = replication.may_have_lost_messages(partition);
-        let is_spared = now - began_at < SUSPICION && is_primary_busy(replication, partition);
+        let is_spared = is_primary_busy(replication, partition, now - began_at);
         let is_early =
             is_spared || !is_suspect && now - began_at + POLL < replication.retry_delay();
         let silence = now - self.asked_at.max(began_at);
@@ -63,7 +63,9 @@ impl Poller {
         let (now, asked_at) = (replication.now(), self.asked_at);
         let backoff = ((now - self.began_at.unwrap_or(now)) / 2).min(FAILOVER);
         let asks = self.should_ask(replication, partition);
-        if now - asked_at < backoff && is_primary_busy(replication, partition) {
+        if now - asked_at < backoff
+            && is_primary_busy(replication, partition, (now - asked_at) / PATIENCE_WHEN_SELDOM)
+        {
             self.asked_at = asked_at;
             return false;
         }

@@ -13,7 +13,7 @@ use shardline_replication::{PartitionId, Peer, Replication, Time};
 
 use super::rpc::Rpcs;
 use super::sightings::Sightings;
-use crate::coordinator::poller::{Poller, is_primary_busy};
+use crate::coordinator::poller::Poller;
 use crate::coordinator::retry::Casualties;
 use crate::counter::trips::Trips;
 use crate::ids::{Age, AttemptId};
@@ -119,7 +119,8 @@ impl Pending {
             self.waker.iter().for_each(Waker::wake_by_ref);
         }
         let asks = self.poller.should_ask_seldom(replication, partition)
-            || self.request.canceled && !is_primary_busy(replication, partition);
+            || self.request.canceled
+                && !replication.is_audible(replication.primary_peer(partition).node);
         if self.tries_out == 0 && self.request.canceled {
             self.finish(Err(match self.is_poison {
                 true => Failure::Poison { partition },

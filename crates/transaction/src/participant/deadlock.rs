@@ -245,7 +245,7 @@ impl State {
                 attempt.awaited().take_while(|_| is_due).collect()
             }
             // The probes of all who wait behind queued work would swamp its node. They are repeated.
-            Phase::Running if attempt.tries.is_some() && self.replication.is_large() => {
+            Phase::Running if attempt.tries.is_some() => {
                 let flow_control = self.flow_control.borrow();
                 let may_wait = |it: &PartitionId| {
                     let sent_at = attempt.participants[it].unasked_since();

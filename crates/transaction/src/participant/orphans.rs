@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use shardline_replication::timeouts::SUSPICION;
 use shardline_replication::{Replication, Time};
 
 use super::branch::Branch;
@@ -11,7 +10,7 @@ use super::primary::Primary;
 use crate::coordinator::poller::{Poller, is_only_busy};
 use crate::message::{Message, ToCoordinator, ToPrimary};
 use crate::state::tell;
-use crate::timeouts::{FAILOVER, POLL, TIDY, fan_out};
+use crate::timeouts::{FAILOVER, POLL, TIDY, crowding, fan_out};
 
 /// A branch that holds nobody up allows its attempt this many times as long for its fan-out. Polls
 /// start pings, and those of a few wide attempts can swamp a big cluster that is already slow.
@@ -74,19 +73,21 @@ impl Primary {
                     }
                 }
                 (None, Some(sender)) if is_idle() => {
-                    let is_busy = is_only_busy(replication, sender.peer.node);
+                    let is_busy = is_only_busy(replication, sender.peer.node, waited);
                     if replication.is_failed(sender.peer, branch.since)
                         || is_contended && replication.is_unreachable(sender.peer.node)
                     {
                         orphans.push(attempt);
-                    } else if is_due && (!is_busy || waited >= SUSPICION) {
+                    } else if is_due && !is_busy {
                         branch.watch.poll_at = now + waited.min(FAILOVER);
                         let question = ToCoordinator::IsRunning;
                         replication
                             .send(sender, &Message::About(attempt, self.partition, question));
                     } else if is_contended && !is_busy {
                         // Word of its end may have been lost, and others are paying for that.
-                        branch.watch.poll_at = branch.watch.poll_at.min(now + POLL);
+                        let is_audible = replication.is_audible(sender.peer.node);
+                        let polls = if is_audible { crowding(replication).pow(2) } else { 1 };
+                        branch.watch.poll_at = branch.watch.poll_at.min(now + polls * POLL);
                     }
                 }
                 _ => {}

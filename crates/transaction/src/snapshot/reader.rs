@@ -344,7 +344,7 @@ impl Txn {
                 let all = (0..replication.partition_count()).map(PartitionId);
                 let mut primaries = all.map(|it| replication.primary_of(it));
                 // Many nodes' passing doubts would give them many leaders, each of which pauses all.
-                let is_patient = replication.is_large() && waited < GIVE_UP / 4;
+                let is_patient = waited < GIVE_UP / 4;
                 let sound = primaries.find(|&it| match is_patient {
                     true => !replication.is_unreachable(it.node),
                     false => !replication.is_suspect(it.node),

@@ -1,13 +1,13 @@
-//! What is done differently in a cluster of more than [`FEW_NODES`].
+//! What keeps many nodes from swamping one with their questions.
 
 use shardline_replication::timeouts::SUSPICION;
 
 use super::cluster::{Cluster, Pending, Reply, millis, put};
 use super::overload::reply_late;
 use crate::PartitionId;
-use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TICK};
+use crate::timeouts::{FAILOVER, POLL, TICK};
 
-const NODES: usize = FEW_NODES + 4;
+const NODES: usize = 36;
 
 /// Three that each lock a row, and after 10 ms want the next one's.
 fn start_deadlock() -> (Cluster, [Pending<Reply>; 3]) {

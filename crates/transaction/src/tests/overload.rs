@@ -6,10 +6,10 @@ use std::rc::Rc;
 use super::cluster::{Cluster, Job, millis};
 use crate::coordinator::poller::Poller;
 use crate::ids::Age;
-use crate::timeouts::{FAILOVER, FEW_NODES, POLL, TIDY};
+use crate::timeouts::{FAILOVER, POLL, TIDY};
 use crate::{Abort, Failure, PartitionId};
 
-const NODES: usize = FEW_NODES + 4;
+const NODES: usize = 36;
 const HOME: PartitionId = PartitionId(1);
 const HOT: PartitionId = PartitionId(2);
 const OTHER: PartitionId = PartitionId(3);

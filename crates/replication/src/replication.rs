@@ -336,9 +336,12 @@ impl Replication {
         self.node().common.monitor.gap = gap;
     }
 
-    /// How many machines have an active node.
-    pub fn machine_count(&self) -> usize {
-        crate::active_machines(self.node().common.directory.members().values())
+    /// The share of the machine's time that its hypervisor has lately taken.
+    pub fn set_hypervisor_steal(&mut self, share: f32) {
+        /// A robbed machine still does its work, so a smaller cluster is better off keeping its capacity.
+        const FEWEST_NODES: usize = 20;
+        let share = if self.node_count() >= FEWEST_NODES { share } else { 0.0 };
+        self.node().common.monitor.on_hypervisor_steal(share, self.local.now);
     }
 
     /// Whether this node has found itself degraded, and has not yet recovered.

@@ -759,8 +759,9 @@ impl Node {
         self.shared.state().replication.is_leaving()
     }
 
-    pub fn machine_count(&self) -> usize {
-        self.shared.state().replication.machine_count()
+    /// See [`Replication::set_hypervisor_steal`].
+    pub fn set_hypervisor_steal(&self, share: f32) {
+        self.shared.state().replication.set_hypervisor_steal(share);
     }
 
     pub fn status(&self) -> Status {

@@ -17,7 +17,7 @@ use crate::message::{Message, NodeStats, Report};
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::{GRACE, REFRESH};
-use crate::{NodeId, PartitionId, Peer, Time};
+use crate::{ClusterVersion, NodeId, PartitionId, Peer, Time};
 
 /// Keeps what a collector or the placement driver hears in a second the same at any size.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(60);
@@ -51,7 +51,12 @@ impl Reports {
         let is_forgotten = self
             .degraded
             .is_some_and(|(at, told)| cx.now - at < FIRST_PERIOD && told != driver(cx));
-        if is_forgotten && health == Health::Marginal { Health::Degraded } else { health }
+        let may_say_robbed = cx.version() >= ClusterVersion::RELEASE_0_6;
+        match health {
+            Health::Marginal if is_forgotten => Health::Degraded,
+            Health::Marginal if cx.monitor.is_robbed && may_say_robbed => Health::Robbed,
+            health => health,
+        }
     }
 }
 

@@ -28,8 +28,13 @@ use crate::{NodeId, Time};
 /// much.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const SLOW_RTT: Duration = Duration::from_millis(40);
-/// Or when its CPU steal is this much of each second.
+/// Or when it is kept waiting for a CPU for this much of each second, and for this long on end. A shorter
+/// spell would be over before a failover had helped.
 const SLOW_STEAL: Duration = Duration::from_millis(200);
+const LASTING: Duration = FAILOVER.saturating_mul(2);
+/// It is robbed from when its hypervisor takes the first share of its machine's time, until that is below the second.
+const HIGH_STEAL: f32 = 0.45;
+const NORMAL_STEAL: f32 = 0.3;
 /// It is healthy when all three are below their limits by this factor.
 const HYSTERESIS: u32 = 3;
 /// Latency up to this multiple of its own timers' lateness is attributed to load.
@@ -66,6 +71,8 @@ pub(crate) enum Health {
     Healthy,
     Marginal,
     Degraded,
+    /// Only in reports, in place of `Marginal`: see [`HealthMonitor::is_robbed`]. Since cluster version 6.
+    Robbed,
 }
 
 #[derive(Default)]
@@ -90,9 +97,14 @@ pub(crate) struct HealthMonitor {
     /// The gap between writes that the node now asks for on its links, and its moving average.
     pub gap: Duration,
     gaps: Average,
-    /// The current fraction of CPU steal, and its moving average per second.
+    /// The share of the time for which it is kept waiting for a CPU, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
+    /// Whether its hypervisor takes much of its machine's time. By itself that delays each packet by
+    /// milliseconds, which is not worth a failover: open transactions would be lost, and one replica would be
+    /// incomplete until its rows were copied. So it only makes the node marginal, and the driver may move its roles.
+    pub is_robbed: bool,
+    starving_since: Option<Time>,
     /// When it was last short of CPU, and until when it takes that to be so of the whole cluster.
     starved_at: Option<Time>,
     crowded_until: Time,
@@ -200,6 +212,13 @@ impl Average {
 impl HealthMonitor {
     pub fn health(&self) -> Health {
         self.health
+    }
+
+    /// Takes the share of its machine's time that the hypervisor has lately taken. A node that has lost its
+    /// roles is robbed of less for being idle, and would only lose them again.
+    pub fn on_hypervisor_steal(&mut self, share: f32, now: Time) {
+        let is_suspect = self.is_robbed || self.was_recently_degraded(now);
+        self.is_robbed = share > if is_suspect { NORMAL_STEAL } else { HIGH_STEAL };
     }
 
     /// Whether it is healthy by a recent fsync: an idle node may share a slow disk without knowing.
@@ -487,7 +506,8 @@ impl HealthMonitor {
     ) {
         self.lateness.add(late.min(REFRESH), now);
         self.gaps.add(self.gap, now);
-        self.stolen.add(Duration::from_secs_f32(self.cpu_steal), now);
+        let robbed = if self.is_robbed { SLOW_STEAL / 2 } else { Duration::ZERO };
+        self.stolen.add(Duration::from_secs_f32(self.cpu_steal).max(robbed), now);
         if self.stolen.value >= SLOW_STEAL / HYSTERESIS {
             self.starved_at = Some(now);
         }
@@ -525,7 +545,9 @@ impl HealthMonitor {
         let paced = 2 * self.gap.max(self.gaps.value);
         let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy + paced;
         let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
-        self.health = if is_at_fault || stolen > SLOW_STEAL {
+        self.starving_since = self.starving_since.or(Some(now)).filter(|_| stolen > SLOW_STEAL);
+        let is_starving = self.starving_since.is_some_and(|since| now - since >= LASTING);
+        self.health = if is_at_fault || is_starving {
             if !self.was_recently_degraded(now) {
                 tracing::warn!(
                     ?syncs,
@@ -585,6 +607,31 @@ mod tests {
         monitor.gap = Duration::ZERO;
         assert_eq!(after(&mut monitor, 1, [1, 1], 0), Health::Marginal);
         assert_eq!(after(&mut monitor, 20, [150, 150], 0), Health::Degraded);
+    }
+
+    #[test]
+    fn only_a_lasting_wait_for_a_cpu_is_degradation() {
+        let mut monitor = warmed_up();
+        for (share, beats) in [(0.6, 15), (0.0, 20)].into_iter().cycle().take(10) {
+            monitor.cpu_steal = share;
+            (0..beats).for_each(|_| assert!(after(&mut monitor, 1, [1, 1], 0) < Health::Degraded));
+        }
+        monitor.cpu_steal = 0.6;
+        assert_eq!(after(&mut monitor, 25, [1, 1], 0), Health::Degraded);
+    }
+
+    #[test]
+    fn heavy_steal_counts_until_it_is_light_and_a_lesser_one_only_after_degradation() {
+        let mut monitor = warmed_up();
+        let health_with = |monitor: &mut HealthMonitor, share| {
+            monitor.on_hypervisor_steal(share, monitor.lateness.at);
+            after(monitor, 50, [1, 1], 0)
+        };
+        let healths = [0.35, 0.55, 0.35, 0.1].map(|share| health_with(&mut monitor, share));
+        assert_eq!(healths, [Health::Healthy, Health::Marginal, Health::Marginal, Health::Healthy]);
+        assert_eq!(after(&mut monitor, 20, [200, 200], 0), Health::Degraded);
+        assert_eq!(health_with(&mut monitor, 0.35), Health::Marginal);
+        assert_eq!(health_with(&mut monitor, 0.1), Health::Healthy);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status, Time};
+use shardline_replication::{ClusterVersion, NodeId, Packet, PartitionId, Peer, Status, Time};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP, USUAL};
@@ -456,4 +456,28 @@ fn nor_does_the_placement_driver_take_their_roles_in_turn() {
     };
     let totals = [(); 3].map(|()| moves_after_two_minutes());
     assert_eq!(totals[2], totals[0], "{totals:?}");
+}
+
+#[test]
+fn one_robbed_machine_in_ten_loses_its_replicas_by_planned_moves_if_that_lasts() {
+    let mut cluster = Cluster::of(&[ClusterVersion::LATEST.0; 20]);
+    // None is the placement driver, whose successor would begin its wait again.
+    let placements = cluster.processes[0].node.placements();
+    let others = placements.iter().map(|it| it.primary).filter(|&it| it != placements[0].primary);
+    let rank_of = |node| cluster.processes.iter().position(|it| it.node.me().node == node).unwrap();
+    let robbed = BTreeSet::from_iter(others.map(rank_of));
+    assert!(robbed.len() > 2);
+    let mut emptied_after = |seconds| {
+        robbed.iter().for_each(|&it| cluster.processes[it].node.set_hypervisor_steal(0.6));
+        cluster.run(Duration::from_secs(seconds));
+        assert_eq!(cluster.count("failover"), 0);
+        let is_empty = |&&rank: &&usize| {
+            let node = &cluster.processes[rank].node;
+            let (me, placements) = (node.me().node, node.placements());
+            placements.iter().all(|it| it.primary != me && it.backup != Some(me))
+        };
+        robbed.iter().filter(is_empty).count()
+    };
+    assert_eq!(emptied_after(10), 0);
+    assert_eq!(emptied_after(20), 2);
 }

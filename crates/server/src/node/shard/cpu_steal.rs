@@ -6,9 +6,6 @@
 use std::fs;
 use std::time::Duration;
 
-/// Steal counts as high from the first share of CPU time, until it falls below the second.
-const HIGH: f32 = 0.45;
-const NORMAL: f32 = 0.3;
 const SAMPLE: Duration = Duration::from_secs(1);
 /// The weight of each sample. A spell of a few seconds is not worth moving for.
 const WEIGHT: f32 = 0.25;
@@ -18,7 +15,6 @@ pub struct StealMonitor {
     since_sample: Duration,
     sampled: Option<Ticks>,
     share: f32,
-    is_high: bool,
 }
 
 /// Of all the machine's CPUs, since it started.
@@ -38,21 +34,20 @@ impl Ticks {
 }
 
 impl StealMonitor {
-    /// The share of CPU time that is stolen, if that is high, and otherwise zero.
+    /// The moving average of the share of CPU time that is stolen.
     pub fn check(&mut self, elapsed: Duration) -> f32 {
         self.since_sample += elapsed;
         if self.since_sample >= SAMPLE {
             self.since_sample = Duration::ZERO;
             Ticks::read().into_iter().for_each(|ticks| self.sample(ticks));
         }
-        if self.is_high { self.share } else { 0.0 }
+        self.share
     }
 
     fn sample(&mut self, now: Ticks) {
         if let Some(then) = self.sampled.replace(now).filter(|then| then.all < now.all) {
             let share = now.stolen.saturating_sub(then.stolen) as f32 / (now.all - then.all) as f32;
             self.share += WEIGHT * (share - self.share);
-            self.is_high = self.share > if self.is_high { NORMAL } else { HIGH };
         }
     }
 }
@@ -62,16 +57,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_heavy_and_lasting_loss_counts_and_then_until_it_is_light() {
+    fn the_share_follows_a_lasting_loss_and_not_a_brief_one() {
         let (mut watch, mut ticks) = (StealMonitor::default(), Ticks { all: 0, stolen: 0 });
         let spells = [(60, 35), (1, 0), (1, 90), (20, 55), (60, 35), (10, 10)];
-        let verdicts = spells.map(|(seconds, percent)| {
+        let percents = spells.map(|(seconds, percent)| {
             for _ in 0..seconds {
                 ticks = Ticks { all: ticks.all + 100, stolen: ticks.stolen + percent };
                 watch.sample(ticks);
             }
-            watch.is_high
+            (100.0 * watch.share).round()
         });
-        assert_eq!(verdicts, [false, false, false, true, true, false]);
+        assert_eq!(percents, [35.0, 26.0, 42.0, 55.0, 35.0, 11.0]);
     }
 }

@@ -14,8 +14,6 @@ use super::cpu_steal::StealMonitor;
 
 /// A shorter delay is ordinary.
 const LATE: Duration = Duration::from_millis(10);
-/// CPU steal only slows a machine, so a smaller cluster is better off keeping its capacity.
-const MACHINES_TO_SPARE_ONE: usize = 20;
 
 pub struct StarvationWatch {
     shares_machine: bool,
@@ -38,16 +36,12 @@ impl StarvationWatch {
         }
     }
 
-    /// The share of the time since the last check that has been lost.
+    /// Tells the node of CPU steal, and returns the share of the time since the last check that has been lost.
     pub fn check(&mut self, node: &Node, elapsed: Duration) -> f32 {
-        let stolen = if self.shares_machine || node.shard() != ShardId::FIRST {
-            0.0
-        } else {
-            self.steal.check(elapsed)
-        };
-        let kept_waiting = self.kept_waiting(elapsed);
-        let is_spared = stolen > kept_waiting && node.machine_count() >= MACHINES_TO_SPARE_ONE;
-        if is_spared { stolen } else { kept_waiting }
+        if !self.shares_machine && node.shard() == ShardId::FIRST {
+            node.set_hypervisor_steal(self.steal.check(elapsed));
+        }
+        self.kept_waiting(elapsed)
     }
 
     /// The share of the time since the last check for which the calling thread was kept waiting.

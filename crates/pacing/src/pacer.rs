@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use crate::{LONGEST_GAP, Stamp};
 
-/// The gap changes once in this time. A queue stands if it is there for two periods on end.
+/// The gap changes once in this time. A queue stands if it is there for so many periods on end.
 const PERIOD: Duration = Duration::from_millis(10);
+const PERIODS_TO_STAND: usize = 3;
 /// A smaller excess is ordinary jitter.
 const LEAST_QUEUE: Duration = Duration::from_micros(500);
 /// With fewer late writes in a period, peers' packets are too few to be the cause.
@@ -21,7 +22,10 @@ const RISE: f64 = 1.15;
 const FALL: f64 = 0.94;
 /// A shorter gap is none.
 const SHORTEST_GAP: Duration = Duration::from_micros(200);
-/// The gap rises freely to this much for each peer. Beyond that it is no longer than the queue, which
+/// A gap is a delay too, so it is never worth many times the queue that it drains. A host that steals
+/// time leaves a small one most of the time, whatever the gap.
+const MOST_QUEUES_A_GAP: u32 = 4;
+/// Within that, the gap rises to this much for each peer. Beyond it, it is no longer than the queue, which
 /// may be of clients' packets. No gap would drain those, and a long one outlasts impatient clients.
 const USUAL_GAP_PER_PEER: Duration = Duration::from_micros(250);
 const LONGEST_GAP_PER_PEER: Duration = Duration::from_millis(1);
@@ -53,8 +57,8 @@ pub struct Pacer {
     /// The least in this period, of each link that was heard.
     excesses: Vec<Duration>,
     late_writes: u32,
-    /// What the last period showed.
-    last_queue: Duration,
+    /// What the last periods showed, the latest first.
+    shown: [Duration; PERIODS_TO_STAND],
     /// When a queue first stood, since the last period that clearly had none.
     standing_since: Option<Duration>,
     /// Counts the times that all least delays were forgotten.
@@ -109,8 +113,9 @@ impl Pacer {
     fn advance(&mut self, now: Duration) {
         let Some(overdue) = now.checked_sub(self.period_end) else { return };
         self.period_end = now + PERIOD;
-        let shown = self.take_queue();
-        self.queue = shown.min(replace(&mut self.last_queue, shown));
+        self.shown.rotate_right(1);
+        self.shown[0] = self.take_queue();
+        self.queue = self.shown.into_iter().min().unwrap_or_default();
         let fallen = self.gap.mul_f64(FALL.powi(1 + overdue.div_duration_f64(PERIOD) as i32));
         let gap = if self.queue.is_zero() { fallen } else { self.raised_gap(now).max(fallen) };
         self.gap = if gap < SHORTEST_GAP { Duration::ZERO } else { gap };
@@ -142,6 +147,6 @@ impl Pacer {
             return longest;
         }
         let usual = self.gap.mul_f64(RISE).min(USUAL_GAP_PER_PEER * self.peers);
-        usual.max(self.queue).min(longest)
+        usual.clamp(self.queue, MOST_QUEUES_A_GAP * self.queue).min(longest)
     }
 }

@@ -120,6 +120,17 @@ fn a_node_that_is_busy_or_paused_asks_for_no_gap() {
 }
 
 #[test]
+fn a_host_that_stalls_the_tunnel_again_and_again_gets_no_longer_a_gap_than_a_stall() {
+    let mut world = World::new(400);
+    world.steps_per_packet = 400;
+    let stall = millis(8);
+    for _ in 0..200 {
+        world.queue += stall;
+        assert!(world.run(stall) <= stall);
+    }
+}
+
+#[test]
 fn a_slow_peer_does_not_slow_the_others() {
     for peers in [1, 2, 3, 40] {
         let mut world = World::new(peers);

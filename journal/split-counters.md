@@ -24,3 +24,28 @@ while they worked off a backlog, and the owner settled 200 shares a second in th
 - **A wrong guess:** that three shares would do. Their holders then had as many callers as the owner had had.
 - **A hang** (seed 9000001786): work that arrived after its own abort left an orphan in a share, which nobody would end.
 - **Not mended:** beside a lossy machine in a cluster of three, with the threshold set to 4 a second, payments queued at the owner for up to 1.9 s (seed 9600006394).
+
+## Index entries in shares
+
+**The problem.** `production` has an index on the ledger's `(account_id, request_id)`. Its entries for the hot account are in that account's partition, so every fare had a second job there, and none went to a share.
+The [first trials](overload-trials.md) declared the index local, which a user's schema would not.
+
+| Option | Against |
+|---|---|
+| Make such indexes local by default | Every lookup of a merchant would ask all partitions |
+| Keep one hot value's entries with their rows, and mark that at its home | It needs an online rebuild that starts by itself, and a second place to look for every reader, delete and split. It alone would spread the entries' memory too |
+| **The share locks the value's range, and its outcome carries the entries** | The owner still stores them: about 35 bytes a fare |
+
+An entry that allows duplicates ends with its row's key, so it is absent whenever the row's insert succeeds. The share therefore need not look. Readers of the range, snapshots, splits and changes of schema wait for it as for any prepared writer.
+
+**Other writers must pass.** Some fares always go to the owner, and expiry deletes entries all the time. With plain exclusive locks each would drain every share. So they have a mode that goes with the shares' ranges.
+That lets two writes of one entry arrive out of order, in both ways. `share/entries.rs` has the two rules, and each has a test and a mutant.
+
+- Letting *every* exclusive lock pass was rejected. A block that catches a duplicate key keeps its lock on the entry, and may then delete the row. The delete would find nothing, and the share would bring the entry later. Now only an insert passes, or a lock on an entry that is there and free.
+- The owner lets writers pass from the first *request* for a range. If it waited for the first grant, busy writers would keep that from ever coming.
+- **A wrong turn:** the scale simulator wraps the engine, and did not pass the new question on. Shares then failed safely, and 0.3 of 300 fares a second ran in one.
+
+Four real nodes ran 600 transactions a second with the threshold at 20. Of those 40% were fresh inserts, and 60% inserts and deletes of the same 60 rows, beside five reads of the range a second and two pauses of 1.5 s.
+4,243 of 4,262 jobs sent to a share ran there, and the index equalled the table in all 15 audits.
+
+An entry that is only in a cold file does not count as there, so its delete drains the shares. A unique index still takes each payment to the owner.

@@ -66,6 +66,10 @@ pub enum LockMode {
     /// As `Escrow`, for one that also assigns to these columns. It is shared only with those that assign to
     /// the same ones, since any other may have read them. Since cluster version 6.
     Amend(u64),
+    /// As `Exclusive`, but it goes with `Entries`. Since cluster version 6.
+    Entry,
+    /// On a range of index entries, for inserts that do not look. Since cluster version 6.
+    Entries,
 }
 
 /// A last agent, for as long as it remembers what it has written to the rows lent to it.
@@ -183,7 +187,8 @@ impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
         use LockMode::*;
         match (self, other) {
-            (Exists, mode) | (mode, Exists) => matches!(mode, Lent(_) | Exclusive),
+            (Entries, mode) | (mode, Entries) => !matches!(mode, Entries | Entry),
+            (Exists, mode) | (mode, Exists) => matches!(mode, Lent(_) | Exclusive | Entry),
             (Amend(_), _) | (_, Amend(_)) => self != other,
             (KeyShare, mode) | (mode, KeyShare) => mode.access().is_exclusive(),
             (Shared, Shared) | (Escrow, Escrow) => false,
@@ -198,7 +203,7 @@ impl LockMode {
 
     /// Whether its holder is a key's only writer.
     pub fn is_exclusive(self) -> bool {
-        matches!(self, LockMode::Update | LockMode::Exclusive)
+        matches!(self, LockMode::Update | LockMode::Exclusive | LockMode::Entry)
     }
 
     /// The weakest mode that is at least both.
@@ -206,6 +211,7 @@ impl LockMode {
         use LockMode::*;
         match (self, other) {
             _ if self == other => self,
+            (Entry | Entries, _) | (_, Entry | Entries) => Exclusive,
             (Exists, stronger) | (stronger, Exists) if !stronger.is_loan() => stronger,
             (KeyShare, stronger @ (Shared | Escrow)) | (stronger @ (Shared | Escrow), KeyShare) => {
                 stronger
@@ -221,9 +227,9 @@ impl LockMode {
             LockMode::Exists => Mode::Exists,
             LockMode::KeyShare => Mode::KeyShare,
             LockMode::Shared => Mode::Shared,
-            LockMode::Escrow | LockMode::Amend(_) => Mode::Escrow,
+            LockMode::Escrow | LockMode::Amend(_) | LockMode::Entries => Mode::Escrow,
             LockMode::LentToUpdate(_) | LockMode::Update => Mode::Update,
-            LockMode::Lent(_) | LockMode::Exclusive => Mode::Exclusive,
+            LockMode::Lent(_) | LockMode::Exclusive | LockMode::Entry => Mode::Exclusive,
         }
     }
 }

@@ -61,9 +61,19 @@ fn a_check_that_finds_rows_is_a_violation() {
 
 #[test]
 fn a_counter_that_a_foreign_key_refers_to_stays_in_shares_through_its_owners_loss() {
-    let words = "run --nodes 6 --variant foreign-keys --riders 20000 --rate 4000 --seconds 4 \
-                 --share-threshold 100 --fault power-loss@2-3 --threads 1";
-    let experiment: Experiment = clap::Parser::parse_from(words.split_whitespace());
+    assert_stays_in_shares("foreign-keys");
+}
+
+#[test]
+fn a_counter_that_an_index_begins_with_stays_in_shares_through_its_owners_loss() {
+    assert_stays_in_shares("production");
+}
+
+fn assert_stays_in_shares(variant: &str) {
+    let words = "run --nodes 6 --riders 20000 --rate 4000 --seconds 4 --share-threshold 100 \
+                 --fault power-loss@2-3 --threads 1 --variant";
+    let experiment: Experiment =
+        clap::Parser::parse_from(words.split_whitespace().chain([variant]));
     let report = experiment.run().unwrap();
     assert_eq!(report.violations, [""; 0]);
     assert_eq!(report.failed(), 0);

@@ -636,6 +636,15 @@ impl SqlEngine {
         database
     }
 
+    fn key_hash(&self, catalog: &Catalog, space: Space) -> Option<KeyHash> {
+        let (stamp, mut known) =
+            (self.stamp_of(Schema::stored_in(&catalog.rows)), self.0.key_hashes.borrow_mut());
+        if known.0 != stamp {
+            *known = (stamp, KeyHash::all_in(&catalog.rows));
+        }
+        known.1.get(&space).cloned()
+    }
+
     fn stamp_of(&self, stored: &Tree) -> Stamp {
         let mut stamps = self.0.stamps.borrow_mut();
         let stamp = match stamps.iter().position(|(known, _)| known == stored) {
@@ -821,13 +830,18 @@ impl Engine for SqlEngine {
     }
 
     fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
-        let (stamp, mut known) =
-            (self.stamp_of(Schema::stored_in(&catalog.rows)), self.0.key_hashes.borrow_mut());
-        if known.0 != stamp {
-            *known = (stamp, KeyHash::all_in(&catalog.rows));
-        }
-        let hash = known.1.get(&space)?.clone();
+        let hash = self.key_hash(catalog, space)?;
         Some(Box::new(move |key| hash.of(key)))
+    }
+
+    fn entry_range(
+        &self,
+        catalog: &Catalog,
+        space: Space,
+        key: &[u8],
+    ) -> Option<(Vec<u8>, Vec<u8>)> {
+        let first = self.key_hash(catalog, space)?.first_column_of_entry(key)?;
+        Some((first.to_vec(), [first, &[crate::execute::AFTER_ALL]].concat()))
     }
 
     fn schema_space(&self) -> Option<Space> {

@@ -48,6 +48,12 @@ pub trait Engine {
         None
     }
 
+    /// For an index entry that is present just when its row is: the range of those that are distributed
+    /// with it. See `share::entries`.
+    fn entry_range(&self, _: &Catalog, _: Space, _key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        None
+    }
+
     /// A space of the catalog whose rows are locked only through [`Txn::lock_schema`]. A commit
     /// takes no locks for them in the partitions, where the engine may use that number for other rows.
     fn schema_space(&self) -> Option<Space> {

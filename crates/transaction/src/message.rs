@@ -655,6 +655,8 @@ pub(crate) enum Op {
     TakeTurns,
     /// For the jobs that follow; see `snapshot::inputs`. Since cluster version 6.
     ReadInputs(Box<crate::snapshot::inputs::InputSpaces>),
+    /// As `Share`, with the ranges of `share::entries`. Since cluster version 6.
+    ShareWithEntries(Box<(Key, Vec<Claim>, Vec<Target>)>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

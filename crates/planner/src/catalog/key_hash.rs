@@ -34,6 +34,15 @@ impl KeyHash {
         all
     }
 
+    /// If the key is of a global index whose entries [mirror its rows](super::Index::mirrors_rows).
+    pub fn first_column_of_entry<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
+        let index = &self.table.indexes[self.index?];
+        (index.mirrors_rows() && !index.is_local()).then_some(())?;
+        let mut rest = key;
+        key::skip(&mut rest, self.table.columns[index.columns[0]].ty);
+        Some(&key[..key.len() - rest.len()])
+    }
+
     pub fn of(&self, mut key: &[u8]) -> u64 {
         let table = &self.table;
         if let Some(index) = self.index.map(|at| &table.indexes[at]) {

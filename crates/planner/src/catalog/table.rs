@@ -293,6 +293,12 @@ impl Index {
         !self.kind.allows_duplicates() && !self.is_deferrable()
     }
 
+    /// Whether each entry is present just when its row is, and ends with the row's key. An insert of
+    /// one then fails only if that of its row does.
+    pub fn mirrors_rows(&self) -> bool {
+        self.is_valid && self.kind.allows_duplicates() && !self.excludes()
+    }
+
     pub fn is_local(&self) -> bool {
         matches!(self.kind, IndexKind::Placed(Placement::Local) | IndexKind::Inverted)
     }

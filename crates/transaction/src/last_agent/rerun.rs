@@ -102,6 +102,24 @@ impl Shadow {
         self.locks.iter().any(|(held, how, _)| held.covers(target) && allows(how.access()))
     }
 
+    /// The same for one that is about to read the target. See `share::entries`.
+    pub fn protects(
+        &mut self,
+        (target, mode): (&Target, Mode),
+        inserts: bool,
+        schema: (&dyn Engine, &Catalog),
+    ) -> bool {
+        let key = target.start();
+        if inserts && self.share.as_ref().is_some_and(|it| it.admit_entry(key, schema)) {
+            self.locks.push((target.clone(), LockMode::Entry, Vec::new()));
+        }
+        let passes_shares = |it: &HeldLock<Target>| it.1 == LockMode::Entry && it.0 == *target;
+        self.holds(target, mode)
+            && (inserts
+                || !self.locks.iter().any(passes_shares)
+                || self.rows.get(key.space(), key.bytes()).is_some())
+    }
+
     /// Under an escrow lock, only the claims that the participant has admitted can be made.
     pub fn claim(
         &mut self,

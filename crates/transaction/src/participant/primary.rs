@@ -329,6 +329,7 @@ impl Primary {
         self.locks.trim();
         self.timed_waits.sweep(replication.now());
         self.groups.sweep(replication.now());
+        self.shares.ranges.sweep(replication.now());
         self.branches.trim();
         self.decisions.trim();
         self.sweep_replies(replication);

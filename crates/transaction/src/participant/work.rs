@@ -229,7 +229,12 @@ impl Txn {
         let is_job = |op: &Op| {
             matches!(
                 op,
-                Op::Job(_) | Op::Assumed(_) | Op::InShare(_) | Op::Share(_) | Op::LockLate(_)
+                Op::Job(_)
+                    | Op::Assumed(_)
+                    | Op::InShare(_)
+                    | Op::Share(_)
+                    | Op::ShareWithEntries(_)
+                    | Op::LockLate(_)
             )
         };
         let mut reply = Ok(Vec::new());
@@ -319,6 +324,7 @@ impl Txn {
             | Op::FinishSplit
             | Op::InShare(_)
             | Op::Share(_)
+            | Op::ShareWithEntries(_)
             | Op::SetCatalog(_)
             | Op::SetWideCatalog(..)
             | Op::KeepSpaces(_)
@@ -332,7 +338,12 @@ impl Txn {
                 let (owner, key, jobs) = *work;
                 Box::pin(self.run_in_share((owner, key), &jobs)).await?;
             }
-            Op::Share(wanted) => return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1)).await?),
+            Op::Share(wanted) => {
+                return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1, &[])).await?);
+            }
+            Op::ShareWithEntries(wanted) => {
+                return Ok(Box::pin(self.grant_share(wanted.0, &wanted.1, &wanted.2)).await?);
+            }
             Op::LockLate(keys) => return Ok(Box::pin(self.lock_late_keys(*keys)).await?),
             Op::ReadInputs(spaces) => self.read_inputs(*spaces)?,
             Op::TakeTurns => Box::pin(self.take_turns()).await?,

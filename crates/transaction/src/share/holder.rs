@@ -9,17 +9,18 @@ use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Time};
 use shardline_store::Batch;
 
+use super::entries::{SharedRanges, WantedRanges};
 use super::offer::Offer;
 use crate::coordinator::attempt::Attempt;
 use crate::ids::{AttemptId, Key, Row, SHARES};
 use crate::last_agent::rerun::{Rerun, Shadow};
-use crate::locks::{Owner, Target};
+use crate::locks::{LockMode, Owner, Target};
 use crate::message::{Bytes, Finish, Op, encode};
 use crate::participant::primary::Primary;
 use crate::participant::writes::Change;
 use crate::state::Shared;
 use crate::timeouts::{TICK, TIDY, commit_time};
-use crate::{Abort, Claim, Halt, Mode, Txn};
+use crate::{Abort, Catalog, Claim, Engine, Halt, Mode, Txn};
 
 /// A share asks for this many times the room that was lately wanted.
 const HEADROOM: i128 = 4;
@@ -34,6 +35,7 @@ pub(crate) struct Shares {
     /// As an owner: its last offer, and when it last gave a share.
     pub offered: Option<Offer>,
     pub granted_at: Time,
+    pub ranges: SharedRanges,
     /// As a holder: how many renewals have failed.
     failures: u64,
 }
@@ -45,6 +47,7 @@ pub(crate) struct Holding {
     /// How long the last renewal took, if it succeeded.
     renewal_time: Option<Duration>,
     demand: Rc<RefCell<Vec<Room>>>,
+    wanted_ranges: Rc<WantedRanges>,
     waiters: Vec<Waker>,
 }
 
@@ -57,6 +60,8 @@ pub(crate) struct Share {
     offer: Option<Box<Offer>>,
     left: RefCell<Vec<Room>>,
     demand: Rc<RefCell<Vec<Room>>>,
+    ranges: Vec<Target>,
+    wanted_ranges: Rc<WantedRanges>,
 }
 
 /// How far a column may yet fall and rise, and the bounds that the owner then keeps it within.
@@ -108,6 +113,11 @@ impl Share {
         }
         fits
     }
+
+    pub fn admit_entry(&self, key: &Key, schema: (&dyn Engine, &Catalog)) -> bool {
+        self.wanted_ranges.note(key, schema);
+        self.ranges.iter().any(|range| range.contains(key))
+    }
 }
 
 /// Its holders are the branches that a share waits for.
@@ -127,9 +137,9 @@ impl Txn {
         self.with_primary(|primary, _| {
             primary.note_read(self.attempt, &counter.1, false).map(drop)
         })??;
-        // The first shares only show what room is wanted.
+        // The first shares only show what room and which ranges are wanted.
         let mut refused = None;
-        for _ in 0..3 {
+        for _ in 0..5 {
             let share = self.share_of(&counter, refused).await?;
             let mark = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
             self.with_primary(|primary, _| primary.outbox.has_held_shares = true)?;
@@ -211,8 +221,21 @@ impl Txn {
     }
 
     /// At the owner. Replies with the row, unless the claims cannot be admitted.
-    pub(crate) async fn grant_share(&self, key: Key, claims: &[Claim]) -> Result<Vec<u8>, Abort> {
+    pub(crate) async fn grant_share(
+        &self,
+        key: Key,
+        claims: &[Claim],
+        ranges: &[Target],
+    ) -> Result<Vec<u8>, Abort> {
         let limit = self.with_primary(|_, replication| TIDY.min(2 * commit_time(replication)))?;
+        // Only the general write knows which inserts a full node is to take.
+        let takes_writes = self.shared.state().replication.takes_writes(self.partition());
+        if !ranges.is_empty() && (self.memory_is_short() || !takes_writes) {
+            return Err(Abort::Mispredicted);
+        }
+        self.with_primary(|it, node| {
+            ranges.iter().for_each(|range| it.shares.ranges.note(range, node.now()))
+        })?;
         // A share cannot be recalled, so it does not pass even a waiter that yields.
         let has_turn = |primary: &Primary| {
             let owner = Owner { age: primary.branches[&self.attempt].age, attempt: self.attempt };
@@ -220,6 +243,10 @@ impl Txn {
         };
         self.poll_for(limit, has_turn).await?.then_some(()).ok_or(Abort::Mispredicted)?;
         self.lock(Target::Key(key.clone()), Mode::Escrow, Some(limit)).await?;
+        for range in ranges {
+            self.lock(range.clone(), LockMode::Entries, Some(limit)).await?;
+        }
+        self.note_reads(ranges)?;
         let engine = self.shared.state().engine.clone();
         self.with_primary(|primary, replication| {
             primary.note_read(self.attempt, &key, false)?;
@@ -232,10 +259,18 @@ impl Txn {
         })?
     }
 
-    async fn take_share(&self, (owner, key): &Counter, room: &[Room]) -> Result<Bytes, Halt> {
+    async fn take_share(
+        &self,
+        (owner, key): &Counter,
+        room: &[Room],
+        ranges: &[Target],
+    ) -> Result<Bytes, Halt> {
         let claims = room.iter().flat_map(|room| room.claims()).collect();
         let prepare = Finish::Prepare { coordinator: self.partition(), early: false };
-        let op = Op::Share(Box::new((key.clone(), claims)));
+        let op = match ranges {
+            [] => Op::Share(Box::new((key.clone(), claims))),
+            _ => Op::ShareWithEntries(Box::new((key.clone(), claims, ranges.to_vec()))),
+        };
         self.send_op(*owner, op, Some(prepare)).await.map(Bytes)
     }
 }
@@ -246,11 +281,12 @@ impl Shared {
         let id = self.state().new_attempt_id();
         let txn = Txn::new(&self, id, Some(here), true);
         let began = self.state().now();
-        let (demand, room) = {
+        let (demand, room, wanted_ranges) = {
             let state = &mut *self.state();
             let (age, now) = (state.new_age(), state.now());
             let Some(primary) = state.primaries.get_mut(&here) else { return };
-            let demand = primary.shares.holdings.entry(counter.clone()).or_default().demand.clone();
+            let holding = primary.shares.holdings.entry(counter.clone()).or_default();
+            let (demand, wanted_ranges) = (holding.demand.clone(), holding.wanted_ranges.clone());
             primary.open(id, age, now);
             let mut attempt = Attempt::new(id, age, Some(here), txn.catalog.clone(), now);
             attempt.tries = Some(0);
@@ -260,9 +296,11 @@ impl Shared {
                 .borrow_mut()
                 .iter_mut()
                 .for_each(|it| (it.fall, it.rise) = (it.fall / 2, it.rise / 2));
-            (demand, room)
+            (demand, room, wanted_ranges)
         };
-        let row = txn.take_share(&counter, &room).await.ok();
+        let engine = self.state().engine.clone();
+        let ranges = wanted_ranges.for_renewal((&*engine, &txn.catalog));
+        let row = txn.take_share(&counter, &room, &ranges).await.ok();
         let offer =
             txn.with_attempt(|attempt, _| attempt.rare_mut()?.shares.offer.take()).ok().flatten();
         let state = &mut *self.state();
@@ -279,7 +317,18 @@ impl Shared {
             primary.abort(replication, id);
             let (until, renew_at) = (replication.now() + life, replication.now() + life / 3);
             let (left, demand) = (room.into(), demand.clone());
-            Some(Rc::new(Share { id, until, renew_at, row, offer, left, demand }))
+            let wanted_ranges = wanted_ranges.clone();
+            Some(Rc::new(Share {
+                id,
+                until,
+                renew_at,
+                row,
+                offer,
+                left,
+                demand,
+                ranges,
+                wanted_ranges,
+            }))
         });
         let share = share.ok().flatten();
         match share {
@@ -294,6 +343,7 @@ impl Shared {
             primary.shares.failures += 1;
             // Its bounds may be out of date.
             demand.borrow_mut().clear();
+            wanted_ranges.clear();
         }
         holding.current = share.or(holding.current.take());
     }

@@ -8,10 +8,14 @@
 //! 3. A share lasts about as long as a commit, and is then replaced by the next. Once its transactions
 //!    have ended, its partition decides it, and the outcome carries all their additions ([`settle`]).
 //!
+//! A share also vouches for its row to foreign keys, and takes new index entries that begin with the
+//! row's key ([`entries`]).
+//!
 //! So the owner sees one transaction for hundreds, and nothing else need know. Bounds stay exact,
 //! locks and snapshots wait for a share as for any prepared writer, and the feed gets each commit.
 //! There is nothing to merge: when the load falls, the offers stop.
 
+pub mod entries;
 pub mod holder;
 pub mod offer;
 pub mod settle;

@@ -32,6 +32,13 @@ pub(crate) struct Offer {
     shares: u32,
 }
 
+#[cfg(test)]
+impl Offer {
+    pub fn of_one_share(owner: PartitionId, key: Key, hash: u64) -> Offer {
+        Offer { owner, key, hash, shares: 1 }
+    }
+}
+
 /// An attempt's part.
 #[derive(Default)]
 pub(crate) struct ShareUse {
@@ -185,7 +192,7 @@ mod tests {
 
     /// How many of a minute's jobs, one every 10 ms, go to a share, if those of some seconds fail there.
     fn jobs_sent(fails_in: impl Fn(u64) -> bool) -> usize {
-        let offer = Offer { owner: PartitionId(1), key: Key::new(SHARES, b""), hash: 0, shares: 1 };
+        let offer = Offer::of_one_share(PartitionId(1), Key::new(SHARES, b""), 0);
         let mut offers = Offers::default();
         let is_sent = |job: &u64| {
             let now = Time(0) + Duration::from_millis(10 * job);

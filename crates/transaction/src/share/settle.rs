@@ -3,6 +3,7 @@
 use shardline_replication::Replication;
 use shardline_store::Batch;
 
+use super::entries::entries_of;
 use super::holder::{Counter, lock_key};
 use crate::Engine;
 use crate::coordinator::decision::Decision;
@@ -87,7 +88,8 @@ impl Primary {
         }
     }
 
-    /// At the owner: adds to a share's writes what each of its transactions has committed.
+    /// At the owner: adds to a share's writes what each of its transactions has committed. On None
+    /// nothing has changed, and the outcome will come again.
     pub fn gather_additions(
         &mut self,
         replication: &Replication,
@@ -96,8 +98,15 @@ impl Primary {
         (key, additions): &(Key, Vec<(AttemptId, Bytes)>),
     ) -> Option<()> {
         let mut row = Row::from_slice(self.rows(replication).get(key.space(), key.bytes())?);
-        for (attempt, entry) in additions {
-            let (writes, stamp): (Writes, Stamp) = postcard::from_bytes(&entry.0).ok()?;
+        let decoded = additions
+            .iter()
+            .map(|(attempt, it)| Some((attempt, postcard::from_bytes(&it.0).ok()?)));
+        let commits: Vec<(_, (Writes, Stamp))> = decoded.collect::<Option<_>>()?;
+        if commits.iter().any(|(_, (writes, _))| self.awaits_delete(replication, writes)) {
+            return None;
+        }
+        for (attempt, (writes, stamp)) in commits {
+            entries_of(&writes).for_each(|(key, entry)| total.set(key.clone(), entry.clone()));
             self.clock.observe(stamp.timestamp);
             self.show_pins(share, stamp, || writes.effects());
             let put = |space, at: &[u8], commit: &[u8]| {

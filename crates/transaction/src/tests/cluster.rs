@@ -21,6 +21,8 @@ use crate::{
 };
 
 pub static SPACE: Space = Space(FIRST_ENGINE_SPACE.0 + 1);
+/// Its entries are distributed by their first byte.
+pub static INDEX: Space = Space(FIRST_ENGINE_SPACE.0 + 20);
 pub const NODES: usize = 4;
 pub const PARTITIONS: u32 = 8;
 const STEP: Duration = Duration::from_millis(1);
@@ -47,6 +49,10 @@ impl Engine for Closures {
 
     fn distribution(&self, _: &Catalog, _: Space) -> Option<Distribution> {
         Some(Box::new(xxh3_64))
+    }
+
+    fn entry_range(&self, _: &Catalog, space: Space, key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        (space == INDEX).then(|| (vec![key[0]], vec![key[0] + 1]))
     }
 
     fn schema_space(&self) -> Option<Space> {

@@ -21,6 +21,7 @@ mod moves;
 mod overload;
 mod requests;
 mod row_turns;
+mod shares;
 mod splits;
 mod tickets;
 mod turns;

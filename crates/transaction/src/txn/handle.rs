@@ -7,7 +7,7 @@ use shardline_store::{Probe, Rows, Space};
 
 use super::source::RowSource;
 use crate::ids::{AttemptId, Key};
-use crate::locks::{Grant, IfBlocked, Target, without_claims};
+use crate::locks::{Grant, IfBlocked, LockMode, Target, without_claims};
 use crate::message::HotRows;
 use crate::participant::branch::BranchState;
 use crate::participant::bulk::ITEM_BYTES;
@@ -66,14 +66,40 @@ impl Txn {
         key: &[u8],
         mode: Mode,
     ) -> Result<Option<RowHandle>, Abort> {
+        self.try_lock_row_for(space, key, (mode, false))
+    }
+
+    /// The same. An exclusive lock `inserts` if it is only for an insert, which fails if the key is there.
+    #[inline]
+    pub fn try_lock_row_for(
+        &self,
+        space: Space,
+        key: &[u8],
+        (mode, inserts): (Mode, bool),
+    ) -> Result<Option<RowHandle>, Abort> {
         let target = Target::Key(Key::new(space, key));
-        match (self.protect_if_free(&target, mode)?, target) {
+        match (self.protect_if_free(&target, mode, inserts)?, target) {
             (true, Target::Key(key)) => Ok(Some(RowHandle { key, mode, pinned: None })),
             _ => Ok(None),
         }
     }
 
-    pub async fn lock_row(&self, space: Space, key: &[u8], mode: Mode) -> Result<RowHandle, Abort> {
+    pub fn lock_row(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+    ) -> impl Future<Output = Result<RowHandle, Abort>> {
+        self.lock_row_for(space, key, (mode, false))
+    }
+
+    /// See [`Txn::try_lock_row_for`].
+    pub async fn lock_row_for(
+        &self,
+        space: Space,
+        key: &[u8],
+        (mode, inserts): (Mode, bool),
+    ) -> Result<RowHandle, Abort> {
         self.run_deferred_here().await?;
         let mut row = RowHandle { key: Key::new(space, key), mode, pinned: None };
         let target = Target::Key(row.key.clone());
@@ -87,9 +113,9 @@ impl Txn {
                     Probe::InFiles(runs) => Box::pin(self.read_runs(runs, &row.key)).await?,
                 }));
             }
-            RowSource::Copy => self.protect(&target, mode).await?,
+            RowSource::Copy => self.protect(&target, mode, inserts).await?,
             RowSource::Primary => {
-                self.protect(&target, mode).await?;
+                self.protect(&target, mode, inserts).await?;
                 // Its lock may let others write the row meanwhile.
                 if self.warm(&row.key).await? {
                     self.with_primary(|it, _| it.note_locked_read(self.attempt, &target, false))??;
@@ -100,16 +126,21 @@ impl Txn {
     }
 
     /// Makes it safe to read a target: locks it, or notes that a last agent will.
-    pub(super) async fn protect(&self, target: &Target, mut mode: Mode) -> Result<(), Abort> {
+    pub(super) async fn protect(
+        &self,
+        target: &Target,
+        mut mode: Mode,
+        inserts: bool,
+    ) -> Result<(), Abort> {
         if self.is_shadow() {
-            return self.require_in_shadow(target, mode);
+            return self.require_in_shadow(target, mode, inserts);
         }
         let timeout = self.lock_timeout.get();
         if timeout == Some(Duration::ZERO) {
             Box::pin(self.require_free(target, mode)).await?;
         }
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
-        while !self.try_protect(target, &mut mode, IfBlocked::Queue)? {
+        while !self.try_protect(target, (&mut mode, inserts), IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
             // Last agents' runs that each waited by themselves would each start a group of their own.
             let leaves = |primary: &Primary, attempt| match self.rerun {
@@ -129,19 +160,25 @@ impl Txn {
     }
 
     /// The same without a wait. Returns whether it has.
-    fn protect_if_free(&self, target: &Target, mut mode: Mode) -> Result<bool, Abort> {
+    fn protect_if_free(
+        &self,
+        target: &Target,
+        mut mode: Mode,
+        inserts: bool,
+    ) -> Result<bool, Abort> {
         if self.has_deferred_here()? {
             Ok(false)
         } else if self.is_shadow() {
-            self.require_in_shadow(target, mode).map(|()| true)
+            self.require_in_shadow(target, mode, inserts).map(|()| true)
         } else {
             Ok(self.lock_timeout.get() != Some(Duration::ZERO)
-                && self.try_protect(target, &mut mode, IfBlocked::Refuse)?)
+                && self.try_protect(target, (&mut mode, inserts), IfBlocked::Refuse)?)
         }
     }
 
-    fn require_in_shadow(&self, target: &Target, mode: Mode) -> Result<(), Abort> {
-        match self.with_shadow(|it| it.holds(target, mode))? {
+    fn require_in_shadow(&self, target: &Target, mode: Mode, inserts: bool) -> Result<(), Abort> {
+        let schema = (&*self.shared.state().engine.clone(), &*self.catalog);
+        match self.with_shadow(|it| it.protects((target, mode), inserts, schema))? {
             true => Ok(()),
             false => self.extend_shadow(target, mode),
         }
@@ -151,7 +188,7 @@ impl Txn {
     fn try_protect(
         &self,
         target: &Target,
-        mode: &mut Mode,
+        (mode, inserts): (&mut Mode, bool),
         if_blocked: IfBlocked,
     ) -> Result<bool, Abort> {
         let protected = self.with_engine(|primary, node, engine| {
@@ -174,11 +211,14 @@ impl Txn {
                 {
                     *mode = without_claims(*mode);
                 }
+                let passes_shares = !primary.shares.ranges.is_empty()
+                    && *mode == Mode::Exclusive
+                    && primary.passes_shares(node, self.attempt, target, inserts);
                 grant = primary.request_lock(
                     (node, engine),
                     self.attempt,
                     target,
-                    (*mode).into(),
+                    if passes_shares { LockMode::Entry } else { (*mode).into() },
                     if_blocked,
                 )?;
             }
@@ -250,7 +290,9 @@ impl Txn {
                 let mode = needed(cfg!(debug_assertions).then(|| primary.rows(node)));
                 let is_known = !cfg!(debug_assertions)
                     && held.is_some_and(|it| it == mode || it == Mode::Exclusive);
-                let is_locked = is_known || primary.locks.holds(self.attempt, key, mode.into());
+                let is_locked = is_known
+                    || primary.locks.holds(self.attempt, key, mode.into())
+                    || primary.locks.mode_of(self.attempt, key) == Some(LockMode::Entry);
                 let branch = primary.branch(self.attempt);
                 (is_locked || branch.is_speculative())
                     .then(|| branch.writes.set_by(command, key.clone(), change()))

@@ -33,10 +33,25 @@ impl Txn {
     /// Locks a key, present or not, and reads it with this transaction's own writes.
     /// Under `Escrow` or `KeyShare` its counters may be changing: rely on one only by a claim.
     /// Under `Exists` all its values may be.
-    pub async fn get(&self, space: Space, key: &[u8], mode: Mode) -> Result<Option<Row>, Abort> {
-        let row = match self.try_lock_row(space, key, mode)? {
+    pub fn get(
+        &self,
+        space: Space,
+        key: &[u8],
+        mode: Mode,
+    ) -> impl Future<Output = Result<Option<Row>, Abort>> {
+        self.get_for(space, key, (mode, false))
+    }
+
+    /// See [`Txn::try_lock_row_for`].
+    pub async fn get_for(
+        &self,
+        space: Space,
+        key: &[u8],
+        lock: (Mode, bool),
+    ) -> Result<Option<Row>, Abort> {
+        let row = match self.try_lock_row_for(space, key, lock)? {
             Some(row) => row,
-            None => Box::pin(self.lock_row(space, key, mode)).await?,
+            None => Box::pin(self.lock_row_for(space, key, lock)).await?,
         };
         self.read_row(&row, |row| row.map(Row::from_slice))
     }
@@ -64,7 +79,7 @@ impl Txn {
             true => Target::range(from.clone(), to.clone()),
             false => Target::space(space),
         };
-        self.protect(&target, mode).await?;
+        self.protect(&target, mode, false).await?;
         self.open(&mut cursor, from, &to).await?;
         Ok(cursor)
     }

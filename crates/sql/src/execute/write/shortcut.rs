@@ -4,6 +4,7 @@
 //! unusual here writes nothing, and is left to `apply`, which has the waits and the errors.
 
 use shardline_store::Space;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, Keys, PartitionId, RowHandle};
 use smallvec::SmallVec;
 
@@ -28,6 +29,7 @@ pub(crate) struct Insertion<'a, Row> {
 /// An edit that is ready to be made. One in this partition has its lock.
 struct Staged {
     edit: Edit,
+    /// It keeps its hash only if a share of a counter could make the edit.
     target: Target,
     lock: Option<RowHandle>,
 }
@@ -69,9 +71,16 @@ impl Run {
                 | RowEffect::Children(_)
                 | RowEffect::Exclusion { .. } => return Ok(false),
             };
-            let Some(target) = emit(&self.map, (relation, effect), row, Some(home), bytes) else {
+            let Some(mut target) = emit(&self.map, (relation, effect), row, Some(home), bytes)
+            else {
                 continue;
             };
+            if let (&RowEffect::Entry { index, .. }, Some(_)) = (effect, target.hash)
+                && !(relation.table.indexes[index].mirrors_rows()
+                    && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_6)
+            {
+                target.hash = None;
+            }
             if edit == Edit::Insert || !is_held(target.space, &bytes[target.key.clone()]) {
                 is_scattered |= Some(target.place) != here && target.place != Place::Catalog;
                 staged.push(Staged { edit, target, lock: None });
@@ -120,7 +129,7 @@ impl Run {
                 }
                 Place::Partition(partition) if Some(partition) == self.here => {
                     let mode = self.lock_mode(space, key, None, edit.mode());
-                    *lock = self.txn.try_lock_row(space, key, mode)?;
+                    *lock = self.txn.try_lock_row_for(space, key, (mode, *edit == Edit::Insert))?;
                     lock.as_ref().map_or(Ok(false), |lock| edit.can_be_made(&self.txn, lock))?
                 }
                 Place::Partition(_) => true,
@@ -137,24 +146,19 @@ impl Run {
         let mut jobs = SmallVec::<[(PartitionId, Edits, Option<u64>); 4]>::new();
         for Staged { edit, target, lock } in staged {
             let (Place::Partition(partition), None) = (target.place, lock) else { continue };
-            let parent_hash = target.hash.filter(|_| *edit == Edit::Require);
             let at = jobs.iter().position(|it| it.0 == partition).unwrap_or_else(|| {
-                jobs.push((partition, Edits::new(&self.txn), parent_hash));
+                jobs.push((partition, Edits::new(&self.txn), target.hash));
                 jobs.len() - 1
             });
             let (key, value) = (&bytes[target.key.clone()], &bytes[target.value.clone()]);
             jobs[at].1.push(*edit, target.space, key, value);
-            jobs[at].2.take_if(|hash| Some(*hash) != parent_hash);
+            jobs[at].2.take_if(|hash| Some(*hash) != target.hash);
         }
         if let Some(event) = event.filter(|_| staged[0].lock.is_none()) {
             jobs[0].1.push(Edit::Publish, staged[0].target.space, &[], event);
         }
-        for (partition, edits, parent_hash) in jobs {
-            self.defer_encoded(
-                partition,
-                parent_hash.map_or(Keys::Any, Keys::Check),
-                edits.into_job(),
-            );
+        for (partition, edits, hash) in jobs {
+            self.defer_encoded(partition, hash.map_or(Keys::Any, Keys::Check), edits.into_job());
         }
     }
 

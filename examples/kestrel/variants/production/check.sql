@@ -1,0 +1,1 @@
+\ir ../indexed/check.sql

@@ -190,6 +190,12 @@ impl Admission {
         (self.max_wait.saturating_sub(waited)).max(self.max_wait / OVERLOAD_WAIT_DIVISOR)
     }
 
+    /// Whether a transaction of normal priority has waited for longer than one should take.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        let oldest = self.queues[Priority::Normal as usize].values().next();
+        oldest.is_some_and(|it| now - it.since > TARGET_LATENCY.min(self.max_wait / 8))
+    }
+
     /// Whether it has refused a transaction lately.
     fn is_overloaded(&self, now: Instant) -> bool {
         self.refused_at.is_some_and(|at| now - at < self.max_wait)

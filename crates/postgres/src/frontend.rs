@@ -58,6 +58,7 @@ pub struct Frontend {
 
 impl Frontend {
     pub fn new(client: Client, engine: SqlEngine, options: Options) -> Frontend {
+        client.set_max_queue_wait(options.max_queue_wait);
         Frontend {
             sessions: Sessions::start(&engine, client.clone(), options.roster.clone(), |task| {
                 _ = spawn_local(task)

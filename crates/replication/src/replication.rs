@@ -311,6 +311,11 @@ impl Replication {
         self.send_synced_halves();
     }
 
+    /// Clients' transactions are waiting, so snapshots that are not urgent give way.
+    pub fn slow_rebuilds_until(&mut self, until: Time) {
+        self.consult(|Control { cx, .. }| cx.monitor.throttle.give_way_until(until));
+    }
+
     /// Takes how many segments the transport has sent to a node since the last call, and how many of
     /// those were retransmissions.
     pub fn on_segments(&mut self, to: NodeId, sent: u32, resent: u32) {

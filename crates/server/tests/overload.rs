@@ -106,3 +106,71 @@ fn a_refusal_has_no_effect_and_leaves_the_session_as_any_other_error_does() {
     }
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), served.to_string());
 }
+
+#[test]
+fn a_role_of_low_priority_waits_behind_others_and_cannot_raise_it() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "60s"]);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (id serial, who text DEFAULT current_user);
+        CREATE ROLE batch LOGIN PASSWORD 'secret';
+        GRANT ALL ON t, t_id_seq TO batch; ALTER ROLE batch SET shardline.priority = low";
+    client.batch_execute(setup).unwrap();
+    assert!(client.batch_execute("SET shardline.priority = urgent").is_err());
+    let address = format!("host=127.0.0.1 port={} dbname=shardline", cluster.sql_port(0));
+    let login = format!("{address} user=batch password=secret");
+    let mut batch = postgres::Client::connect(&login, postgres::NoTls).unwrap();
+    for raise in [
+        "SET shardline.priority = normal",
+        "SELECT set_config('Shardline.Priority', 'normal', false)",
+        "ALTER ROLE batch RESET shardline.priority",
+    ] {
+        assert_eq!(batch.batch_execute(raise).unwrap_err().code().unwrap().code(), "42501");
+    }
+    batch.batch_execute("DISCARD ALL").unwrap();
+    assert_eq!(ask(&mut batch, "SHOW shardline.priority"), "low");
+    let mut low = Vec::from_iter((0..400).map(|_| Wire::log_in(cluster.sql_port(0))));
+    for wire in &mut low {
+        wire.send(&encode("Query SET shardline.priority = low; SET ROLE batch"));
+        wire.receive_until_ready();
+    }
+    let mut normal = Vec::from_iter((0..20).map(|_| Wire::log_in(cluster.sql_port(0))));
+    let passed =
+        "SELECT count(*) > 100 FROM t WHERE id > (SELECT max(id) FROM t WHERE who <> 'batch')";
+    eventually("the later ones have gone first", || {
+        let insert = encode("Query INSERT INTO t DEFAULT VALUES");
+        while_paused(&cluster, || {
+            low.iter_mut().chain(&mut normal).for_each(|it| it.send(&insert))
+        });
+        for wire in low.iter_mut().chain(&mut normal) {
+            assert!(wire.receive_until_ready().concat().contains("INSERT 0 1"));
+        }
+        ask(&mut client, passed) == "t"
+    });
+}
+
+#[test]
+fn a_crowd_of_costly_payments_is_served_in_part_and_the_rest_leave_no_trace() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "100ms"]);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO t SELECT generate_series(0, 299), 0;
+        CREATE FUNCTION pay(payer int) RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE work text := '';
+        BEGIN
+            UPDATE t SET n = n + 1 WHERE id = payer;
+            FOR round IN 1..20000 LOOP work := md5(work); END LOOP;
+        END $$";
+    client.batch_execute(setup).unwrap();
+    let mut crowd = Vec::from_iter((0..300).map(|_| Wire::log_in(cluster.sql_port(0))));
+    let mut served = 0;
+    eventually("a coordinator refuses some", || {
+        for (id, wire) in crowd.iter_mut().enumerate() {
+            wire.send(&encode(&format!("Query SELECT pay({id})")));
+        }
+        let answers = crowd.iter_mut().map(|it| it.receive_until_ready().concat());
+        served += answers.filter(|it| !it.contains("40001")).count();
+        cluster.metrics(0).contains("refused_for_long_turn")
+    });
+    assert!(served > 0);
+    assert_eq!(ask(&mut client, "SELECT sum(n) FROM t"), served.to_string());
+}

@@ -9,7 +9,8 @@ use rustc_hash::FxBuildHasher;
 use shardline_fiber::{self as fiber, Interrupt, guard, guard_future_in_group};
 use shardline_store::{Space, Tree};
 use shardline_transaction::{
-    Catalog, CatalogVersion, Distribution, Engine, Halt, PartitionId, PartitionMap, Task, Txn,
+    Catalog, CatalogVersion, Distribution, Engine, Halt, JobClass, PartitionId, PartitionMap, Task,
+    Txn,
 };
 use shardline_value::{Context, Result, SqlError, Type, Value, key, row};
 
@@ -806,6 +807,19 @@ impl Engine for SqlEngine {
             }
             aborted.map_or(result, |abort| Err(abort.into()))
         })
+    }
+
+    fn class_of(&self, job: &[u8]) -> JobClass {
+        let (mut reader, mut script) =
+            (shardline_value::codec::Reader(job), job::ScriptJob::default());
+        let Some(header) = job::Header::read(&mut reader) else { return JobClass::default() };
+        let keys = script.read(reader, Vec::new).into_iter().flat_map(|()| &script.steps);
+        let kind = keys.fold(0, |kind, step| match step {
+            job::Step::Statement { key, .. } => FxBuildHasher.hash_one((kind, key)),
+            _ => kind,
+        });
+        let has_low_priority = self.settings(header.settings).is_ok_and(|it| it.has_low_priority);
+        JobClass { kind, has_low_priority }
     }
 
     fn refuse_memory(&self, held_bytes: usize) -> Option<Halt> {

@@ -15,6 +15,13 @@ pub type Task<T> = Pin<Box<dyn Future<Output = T>>>;
 /// Gives the hash by which a key's partition is chosen.
 pub type Distribution = Box<dyn Fn(&[u8]) -> u64>;
 
+#[derive(Clone, Copy, Default)]
+pub struct JobClass {
+    /// The same for jobs that probably cost about the same.
+    pub kind: u64,
+    pub has_low_priority: bool,
+}
+
 pub trait Engine {
     /// Runs a job: a whole transaction, a step of an interactive one, or a piece that another job sent on.
     ///
@@ -22,6 +29,14 @@ pub trait Engine {
     /// A whole transaction may be run again on another node, and should then need the same keys.
     /// It awaits only futures that `txn` gave it. A job from a peer may be malformed.
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>>;
+
+    /// Asked only of a whole transaction, and only beside a crowd of long jobs.
+    fn class_of(&self, job: &[u8]) -> JobClass {
+        JobClass {
+            kind: std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, job),
+            has_low_priority: false,
+        }
+    }
 
     /// Answers a [`crate::Client::rpc`], at once. It may be malformed or duplicated.
     fn respond(&self, _request: &[u8]) -> Vec<u8> {

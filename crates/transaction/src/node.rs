@@ -487,6 +487,7 @@ impl Node {
         let next = next.min(state.scheduler.next_alarm()).min(poll_at);
         let has_more = self.tasks.borrow_mut().end_turn()
             || state.scheduler.has_paused_jobs()
+            || state.long_turns.may_admit()
             || state.transfers.is_loading();
         if has_more { now } else { next.max(now) }
     }
@@ -536,6 +537,9 @@ impl Node {
         if self.was_idle.get() || now > self.polled_at.get() + FAILOVER {
             state.gateway.restart_waits(now);
             state.attempts.values_mut().for_each(|attempt| attempt.restart_waits(now));
+        }
+        if state.long_turns.waiting() > 0 {
+            state.long_turns.admit_one(now);
         }
         state.scheduler.resume_some();
         let due =

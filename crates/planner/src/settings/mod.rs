@@ -35,9 +35,11 @@ pub struct Identity {
 }
 
 const REPLICATION_ROLE: &str = "session_replication_role";
+/// While it is `low`, the session's transactions give way under overload.
+const PRIORITY: &str = "shardline.priority";
 /// Only superusers may set these.
-pub const RESTRICTED: [&str; 3] =
-    [REPLICATION_ROLE, "log_lock_waits", "log_min_duration_statement"];
+pub const RESTRICTED: [&str; 4] =
+    [REPLICATION_ROLE, PRIORITY, "log_lock_waits", "log_min_duration_statement"];
 /// `shardline restore` turns it on.
 pub const RESTORING: &str = "shardline.restoring";
 /// While it is on, deletes are published as those of row expiry are.
@@ -87,6 +89,7 @@ pub struct Parsed {
     pub deletes_as_expiry: bool,
     /// [`SNAPSHOT_TABLES`], unless that is empty.
     pub snapshot_tables: Option<Rc<str>>,
+    pub has_low_priority: bool,
     /// Whether `row_security` is off.
     pub refuses_policies: bool,
     /// See [`Context::parameters`].
@@ -483,6 +486,8 @@ impl Settings {
             snapshot_tables: (self.values.get(SNAPSHOT_TABLES).map(|it| it.trim()))
                 .filter(|it| !it.is_empty())
                 .map(Rc::from),
+            has_low_priority: (self.values.get(PRIORITY).or(self.at_login.get(PRIORITY)))
+                .is_some_and(|it| it == "low"),
             has_iso_intervals: self.get("intervalstyle") == "iso_8601",
             date_order: if self.get("datestyle") == "ISO, DMY" {
                 DateOrder::Dmy

@@ -217,6 +217,9 @@ pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
             refuse!("changing {name}")
         }
         None if name.eq_ignore_ascii_case(super::AS_EXPIRY) => (name, Kind::Boolean),
+        None if name.eq_ignore_ascii_case(super::PRIORITY) => {
+            (name, Kind::Limited(|it| one_of(it, &["normal", "low"])))
+        }
         None if name.split('.').all(is_identifier) => (name, Kind::Any),
         None => bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\""),
     };

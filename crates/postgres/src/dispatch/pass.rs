@@ -81,7 +81,8 @@ pub(super) async fn wait_for_slot<'a>(
     limit: Option<Duration>,
 ) -> Result<Pass<'a>> {
     let priority = priority(session, script, limit);
-    if let Some(pass) = session.early_pass.take().filter(|_| priority == Priority::Normal) {
+    let has_waited_so = priority == priority_of_role(session);
+    if let Some(pass) = session.early_pass.take().filter(|_| has_waited_so) {
         return Ok(*pass);
     }
     let came = clock::instant();
@@ -95,8 +96,12 @@ fn priority(session: &Session, script: &Script, limit: Option<Duration>) -> Prio
     let Frontend { engine, client, .. } = session.frontend;
     match session.alarm.during(limit, || engine.is_report(&client.catalog(), script)) {
         true => Priority::Low,
-        false => Priority::Normal,
+        false => priority_of_role(session),
     }
+}
+
+fn priority_of_role(session: &Session) -> Priority {
+    if session.settings.current.has_low_priority { Priority::Low } else { Priority::Normal }
 }
 
 impl Dispatch<'_, '_> {
@@ -114,7 +119,7 @@ impl Dispatch<'_, '_> {
                 (session.backend.share(), session.settings.current.statement_timeout);
             let watch = &mut Watch::new(*peer, &backend, limit);
             let came = clock::instant();
-            let pass = Pass::enter(session.frontend, Priority::Normal, watch).await;
+            let pass = Pass::enter(session.frontend, priority_of_role(session), watch).await;
             let (waited, transaction) = (clock::instant() - came, &mut session.transaction);
             transaction.timing.admission += waited;
             transaction.timing.busy += waited;
@@ -130,7 +135,11 @@ impl Dispatch<'_, '_> {
 /// Returns when the next tick is due.
 fn tick(admission: &RefCell<Admission>, client: &Client) -> Option<Instant> {
     let mut admission = admission.borrow_mut();
-    admission.tick(Instant::now().into_std(), client.queueing_delay());
+    let now = Instant::now().into_std();
+    admission.tick(now, client.queueing_delay());
+    if admission.has_backlog(now) {
+        client.note_backlog();
+    }
     admission.next_tick().map(Instant::from)
 }
 

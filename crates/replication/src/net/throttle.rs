@@ -26,6 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 const CLEARED_FOR: Duration = Duration::from_secs(30);
 /// As in CUBIC, a limit lingers near where it was set and then lifts quickly, so a wrong one costs little.
 const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(20);
+/// The configured rate is divided by this while transactions queue. A rebuild restores the second
+/// copy, so an overload must not stop it.
+const OVERLOAD_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Direction {
@@ -64,6 +67,7 @@ pub(crate) struct Throttle {
     cleared_until: Time,
     /// The rate that the last pause found, and when.
     limit: Option<(u64, Time)>,
+    gives_way_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -94,11 +98,16 @@ impl Throttle {
         self.flows.remove(&snapshot);
     }
 
+    pub fn give_way_until(&mut self, until: Time) {
+        self.gives_way_until = self.gives_way_until.max(until);
+    }
+
     /// The rate of each snapshot that goes this way.
     pub fn share(&self, way: Direction, configured: u64, now: Time) -> u64 {
         let grown = |(rate, at): (u64, Time)| {
             (rate as f64 * (now - at).div_duration_f64(LIMIT_DOUBLES_IN).powi(2).exp2()) as u64
         };
+        let configured = configured / if now < self.gives_way_until { OVERLOAD_DIVISOR } else { 1 };
         let total = configured.min(self.limit.map_or(u64::MAX, grown));
         let ways = || self.flows.values().map(|&(other, _)| other);
         let of_node = total / ways().filter(|it| it.is_out() == way.is_out()).count().max(1) as u64;

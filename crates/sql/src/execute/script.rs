@@ -510,6 +510,9 @@ impl Run {
     /// With no step, it does the work that comes before the commit.
     async fn other_step(&self, script: &mut Progress, step: Option<&mut Step<'_>>) -> Flow<()> {
         self.script.times_rest.set(script.number + 1 < script.count);
+        if let Some(Step::Backfill(_) | Step::Expiry(_)) = step {
+            self.txn.take_no_long_turn();
+        }
         let Outcome { tag, columns, rows, .. } = match step {
             Some(Step::Statement { .. }) => unreachable!("it has a function of its own"),
             Some(Step::Refused(key)) => {

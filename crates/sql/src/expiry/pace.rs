@@ -74,6 +74,11 @@ impl Pace {
         (now - sent).mul_f64(self.multiple(now, is_behind))
     }
 
+    /// For while payments queue. A sweep that is behind its writers must not wait for them, or memory would fill.
+    pub fn longest_rest(took: Duration) -> Duration {
+        took.mul_f64(FIRST_REST)
+    }
+
     pub fn lanes(&self, now: Instant) -> u32 {
         let is_behind = self.behind_at.get().is_some_and(|at| now - at < HURRY_LASTS);
         let lanes = f64::from(USUAL_LANES) / self.multiple(now, is_behind);

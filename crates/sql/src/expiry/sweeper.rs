@@ -517,7 +517,10 @@ impl<'a> Sweep<'a> {
                 return None;
             }
         };
-        let rest = self.pace.rest(sent, Instant::now(), self.is_behind());
+        let rest = match self.client.is_backlogged() && !self.is_behind() {
+            true => Pace::longest_rest(sent.elapsed()),
+            false => self.pace.rest(sent, Instant::now(), self.is_behind()),
+        };
         self.client.set_extra_slices(self.pace.extra_slices(Instant::now()));
         // A transaction that was held up by a failover says nothing about the load.
         let rest = rest.min(IDLE_POLL);

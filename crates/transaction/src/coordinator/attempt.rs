@@ -78,6 +78,7 @@ pub(crate) struct Rare {
     pub deadlock: crate::DeadlockRows,
     pub engine_locks: EngineLocks,
     pub long_run: LongRun,
+    pub slices: super::long_turns::Slices,
     pub giving_way: GivingWay,
     pub inputs: Option<crate::snapshot::inputs::Inputs>,
     pub amended: crate::participant::amendments::Amended,

@@ -5,6 +5,7 @@ pub mod attempt;
 pub mod commit;
 pub mod decision;
 pub mod flow_control;
+pub mod long_turns;
 pub mod moves;
 pub mod outcome;
 pub mod overdue;

@@ -10,6 +10,8 @@
 //! - A row at which nothing succeeds is blocked rather than overloaded, as by an idle transaction. All are
 //!   then let in, so that they wait where deadlock detection, `lock_timeout` and the views see them.
 //!   Their turns no longer count, since they may be waiting for rows that later requests do not need.
+//! - A block names no row beforehand. It takes its turn when its first lock is in demand, and only until it
+//!   has that lock, since its client may think for long.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -19,14 +21,19 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Replication, Time};
 
-use crate::ids::Age;
+use crate::ids::{Age, Key};
+use crate::locks::{Owner, Target};
+use crate::participant::primary::Primary;
 use crate::state::{Shared, State};
 use crate::timeouts::{POLL, commit_time};
+use crate::{Abort, Mode, Txn};
 
 const FEWEST_TURNS: u32 = 8;
 const BUCKETS: usize = 512;
 /// So many may use a bucket's rows before those have queues. It spares most rows a queue.
 const UNQUEUED: u32 = 4;
+/// A block is refused only from a longer queue. Each holds its row for round trips, so a few may wait long.
+const PATIENT_BLOCKS: usize = 128;
 /// An unused row's rate is forgotten after this long.
 const MEMORY: Duration = Duration::from_secs(1);
 
@@ -194,6 +201,37 @@ impl<'a> Turn<'a> {
                 return false;
             }
         }
+    }
+}
+
+impl Primary {
+    /// Whether a block's first statement has no lock here, and would queue for this one.
+    #[inline]
+    pub fn is_new_block_in_crowd(&self, txn: &Txn, target: &Target, mode: Mode) -> bool {
+        self.locks.has_waiters() && mode.is_exclusive() && matches!(target, Target::Key(_)) && {
+            let (attempt, branch) = (txn.attempt, &self.branches[&txn.attempt]);
+            branch.is_block()
+                && branch.policy.is_cheap_to_retry
+                && self.locks.holds_nothing(attempt)
+                && self.locks.would_queue(Owner { age: branch.age, attempt }, target, mode.into())
+        }
+    }
+}
+
+impl Txn {
+    pub(crate) async fn take_blocks_turn(&self, row: &Key) -> Result<Turn<'_>, Abort> {
+        let hash = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, row) as u32;
+        let turn = Turn::new(&self.shared, hash, self.with_branch(|it| it.age)?);
+        let max_wait = self.shared.state().long_turns.max_wait.max(POLL);
+        while !turn.wait(max_wait, || self.with_branch(|_| ()).is_ok()).await {
+            self.with_branch(|_| ())?;
+            let state = &mut *self.shared.state();
+            if state.row_turns.rows[&hash].waiting.len() > PATIENT_BLOCKS {
+                state.replication.count("refused_for_row_turn");
+                return Err(Abort::Overloaded(self.partition()));
+            }
+        }
+        Ok(turn)
     }
 }
 

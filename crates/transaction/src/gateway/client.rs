@@ -26,6 +26,8 @@ impl State {
     }
 }
 
+const BACKLOG_LASTS: Duration = Duration::from_secs(1);
+
 impl Client {
     /// 0 until the node belongs to a cluster.
     pub fn partition_count(&self) -> u32 {
@@ -50,6 +52,27 @@ impl Client {
     /// How long messages wait in queues, here and at the busier of this node's partners.
     pub fn queueing_delay(&self) -> Duration {
         self.0.state().replication.queueing_delay()
+    }
+
+    /// How long a request waits for its turn among long jobs, unless it names a limit itself.
+    pub fn set_max_queue_wait(&self, max_wait: Duration) {
+        self.0.state().long_turns.max_wait = max_wait;
+    }
+
+    /// Says that transactions have waited long at this gateway. Expiry and rebuilds then give way.
+    pub fn note_backlog(&self) {
+        let state = &mut *self.0.state();
+        let until = state.now() + BACKLOG_LASTS;
+        if until - state.backlogged_until > BACKLOG_LASTS / 2 {
+            state.backlogged_until = until;
+            state.replication.slow_rebuilds_until(until);
+        }
+    }
+
+    /// Whether clients' transactions are waiting for this shard to have time for them.
+    pub fn is_backlogged(&self) -> bool {
+        let state = self.0.state();
+        state.now() < state.backlogged_until || state.long_turns.waiting() > 0
     }
 
     /// A good coordinator for a job that has no better one: a partition on this node, if it has any.

@@ -147,6 +147,8 @@ impl Interactive {
                     (self.stepping, self.has_shown) = (false, !first || job.is_some());
                     return result.map_err(Failure::Error);
                 }
+                // A block has no window to wait for, so this is a refusal.
+                Err(why @ Abort::Overloaded(_)) => return Err(Failure::Aborted(why)),
                 Err(why) if first => self.shared.recover(txn.attempt, why, &mut retries).await?,
                 Err(Abort::NeedsSnapshot) if txn.prefer_snapshot() == Err(Abort::NeedsSnapshot) => {
                     Box::pin(txn.give_way()).await.map_err(Failure::Aborted)?;

@@ -15,6 +15,7 @@ mod give_way;
 mod groups;
 mod hot_rows;
 mod key_locks;
+mod long_turns;
 mod losses;
 mod many_nodes;
 mod moves;

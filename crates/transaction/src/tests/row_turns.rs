@@ -187,3 +187,43 @@ fn no_turn_is_asked_for_beside_the_previous_release() {
     assert!(replies(cluster, all).iter().all(Result::is_ok));
     assert_eq!(most.get(), 100);
 }
+
+/// How many of so many blocks commit, which each lock the row and think for 20 ms, and the most that
+/// queue for its lock at once.
+fn rush_of_blocks(count: usize) -> (usize, usize) {
+    let cluster = &mut Cluster::start();
+    let home = cluster.partition_on(HOME);
+    let job = cluster.calls(&[(home, cluster.putter(b"row", b""))]);
+    let all = Vec::from_iter((0..count).map(|it| {
+        let (client, job) = (cluster.client(it % HOME), job.clone());
+        cluster.spawn(async move {
+            let mut block = client.begin(None);
+            block.step(job).await?;
+            client.sleep(millis(20)).await;
+            block.commit().await.map(|()| Vec::new())
+        })
+    }));
+    let (most, row) = (Cell::new(0), crate::locks::Target::space(SPACE));
+    cluster.until(PATIENT, |cluster| {
+        let queued =
+            cluster.client(HOME).0.state().primaries[&home].locks.key_waiters(&row).count();
+        most.set(most.get().max(queued));
+        all.iter().all(Pending::is_done)
+    });
+    let replies = replies(cluster, all);
+    assert!(
+        replies
+            .iter()
+            .flat_map(|it| it.as_ref().err())
+            .all(|it| *it == Failure::Aborted(Abort::Overloaded(home)))
+    );
+    (replies.iter().flatten().count(), most.get())
+}
+
+#[test]
+fn blocks_take_turns_at_their_first_row_and_only_a_long_queue_refuses() {
+    let (committed, queued) = rush_of_blocks(100);
+    assert!(committed == 100 && queued < 30, "{committed}, {queued}");
+    let (committed, queued) = rush_of_blocks(600);
+    assert!((128..300).contains(&committed) && queued < 30, "{committed}, {queued}");
+}

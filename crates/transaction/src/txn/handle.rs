@@ -139,6 +139,13 @@ impl Txn {
         if timeout == Some(Duration::ZERO) {
             Box::pin(self.require_free(target, mode)).await?;
         }
+        // A wait for a turn is no wait for a lock, so no timeout would end it.
+        let mut turn = None;
+        if timeout.is_none()
+            && self.with_primary(|it, _| it.is_new_block_in_crowd(self, target, mode)) == Ok(true)
+        {
+            turn = Some(Box::pin(self.take_blocks_turn(target.start())).await?);
+        }
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
         while !self.try_protect(target, (&mut mode, inserts), IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
@@ -149,6 +156,8 @@ impl Txn {
             };
             let wait = async |left| self.wait_for_lock(left, leaves).await;
             if Box::pin(self.within_limit(target, timeout, wait)).await? {
+                turn.iter_mut()
+                    .for_each(|it| (it.has_succeeded, it.has_finished_at_once) = (true, true));
                 return self.with_primary(|it, _| {
                     it.note_locked_read(self.attempt, target, count(it) > held)
                 })?;

@@ -264,6 +264,7 @@ impl Txn {
     pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
         self.note_long_run()?;
         self.progress.note_pause();
+        let _runnable = if span.is_zero() { self.end_slice()? } else { None };
         self.take_turn(span).await
     }
 

@@ -1,0 +1,93 @@
+//! Whole transactions that compute for long take turns at their coordinator's thread.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::cluster::{Cluster, Job, Pending, Reply, millis, put};
+use crate::{Abort, Failure};
+
+const HOME: usize = 3;
+
+/// A job of so many slices, and the most of its runs that have been past their tenth at once.
+fn costly(cluster: &Cluster, slices: u32) -> (Job, Rc<Cell<usize>>) {
+    let (inside, most) = (Rc::new(()), Rc::new(Cell::new(0)));
+    let noted = most.clone();
+    let job = cluster.job(async move |txn| {
+        let mut place = None;
+        for slice in 0..slices {
+            txn.pause().await?;
+            if slice == 10 {
+                place = Some(inside.clone());
+                noted.set(noted.get().max(Rc::strong_count(&inside) - 1));
+            }
+        }
+        Ok(place.map(|_| vec![1]).unwrap_or_default())
+    });
+    (job, most)
+}
+
+fn rush(cluster: &mut Cluster, count: usize, job: &Job) -> Vec<Pending<Reply>> {
+    let home = cluster.partition_on(HOME);
+    Vec::from_iter((0..count).map(|_| cluster.submit(home, job.clone())))
+}
+
+fn replies(cluster: &mut Cluster, all: Vec<Pending<Reply>>) -> Vec<Reply> {
+    Vec::from_iter(all.into_iter().map(|it| cluster.wait(millis(60_000), it)))
+}
+
+#[test]
+fn a_patient_batch_runs_a_few_at_a_time_and_none_is_refused() {
+    let cluster = &mut Cluster::start();
+    let (job, most) = costly(cluster, 50);
+    let all = rush(cluster, 60, &job);
+    assert!(replies(cluster, all).iter().all(|it| *it == Ok(vec![1])));
+    assert!(most.get() <= 5, "{most:?}");
+}
+
+#[test]
+fn a_crowd_is_refused_without_running_once_its_kind_is_known_and_short_jobs_pass_it() {
+    let cluster = &mut Cluster::start();
+    let (job, _) = costly(cluster, 50);
+    let mut all = rush(cluster, 100, &job);
+    cluster.run(millis(600));
+    let aborted = cluster.count("abort_for_long_turn");
+    all.extend(rush(cluster, 300, &job));
+    let short = rush(cluster, 1, &cluster.putter(b"short", b"")).remove(0);
+    cluster.wait(millis(50), short).unwrap();
+    let refused = Err(Failure::Aborted(Abort::Overloaded(cluster.partition_on(HOME))));
+    let replies = replies(cluster, all);
+    assert!(replies.iter().all(|it| *it == refused || *it == Ok(vec![1])));
+    assert!((200..340).contains(&replies.iter().filter(|it| **it == refused).count()));
+    assert_eq!(cluster.count("abort_for_long_turn"), aborted);
+}
+
+#[test]
+fn a_rare_job_outlasts_a_crowd_that_is_refused() {
+    let cluster = &mut Cluster::start();
+    let (job, _) = costly(cluster, 50);
+    let _earlier = rush(cluster, 300, &job);
+    cluster.run(millis(100));
+    let rare = rush(cluster, 1, &costly(cluster, 50).0);
+    for _ in 0..20 {
+        let _later = rush(cluster, 100, &job);
+        cluster.run(millis(100));
+    }
+    assert_eq!(replies(cluster, rare), [Ok(vec![1])]);
+}
+
+#[test]
+fn long_jobs_that_are_blocked_or_endless_keep_nobody_out() {
+    let cluster = &mut Cluster::start();
+    let _keeper = cluster.begin(cluster.partition_on(HOME), cluster.putter(b"gate", b""));
+    let blocked = cluster.job(async |txn| {
+        for _ in 0..20 {
+            txn.pause().await?;
+        }
+        put(txn, b"gate", b"").await.map(|()| Vec::new())
+    });
+    let _blocked = rush(cluster, 30, &blocked);
+    let _endless = rush(cluster, 4, &costly(cluster, u32::MAX).0);
+    cluster.run(millis(1000));
+    let all = rush(cluster, 3, &costly(cluster, 20).0);
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}

@@ -88,3 +88,33 @@ Eight a shard, newest first, with the same expiry as a transaction's slot but 0.
 A socket whose client has hung up is dropped, unless it holds a cancel request or a message after the startup packet: some drivers send those and close at once.
 No login is refused for its wait. libpq does not retry, so a limit would fail a patient pool that gets in today.
 `login-storm` needs the gaps too. Without them the clients' own packets fill every tunnel, and nothing commits.
+
+## Costly transactions
+
+**The problem.** In the rig's `overload`, 600 clients send payments of a few milliseconds each. Of 39,000, 80 were refused, and one success in a hundred took over 40 s.
+Long jobs share their thread by slices of 0.1 ms, so timers and pongs stay on time, and the gateway took them for blocked. Each then held its wallet 200 times as long as it computed, and most waited for another's.
+
+| Option | Against |
+|---|---|
+| Report the queue of slices as queueing delay | Gateways would then ration cheap payments too, and only partners hear of a node's delay |
+| Run long jobs oldest first, where they are | They would wait with their locks |
+| Have the planner estimate the cost | A loop's cost depends on its data |
+| **Find out by running, and queue at the coordinator** | The first slices are wasted |
+
+A whole transaction that is still computing after four slices, beside four others, is aborted and queued. After a few of those its statement goes to the queue at once, so a refusal costs no slice.
+Only jobs that wait for a slice count, so a blocked one needs no lease. A job stops counting after 1,000 slices, or four long reports would shut the queue.
+
+- **Patient clients.** An earlier attempt stopped because any useful limit would fail a batch that succeeds today. So a queue of up to 64 refuses nobody. If it stands, it is served from both ends.
+- **A wrong guess:** that all waiters should be treated alike. The rig's own `CREATE FUNCTION` was then refused beside the crowd. Now only statements that are usual in the queue are refused early.
+- Blocks and pieces that run at a participant cannot start again, so they are not bounded here.
+
+## Blocks
+
+A block names no row beforehand. Sending one would add routing and bytes to every block, so the row's partition gives the turn when a first statement would queue for an exclusive lock.
+The turn ends with the grant. Were it kept to the commit, a hundred blocks that share a row and think for 0.5 s would be held to twelve. Blocks are refused only from a queue of over 128.
+
+## Who gives way
+
+A gateway whose oldest payment has waited 0.1 s tells its node. For the next second rebuilds that are not urgent have a quarter of their rate, and expiry rests as it does at the start of a sweep.
+Expiry that is behind its writers does not slow down, since memory would fill. The gain of neither was measured.
+`shardline.priority` is a setting that only superusers may change, so it needs no new field in the catalog.

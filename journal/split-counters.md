@@ -49,3 +49,15 @@ Four real nodes ran 600 transactions a second with the threshold at 20. Of those
 4,243 of 4,262 jobs sent to a share ran there, and the index equalled the table in all 15 audits.
 
 An entry that is only in a cold file does not count as there, so its delete drains the shares. A unique index still takes each payment to the owner.
+
+**At 200 nodes it gains CPU, and no latency.** These are simulated runs of `production`, of one seed each, with 33 µs a packet and noisy hosts. Aggregators already batch the owner's packets.
+
+| Load | Shares | Fares' p50 / p99, ms | Owner's CPU; tunnel | Reads of the account, p50 in ms |
+|---|---|--:|--:|--:|
+| Fares and refunds alone, 24,200 a second | None | 46 / 116 | 51%; 56% | 182 |
+| | For every fare | 51 / 119 | 31%; 65% | 164 |
+| All 220,000, and a zone killed for half of the time | None | 135 / 645 | 65% | 1,039 |
+| | For three fares in four | 155 / 645 | Under 56% | 1,234 |
+
+Both served the whole load, with none failed; the books were not checked. The reads wait for cuts, of which there were under three a second, with or without shares.
+A transaction in a share always needs a new ticket, which is probably its 5 ms. The owner's packets are renewals, 1,341 a second, and refunds, which do not use shares.

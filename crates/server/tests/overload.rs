@@ -121,7 +121,7 @@ fn a_role_of_low_priority_waits_behind_others_and_cannot_raise_it() {
     let mut batch = postgres::Client::connect(&login, postgres::NoTls).unwrap();
     for raise in [
         "SET shardline.priority = normal",
-        "SELECT set_config('Shardline.Priority', 'normal', false)",
+        r#"ALTER ROLE batch SET "Shardline.Priority" = normal"#,
         "ALTER ROLE batch RESET shardline.priority",
     ] {
         assert_eq!(batch.batch_execute(raise).unwrap_err().code().unwrap().code(), "42501");

@@ -66,6 +66,8 @@ pub(crate) struct InShare {
     /// The share's, for the attempt's coordinator.
     pub(super) offer: Option<Box<Offer>>,
     pub(super) events: u32,
+    /// When its attempt was last told that it holds up the share.
+    pub(super) told_at: Time,
 }
 
 impl Branch {

@@ -1,6 +1,6 @@
 //! Ending a share: its holder decides it, and its owner applies what it has gathered.
 
-use shardline_replication::Replication;
+use shardline_replication::{Replication, Time};
 use shardline_store::Batch;
 
 use super::entries::entries_of;
@@ -78,10 +78,12 @@ impl Primary {
         for attempt in Vec::from_iter(self.locks.holders(&lock_key(share), LockMode::Shared)) {
             let branch = self.branches.get_mut(&attempt).expect("a holder has a branch");
             let coordinator = branch.prepared_for().map(|it| replication.primary_of(it));
-            if now - branch.since > limit
+            // `since` stays as it is, or a branch whose sender is gone would never be found an orphan.
+            let told_at = branch.rare().map_or(Time::default(), |it| it.share.told_at);
+            if now - branch.since.max(told_at) > limit
                 && let Some(to) = branch.sender.map(Into::into).or(coordinator)
             {
-                branch.since = now;
+                branch.make_rare().share.told_at = now;
                 let notice = Message::About(attempt, self.partition, ToCoordinator::HoldsUpShare);
                 replication.send(to, &notice);
             }

@@ -131,3 +131,28 @@ fn a_share_waits_for_an_earlier_delete_of_its_entry_through_a_failover() {
     cluster.wait(millis(20_000), deleting).unwrap();
     assert_eq!(ledger.entries(), "a0");
 }
+
+#[test]
+fn a_share_does_not_wait_for_the_unprepared_branch_of_a_silent_node() {
+    let Ledger { cluster, owner, .. } = &mut Ledger::start();
+    let (owner, holder) = (*owner, PartitionId((owner.0 + 1) % PARTITIONS));
+    let needed = [owner, holder].map(|it| cluster.primary_of(it));
+    let silent = (1..4).find(|it| !needed.contains(it)).unwrap();
+    // A hot row keeps the branch from preparing.
+    cluster.transact(holder, cluster.putter(b"hot", b""));
+    cluster.hot.push((holder, b"hot"));
+    let offer = Offer::of_one_share(owner, Key::new(SPACE, COUNTER), HASH);
+    cluster.client(silent).0.state().offers.accept(offer, cluster.now);
+    let credit = cluster.job(async |txn| add(txn, COUNTER).await.map(|()| Vec::new()));
+    let write = cluster.putter(b"hot", b"");
+    let payment = cluster.job(async move |txn| {
+        txn.defer(holder, write.clone());
+        txn.defer_by(owner, Keys::Hash(HASH), credit.clone());
+        Ok(Vec::new())
+    });
+    let request = cluster.client(silent).submit(cluster.partition_on(silent), payment);
+    let _pending = cluster.spawn(request);
+    cluster.until(millis(1000), |it| it.count("run_in_share") == 2);
+    cluster.paused = Some(silent);
+    assert_eq!(cluster.transact(owner, cluster.getter(COUNTER, Mode::Shared)), [1]);
+}

@@ -10,9 +10,12 @@
 //! - A row at which nothing succeeds is blocked rather than overloaded, as by an idle transaction. All are
 //!   then let in, so that they wait where deadlock detection, `lock_timeout` and the views see them.
 //!   Their turns no longer count, since they may be waiting for rows that later requests do not need.
+//! - A saturated row must not pass for blocked. Its requests lose deadlocks, which counts as movement, and
+//!   the slower its successes are, the longer it may go without one.
 //! - A block names no row beforehand. It takes its turn when its first lock is in demand, and only until it
 //!   has that lock, since its client may think for long.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::task::Waker;
 use std::time::Duration;
@@ -34,6 +37,11 @@ const BUCKETS: usize = 512;
 const UNQUEUED: u32 = 4;
 /// A block is refused only from a longer queue. Each holds its row for round trips, so a few may wait long.
 const PATIENT_BLOCKS: usize = 128;
+/// A row may go without a success for so many times as long as its last ones took, up to a limit.
+const STALL_IN_SUCCESSES: u32 = 4;
+const LONGEST_STALL: Duration = Duration::from_secs(3);
+/// While a row is refusing, the longest wait is divided by this, so that those it serves end in time.
+const OVERLOAD_WAIT_DIVISOR: u32 = 4;
 /// An unused row's rate is forgotten after this long.
 const MEMORY: Duration = Duration::from_secs(1);
 
@@ -68,8 +76,12 @@ struct Row {
     /// How many have finished at their first attempt. It decays over about a `period`.
     finished: f32,
     decayed_at: Time,
-    /// When a request last succeeded, or the row came into use. Timeouts go on at a blocked row too.
+    /// When a request last succeeded or lost a deadlock, or the row came into use. Timeouts go on at a
+    /// blocked row too.
     moved_at: Time,
+    /// The moving average of how long successes have had their turns, unless the row was blocked.
+    usual_time: Duration,
+    refused_at: Option<Time>,
 }
 
 /// A request's turn, or its place in the queue, until it is dropped.
@@ -78,6 +90,7 @@ pub(crate) struct Turn<'a> {
     hash: u32,
     /// None if its row had no queue.
     place: Option<(Age, u64)>,
+    began_at: Cell<Time>,
     pub has_finished_at_once: bool,
     pub has_succeeded: bool,
 }
@@ -100,7 +113,8 @@ impl Row {
             self.finished *= (-elapsed.div_duration_f32(period)).exp();
             self.decayed_at = now;
         }
-        let is_blocked = now - self.moved_at > period;
+        let stall = period.max(LONGEST_STALL.min(STALL_IN_SUCCESSES * self.usual_time));
+        let is_blocked = now - self.moved_at > stall;
         while (is_blocked || self.running < FEWEST_TURNS + self.finished as u32)
             && let Some((_, waker)) = self.waiting.pop_first()
         {
@@ -131,6 +145,8 @@ impl State {
             finished: 0.0,
             decayed_at: now,
             moved_at: now,
+            usual_time: Duration::ZERO,
+            refused_at: None,
         });
         if row.is_unused() {
             row.moved_at = now;
@@ -153,9 +169,13 @@ impl State {
         let (now, period) = (self.now(), period(&self.replication));
         let row = self.row_turns.rows.get_mut(&hash).expect("a row outlasts its users");
         if row.waiting.remove(&place).is_none() {
-            match place.1 <= row.blocked_through {
+            let was_blocked = place.1 <= row.blocked_through;
+            match was_blocked {
                 true => row.blocked -= 1,
                 false => row.running -= 1,
+            }
+            if has_succeeded && !was_blocked {
+                row.usual_time = (3 * row.usual_time + (now - turn.began_at.get())) / 4;
             }
             if has_succeeded {
                 row.moved_at = now;
@@ -173,7 +193,8 @@ impl<'a> Turn<'a> {
         let users = &mut state.row_turns.users[hash as usize % BUCKETS];
         *users += 1;
         let place = (*users > UNQUEUED).then(|| state.join_row(hash, age));
-        Turn { shared, hash, place, has_finished_at_once: false, has_succeeded: false }
+        let began_at = Cell::new(state.now());
+        Turn { shared, hash, place, began_at, has_finished_at_once: false, has_succeeded: false }
     }
 
     #[inline]
@@ -181,12 +202,31 @@ impl<'a> Turn<'a> {
         self.place.is_some()
     }
 
+    pub fn note_deadlock(&self) {
+        self.with_row(|row, now| row.moved_at = now);
+    }
+
+    pub fn note_refusal(&self) {
+        self.shared.state().replication.count("refused_for_row_turn");
+        self.with_row(|row, now| row.refused_at = Some(now));
+    }
+
+    fn with_row<T>(&self, act: impl FnOnce(&mut Row, Time) -> T) -> Option<T> {
+        let state = &mut *self.shared.state();
+        let now = state.now();
+        state.row_turns.rows.get_mut(&self.hash).map(|row| act(row, now))
+    }
+
     /// Returns whether the turn has come in time. It gives up sooner once it is no longer wanted.
     pub async fn wait(&self, max_wait: Duration, is_wanted: impl Fn() -> bool) -> bool {
         let Some(place) = self.place else { return true };
-        let (deadline, mut has_waited) = (self.shared.state().now() + max_wait, false);
+        let (since, mut has_waited) = (self.shared.state().now(), false);
         loop {
-            let left = deadline - self.shared.state().now();
+            let is_refusing =
+                self.with_row(|row, now| row.refused_at.is_some_and(|at| now - at < max_wait));
+            let limit =
+                max_wait / if is_refusing == Some(true) { OVERLOAD_WAIT_DIVISOR } else { 1 };
+            let left = since + limit - self.shared.state().now();
             let has_come = self.shared.within(left.min(POLL), |state, waker| {
                 let has_come = state.poll_row(self.hash, place, waker);
                 if !has_come && !std::mem::replace(&mut has_waited, true) {
@@ -195,6 +235,7 @@ impl<'a> Turn<'a> {
                 has_come.then_some(())
             });
             if has_come.await.is_some() {
+                self.began_at.set(self.shared.state().now());
                 return true;
             }
             if left <= POLL || !is_wanted() {
@@ -225,9 +266,8 @@ impl Txn {
         let max_wait = self.shared.state().long_turns.max_wait.max(POLL);
         while !turn.wait(max_wait, || self.with_branch(|_| ()).is_ok()).await {
             self.with_branch(|_| ())?;
-            let state = &mut *self.shared.state();
-            if state.row_turns.rows[&hash].waiting.len() > PATIENT_BLOCKS {
-                state.replication.count("refused_for_row_turn");
+            if turn.with_row(|row, _| row.waiting.len()) > Some(PATIENT_BLOCKS) {
+                turn.note_refusal();
                 return Err(Abort::Overloaded(self.partition()));
             }
         }

@@ -227,3 +227,39 @@ fn blocks_take_turns_at_their_first_row_and_only_a_long_queue_refuses() {
     let (committed, queued) = rush_of_blocks(600);
     assert!((128..300).contains(&committed) && queued < 30, "{committed}, {queued}");
 }
+
+/// The most that run at once of 100 requests a second, for 4 s. Each runs `work` with the number of its run.
+fn most_at_once(work: impl AsyncFn(&crate::Txn, u64) -> Result<(), Abort> + 'static) -> usize {
+    let cluster = &mut Cluster::start();
+    let (inside, runs, most) = (Rc::new(()), Cell::new(0), Rc::new(Cell::new(0)));
+    let noted = most.clone();
+    let job = cluster.job(async move |txn| {
+        let inside = inside.clone();
+        noted.set(noted.get().max(Rc::strong_count(&inside) - 1));
+        work(txn, runs.replace(runs.get() + 1)).await?;
+        Ok(Vec::new())
+    });
+    for _ in 0..40 {
+        let _pending = rush(cluster, 10, &job, millis(1000));
+        cluster.run(millis(100));
+    }
+    most.get()
+}
+
+#[test]
+fn a_row_whose_requests_only_lose_deadlocks_is_not_taken_for_blocked() {
+    let most = most_at_once(async |txn, _| {
+        txn.shared.sleep(millis(50)).await;
+        Err(Abort::Deadlock)
+    });
+    assert!(most <= 12, "{most}");
+}
+
+#[test]
+fn nor_is_a_row_that_grows_slow() {
+    let most = most_at_once(async |txn, run| {
+        txn.shared.sleep(millis(if run < 40 { 140 } else { 400 })).await;
+        Ok(())
+    });
+    assert!(most <= 30, "{most}");
+}

@@ -118,3 +118,11 @@ The turn ends with the grant. Were it kept to the commit, a hundred blocks that 
 A gateway whose oldest payment has waited 0.1 s tells its node. For the next second rebuilds that are not urgent have a quarter of their rate, and expiry rests as it does at the start of a sweep.
 Expiry that is behind its writers does not slow down, since memory would fill. The gain of neither was measured.
 `shardline.priority` is a setting that only superusers may change, so it needs no new field in the catalog.
+
+## Saturated rows passed for blocked
+
+[On 200 machines](where-the-time-goes.md) the households' transfers took 1.5 to 2.4 s, of which they waited for a turn only 60 ms. So the turns were letting everybody in.
+The only way there is the rule for a blocked row: no success for 0.16 s. A wallet with 33 requests a second, whose transfers take 0.3 s and pause for cuts, often has such a gap. This is inferred from those phases, and was not traced on the machines.
+
+A lost deadlock now counts as movement, since a row behind an idle transaction has none. A row may also go without a success for four times as long as its recent ones took, up to 3 s.
+Successes that waited out a blockage are left out of that, or one idle transaction would cause refusals behind the next. And a row that is refusing has its waiters wait a quarter as long, as a gateway does.

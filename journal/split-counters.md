@@ -61,3 +61,6 @@ An entry that is only in a cold file does not count as there, so its delete drai
 
 Both served the whole load, with none failed; the books were not checked. The reads wait for cuts, of which there were under three a second, with or without shares.
 A transaction in a share always needs a new ticket, which is probably its 5 ms. The owner's packets are renewals, 1,341 a second, and refunds, which do not use shares.
+
+A job tries three shares, and one more for each range that it has shown to be wanted. A first version always tried five. That gave seed 9810052023 another history, in which a client waited 504 ms where 500 are allowed.
+It queued behind two blocks of a lossy machine in turn. That wait does not depend on this change, and is not fixed.

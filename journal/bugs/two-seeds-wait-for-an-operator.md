@@ -21,6 +21,10 @@ A simulator that was not kept printed the marks, and let `until_whole` vouch for
 
 In each, that was the only mark on a current disk. With the same build and no vouching, both are stuck.
 
+## A third seed
+3000700044 at 02caf798 has the same faults: partition 0's primary has its messages to its arbiter held for 0.9 s, and all power is cut 0.14 s after that. The disk that is emptied is not one of that partition's, yet both its replicas end as `Stalled`.
+Why the backup does not count was not traced. The seed has since shifted, and passes.
+
 ## What is left
 The simulator is unchanged, so `shardline-simulator trace SEED` still fails for both. Setting `may_need_operator` in these themes would hide needless waits too.
 

@@ -58,6 +58,10 @@ impl WantedRanges {
         wanted.iter().map(|(range, _)| range.clone()).collect()
     }
 
+    pub fn count(&self) -> usize {
+        self.0.borrow().len()
+    }
+
     pub fn clear(&self) {
         self.0.borrow_mut().clear();
     }

@@ -138,8 +138,8 @@ impl Txn {
             primary.note_read(self.attempt, &counter.1, false).map(drop)
         })??;
         // The first shares only show what room and which ranges are wanted.
-        let mut refused = None;
-        for _ in 0..5 {
+        let (mut refused, mut tries, mut ranges) = (None, 0, 0);
+        while tries < 3 + ranges {
             let share = self.share_of(&counter, refused).await?;
             let mark = self.with_primary(|it, _| it.locks.targets_of(self.attempt).len())?;
             self.with_primary(|primary, _| primary.outbox.has_held_shares = true)?;
@@ -154,7 +154,7 @@ impl Txn {
                 });
             }
             self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;
-            refused = Some(share.id);
+            (refused, tries, ranges) = (Some(share.id), tries + 1, share.wanted_ranges.count());
         }
         Err(Abort::Mispredicted)
     }

@@ -126,3 +126,4 @@ The only way there is the rule for a blocked row: no success for 0.16 s. A walle
 
 A lost deadlock now counts as movement, since a row behind an idle transaction has none. A row may also go without a success for four times as long as its recent ones took, up to 3 s.
 Successes that waited out a blockage are left out of that, or one idle transaction would cause refusals behind the next. And a row that is refusing has its waiters wait a quarter as long, as a gateway does.
+The test of that showed a second leak: slow requests that end together each earned a whole turn, so 56 ran at once. One that took longer than the period now earns only its part.

@@ -174,13 +174,16 @@ impl State {
                 true => row.blocked -= 1,
                 false => row.running -= 1,
             }
+            let took = now - turn.began_at.get();
             if has_succeeded && !was_blocked {
-                row.usual_time = (3 * row.usual_time + (now - turn.began_at.get())) / 4;
+                row.usual_time = (3 * row.usual_time + took) / 4;
             }
             if has_succeeded {
                 row.moved_at = now;
             }
-            row.finished += f32::from(has_finished_at_once);
+            // Slow ones earn less. Those that end together would otherwise add turns with every wave.
+            row.finished +=
+                f32::from(has_finished_at_once) * period.div_duration_f32(took.max(period));
             row.admit_waiters(now, period);
         }
     }

@@ -15,7 +15,7 @@ Nine machines first rehearse the script, with the large cluster's 3,200 partitio
 
 Commit `69be913b`, optimised but without LTO or a profile, ran on 200 virtual machines of four CPUs in three zones. MinIO and the feed's reader had one more.
 The load was `production` with its archive, from 54,000 clients with timeouts of 1.5 s. There was no TLS.
-**The machines and the rate are full size, but the data is not:** 38 million riders are about 3 GB of rows, where Kestrel has 3 TB. These machines have 8 GB of disk each.
+**The machines and the rate are full size, but the data is not:** with 38 million riders the nodes began with 3.7 GB of rows in all, where Kestrel has 3 TB. These machines have 8 GB of disk each.
 
 Every machine sampled `/proc` and `/metrics` every two seconds, and timed a bare TCP round trip 100 times a second beside the load. The phases are the nodes' own (`shardline_transaction_cohort_seconds_total`).
 The machines' traffic goes through tunnels that use their own CPUs, and their hosts are shared. Each row is **one run**, and all but the first are shorter than a minute.

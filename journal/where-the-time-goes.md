@@ -108,3 +108,8 @@ None was kept. **A wrong guess:** that probes multiply as they are passed on. Th
 - On nine machines, `--cores 1` and `--no-direct-io` changed the median by less than the hosts did: 37 and 26 ms by default, 45 and 35 with one core, and 29 and 37 with both.
 
 **What we got wrong.** The first run is void, since copying files to 200 machines took longer than the time allowed for it. That cost a sixth of the visit.
+
+## After the cures
+
+The question, before more machines were borrowed: on 48, at Kestrel's rate for each node and each busy row, are the pauses, the wide gaps and the needless failovers gone?
+The simulator did not show them at this strength, so only machines can tell. The 200 are worth a second visit only if they are gone.

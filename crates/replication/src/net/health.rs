@@ -29,7 +29,7 @@ use crate::{NodeId, Time};
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const SLOW_RTT: Duration = Duration::from_millis(40);
 /// Or when it is kept waiting for a CPU for this much of each second, and for this long on end. A shorter
-/// spell would be over before a failover had helped.
+/// spell would be over before a failover had helped, unless it takes twice as much.
 const SLOW_STEAL: Duration = Duration::from_millis(200);
 const LASTING: Duration = FAILOVER.saturating_mul(2);
 /// It is robbed from when its hypervisor takes the first share of its machine's time, until that is below the second.
@@ -546,7 +546,8 @@ impl HealthMonitor {
         let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy + paced;
         let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
         self.starving_since = self.starving_since.or(Some(now)).filter(|_| stolen > SLOW_STEAL);
-        let is_starving = self.starving_since.is_some_and(|since| now - since >= LASTING);
+        let is_starving = stolen > 2 * SLOW_STEAL
+            || self.starving_since.is_some_and(|since| now - since >= LASTING);
         self.health = if is_at_fault || is_starving {
             if !self.was_recently_degraded(now) {
                 tracing::warn!(
@@ -610,14 +611,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_lasting_wait_for_a_cpu_is_degradation() {
+    fn a_moderate_wait_for_a_cpu_is_degradation_only_if_it_lasts() {
         let mut monitor = warmed_up();
-        for (share, beats) in [(0.6, 15), (0.0, 20)].into_iter().cycle().take(10) {
+        for (share, beats) in [(0.45, 15), (0.0, 30)].into_iter().cycle().take(10) {
             monitor.cpu_steal = share;
             (0..beats).for_each(|_| assert!(after(&mut monitor, 1, [1, 1], 0) < Health::Degraded));
         }
-        monitor.cpu_steal = 0.6;
-        assert_eq!(after(&mut monitor, 25, [1, 1], 0), Health::Degraded);
+        monitor.cpu_steal = 0.35;
+        assert_eq!(after(&mut monitor, 30, [1, 1], 0), Health::Degraded);
     }
 
     #[test]

@@ -21,6 +21,8 @@ One that is known to write is left alone though it has only read so far: a payme
 - The wait for a first lock does not count. Otherwise everyone in a long queue would be overdue as it got the row.
 - A read that has learnt to lock exclusively is nearly always a payment's. It keeps up to a second, unless its block is idle.
 
+A report that is sent whole first gave way after three commits' time, since nobody sees that. But on 200 busy machines an ordinary read takes as long, and each would have asked for a cut.
+
 ## A deadlock
 
 The victim is chosen where locks are, but only a block's gateway knows that it has written nowhere. A new flag in every piece of work was rejected, since that format is released and on the payments' path.

@@ -30,4 +30,4 @@ A whole transaction that began after the move was first tried may be run again, 
 
 ## What is left
 
-Blocks that really overlap for seconds still need a closure of that length. And nodes that a starved host fails over add moves, and are held down for up to 32 s.
+Moves now [carry blocks](../housekeeping.md), but statements that overlap for seconds still need a closure of that length. And nodes that a starved host fails over add moves, and are held down for up to 32 s.

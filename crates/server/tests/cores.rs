@@ -138,12 +138,16 @@ fn an_impossible_number_of_cores_is_refused() {
 fn a_removal_does_not_wait_for_primaries_to_change_cores() {
     let cluster = Cluster::start_with(3, &["--partitions", "96", "--", "--cores", "4"]);
     let mut block = cluster.connect(0);
-    ask(&mut block, "CREATE TABLE t (id bigint PRIMARY KEY)");
+    ask(&mut block, "CREATE TABLE t (id bigint PRIMARY KEY, note text)");
     let staying = "SELECT string_agg(partition::text, ',') FROM shardline_partitions WHERE primary_node <> 'node-2'";
     let staying = ask(&mut block, staying);
     let partition = |id: &i64| (xxh3_64(&id.to_le_bytes()) % 96).to_string();
     let ids = (0..2000).filter(|id| staying.split(',').any(|it| it == partition(id)));
-    let hold = format!("BEGIN; INSERT INTO t SELECT unnest(ARRAY{:?})", Vec::from_iter(ids));
+    // Too much for a handover to carry.
+    let hold = format!(
+        "BEGIN; INSERT INTO t SELECT unnest(ARRAY{:?}), repeat('x', 20000)",
+        Vec::from_iter(ids)
+    );
     assert_eq!(ask(&mut block, &hold), "");
     std::thread::scope(|scope| {
         let removal = scope.spawn(|| cluster.run(&["remove", "--node", "2", "--timeout", "60"]));

@@ -94,6 +94,35 @@ fn an_idle_reader_does_not_hold_up_a_drain() {
 }
 
 #[test]
+fn a_drain_carries_an_open_transaction_and_does_not_wait_for_it() {
+    use crate::sessions::ask;
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    let [mut block, mut other] = [0, 2].map(|node| cluster.connect(node));
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), tag text UNIQUE);
+        INSERT INTO t SELECT i, 5, i FROM generate_series(1, 200) i; CREATE PUBLICATION p FOR TABLE t";
+    assert_eq!(ask(&mut block, schema), "");
+    let ids = |first: i32| Vec::from_iter((first..first + 40).map(|it| it.to_string())).join(",");
+    let work = format!(
+        "BEGIN; UPDATE t SET n = n - 5 WHERE id IN ({}); SELECT FROM t WHERE id IN ({}) FOR UPDATE;
+        INSERT INTO t SELECT i, 1, i FROM generate_series(201, 240) i; SAVEPOINT s; DELETE FROM t WHERE id IN ({})",
+        ids(1), ids(41), ids(81)
+    );
+    ask(&mut block, &work);
+    let contents = "SELECT count(*), sum(n), count(DISTINCT tag) FROM t";
+
+    cluster.run(&["drain", "--node", "1"]);
+    let free = format!("SELECT id FROM t WHERE id IN ({}, 200) FOR UPDATE SKIP LOCKED", ids(41));
+    assert_eq!(ask(&mut other, &free), "200");
+    ask(&mut other, "SET lock_timeout = '50ms'");
+    for id in 1..=12 {
+        assert_eq!(ask(&mut other, &format!("UPDATE t SET n = n - 1 WHERE id = {id}")), "55P03");
+    }
+    assert_eq!(ask(&mut block, contents), "200|640|200");
+    assert_eq!(ask(&mut block, "ROLLBACK TO s; COMMIT"), "");
+    assert_eq!(ask(&mut cluster.connect(3), contents), "240|840|240");
+}
+
+#[test]
 fn a_cluster_is_not_whole_while_its_only_third_machine_is_drained() {
     let cluster = Cluster::start_with(3, &["--partitions", "4"]);
     cluster.run(&["drain", "--node", "2"]);

@@ -219,6 +219,8 @@ pub(crate) enum ToCoordinator {
     WorkingOn(u32),
     /// As `HoldsUpWriter`, but the reader is given no more time. Since cluster version 6.
     MustGiveWay,
+    /// It is to give way if it can, and otherwise to abort; see `Op::Evict`. Since cluster version 6.
+    HoldsUpChange,
 }
 
 /// Of a big reply; see `participant::big_replies`. Since cluster version 3.
@@ -657,6 +659,9 @@ pub(crate) enum Op {
     ReadInputs(Box<crate::snapshot::inputs::InputSpaces>),
     /// As `Share`, with the ranges of `share::entries`. Since cluster version 6.
     ShareWithEntries(Box<(Key, Vec<Claim>, Vec<Target>)>),
+    /// As `Drain`, but the holders that stay are told to go, if they are younger than this.
+    /// Since cluster version 6.
+    Evict(Box<(LockSet, Duration, Age)>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -289,6 +289,11 @@ impl Node {
                     self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().give_way(attempt)));
                 }
             }
+            Message::About(attempt, _, ToCoordinator::HoldsUpChange) => {
+                if state.on_holding_up_change(attempt) {
+                    self.tasks.borrow_mut().spawn(Box::pin(self.shared.clone().give_way(attempt)));
+                }
+            }
             Message::About(attempt, partition, message) => {
                 state.on_coordinator_message(from, attempt, partition, message);
             }
@@ -555,7 +560,10 @@ impl Node {
             }
             state.poll_requests(None);
             state.poll_attempts(None);
-            state.primaries.values_mut().for_each(|p| p.poll_branches(&mut state.replication));
+            for primary in state.primaries.values_mut() {
+                primary.put_down_carried(&mut state.replication);
+                primary.poll_branches(&mut state.replication);
+            }
         }
         if due(&self.tidied_at, TIDY) {
             state.prefetch_catalog();

@@ -33,12 +33,6 @@ pub fn commit_time(replication: &Replication) -> Duration {
     3 * TICK + replication.retry_delay()
 }
 
-/// How long a transaction that is known to write nothing waits for a writer, or has one wait, before it is
-/// run again on a snapshot.
-pub fn read_only_patience(replication: &Replication) -> Duration {
-    3 * commit_time(replication)
-}
-
 /// How long a transaction goes on losing deadlocks to younger ones, so as not to lock its hot rows,
 /// and waiting for younger ones that wait themselves.
 pub fn yielding_limit(replication: &Replication) -> Duration {

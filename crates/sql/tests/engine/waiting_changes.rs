@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
-use shardline_transaction::Request;
+use shardline_transaction::{Abort, Failure, Request};
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop};
 use crate::clients::submit;
@@ -308,22 +308,29 @@ fn a_bulk_write_that_has_committed_holds_no_row_against_those_who_will_not_wait(
 }
 
 /// How long a statement takes beside eight clients, each of which keeps a row of `table` for 0.1 to
-/// 0.4 s, again and again.
+/// 0.4 s, again and again. Only a change of the schema may abort one, and only one that began after it.
 fn time_among_blocks(node: &TestNode, table: &str, statement: &str) -> Duration {
-    let is_done = &Cell::new(false);
+    let (is_done, has_begun) = (&Cell::new(false), &Cell::new(false));
+    let is_change =
+        ["ALTER", "TRUNCATE", "CREATE INDEX"].iter().any(|it| statement.starts_with(it));
     let session = async |id: u64| {
         let mut dice = fastrand::Rng::with_seed(id);
         while !is_done.get() {
             let mut block = node.node.client().begin(None);
+            let may_be_evicted = is_change && has_begun.get();
             let write = format!("UPDATE {table} SET n = n * 1 + 1 WHERE id = {id} RETURNING n");
             assert_eq!(node.step(&mut block, &write).await.error, None, "{statement}");
             let until = node.now.get() + Duration::from_millis(dice.u64(100..400));
             poll_fn(|_| if node.now.get() < until { Poll::Pending } else { Poll::Ready(()) }).await;
-            block.commit().await.unwrap();
+            match block.commit().await {
+                Err(Failure::Aborted(Abort::StaleCatalog)) if may_be_evicted => {}
+                ended => assert_eq!(ended, Ok(()), "{statement}"),
+            }
         }
     };
     let mut sessions = pin!(join_all((1..=8).map(session)));
     assert!(node.wait_at_most(Duration::from_millis(500), &mut sessions).is_none());
+    has_begun.set(true);
     let began = node.now.get();
     let ended =
         node.wait_at_most(Duration::from_secs(30), select(submit(node, statement), sessions));

@@ -21,6 +21,10 @@ pub(crate) struct ChangeState {
 }
 
 impl ChangeState {
+    pub fn is_unused(&self) -> bool {
+        self.alters.is_none() && !self.awaits_catalog && self.exclusion.is_empty()
+    }
+
     pub fn await_catalog(&mut self) {
         self.awaits_catalog = true;
     }

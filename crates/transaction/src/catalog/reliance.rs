@@ -105,8 +105,8 @@ impl SchemaUse {
     }
 }
 
-/// A branch's part: what its work was planned for.
-#[derive(Default)]
+/// A branch's part: what its work was planned for. Since cluster version 6 it may be logged.
+#[derive(Clone, Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct PlannedFor {
     /// That of the catalog's version.
     pub(super) sequence: u64,

@@ -129,7 +129,8 @@ impl State {
             (
                 ToCoordinator::IsRunning
                 | ToCoordinator::HoldsUpWriter
-                | ToCoordinator::MustGiveWay,
+                | ToCoordinator::MustGiveWay
+                | ToCoordinator::HoldsUpChange,
                 _,
             )
             | (_, None) => {}
@@ -174,6 +175,8 @@ impl State {
         {
             return participant.stale_answers -= 1;
         }
+        // Only a duplicate can have been returned, if it has been answered too.
+        participant.bounced.take_if(|it| it.step <= done.step);
         let has_more = !participant.later.is_empty();
         done.vote.into_iter().for_each(|clock| self.clock.observe(clock));
         if done.step == 0
@@ -205,7 +208,8 @@ impl State {
             return self.abort(id, why);
         }
         if has_more && let Some(participant) = attempt.participants.get_mut(&partition) {
-            for work in std::mem::take(&mut participant.later) {
+            let (later, answered) = (std::mem::take(&mut participant.later), participant.answered);
+            for work in later.into_iter().filter(|it| it.step >= answered) {
                 participant.deliver(&mut self.replication, partition, work);
             }
         }

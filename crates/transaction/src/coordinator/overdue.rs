@@ -170,6 +170,16 @@ impl Participant {
     }
 
     pub(super) fn hold(&mut self, work: Work, now: Time) {
+        if work.step < self.answered {
+            // It is a duplicate, and could open a branch in place of one that has been lost.
+            return;
+        } else if work.step > self.answered && work.cut.is_none() {
+            // It follows when the one ahead has been answered.
+            if let Err(place) = self.later.binary_search_by_key(&work.step, |it| it.step) {
+                self.later.insert(place, work);
+            }
+            return;
+        }
         (self.bounced, self.sent_to) = (Some(Box::new(work)), None);
         self.stale_answers += std::mem::take(&mut self.questions);
         self.poll_at = now + ((now - self.heard_at) / 8).clamp(TICK / 2, POLL);

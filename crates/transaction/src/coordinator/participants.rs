@@ -337,7 +337,10 @@ impl Attempt {
         let flow_control = flow_control.as_ref().filter(|_| step == 0);
         let awaits_first = match cut {
             Some(_) => participant.bounced.is_some() || !participant.later.is_empty(),
-            None => self.tries.is_none() && step > 0 && participant.answered == 0,
+            None => {
+                let is_returned = participant.bounced.is_some() || !participant.later.is_empty();
+                self.tries.is_none() && step > 0 && (participant.answered == 0 || is_returned)
+            }
         };
         if flow_control
             .is_some_and(|it| !it.borrow_mut().admits(partition, callers, age, node.now()))

@@ -77,6 +77,7 @@ pub(crate) struct Rare {
     pub tentative: TentativeLocks,
     pub long_run: LongRunReport,
     pub asking: Asking,
+    pub carriage: super::carry::Carriage,
     pub inputs: Option<crate::snapshot::inputs::PinnedInputs>,
     pub amending: super::amendments::Amending,
     /// The keys that it has locked since its escrow locks were last upgraded, if it lists them; see

@@ -5,6 +5,7 @@ pub mod amendments;
 pub mod big_replies;
 pub mod branch;
 pub mod bulk;
+pub mod carry;
 pub mod deadlock;
 pub mod key_times;
 pub mod lock_wait;

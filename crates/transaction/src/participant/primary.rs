@@ -107,6 +107,8 @@ pub(crate) struct Primary {
     pub cold: Option<Box<ColdRows>>,
     pub erasure: Option<Box<Orders<Option<Settling>>>>,
     pub waiting_move: Option<WaitingMove>,
+    /// Whether any branch may be logged for a move.
+    pub(super) has_carried: bool,
     /// No branch has to ask after its attempt before then, unless somebody waits for a lock.
     pub(super) next_poll: Time,
     waiting: Waiting,
@@ -193,9 +195,11 @@ impl Primary {
             cold: rows.has_cold_layers().then(Box::default),
             erasure: None,
             waiting_move: None,
+            has_carried: false,
             next_poll: Time::default(),
             waiting: Waiting::default(),
         };
+        primary.take_up_carried(replication);
         primary.resolve();
         primary.mark_everything();
         primary
@@ -522,6 +526,7 @@ impl Primary {
             self.prepared.amend(batch, stored, (writer, &mut branch.slot), |logged| {
                 logged.writes.dropped.extend(dropped)
             });
+            self.log_carried(writer, batch);
         }
     }
 
@@ -556,6 +561,7 @@ impl Primary {
         self.unlock(attempt);
         let mut branch = self.branches.remove(&attempt)?;
         branch.wake();
+        branch.delete_carried(attempt, batch);
         if !self.pins.is_empty() && branch.may_be_decided() {
             self.settle_pins(attempt);
         }

@@ -9,7 +9,7 @@ use super::primary::Primary;
 use crate::ids::AttemptId;
 use crate::message::{Message, ToCoordinator};
 use crate::state::State;
-use crate::timeouts::{FAILOVER, POLL, READER_GRACE, TICK, read_only_patience};
+use crate::timeouts::{FAILOVER, POLL, READER_GRACE, TICK};
 
 /// A branch's part.
 #[derive(Default)]
@@ -30,11 +30,10 @@ impl Branch {
     }
 
     /// When it has been in a writer's way for long enough.
-    fn gives_way_at(&self, node: &Replication) -> Time {
+    fn gives_way_at(&self) -> Time {
         let asking = self.rare().map(|it| &it.asking);
         let since = self.began_at.max(asking.map(|it| it.granted_at).unwrap_or_default());
-        let grace = if self.policy.is_read_only { read_only_patience(node) } else { READER_GRACE };
-        (since + grace).max(asking.map(|it| it.next_at).unwrap_or_default())
+        (since + READER_GRACE).max(asking.map(|it| it.next_at).unwrap_or_default())
     }
 }
 
@@ -68,7 +67,7 @@ impl Primary {
             .filter(|it| self.branches.get(it).is_some_and(|it| may_only_read(it)))
             .collect::<Vec<_>>()
         {
-            let due = self.branches[&reader].gives_way_at(node);
+            let due = self.branches[&reader].gives_way_at();
             if due > now {
                 soonest = soonest.into_iter().chain([due - now]).min();
                 continue;

@@ -11,7 +11,7 @@
 //! Where a branch's row locks cannot all be listed, `SKIP LOCKED` waits and `NOWAIT` fails, so that
 //! neither silently leaves out a row.
 //!
-//! This decides only between waiting and skipping, never what may be read, so it is not logged.
+//! This decides only between waiting and skipping, never what may be read, so a prepare does not log it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,8 @@ use crate::locks::{LockMode, Target};
 /// Bounds the memory, since one range lock may stand for any number of rows.
 const MOST_DECLARED: usize = 4096;
 
-#[derive(Default)]
+/// Since cluster version 6 a move carries them.
+#[derive(Default, serde::Deserialize, serde::Serialize)]
 pub(crate) struct RowLocks {
     /// Whether a locking clause has looked for rows here, even in vain.
     pub has_clause: bool,

@@ -337,7 +337,8 @@ impl State {
                 (_, Finish::Confirm) if step.may_only_confirm => Report::OnlyRead,
                 _ if step.may_only_confirm
                     && step.wrote
-                    && self.cuts.watch.has_cut_since(since) =>
+                    // This shard cannot tell what has happened at an earlier primary.
+                    && (self.cuts.watch.has_cut_since(since) || branch.has_been_carried()) =>
                 {
                     Report::MetCut
                 }

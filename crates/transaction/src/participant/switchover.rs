@@ -6,7 +6,8 @@
 //! waits for the transactions that began before it was first tried. One that is restarted keeps its age,
 //! so neither can starve the other.
 //!
-//! An interactive transaction is never cut off, since its client would see that. If younger ones are
+//! An interactive transaction is never cut off, since its client would see that. The move [carries](super::carry)
+//! it, if it finds it between two steps. The rest of this is for the others. If younger ones are
 //! there when the older have gone, the partition is *closed* to new ones until those have ended too.
 //! That holds up their clients, so it lasts only for a while. Then the move yields to those that are
 //! there, as a waiter for a lock does, and next time closes the partition for twice as long. Each such
@@ -85,11 +86,14 @@ impl State {
             waiting.yielded_at = Some((now, began));
             return Some(false);
         }
-        let is_quiet = primary.branches.values().all(|it| it.is_prepared() && it.task.is_none());
+        let is_quiet = primary.branches.iter().all(|(&id, it)| {
+            it.is_prepared() && it.task.is_none() || primary.can_carry(&self.replication, id)
+        });
         (is_quiet || now - since >= LATE).then_some(())?;
         // A commit without writes has no branch by now, and no record for the next primary to find.
         (!is_confirming || now - since >= limit).then_some(())?;
-        waiting.closed = None;
+        primary.waiting_move.as_mut()?.closed = None;
+        primary.carry_blocks(&mut self.replication);
         primary.lower_counter_ceilings(&mut self.replication, true);
         Some(true)
     }
@@ -98,6 +102,9 @@ impl State {
     fn waits_for_transactions(&mut self, partition: PartitionId) -> bool {
         let (me, now, new_age) = (self.replication.address(), self.now(), self.new_age());
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
+        let all = primary.branches.iter().map(|(&id, _)| id);
+        let carried =
+            FxHashSet::from_iter(all.filter(|&it| primary.can_carry(&self.replication, it)));
         let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
         let new = WaitingMove {
             age: new_age,
@@ -116,7 +123,10 @@ impl State {
             Some(_) => branch.is_block(),
             None => self.attempts.get(id).is_some_and(|it| it.tries.is_none()),
         };
-        let open = || primary.branches.iter().filter(|(_, it)| now - it.began_at < ENDLESS);
+        let open = || {
+            let all = primary.branches.iter();
+            all.filter(|(id, it)| now - it.began_at < ENDLESS && !carried.contains(id))
+        };
         let has_interactive =
             open().any(|(id, it)| would_show(id, it) && (!it.is_prepared() || it.task.is_some()));
         if has_interactive && waiting.closed.take_if(|&mut (_, until)| until <= now).is_some() {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use futures_util::future::{FutureExt, LocalBoxFuture};
-use shardline_replication::{Address, Lsn, PartitionId};
+use shardline_replication::{Address, ClusterVersion, Lsn, PartitionId};
 use shardline_store::Batch;
 use smallvec::SmallVec;
 
@@ -35,6 +35,17 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn steps(&self) -> u32 {
         self.steps
+    }
+
+    /// For each op so far, how many writes came before it.
+    pub(super) fn write_marks(&self) -> Vec<usize> {
+        self.marks.iter().map(|it| it.0).collect()
+    }
+
+    /// The order of its locks is lost, so no rollback to one of these marks weakens any.
+    pub(super) fn resumed(steps: u32, write_marks: Vec<usize>) -> Inbox {
+        let marks = write_marks.into_iter().map(|it| (it, usize::MAX)).collect();
+        Inbox { steps, queue: VecDeque::new(), marks }
     }
 
     /// For a branch that is at work.
@@ -104,6 +115,13 @@ impl State {
         let is_closed = work.step == 0 && self.is_closed_to(partition, work);
         let is_unwelcome = match work.step {
             0 => is_closed || !self.replication.accepts_work(partition),
+            // A move may be carrying its branch, or have done so.
+            _ if work.policy.hot_rows == HotRows::Lock
+                && self.replication.version() >= ClusterVersion::RELEASE_0_6 =>
+            {
+                let primary = self.primaries.get(&partition);
+                primary.is_none_or(|it| it.returns_step(&self.replication, attempt, work.step))
+            }
             // An interactive transaction's coordinator may have an older route than its gateway had,
             // and then the branch is safe at the present primary.
             _ => {
@@ -172,9 +190,7 @@ impl State {
         {
             // Confirmed, so that a partition which can commit nothing does not keep anyone hoping.
             branch.watch.ask_at(now + TIDY);
-            let working = match self.replication.version()
-                >= shardline_replication::ClusterVersion::RELEASE_0_6
-            {
+            let working = match self.replication.version() >= ClusterVersion::RELEASE_0_6 {
                 true => {
                     let op = branch.inbox.marks.len().saturating_sub(1) as u32;
                     Message::About(id, partition, ToCoordinator::WorkingOn(op))
@@ -267,7 +283,7 @@ impl Txn {
             self.with_branch(|branch| {
                 branch.inbox.marks.push((branch.writes.mark(), locks));
                 // `Op::Unlock` undoes only the op just before it, and only if that has run.
-                if !matches!(op, Op::Unlock | Op::Drain(_)) {
+                if !matches!(op, Op::Unlock | Op::Drain(_) | Op::Evict(_)) {
                     branch.take_lock_mark();
                 }
             })?;
@@ -314,6 +330,7 @@ impl Txn {
             | Op::Exclude(_)
             | Op::TryLock(_)
             | Op::Drain(_)
+            | Op::Evict(_)
             | Op::Await(_)
             | Op::SaveSlices
             | Op::LockSchema(_)
@@ -370,6 +387,7 @@ impl Txn {
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
             Op::Drain(request) => Box::pin(self.drain(request.0, request.1)).await?,
+            Op::Evict(request) => Box::pin(self.evict(request.0, request.1, request.2)).await?,
             Op::Await(request) => Box::pin(self.await_each(request.0, request.1)).await?,
             Op::RelyOn(kept) => {
                 self.with_primary(|primary, _| primary.rely_on(self.attempt, kept.0, kept.1))?;

@@ -149,7 +149,60 @@ impl Written {
     }
 }
 
+/// What a branch that goes on needs beside its encoded [`Writes`]. Since cluster version 6.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Tallies {
+    /// That of each change.
+    commands: Vec<CommandId>,
+    latest_command: CommandId,
+    bytes: usize,
+    event_count: u32,
+    event_bytes: usize,
+    topic_bytes: Vec<(Option<u32>, usize)>,
+    claimed_bytes: usize,
+}
+
 impl Writes {
+    pub fn tallies(&self) -> Tallies {
+        let Writes { latest_command, bytes, event_count, event_bytes, claimed_bytes, .. } = *self;
+        let commands = self.changes.iter().map(|it| it.command).collect();
+        let topic_bytes = self.topic_bytes.clone();
+        Tallies {
+            commands,
+            latest_command,
+            bytes,
+            event_count,
+            event_bytes,
+            topic_bytes,
+            claimed_bytes,
+        }
+    }
+
+    pub fn with_tallies(mut self, tallies: Tallies) -> Writes {
+        let Tallies {
+            commands,
+            latest_command,
+            bytes,
+            event_count,
+            event_bytes,
+            topic_bytes,
+            claimed_bytes,
+        } = tallies;
+        self.changes.iter_mut().zip(commands).for_each(|(it, command)| it.command = command);
+        if self.changes.len() > FEW {
+            self.index = self.changes.iter().map(|written| written.key.clone()).zip(0..).collect();
+        }
+        Writes {
+            latest_command,
+            bytes,
+            event_count,
+            event_bytes,
+            topic_bytes,
+            claimed_bytes,
+            ..self
+        }
+    }
+
     /// Keeps only its buffer, unless that has grown large.
     pub fn clear(&mut self) {
         let Writes {

@@ -114,6 +114,22 @@ impl State {
         gives_way
     }
 
+    /// As `on_holding_up_writer`, but one that cannot give way is aborted.
+    pub fn on_holding_up_change(&mut self, id: AttemptId) -> bool {
+        let Some(attempt) = self.attempts.get(&id) else { return false };
+        let stage = attempt.rare().map(|it| &it.giving_way.stage);
+        let is_going = matches!(stage, Some(Stage::UnderWay(_) | Stage::Done))
+            || attempt.participants.are_ending();
+        if is_going || self.interrupt_reader(id) {
+            return false;
+        } else if self.on_holding_up_writer(id, true) {
+            return true;
+        }
+        self.replication.count("evicted_for_change");
+        self.abort(id, Abort::StaleCatalog);
+        false
+    }
+
     /// Stops its job, if that only reads. Returns whether it is stopping.
     pub fn interrupt_reader(&mut self, id: AttemptId) -> bool {
         let reader = self.attempts.get_mut(&id);

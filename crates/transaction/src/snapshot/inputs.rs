@@ -14,8 +14,9 @@ use shardline_replication::PartitionId;
 use shardline_store::Space;
 
 use super::pin::SharedPin;
-use super::reader::SnapshotUse;
+use super::reader::{Cut, SnapshotUse};
 use super::{CutId, Scope};
+use crate::coordinator::attempt::Attempt;
 use crate::gateway::interactive::Guard;
 use crate::ids::Key;
 use crate::message::Op;
@@ -61,6 +62,12 @@ pub struct CurrentRows<'a>(Option<&'a Txn>);
 impl Drop for CurrentRows<'_> {
     fn drop(&mut self) {
         self.0.and_then(|txn| txn.with_selection(|it| it.suspensions -= 1));
+    }
+}
+
+impl Attempt {
+    pub fn cut_of_inputs(&self) -> Option<&Cut> {
+        self.rare()?.inputs.as_ref()?.snapshot.cut()
     }
 }
 

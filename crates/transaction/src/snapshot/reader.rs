@@ -147,8 +147,9 @@ impl State {
             return self.send_cut(from, CutMessage::Release(id));
         };
         if is_leaving && let Some((&partition, _)) = cut.pins.iter().find(|it| *it.1 == from) {
-            let readers =
-                self.attempts.values().filter(|it| it.snapshot.cut().is_some_and(|it| it.id == id));
+            let readers = self.attempts.values().filter(|it| {
+                it.snapshot.cut().or(it.cut_of_inputs()).is_some_and(|it| it.id == id)
+            });
             for attempt in Vec::from_iter(readers.map(|it| it.id)) {
                 self.on_holding_up_move(attempt, partition);
             }

@@ -3,6 +3,7 @@
 
 mod blocks;
 mod bulk;
+mod carry;
 pub(crate) mod cluster;
 mod cold;
 mod convoys;

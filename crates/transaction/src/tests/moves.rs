@@ -2,14 +2,28 @@
 
 use shardline_replication::{CopyState, MemberState, Release};
 
-use super::cluster::{Cluster, NODES, PARTITIONS, millis, put};
-use crate::{Abort, Failure, Mode, PartitionId};
+use super::cluster::{Cluster, Job, NODES, PARTITIONS, millis, put};
+use crate::ids::{COUNTERS, Key};
+use crate::locks::Target;
+use crate::{Abort, Failure, Interactive, Mode, PartitionId};
 
-const DRAINED: usize = 3;
+pub(super) const DRAINED: usize = 3;
 
-fn drain(cluster: &Cluster) {
+pub(super) fn drain(cluster: &Cluster) {
     let leader = &cluster.nodes[cluster.primary_of(PartitionId::SYSTEM)];
     leader.set_member_state(cluster.client(DRAINED).node(), MemberState::Draining).unwrap();
+}
+
+/// The same job, after which no move can carry its branch.
+fn uncarried(cluster: &Cluster, partition: PartitionId, job: Job) -> Job {
+    cluster.job(async move |txn| {
+        txn.lock(Target::Key(Key::new(COUNTERS, b"uncarried")), Mode::Shared, None).await?;
+        txn.call(partition, job.clone()).await
+    })
+}
+
+fn begin_uncarried(cluster: &mut Cluster, partition: PartitionId, job: Job) -> Interactive {
+    cluster.begin(partition, uncarried(cluster, partition, job))
 }
 
 #[test]
@@ -18,8 +32,8 @@ fn a_move_gets_its_turn_among_blocks_that_always_overlap_and_ends_none() {
         let cluster = &mut Cluster::start();
         let moving = cluster.partition_on(DRAINED);
         let clients = [(b"a", 0), (b"b", 1), (b"c", 2)].map(|(key, rank)| {
-            let (client, job) =
-                (cluster.client(0), cluster.calls(&[(moving, cluster.putter(key, b""))]));
+            let job = uncarried(cluster, moving, cluster.putter(key, b""));
+            let (client, job) = (cluster.client(0), cluster.calls(&[(moving, job)]));
             cluster.spawn::<Result<(), Failure>>(async move {
                 client.rest(idle * rank / 3).await;
                 loop {
@@ -43,10 +57,10 @@ fn a_move_gets_its_turn_among_blocks_that_always_overlap_and_ends_none() {
 fn a_block_that_idles_for_good_holds_up_neither_a_move_nor_other_blocks() {
     let cluster = &mut Cluster::start();
     let moving = cluster.partition_on(DRAINED);
-    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    let older = begin_uncarried(cluster, moving, cluster.putter(b"a", b""));
     drain(cluster);
     cluster.until(millis(20_000), |it| it.count("switchover_postponed_for_transaction") > 0);
-    let idle = cluster.begin(moving, cluster.putter(b"b", b""));
+    let idle = begin_uncarried(cluster, moving, cluster.putter(b"b", b""));
     cluster.commit(older).unwrap();
     cluster.run(millis(100));
     let step = cluster.send_step(None, moving, cluster.putter(b"c", b""));
@@ -66,7 +80,7 @@ fn nor_does_it_hold_up_a_move_by_way_of_those_that_wait_for_it() {
     let idle = cluster.begin(far, a.clone());
     let whole = cluster.calls(&[(near, b.clone()), (far, a.clone())]);
     let whole = cluster.submit(near, whole);
-    let block = cluster.begin(moving, a);
+    let block = begin_uncarried(cluster, moving, a);
     let step = cluster.send_step(Some(block), near, b);
     drain(cluster);
     cluster.run(millis(9000));
@@ -88,7 +102,7 @@ fn work_is_sent_by_an_old_route(meanwhile: fn(&mut Cluster, usize, PartitionId))
     let route = cluster.nodes[0].routes()[moving.index()];
     let is_stranger = |&rank: &usize| route.nodes().all(|it| it != cluster.client(rank).node());
     let gateway = (0..NODES).find(is_stranger).unwrap();
-    let holder = cluster.begin(moving, cluster.putter(b"a", b""));
+    let holder = begin_uncarried(cluster, moving, cluster.putter(b"a", b""));
     drain(cluster);
     cluster.run(millis(5000));
 
@@ -161,7 +175,7 @@ fn a_move_waits_for_a_report_that_awaits_a_writer() {
     cluster.transact(moving, cluster.putter(b"a", b"old"));
     let writes = [(moving, cluster.putter(b"a", b"new")), (slow, cluster.putter(b"gate", b""))];
     let gate = cluster.begin(slow, cluster.putter(b"gate", b""));
-    let older = cluster.begin(moving, cluster.putter(b"b", b""));
+    let older = begin_uncarried(cluster, moving, cluster.putter(b"b", b""));
     drain(cluster);
     cluster.run(millis(5000));
     let job = cluster.job(async move |txn| {
@@ -205,7 +219,7 @@ fn a_report_takes_in_a_late_commit_of_a_node_that_has_given_up_its_last_partitio
         let pair = pair.map(|it| cluster.client(it).node());
         partitions().find(|it| routes[it.index()].copies().map(|it| it.node).eq(pair)).unwrap()
     });
-    let older = cluster.begin(last, cluster.putter(b"b", b""));
+    let older = begin_uncarried(cluster, last, cluster.putter(b"b", b""));
     drain(cluster);
     cluster.run(millis(5000));
     assert!(partitions().all(|it| (cluster.primary_of(it) == DRAINED) == (it == last)));
@@ -244,10 +258,10 @@ fn a_report_takes_in_a_late_commit_of_a_node_that_has_given_up_its_last_partitio
 fn a_closed_partition_lets_in_a_block_that_others_wait_for() {
     let cluster = &mut Cluster::start();
     let [moving, other] = [DRAINED, 1].map(|rank| cluster.partition_on(rank));
-    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    let older = begin_uncarried(cluster, moving, cluster.putter(b"a", b""));
     drain(cluster);
     cluster.run(millis(5000));
-    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    let inside = begin_uncarried(cluster, moving, cluster.putter(b"b", b""));
     cluster.commit(older).unwrap();
     cluster.until(millis(100), |it| it.count("closed_for_move") == 1);
     // The nodes agree on ages only roughly.
@@ -369,8 +383,8 @@ fn a_move_waits_for_a_commit_without_writes_to_be_confirmed() {
     let backup = (0..NODES).find(|&rank| cluster.client(rank).node() == backup).unwrap();
     let gateway = (0..NODES).find(|&rank| rank != backup && rank != DRAINED).unwrap();
     let mut block = cluster.client(gateway).begin(None);
-    let [nothing, write] =
-        [&[][..], &[(moving, cluster.putter(b"a", b""))]].map(|it| cluster.calls(it));
+    let write = uncarried(cluster, moving, cluster.putter(b"a", b""));
+    let [nothing, write] = [&[][..], &[(moving, write)]].map(|it| cluster.calls(it));
     let undone = cluster.spawn(async move {
         block.step(nothing).await?;
         let savepoint = block.savepoint();
@@ -566,10 +580,10 @@ fn a_move_does_not_take_whole_transactions_that_lock_for_blocks() {
 fn a_move_that_has_yielded_to_a_block_waits_for_no_more_whole_transactions() {
     let cluster = &mut Cluster::start();
     let moving = cluster.partition_on(DRAINED);
-    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    let older = begin_uncarried(cluster, moving, cluster.putter(b"a", b""));
     drain(cluster);
     cluster.run(millis(5000));
-    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    let inside = begin_uncarried(cluster, moving, cluster.putter(b"b", b""));
     start_lockers(cluster, moving, millis(5000));
     cluster.commit(older).unwrap();
     cluster.run(millis(1000));
@@ -589,10 +603,10 @@ fn a_partition_opens_again_if_an_old_whole_transaction_comes_while_it_is_closed(
         (other, sleep),
     ];
     let whole = cluster.submit(other, cluster.calls(&steps));
-    let older = cluster.begin(moving, cluster.putter(b"a", b""));
+    let older = begin_uncarried(cluster, moving, cluster.putter(b"a", b""));
     drain(cluster);
     cluster.run(millis(5000));
-    let inside = cluster.begin(moving, cluster.putter(b"b", b""));
+    let inside = begin_uncarried(cluster, moving, cluster.putter(b"b", b""));
     let closures = cluster.count("closed_for_move");
     cluster.commit(older).unwrap();
     cluster.until(millis(100), |it| it.count("closed_for_move") > closures);

@@ -203,6 +203,56 @@ fn a_lock_on_a_table_holds_up_no_payment_while_it_waits_for_blocks() {
     }
 }
 
+fn change_the_table(cluster: &mut Cluster) -> Pending<super::cluster::Reply> {
+    let change = cluster.job(async |txn| {
+        let mut changes = shardline_store::Batch::new();
+        changes.put(shardline_store::Space(SPACE.0 + 1), b"definition", b"new");
+        txn.change_schema(changes, &[])?;
+        txn.alter_spaces([SPACE])?;
+        Ok(Vec::new())
+    });
+    cluster.submit(PartitionId(2), change)
+}
+
+#[test]
+fn a_change_of_the_schema_evicts_later_blocks_and_holds_up_no_short_one() {
+    for length in [500, 3000].map(millis) {
+        let cluster = &mut Cluster::start();
+        let (blocks, longest) = (start_blocks(cluster, length), start_payments(cluster));
+        cluster.run(length);
+        let (change, end) = (change_the_table(cluster), cluster.now + millis(1000) + 3 * length);
+        let pay = user_of(cluster, keys_of(8), Mode::Exclusive);
+        while !change.is_done() {
+            let (mut block, pay) = (cluster.client(1).begin(None), pay.clone());
+            let payment = cluster.spawn(async move {
+                block.step(pay).await?;
+                block.commit().await
+            });
+            assert_eq!(cluster.wait(millis(250), payment), Ok(()));
+            assert!(cluster.now < end);
+        }
+        assert!(longest.get() < millis(250), "a payment waited {:?}", longest.get());
+        cluster.run(length);
+        assert!(blocks.iter().any(|it| it.is_done()));
+    }
+}
+
+#[test]
+fn a_change_of_the_schema_evicts_neither_an_earlier_block_nor_one_that_overlaps_that() {
+    let cluster = &mut Cluster::start();
+    let partition = cluster.partition_on(1);
+    let earlier = cluster.begin(partition, cluster.putter(b"a", b""));
+    let change = change_the_table(cluster);
+    cluster.run(millis(5000));
+    let later = cluster.begin(partition, cluster.putter(b"b", b""));
+    for block in [earlier, later] {
+        cluster.run(millis(5000));
+        assert!(!change.is_done());
+        assert_eq!(cluster.commit(block), Ok(()));
+    }
+    cluster.wait(millis(1000), change).unwrap();
+}
+
 #[test]
 fn a_lock_on_a_table_gets_its_turn_among_long_whole_transactions() {
     let (cluster, length) = (&mut Cluster::start(), millis(2000));

@@ -13,6 +13,9 @@
 //!
 //! Blocks take their clients' time to drain, so a long try bars only other blocks until then. It bars
 //! whole transactions too only if those are what is left in its way.
+//!
+//! The tries of a change of the schema do not grow. After two rounds of waiting it *evicts* instead: those who
+//! came after it, and are still in its way, are aborted.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -20,14 +23,14 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::{ClusterVersion, PartitionId, Time};
 use shardline_store::Space;
 
 use super::calls::Call;
 use crate::catalog::CatalogVersion;
-use crate::ids::Key;
+use crate::ids::{Age, Key};
 use crate::locks::{Owner, Target};
-use crate::message::{Finish, Op};
+use crate::message::{Finish, Message, Op, ToCoordinator};
 use crate::participant::branch::Branch;
 use crate::participant::bulk::RANGES_A_TURN;
 use crate::participant::primary::Primary;
@@ -57,7 +60,14 @@ struct Spans {
     /// Each later one. Meanwhile the partitions that it has already hold up everybody.
     brief: Duration,
     limit: Duration,
+    /// If it evicts: those who are younger than this.
+    evicts_after: Option<Age>,
 }
+
+/// With the time that the locks and the commit take, nobody waits for over 0.25 s.
+const CHANGES_TRY: Duration = Duration::from_millis(180);
+/// Two transactions may overlap by chance, and to wait for one more costs nobody else anything.
+const TRIES_BEFORE_EVICTING: u32 = 2;
 
 impl Txn {
     /// For a job that is about to scan these in every partition. Left to itself, each scan would keep
@@ -166,11 +176,17 @@ impl Txn {
         // A try that is too short even to take the locks would be made in vain.
         limit += turn_times(turns);
         let (brief, mut queues_for, mut longest) = (limit, limit, FAILOVER * 3 / 4);
+        let may_evict = excludes
+            && altered.iter().any(|&it| crate::split::copy::is_engines(it))
+            && self.cluster_version() >= ClusterVersion::RELEASE_0_6;
+        let (came_at, mut tries) = (may_evict.then(|| self.shared.state().new_age()), 0);
         loop {
             if excludes {
                 self.check_all_reachable()?;
             }
-            let spans = Spans { queues_for, brief, limit };
+            let evicts_after = came_at.filter(|_| tries >= TRIES_BEFORE_EVICTING);
+            tries += 1;
+            let spans = Spans { queues_for, brief, limit, evicts_after };
             if let Some(latest) = self.lock_or_drain(sets, altered, spans).await? {
                 return Ok(latest);
             }
@@ -180,13 +196,19 @@ impl Txn {
             self.shared.state().replication.count("locks_everywhere_given_back");
             // So that those who have queued meanwhile get through.
             self.sleep(FAILOVER.min(limit / 2)).await?;
-            // The first try at barriers is no longer, since the next holder may be idle too.
-            if queues_for.is_zero() {
-                limit *= 3;
-            }
-            // One that is shorter than the stragglers' stay is in vain, unless they overlapped by chance.
-            if enough <= longest {
-                limit = limit.max(enough);
+            if may_evict {
+                // On starved machines, even those who are evicted may take longer to go.
+                let was_just_late = evicts_after.is_some() && enough < 2 * limit;
+                limit = CHANGES_TRY.max(if was_just_late { limit * 3 / 2 } else { limit });
+            } else {
+                // The first try at barriers is no longer, since the next holder may be idle too.
+                if queues_for.is_zero() {
+                    limit *= 3;
+                }
+                // One that is shorter than the stragglers' stay is in vain, unless they overlapped by chance.
+                if enough <= longest {
+                    limit = limit.max(enough);
+                }
             }
             (queues_for, longest) = (Duration::ZERO, longest.saturating_mul(4));
             self.wait_for_holders_of(altered, self.lock_timeout.get()).await?;
@@ -199,7 +221,7 @@ impl Txn {
         &self,
         sets: &LockSets,
         altered: &[Space],
-        Spans { queues_for, brief, limit }: Spans,
+        Spans { queues_for, brief, limit, evicts_after }: Spans,
     ) -> Result<Option<Latest>, Abort> {
         let now = || self.shared.state().now();
         let deadline = now() + limit;
@@ -222,7 +244,7 @@ impl Txn {
                 break self.unlock(sets).await;
             }
             self.shared.state().replication.count("locks_everywhere_drained");
-            match self.drain_everywhere(sets, altered, deadline, left).await {
+            match self.drain_everywhere(sets, altered, (deadline, evicts_after), left).await {
                 // Even if they have gone at the last moment.
                 Ok(true) => lock_by = deadline + limit / 2,
                 ended => break ended.map(drop),
@@ -243,13 +265,16 @@ impl Txn {
         &self,
         sets: &LockSets,
         altered: &[Space],
-        deadline: Time,
+        (deadline, evicts_after): (Time, Option<Age>),
         left: impl Fn() -> Duration,
     ) -> Result<bool, Abort> {
         // It waits only once no partition has its locks, so any deadlock that it then finds is real.
         for (timeout, altered) in [(Duration::ZERO, &[][..]), (left(), altered)] {
             self.admit_holders_of(altered).await?;
-            let drain = |set: &LockSet| Op::Drain(Box::new((set.clone(), timeout)));
+            let drain = |set: &LockSet| match evicts_after.filter(|_| !timeout.is_zero()) {
+                Some(age) => Op::Evict(Box::new((set.clone(), timeout, age))),
+                None => Op::Drain(Box::new((set.clone(), timeout))),
+            };
             let calls = self.send_in_turns(sets, drain).await?;
             let own = self.do_here(sets, drain).await;
             match (own, self.answered_by(deadline, sets, calls).await) {
@@ -393,19 +418,45 @@ impl Txn {
         Ok(())
     }
 
-    /// In each partition: see `Op::Drain`.
-    pub(crate) async fn drain(
-        &self,
-        LockSet { targets, mode }: LockSet,
-        timeout: Duration,
-    ) -> Result<(), Abort> {
+    async fn swap_for_barriers(&self, LockSet { targets, mode }: LockSet) -> Result<(), Abort> {
         let mode = mode.unwrap_or(Mode::Exclusive).into();
         self.take_turn_if_wide().await?;
         self.with_primary(|primary, _| {
             let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
             primary.locks.raise_barriers(owner, targets, mode);
             primary.undo_lock_op(self.attempt);
+        })
+    }
+
+    /// In each partition: see `Op::Evict`.
+    pub(crate) async fn evict(
+        &self,
+        set: LockSet,
+        timeout: Duration,
+        after: Age,
+    ) -> Result<(), Abort> {
+        self.swap_for_barriers(set).await?;
+        match self.wait_at_barriers(timeout * 2 / 3, |_| true).await {
+            Err(Abort::LockTimeout) => {}
+            ended => return ended,
+        }
+        self.with_primary(|primary, node| {
+            for holder in FxHashSet::from_iter(primary.locks.holders_blocking(self.attempt)) {
+                let branch = &primary.branches[&holder];
+                let is_housekeeping = branch.rare().is_some_and(|it| it.asking.is_for_catalog);
+                if branch.age > after && !branch.is_prepared() && !is_housekeeping {
+                    let notice =
+                        Message::About(holder, primary.partition, ToCoordinator::HoldsUpChange);
+                    node.send(branch.sender.unwrap_or(node.address()), &notice);
+                }
+            }
         })?;
+        self.wait_at_barriers(timeout / 3, |_| true).await
+    }
+
+    /// In each partition: see `Op::Drain`.
+    pub(crate) async fn drain(&self, set: LockSet, timeout: Duration) -> Result<(), Abort> {
+        self.swap_for_barriers(set).await?;
         let (brief, has_outlasted_blocks) = self.with_primary(|primary, replication| {
             let own = &primary.branch(self.attempt).make_rare().tentative;
             (2 * (POLL + commit_time(replication)), own.has_outlasted_blocks)

@@ -89,17 +89,20 @@ impl Scenario {
         }
         parts[1].push(Step::Visit(vec![(other.partition, slow)]));
         let block = self.submit_block(wanted.primary, parts);
-        let first = if is_deadlock { at(other.partition, TOUCH) } else { Step::Pause };
-        let write = vec![Step::Sleep(2 * pause), at(wanted.partition, TOUCH)];
-        let parts = vec![vec![first], write, vec![Step::Sign(wanted.partition)]];
-        let writer = self.submit_block(other.primary, parts);
+        let write = vec![at(wanted.partition, TOUCH), Step::Sign(wanted.partition)];
+        if is_deadlock {
+            let parts = vec![vec![at(other.partition, TOUCH)], vec![Step::Sleep(2 * pause)], write];
+            _ = self.submit_block(other.primary, parts);
+        } else {
+            self.sleep(pause).await;
+            _ = self.submit(wanted.primary, wanted.partition, write);
+        }
         self.await_step_on(wanted.primary, "reader_interrupted").await?;
         if self.rng.chance(0.25) {
             self.block(&self.hosts_but(&[other.primary]), &[other.primary], DROPS);
             self.fail_over(other).await?;
             self.unblock(&[wanted.primary], &[other.primary]);
         }
-        self.within(4 * WAIT, writer).await?;
         self.within(4 * WAIT, block).await
     }
 

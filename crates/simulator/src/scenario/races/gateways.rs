@@ -6,10 +6,10 @@ use futures::future::{join, join_all};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::MemberState;
 
-use super::{DROPS, LOOK, PATIENCE, Scenario};
+use super::{DROPS, LOOK, OWN_SLOT, PATIENCE, Scenario, TOUCH, at};
 use crate::Violation;
 use crate::rng::{millis, seconds};
-use crate::workload::program::Step;
+use crate::workload::program::{Step, Table, Write};
 
 impl Scenario {
     /// Interactive transactions overlap without a gap while a new node is given partitions. So a move
@@ -32,6 +32,43 @@ impl Scenario {
         };
         join(join_all(self.hosts_but(&[]).into_iter().map(client)), moves).await.1?;
         self.check_no_block_cut_off()
+    }
+
+    /// Blocks that have read and written are open while their partitions move, and others want their rows.
+    /// A node may be restarted just as it has taken them up: `carried-locks`, `carried-writes`.
+    pub(super) async fn move_with_blocks(&self) -> Result<(), Violation> {
+        let is_over = Cell::new(false);
+        let repertoire = &self.workload.repertoire;
+        let client = async |(gateway, slot)| {
+            while !is_over.get() {
+                let write = repertoire.everywhere(&[LOOK, Step::Write(slot, Write::Add(0))]);
+                let think = Step::Sleep(self.rng.span(millis(150), millis(300)));
+                let read = repertoire.everywhere(&[LOOK, Step::Read(Table::Accounts, slot)]);
+                let parts =
+                    vec![vec![write], vec![think], vec![read, Step::Sign(PartitionId::SYSTEM)]];
+                self.within(PATIENCE, self.submit_block(gateway, parts)).await;
+            }
+        };
+        let moves = async {
+            self.add_node();
+            for _ in 0..3 {
+                let Some(host) = self.await_step("carried_branches_put_down").await else { break };
+                if self.rng.chance(0.2) {
+                    self.bounce(host).await;
+                    break;
+                }
+                let is_there =
+                    |it: &PartitionId| self.cast(*it, host).is_some_and(|it| it.primary == host);
+                for moved in (0..repertoire.partitions).map(PartitionId).filter(is_there).take(3) {
+                    _ = self.submit(host, moved, vec![at(moved, TOUCH), Step::Sign(moved)]);
+                }
+            }
+            let whole = self.until_whole(PATIENCE).await;
+            is_over.set(true);
+            whole
+        };
+        let clients = self.hosts_but(&[]).into_iter().zip([OWN_SLOT + 1, OWN_SLOT + 2]);
+        join(join_all(clients.map(client)), moves).await.1
     }
 
     /// A gateway misses a reply, is paused, and is declared lost. It sends its request again only when

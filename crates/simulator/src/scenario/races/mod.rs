@@ -68,6 +68,7 @@ pub enum Race {
     OvertakenAmendment,
     ExpectedAbsentee,
     RunningReader,
+    CarriedBlocks,
 }
 
 impl Race {
@@ -107,7 +108,7 @@ impl Race {
             BlockAcrossTickets => repertoire.impatient = 0.0,
             ClockPastTicket => repertoire.partitions *= 2,
             // So that a new node is given primaries.
-            BlocksDuringMoves => repertoire.partitions *= 3,
+            BlocksDuringMoves | CarriedBlocks => repertoire.partitions *= 3,
             WriteBetweenReads | DeposedBetweenReads => repertoire.own_reads = 1.0,
             _ => {}
         }
@@ -117,7 +118,7 @@ impl Race {
     fn rounds(self) -> u32 {
         use Race::*;
         match self {
-            BlocksDuringMoves | ForgottenGateway => 1,
+            BlocksDuringMoves | CarriedBlocks | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
@@ -171,6 +172,7 @@ impl Scenario {
                 Race::ForkUnderRewind => self.fork_under_rewind().await,
                 // The cluster never becomes whole again.
                 Race::OldDisksDuringCopy => return self.put_disks_back_during_copy().await,
+                Race::CarriedBlocks => Some(self.move_with_blocks().await?),
                 Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
                 Race::CopyWithoutRoom => self.fail_over_to_full_node().await?,
                 Race::ExpectedAbsentee => self.await_absentee().await?,

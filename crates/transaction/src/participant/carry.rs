@@ -1,0 +1,224 @@
+//! A move *carries* the branches of open blocks to the next primary, so it need not wait for them.
+//!
+//! The old primary logs each with its locks and writes, as its last records, and the new one takes them up as
+//! it does prepared branches. Such a branch has promised nothing, and may still be aborted.
+//!
+//! What is logged must never be older than the branch, or a failover would bring back locks that have been
+//! freed meanwhile. So a logged branch is *held*: its work is returned to the sender, who tries again. It goes
+//! on once the partition takes new work, and the deletion of its row is durable. An abort deletes the row
+//! ahead of whatever the next holder of its locks logs.
+
+use serde::{Deserialize, Serialize};
+use shardline_replication::{Address, Barrier, ClusterVersion, Replication};
+use shardline_store::Batch;
+
+use super::branch::{Branch, BranchState, Rare};
+use super::primary::{HeldLock, Primary};
+use super::row_locks::RowLocks;
+use super::work::Inbox;
+use super::writes::{Tallies, Writes};
+use crate::FIRST_ENGINE_SPACE;
+use crate::catalog::reliance::PlannedFor;
+use crate::ids::{Age, AttemptId, CATALOG_NAME};
+use crate::locks::{Grant, Owner, Target};
+use crate::message::{Policy, encode};
+use crate::timeouts::POLL;
+
+/// What the keys of the rows begin with. Since cluster version 6.
+const CARRIED: &[u8] = b"carried";
+/// A bigger branch would lengthen the pause of its partition, so it is waited for.
+const MOST_BYTES: usize = 256 << 10;
+
+/// A branch's part.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Carriage {
+    #[default]
+    Never,
+    Logged,
+    /// Its row is deleted, once this has passed.
+    Deleted(Barrier),
+}
+
+/// Since cluster version 6.
+#[derive(Deserialize, Serialize)]
+struct Carried<W, T, R> {
+    age: Age,
+    sender: Address,
+    policy: Policy,
+    plan: PlannedFor,
+    steps: u32,
+    /// See [`Inbox::write_marks`].
+    marks: Vec<usize>,
+    writes: W,
+    tallies: Tallies,
+    locks: Vec<HeldLock<T>>,
+    row_locks: Option<R>,
+}
+
+fn key_of(attempt: AttemptId) -> Vec<u8> {
+    [CARRIED, &attempt.key()].concat()
+}
+
+impl Branch {
+    fn carriage(&self) -> Carriage {
+        self.rare().map(|it| it.carriage).unwrap_or_default()
+    }
+
+    pub fn has_been_carried(&self) -> bool {
+        !matches!(self.carriage(), Carriage::Never)
+    }
+
+    /// For the record that ends it.
+    #[inline]
+    pub(super) fn delete_carried(&self, attempt: AttemptId, batch: &mut Batch) {
+        if matches!(self.carriage(), Carriage::Logged) {
+            batch.delete(CATALOG_NAME, &key_of(attempt));
+        }
+    }
+}
+
+impl Rare {
+    /// Whether the next primary can do without all of it.
+    fn is_dispensable(&self) -> bool {
+        let Rare {
+            change,
+            amending,
+            inputs,
+            locked_since_upgrade,
+            // Only whole transactions have these.
+            last_agent: _,
+            share: _,
+            split: _,
+            // These only say when to act, or go by its locks.
+            tentative: _,
+            long_run: _,
+            asking: _,
+            carriage: _,
+        } = self;
+        change.is_unused()
+            && !amending.has_amended
+            && inputs.is_none()
+            && locked_since_upgrade.is_none()
+    }
+}
+
+impl Primary {
+    /// Whether it is a block's, between two steps. A short block is better waited for.
+    pub fn can_carry(&self, node: &Replication, attempt: AttemptId) -> bool {
+        let branch = &self.branches[&attempt];
+        let targets = || self.locks.targets_of(attempt);
+        let may_unlock = branch.lock_mark().unwrap_or(usize::MAX);
+        node.version() >= ClusterVersion::RELEASE_0_6
+            && branch.is_block()
+            && matches!(branch.state, BranchState::Active)
+            && branch.task.is_none()
+            && (node.now() - branch.began_at >= POLL || branch.has_been_carried())
+            && !branch.is_sealed()
+            && branch.rare().is_none_or(Rare::is_dispensable)
+            && self.bytes_held_by(attempt) <= MOST_BYTES
+            && targets().all(|it| it.start().space() >= FIRST_ENGINE_SPACE)
+            // It may be in the middle of taking a wide lock; see `txn::everywhere`.
+            && targets().skip(may_unlock).all(|it| matches!(it, Target::Key(_)))
+            && self.locks.barrier_owners().all(|it| it != attempt)
+    }
+
+    /// Just before the log is handed over.
+    pub fn carry_blocks(&mut self, node: &mut Replication) {
+        let all = self.branches.iter().map(|(&attempt, _)| attempt);
+        for attempt in Vec::from_iter(all.filter(|&it| self.can_carry(node, it))) {
+            node.count("branch_carried");
+            (self.branch(attempt).make_rare().carriage, self.has_carried) =
+                (Carriage::Logged, true);
+            let mut batch = Batch::new();
+            self.log_carried(attempt, &mut batch);
+            self.append(node, batch, true);
+        }
+    }
+
+    /// Also for a held branch that has been changed from outside.
+    pub(super) fn log_carried(&self, attempt: AttemptId, batch: &mut Batch) {
+        let branch = &self.branches[&attempt];
+        let (Carriage::Logged, Some(sender)) = (branch.carriage(), branch.sender) else { return };
+        let carried = Carried {
+            age: branch.age,
+            sender,
+            policy: branch.policy,
+            plan: branch.plan.clone(),
+            steps: branch.inbox.steps(),
+            marks: branch.inbox.write_marks(),
+            writes: &branch.writes,
+            tallies: branch.writes.tallies(),
+            locks: self.held_locks(attempt),
+            row_locks: branch.row_locks.as_deref(),
+        };
+        batch.put(CATALOG_NAME, &key_of(attempt), &encode(&carried));
+    }
+
+    /// As a term begins.
+    pub(super) fn take_up_carried(&mut self, node: &Replication) {
+        let rows = self.rows(node).tree(CATALOG_NAME).range(CARRIED, None);
+        for (attempt, row) in rows.map_while(|(key, row)| Some((key.strip_prefix(CARRIED)?, row))) {
+            let attempt = AttemptId::from_key(attempt);
+            let carried: Carried<Writes, Target, Box<RowLocks>> =
+                postcard::from_bytes(row).expect("a carried branch is as it was written");
+            let Carried {
+                age,
+                sender,
+                policy,
+                plan,
+                steps,
+                marks,
+                writes,
+                tallies,
+                locks,
+                row_locks,
+            } = carried;
+            let branch = self.open(attempt, age, node.now());
+            (branch.sender, branch.policy, branch.plan) = (Some(sender), policy, plan);
+            (branch.inbox, branch.row_locks) = (Inbox::resumed(steps, marks), row_locks);
+            branch.writes = writes.with_tallies(tallies);
+            (branch.make_rare().carriage, self.has_carried) = (Carriage::Logged, true);
+            for (target, mode, claims) in locks {
+                let key = target.start().clone();
+                let grant = self.locks.acquire(Owner { attempt, age }, target, mode);
+                assert_ne!(grant, Grant::Queued, "logged branches never conflict");
+                self.locks.restore_claims(attempt, &key, &claims);
+            }
+        }
+    }
+
+    /// Lets the held branches go on, if the move is over or has been put off.
+    #[inline]
+    pub fn put_down_carried(&mut self, node: &mut Replication) {
+        if !self.has_carried || !node.accepts_work(self.partition) {
+            return;
+        }
+        let mut batch = Batch::new();
+        self.branches.iter().for_each(|(&attempt, it)| it.delete_carried(attempt, &mut batch));
+        self.has_carried = false;
+        if batch.is_empty() {
+            return;
+        }
+        node.count("carried_branches_put_down");
+        let barrier = self.append(node, batch, true);
+        for branch in self.branches.values_mut().filter(|it| it.has_been_carried()) {
+            branch.make_rare().carriage = Carriage::Deleted(barrier);
+        }
+    }
+
+    /// Whether a branch may take no work just now, nor commit.
+    pub fn is_held(&self, node: &Replication, attempt: AttemptId) -> bool {
+        match self.branches.get(&attempt).map(|it| it.carriage()).unwrap_or_default() {
+            Carriage::Never => false,
+            Carriage::Logged => true,
+            Carriage::Deleted(barrier) => !node.has_passed(self.partition, barrier),
+        }
+    }
+
+    /// The same for a step, which may also have overtaken one that was returned.
+    pub(super) fn returns_step(&self, node: &Replication, attempt: AttemptId, step: u32) -> bool {
+        self.branches.get(&attempt).is_some_and(|it| {
+            it.has_been_carried() && (step > it.inbox.steps() || self.is_held(node, attempt))
+        })
+    }
+}

@@ -127,3 +127,18 @@ The only way there is the rule for a blocked row: no success for 0.16 s. A walle
 A lost deadlock now counts as movement, since a row behind an idle transaction has none. A row may also go without a success for four times as long as its recent ones took, up to 3 s.
 Successes that waited out a blockage are left out of that, or one idle transaction would cause refusals behind the next. And a row that is refusing has its waiters wait a quarter as long, as a gateway does.
 The test of that showed a second leak: slow requests that end together each earned a whole turn, so 56 ran at once. One that took longer than the period now earns only its part.
+
+Twelve simulated nodes had one saturated household, 60 ms more for a round trip, and 8,000 transactions a second. It is one seed, and the builds also differ by an hour's other changes.
+
+| A second | Probes | Deadlock aborts | Clients' cancels | Refused at the row | Taps' p50, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 15,426 | 228 | 114 | 102 | 407 |
+| After | 3,426 | 3 | 0 | 149 | 308 |
+
+## With all of these
+
+Each is one run of a debug build, on a host with four to six times as many runnable threads as cores.
+
+- The rig's `overload` passes with seed 1. Of the crowd's 198,654 payments, 171,134 succeeded and 8,666 were refused. The rest timed out or hung up. Successes took 0.84 s at p99, and 4.1 s at most, with the faults.
+- Three nodes at 2, 3 and 10 times their capacity served 107%, 85% and 98% of it, and were well again within 2 s. The build before served 96% at ten times on that host, so these rules did not raise the earlier 81%.
+- `convoy` served 11,903 of 12,000 a second. The windows stay: nothing here replaces them among 1,000 nodes.

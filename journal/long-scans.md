@@ -47,3 +47,16 @@ That build's training had few long scans, and its sum took 46 ns beside two othe
 A sum is at six times that. What stands in the way is the row's format: each tag must be read before the next column can be found.
 
 A checkpoint reads its rows by the same walk over leaves. Its gain was not measured.
+
+## What payments gained
+One cluster changed between three ways every 8 s, in this order. It ran `live` at 130,000 for 126 s, with a ledger that began at 4 million rows. The build had no profile, and its CPUs waited 3.0 s for the host.
+Each row is of 30 seconds, leaving out the two after each change.
+
+| Cross-shard, ms | A typical second's p50 | Its p99 | The worst second's p99 |
+|---|--:|--:|--:|
+| On the spare thread | 4.9 | 12.5 | 24 |
+| The new loop, on the shard | 4.5 | 11.5 | 15 |
+| The old loop | 5.3 | 14.9 | 29 |
+
+**The gain is the loop's. The spare thread added nothing at this size, and may cost 1 ms.** Its CPUs probably share cores with the shards'.
+It was kept because a shard's part of a scan is then a twentieth, which should matter for tables far larger than this. That was not measured.

@@ -39,7 +39,7 @@ Behind a proxy that took 0.2 or 0.3 ms for each read, all asked for gaps, beside
 
 ## What it could replace
 
-Coalescing is gone. The deletion of aggregators and of every threshold of 32 nodes is [a patch](patches/no-aggregators-or-thresholds.patch), which is **not applied.**
+Coalescing is gone. The deletion of aggregators and of every threshold of 32 nodes is [a patch](patches/no-aggregators-or-thresholds.patch), which was not applied then. The thresholds [have since gone](noisy-hosts.md#aggregators-stay-and-the-thresholds-go), and the aggregators stay.
 
 Each deletion was first tried as a switch in one build, on one seed. All runs are of `production` on noisy hosts in three zones, with timeouts of 1.5 s, and lose a zone.
 The larger ones have 132 µs a packet, so that they are short of packets at a load that is cheap to simulate. The 200 nodes were offered twice what they could serve, and their books are unchecked.

@@ -3,7 +3,7 @@
 //! Cold rows go the same way as the others, through the logs, and each half flushes them to files of its own.
 //! That can take long, so they are read a piece at a time from the rows as they then are, with the tail between.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -13,10 +13,11 @@ use shardline_replication::{Barrier, Claim, PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Space, View, changes, is_valid};
 
 use super::map::PartitionMap;
+use super::window::Window;
 use crate::cold::reads::layers_of;
 use crate::ids::{AttemptId, CATALOG_NAME, Key};
 use crate::locks::Target;
-use crate::message::{Body, Bytes, Op};
+use crate::message::Bytes;
 use crate::participant::primary::Primary;
 use crate::state::Shared;
 use crate::timeouts::POLL;
@@ -59,7 +60,7 @@ fn clearing(rows: &Rows, from: Space) -> Batch {
     batch
 }
 
-/// Rows for a child, from a parent that does not coordinate the split. Since cluster version 4.
+/// Rows for a child, from its parent. Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Import {
     pub attempt: AttemptId,
@@ -80,7 +81,7 @@ pub(super) struct Split {
     unread: BTreeMap<Space, Vec<u8>>,
     /// Whether it is sorting a piece of one.
     is_in_piece: bool,
-    imports: Cell<u64>,
+    window: Window,
 }
 
 impl Primary {
@@ -198,7 +199,7 @@ impl Txn {
 impl Split {
     /// At the parent, with its shadows locked and the child emptied.
     pub fn begin(txn: &Txn, child: PartitionId) -> Result<Split, Abort> {
-        let (tail, copied, imports) = (Rc::<Tail>::default(), BTreeMap::new(), Cell::new(0));
+        let (tail, copied) = (Rc::<Tail>::default(), BTreeMap::new());
         txn.clear_shadows()?;
         let (after, chunk_bytes) = txn.with_primary(|primary, replication| {
             replication.count("split_begun");
@@ -216,7 +217,7 @@ impl Split {
             copied,
             unread: BTreeMap::new(),
             is_in_piece: false,
-            imports,
+            window: Window::new(txn, child, chunk_bytes),
         })
     }
 
@@ -259,7 +260,7 @@ impl Split {
         while !self.unread.is_empty() {
             self.take_step().await?;
         }
-        Ok(())
+        self.window.drain().await
     }
 
     /// Sorts the tail, the spaces that are new and have no cold rows, and a piece of one that has.
@@ -324,7 +325,7 @@ impl Split {
     }
 
     /// Applies changes to whichever half they belong to.
-    async fn sort(&self, batch: &[u8]) -> Result<(), Abort> {
+    async fn sort(&mut self, batch: &[u8]) -> Result<(), Abort> {
         let (mut kept, mut moved) = (Batch::new(), Batch::new());
         for change in changes(batch) {
             match change {
@@ -354,31 +355,19 @@ impl Split {
         if kept.is_empty() && moved.is_empty() { Ok(()) } else { self.write(kept, moved).await }
     }
 
-    /// At the pace of both partitions' disks.
-    async fn write(&self, kept: Batch, moved: Batch) -> Result<(), Abort> {
+    async fn write(&mut self, kept: Batch, moved: Batch) -> Result<(), Abort> {
         let txn = &self.txn;
         txn.shared.pace_half(txn.partition(), |space| space.0 >= SHADOWS).await;
         if txn.memory_is_short() {
             return Err(Abort::Canceled);
         }
+        let bytes = kept.as_bytes().len() + moved.as_bytes().len();
         let barrier = txn.with_primary(|primary, replication| {
             // A repeated message can bring an aborted branch back, while another try has the shadows.
             let is_latest = primary.tail.as_ptr() == Rc::as_ptr(&self.tail);
             is_latest.then(|| primary.write_shadows(replication, kept, true)).ok_or(Abort::Canceled)
         })??;
-        self.import(Bytes(moved.into_bytes())).await?;
-        txn.shared.passed(txn.partition(), barrier).await?;
+        self.window.send(bytes, barrier, Bytes(moved.into_bytes())).await?;
         txn.pause().await
-    }
-
-    /// Only a coordinator can send ops.
-    async fn import(&self, batch: Bytes) -> Result<(), Abort> {
-        if self.txn.leads {
-            return self.txn.do_op(self.child, Op::Import(Some(batch))).done().await;
-        }
-        let number = self.imports.replace(self.imports.get() + 1);
-        let import = Box::new(Import { attempt: self.txn.attempt, number, batch });
-        let request = self.txn.shared.request(self.child, Body::Import(import));
-        request.await.map(drop).map_err(|_| Abort::Lost(self.child))
     }
 }

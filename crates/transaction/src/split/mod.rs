@@ -17,3 +17,4 @@ pub mod copy;
 pub mod driver;
 pub mod map;
 pub mod wave;
+mod window;

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use shardline_replication::Placement;
 use shardline_store::{Batch, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,15 +34,81 @@ fn fill(cluster: &mut Cluster, partition: PartitionId) -> usize {
 
 /// Adds the empty children, which the cluster then fills.
 pub(super) fn double(cluster: &Cluster) {
+    double_with(cluster, |_| ());
+}
+
+/// Each child begins on its parent's nodes, unless that is changed.
+fn double_with(cluster: &Cluster, change: impl FnOnce(&mut [Placement])) {
     let system = cluster.client(cluster.primary_of(PartitionId::SYSTEM));
     let node = &mut system.0.state().replication;
     let (placements, founders) = (node.placements_for_doubling(), node.founders_for_doubling());
-    node.add_partitions(PartitionId(PARTITIONS), &placements.unwrap(), Some(founders));
+    let mut placements = placements.unwrap();
+    change(&mut placements);
+    node.add_partitions(PartitionId(PARTITIONS), &placements, Some(founders));
 }
 
 fn begin_splits(cluster: &mut Cluster) {
     double(cluster);
     cluster.until(millis(60_000), |it| it.count("split_begun") > 0);
+}
+
+/// Splits a parent of 400 chunks, whose link to its backup takes 40 ms. Returns the milliseconds that this took.
+fn split_beside_slow_link(cluster: &mut Cluster, mut disturb: impl FnMut(&mut Cluster)) -> u64 {
+    let map = cluster.client(0).0.state().map();
+    let (parent, child, _) = map.next_split();
+    let keys = (0..=u16::MAX).map(u16::to_be_bytes);
+    let keys = Vec::from_iter(keys.filter(|it| map.partition_of(xxh3_64(it)) == parent).take(2000));
+    let written = keys.clone();
+    let job = cluster.job(async move |txn| {
+        for key in &written {
+            put(txn, key, &[0; 200]).await?;
+        }
+        Ok(Vec::new())
+    });
+    cluster.transact(parent, job);
+    let [primary, backup, _] = cluster.roles_in(parent);
+    double_with(cluster, |placements| placements.rotate_left(2));
+    cluster.until(millis(60_000), |it| it.count("split_begun") > 0);
+
+    let began = cluster.now;
+    cluster.delayed = Some((primary, backup, millis(40)));
+    while !cluster.client(primary).0.state().map().contains(child) {
+        assert!(cluster.now - began < millis(60_000));
+        disturb(cluster);
+        cluster.step();
+    }
+    let took = (cluster.now - began).as_millis() as u64;
+    cluster.run(millis(500));
+    let keys_of = |it| {
+        let node = cluster.client(cluster.primary_of(it));
+        keys_in(node.0.state().replication.rows(it).unwrap())
+    };
+    let mut found = [parent, child].map(keys_of).concat();
+    found.sort();
+    assert!(found.iter().eq(&keys));
+    took
+}
+
+/// One chunk for each round trip would take 16 s, and all at once would hold up commits.
+#[test]
+fn a_splits_pace_does_not_depend_on_the_round_trip() {
+    let cluster = &mut Cluster::start();
+    let took = split_beside_slow_link(cluster, |_| ());
+    assert!((400..1600).contains(&took), "it took {took} ms");
+}
+
+#[test]
+fn a_split_goes_on_when_its_steps_overtake_one_that_was_lost() {
+    let (cluster, mut steps) = (&mut Cluster::start(), 0);
+    split_beside_slow_link(cluster, |cluster| {
+        steps += 1;
+        if (100..104).contains(&steps) {
+            let (parent, child) = (PartitionId(0), PartitionId(PARTITIONS));
+            cluster.lose_packets_between(cluster.primary_of(parent), cluster.primary_of(child));
+        }
+    });
+    assert!(cluster.count("split_step_sent_again") > 0);
+    assert!(cluster.count("split_begun") <= cluster.count("split_finished") + 2);
 }
 
 /// Once it has rows, only its mark makes a move or a checkpoint carry its first records.

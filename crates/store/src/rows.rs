@@ -153,6 +153,26 @@ impl Rows {
         self.trees.0.iter().map(|(space, tree)| tree.bytes_apart_from(other.view(*space))).sum()
     }
 
+    /// What gives these the trees of `other`. None if either has cold layers, or if more than so many of
+    /// their trees' nodes are not shared.
+    pub fn changes_to(&self, other: &Rows, mut most_nodes: usize) -> Option<Batch> {
+        if self.has_cold_layers() || other.has_cold_layers() {
+            return None;
+        }
+        let mut batch = Batch::new();
+        for space in self.spaces().chain(other.spaces().filter(|&it| self.view(it).is_empty())) {
+            self.tree(space).changes_to(
+                other.tree(space),
+                &mut most_nodes,
+                |key, row| match row {
+                    Some(row) => batch.put(space, key, row),
+                    None => batch.delete(space, key),
+                },
+            )?;
+        }
+        Some(batch)
+    }
+
     /// The highest of all the records that have been applied, even if they were then taken back.
     pub fn clock(&self) -> Option<u64> {
         self.clock
@@ -161,6 +181,23 @@ impl Rows {
     pub fn apply(&mut self, batch: &[u8]) {
         let clock = self.observe(batch);
         changes(batch).for_each(|change| self.apply_change(change, clock));
+    }
+
+    /// The same, and several times quicker for the batches of an [`Image`](crate::Image).
+    pub fn append(&mut self, batch: &[u8]) {
+        let (clock, mut changes) = (self.observe(batch), changes(batch).peekable());
+        let mut rows = Vec::new();
+        while let Some(change) = changes.next() {
+            let Change::Put(space, key, value) = change else {
+                self.apply_change(change, clock);
+                continue;
+            };
+            rows.push((key, value));
+            if !matches!(changes.peek(), Some(&Change::Put(next, ..)) if next == space) {
+                self.trees.edit(space, |it| it.tree.append(&rows));
+                rows.clear();
+            }
+        }
     }
 
     #[inline]

@@ -154,7 +154,7 @@ impl SnapshotReceiver {
             return false;
         }
         if self.row.is_empty() && is_valid(&chunk.rows) {
-            self.rows.1.apply(&chunk.rows);
+            self.rows.1.append(&chunk.rows);
         } else {
             self.row.extend_from_slice(&chunk.rows);
             if is_valid(&self.row) {

@@ -234,6 +234,26 @@ impl Leaf {
         }
     }
 
+    /// Packs a tree's last leaf and some later rows into full leaves. The first replaces that one.
+    pub fn fill(last: Option<&Leaf>, later: &[Row]) -> (Leaf, Vec<Sibling>) {
+        let rows =
+            Vec::from_iter(last.into_iter().flat_map(Leaf::rows).chain(later.iter().copied()));
+        let mut content = size(rows[0]);
+        let mut pieces = rows.chunk_by(|_, &next| {
+            let fits = content + size(next) <= MAX_CONTENT;
+            content = size(next) + if fits { content } else { 0 };
+            fits
+        });
+        let first = pieces.next().expect("there is a row");
+        let mut left = first[first.len() - 1].0;
+        let siblings = pieces.map(|piece| {
+            let left = std::mem::replace(&mut left, piece[piece.len() - 1].0);
+            let node = Node::Leaf(Leaf::pack(piece, Spare::Little));
+            Sibling { separator: shortest_separator(left, piece[0].0), node }
+        });
+        (Leaf::pack(first, Spare::Little), siblings.collect())
+    }
+
     pub fn remove(&mut self, key: &[u8], see: impl FnOnce(&[u8])) {
         let Ok(index) = self.find(key) else { return };
         see(self.row(index).1);

@@ -6,7 +6,9 @@
 //! Invariants: all leaves are at one depth, and no node is empty. Sparse neighbours are merged but
 //! never evened out: a leaf stays sparse only beside fuller ones.
 
+mod append;
 mod branch;
+mod difference;
 mod leaf;
 mod range;
 mod search;

@@ -7,6 +7,7 @@
 //! can hold. So memory that nothing reserves, such as a statement's, lowers that capacity.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::time::Duration;
 
 use crate::files::room::FileRoom;
@@ -25,6 +26,8 @@ pub enum Claim {
     Split(PartitionId),
     /// What the open transactions of a primary's shard will send to this backup when they commit.
     Commits(NodeId, ShardId),
+    /// The same for its smaller ones, which have room apart.
+    SmallCommits(NodeId, ShardId),
 }
 
 /// How far a reservation may fill the node.
@@ -150,7 +153,8 @@ impl Replication {
 
     pub fn memory_use(&self) -> MemoryUse {
         let sum = |bytes: fn(&Replica) -> u64| self.replicas.values().map(bytes).sum();
-        let reserved = self.node().common.ledger.reserved(|it| !matches!(it, Claim::Commits(..)));
+        let reserved =
+            self.node().common.ledger.reserved(|it| matches!(it, Claim::Copy(_) | Claim::Split(_)));
         MemoryUse {
             rows: sum(Replica::row_bytes),
             retained: sum(Replica::retained_bytes),
@@ -165,12 +169,12 @@ impl Replication {
         self.node().common.ledger.reserve(claim, bytes, Ceiling::Capacity, now)
     }
 
-    /// Like `reserve`, but all commits share `room`, since even a full node must have its rows changed.
+    /// Like `reserve`, but all claims of one kind share `room`, since even a full node must have its rows changed.
     /// A refusal leaves the earlier reservation in place.
     pub fn reserve_for_commits(&mut self, claim: Claim, bytes: u64, room: u64) -> bool {
         let now = self.now();
         let ledger = &mut self.node().common.ledger;
-        let others = ledger.reserved(|it| it != claim && matches!(it, Claim::Commits(..)));
+        let others = ledger.reserved(|it| it != claim && discriminant(&it) == discriminant(&claim));
         let fits = bytes <= ledger.reserved(|it| it == claim).max(room.saturating_sub(others));
         if fits {
             ledger.renew(claim, bytes, now);

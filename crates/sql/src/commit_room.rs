@@ -6,7 +6,8 @@ use shardline_fiber::{Tally, memory_limit, shard_share};
 use shardline_transaction::Txn;
 use shardline_value::Result;
 
-use crate::{backup_room, error};
+use crate::backup_room::{self, Pool};
+use crate::error;
 
 /// By up to so many times its size, a committed row makes a node grow: it is logged when it is prepared and
 /// when it is applied, sent, and stored, and the node is the backup of as many rows again.
@@ -15,12 +16,8 @@ pub(crate) const COMMIT_FACTOR: usize = 10;
 const ALWAYS_ALLOWED: usize = 32;
 /// This part is for smaller transactions, if bigger ones have taken all the room.
 const RESERVE: usize = 128;
-/// The same, of the room of a backup replica that has much less. Each of its primaries has so much.
-const RESERVE_OF_BACKUP: usize = 16;
 /// One that has written no more on a shard is never refused.
 const SMALL_BYTES: usize = 8 << 10;
-/// Any node has room for so much.
-const FEW_BYTES: usize = 1 << 20;
 
 shardline_fiber::tally! {
     /// The rows that open transactions have written.
@@ -48,13 +45,18 @@ fn note_written(bytes: usize) -> usize {
 #[inline]
 pub(crate) fn is_in_question(txn: &Txn) -> bool {
     let bytes = note_written(txn.written_bytes());
-    bytes > FEW_BYTES && (bytes > ROOM.get() || txn.written_here() > SMALL_BYTES)
+    bytes > backup_room::SPARE_BYTES && (bytes > ROOM.get() || txn.written_here() > SMALL_BYTES)
         || txn.has_written_without_room()
 }
 
 /// How many bytes this node has room to commit.
 pub(crate) fn own() -> usize {
     ROOM.get()
+}
+
+/// The same for smaller transactions, besides.
+pub(crate) fn for_smaller() -> usize {
+    memory_limit() / RESERVE
 }
 
 /// The same for this partition's backup replica, if its reports show that to be much less.
@@ -70,19 +72,17 @@ pub(crate) async fn check(txn: &Txn) -> Result<()> {
     }
     let (bytes, room) = (note_written(txn.written_bytes()), own().min(of_backup(txn)));
     let (own_bytes, among_equals) = txn.written_among_equals();
-    let backups_reserve = match txn.is_room_of_backup_unknown() {
-        true => FEW_BYTES,
-        false => of_backup(txn) / RESERVE_OF_BACKUP,
-    };
-    if own_bytes <= SMALL_BYTES
-        || among_equals <= shard_share((memory_limit() / RESERVE).min(backups_reserve))
-    {
+    if own_bytes <= SMALL_BYTES {
         return Ok(());
     }
-    let fits_here = bytes <= own();
+    let is_smaller = among_equals <= shard_share(for_smaller());
+    let fits_here = is_smaller || bytes <= own();
     let fits = match own() < usize::MAX {
-        true => fits_here && backup_room::reserve(txn).await,
-        false => bytes <= room,
+        true => {
+            is_smaller && backup_room::reserve(txn, Pool::Smaller, among_equals).await
+                || fits_here && backup_room::reserve(txn, Pool::Any, usize::MAX).await
+        }
+        false => is_smaller || bytes <= room,
     };
     if fits {
         return Ok(());

@@ -208,11 +208,6 @@ impl Txn {
         Some(self.shared.state().replication.lesser_room_of_backup(here)? as usize)
     }
 
-    /// Whether that backup may have much less, for all that this node has heard.
-    pub fn is_room_of_backup_unknown(&self) -> bool {
-        self.here().is_some_and(|it| self.shared.state().replication.is_room_of_backup_unknown(it))
-    }
-
     /// How far the node is below its memory limit.
     pub fn memory_room(&self) -> usize {
         self.shared.state().memory.room
@@ -221,12 +216,7 @@ impl Txn {
 
 impl Client {
     /// Returns whether a primary's shard may send this node so much, if all of them have `room` together.
-    pub fn reserve_for_commits(
-        &self,
-        (node, shard): (NodeId, ShardId),
-        bytes: u64,
-        room: u64,
-    ) -> bool {
-        self.0.state().replication.reserve_for_commits(Claim::Commits(node, shard), bytes, room)
+    pub fn reserve_for_commits(&self, claim: Claim, bytes: u64, room: u64) -> bool {
+        self.0.state().replication.reserve_for_commits(claim, bytes, room)
     }
 }

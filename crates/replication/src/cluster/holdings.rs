@@ -38,12 +38,6 @@ impl Replication {
         let own = room(self.me())?;
         room(self.route(partition).backup?).filter(|&it| it < own / 3 * 2)
     }
-
-    /// Whether that cannot be told yet, since either has only just started or been given its role.
-    pub fn is_room_of_backup_unknown(&self, partition: PartitionId) -> bool {
-        let is_known = |peer| self.node().reports.rooms.contains_key(&peer);
-        self.route(partition).backup.is_some_and(|it| !is_known(it) || !is_known(self.me()))
-    }
 }
 
 impl Holdings {

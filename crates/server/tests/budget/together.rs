@@ -231,6 +231,26 @@ fn big_commits_of_many_primaries_beside_a_backup_with_little_room() {
 }
 
 #[test]
+fn small_commits_of_many_primaries_beside_a_backup_whose_room_is_taken() {
+    let (cluster, tenants) = beside_a_small_node(6, "backup_node = 'node-5'");
+    let mut open = Vec::new();
+    let mut begin_until_refused = |tenant: i64, rows: u32| {
+        let insert = format!(
+            "BEGIN; INSERT INTO items SELECT {tenant}, repeat('x', 10000) FROM generate_series(1, {rows})"
+        );
+        let begin = |_| {
+            let mut client = cluster.connect(0);
+            (code_of(&mut client, &insert) == "ok").then(|| open.push(client))
+        };
+        (0..100).map_while(begin).count() as u32 * rows
+    };
+    begin_until_refused(tenants[0], 50);
+    let rows: u32 = tenants[1..].iter().map(|&it| begin_until_refused(it, 10)).sum();
+    // What the first has left, and what each primary may send unasked.
+    assert!(rows <= 100 + 15 * tenants.len() as u32, "{rows} rows of {} primaries", tenants.len());
+}
+
+#[test]
 fn a_load_elsewhere_takes_none_of_a_small_backups_room() {
     let (cluster, tenants) = beside_a_small_node(3, "backup_node <> 'node-2'");
     let (mut loader, mut other) = (cluster.connect(0), cluster.connect(0));

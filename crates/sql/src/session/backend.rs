@@ -84,6 +84,7 @@ pub(super) struct Transaction {
     pub listened: usize,
     /// Those of the current step, in all its runs.
     pub signals: Vec<super::signals::Signal>,
+    pub(super) has_exported: bool,
 }
 
 impl Transaction {
@@ -91,7 +92,7 @@ impl Transaction {
     fn is_untouched(&self) -> bool {
         self.effects.capacity() == 0
             && self.name.is_none()
-            && !self.may_have_written
+            && !(self.may_have_written | self.has_exported)
             && self.notified_bytes | self.listened == 0
     }
 }
@@ -449,7 +450,9 @@ impl Backend {
         // Only a script that has run on this node has left anything.
         if !self.transaction.borrow().is_untouched() || self.claims.borrow().has_changes() {
             self.roll_back(0);
-            self.transaction.take();
+            if self.transaction.take().has_exported {
+                self.exported.take();
+            }
             self.claims.borrow_mut().end_transaction();
         }
     }

@@ -21,6 +21,7 @@ use super::backend::{Activity, now};
 use super::lease::{Keeper, Lease};
 use super::queue::Entry;
 use super::roster::{Roster, Seat, may_be_on};
+use crate::backup_room::Pool;
 use crate::catalog::Oid;
 use crate::settings::Settings;
 use crate::system::Survey;
@@ -111,6 +112,8 @@ pub(crate) enum Request {
     DatabaseCounts,
     /// Since cluster version 6.
     SpaceSizes(Vec<shardline_store::Space>),
+    /// As `Reserve`. Since cluster version 6.
+    ReserveForSmaller(crate::backup_room::Reservation),
 }
 
 impl Sessions {
@@ -352,8 +355,9 @@ impl Sessions {
                 let exported = backend.and_then(|it| it.exported.borrow().clone());
                 return job::encode(&exported.filter(|(own, _)| *own == name).map(|(_, it)| it));
             }
-            Request::Reserve(it) => {
-                return job::encode(&it.decide(&self.client, crate::commit_room::own()));
+            Request::Reserve(it) => return job::encode(&it.decide(&self.client, Pool::Any)),
+            Request::ReserveForSmaller(it) => {
+                return job::encode(&it.decide(&self.client, Pool::Smaller));
             }
             Request::Checkpoint(order, stage) => {
                 return job::encode(&self.take_checkpoint_step(order, stage));
@@ -394,6 +398,13 @@ impl Backend {
         let name = format!("{:08X}-{:016X}-1", self.pid, rand::random::<u64>());
         self.exported.replace(snapshot.map(|it| (name.clone(), it)));
         name
+    }
+
+    /// The same, until its transaction ends. That has only one snapshot, and so only one name.
+    pub(crate) fn export_for_transaction(&self, snapshot: Vec<u8>) -> String {
+        let had_exported = std::mem::replace(&mut self.transaction.borrow_mut().has_exported, true);
+        let name = self.exported.borrow().as_ref().filter(|_| had_exported).map(|it| it.0.clone());
+        name.unwrap_or_else(|| self.export_snapshot(Some(snapshot)))
     }
 
     pub async fn find_snapshot(&self, name: &str) -> Result<Vec<u8>> {

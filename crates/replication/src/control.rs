@@ -226,6 +226,7 @@ impl Control<'_> {
         }
         if let Topic::Chosen(epoch)
         | Topic::Lead { epoch, .. }
+        | Topic::Handover(crate::replica::HandoverTopic::Log { epoch, .. })
         | Topic::Propose { parent: epoch, .. } = &topic
         {
             self.learn(partition, **epoch);

@@ -291,6 +291,8 @@ pub(crate) enum Topic<'a> {
     Files(Box<crate::files::FileTopic>),
     /// Since cluster version 6.
     Room(crate::replica::RoomTopic),
+    /// Since cluster version 6.
+    Handover(#[serde(borrow)] crate::replica::HandoverTopic<'a>),
 }
 
 impl Topic<'_> {

@@ -25,7 +25,7 @@ use crate::timeouts::{FAILOVER, SUSPICION};
 use crate::{
     Address, Barrier, Clock, ClusterId, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event,
     LogQueue, LogWrite, LogicalTime, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId,
-    Peer, Placement, Recipient, ShardId, Status, Time, WriteNumber,
+    Peer, Placement, Recipient, RecordId, ShardId, Status, Time, WriteNumber,
 };
 
 /// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
@@ -529,6 +529,18 @@ impl Replication {
     #[inline]
     pub fn rows(&self, partition: PartitionId) -> Option<&Rows> {
         self.replicas.get(&partition)?.history.as_ref().and_then(History::rows)
+    }
+
+    /// The rows of a replica as of one of its records, by default its commit point. None once that has moved on.
+    pub fn committed_rows(
+        &self,
+        partition: PartitionId,
+        wanted: Option<RecordId>,
+    ) -> Option<(RecordId, Rows)> {
+        let history = self.replicas.get(&partition)?.history.as_ref()?;
+        let wanted = wanted.unwrap_or(history.commit_point());
+        let is_near = history.contains(wanted) && !history.has_long_tail();
+        is_near.then(|| history.pin(wanted))?.filter(|(at, _)| *at == wanted)
     }
 
     /// Of a partition that it leads.

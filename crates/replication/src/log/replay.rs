@@ -62,7 +62,7 @@ pub(crate) struct Recovered {
     pub history: Option<History>,
     /// See [`Directory::remember`].
     pub replaced: Vec<Epoch>,
-    receiver: SnapshotReceiver,
+    pub receiver: SnapshotReceiver,
     epoch_state_redo: RedoPoint,
     pub snapshots: Snapshots,
 }

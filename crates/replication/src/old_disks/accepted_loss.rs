@@ -219,6 +219,7 @@ impl Control<'_> {
             Message::About(partition, ref topic) => match topic {
                 Topic::Chosen(epoch)
                 | Topic::Lead { epoch, .. }
+                | Topic::Handover(crate::replica::HandoverTopic::Log { epoch, .. })
                 | Topic::Propose { parent: epoch, .. } => {
                     self.meets_foreign_loss([(partition, epoch.number)])
                 }

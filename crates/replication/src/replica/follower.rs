@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::log::Entry;
 use crate::log::history::History;
 use crate::log::run::RecordRun;
-use crate::log::snapshot::{Chunk, SnapshotReceiver};
+use crate::log::snapshot::Chunk;
 use crate::message::Topic;
 use crate::replica::transfer::{CANCEL, THROTTLE_LOAD, slice_bytes};
 use crate::shard::Outlet;
@@ -191,7 +191,7 @@ impl Replica {
 
     pub(super) fn request_snapshot(&mut self, cx: &mut Context) {
         if self.receiver.is_under_way() && cx.now - self.rows_at > EXPIRY {
-            self.receiver = SnapshotReceiver::default();
+            self.give_up_rows(cx);
         }
         if self.reservation.is_waiting {
             return;

@@ -6,7 +6,7 @@
 //! - [`readmission`] takes back a replica that returns soon after one.
 //! - [`room`] keeps a new replica from rows that its node has no memory for.
 //! - [`switchover`] turns a wanted placement into planned changes of epoch.
-//! - [`recovery`] restarts a partition whose epoch has lost its majority.
+//! - [`recovery`] restarts a partition whose epoch has lost its majority, and [`log_handover`] spares its leader the rows.
 //! - [`witness`] lets recovery notice that both replicas' disks are stale, and [`unwitnessed`] that they may be.
 //!
 //! One rule orders disk and network throughout: a message that acknowledges anything on disk leaves
@@ -15,6 +15,7 @@
 mod attest;
 mod failover;
 mod follower;
+mod log_handover;
 mod primary;
 mod readmission;
 mod recovery;
@@ -27,6 +28,7 @@ mod unwitnessed;
 mod witness;
 
 pub use attest::{LogPosition, PrimaryLink};
+pub(crate) use log_handover::HandoverTopic;
 pub use primary::Barrier;
 pub(crate) use primary::Leader;
 pub(crate) use room::RoomTopic;
@@ -36,7 +38,7 @@ use shardline_store::Rows;
 use crate::context::{Context, LocalRef};
 use crate::files::lost::LostFiles;
 use crate::log::history::History;
-use crate::log::snapshot::{SnapshotReader, SnapshotReceiver};
+use crate::log::snapshot::{Chunk, SnapshotReader, SnapshotReceiver};
 use crate::log::{Entry, RedoPoint};
 use crate::message::Topic;
 use crate::shard::watermarks::Watermark;
@@ -152,6 +154,7 @@ impl Replica {
             Topic::Backlog(run, through) => self.on_backlog(cx, run, through),
             Topic::Propose { parent, proposal } => self.on_propose(cx, from, *parent, *proposal),
             Topic::Room(topic) => self.on_room_topic(cx, from, topic),
+            Topic::Handover(topic) => self.on_handover(cx, from.node, topic),
             Topic::Move(target) => self.on_move(cx, target),
             Topic::RecoveryQuery => self.on_recovery_query(cx, from),
             Topic::RecoveryReply { answer, serving } => {
@@ -276,6 +279,16 @@ impl Replica {
         (self.history, self.following) = (None, None);
         self.receiver = SnapshotReceiver::default();
         cx.log.append(&Entry::Drop(self.partition));
+    }
+
+    /// Drops the rows that have come so far. It logs the start of another snapshot, so that a replay does too.
+    pub fn give_up_rows(&mut self, cx: &mut Local) {
+        self.receiver = SnapshotReceiver::default();
+        if let Some(record_id) = self.history.as_ref().map(History::base) {
+            let (snapshot, index, last, rows) = Default::default();
+            let nothing = Chunk { snapshot, record_id, index, last, rows };
+            cx.log.append(&Entry::Chunk(self.partition, nothing));
+        }
     }
 
     /// Replaces any replica by one that has no rows yet.

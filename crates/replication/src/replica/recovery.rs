@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Replica;
+use super::log_handover::Receivers;
 use crate::context::Context;
 use crate::log::history::History;
 use crate::message::Topic;
@@ -33,13 +34,19 @@ pub(super) struct Recovery {
     repeat_at: Time,
     /// It goes on until then even if this node sees no trouble itself.
     requested_until: Time,
-    /// Since when this node has been the leader, and short of rows.
+    /// Since when this node has been the leader, and asking for rows.
     fetching_since: Option<Time>,
+    pub receivers: Receivers,
+    pub resend_log_at: Time,
 }
 
 impl Recovery {
     pub fn answers(&self) -> &BTreeMap<NodeId, DiskState> {
         &self.answers
+    }
+
+    pub fn ask(&mut self, node: NodeId) {
+        self.asked.insert(node);
     }
 
     fn start_over(&mut self, now: Time) {
@@ -51,6 +58,7 @@ impl Recovery {
             repeat_at,
             requested_until,
             fetching_since,
+            receivers: std::mem::take(&mut self.receivers),
             roll_call: std::mem::take(&mut self.roll_call),
             ..Recovery::default()
         };
@@ -243,7 +251,6 @@ impl Replica {
 
     /// Returns whether the leader has its rows. If not, they are on some former replica's disk.
     fn gather_rows(&mut self, cx: &mut Context, loss_accepted: bool) -> bool {
-        let recovery = self.recovery.as_mut().expect("a recovery is under way");
         let Some(history) = &self.history else {
             let is_unborn = self.epoch_state.established.is_birth();
             assert!(loss_accepted || is_unborn, "a leader has a copy");
@@ -254,14 +261,19 @@ impl Replica {
         if history.is_complete() {
             return true;
         }
+        let sources = (!loss_accepted).then(|| self.offer_log(cx)).flatten();
+        let sources = sources.unwrap_or_else(|| cx.directory.members().keys().copied().collect());
+        if sources.is_empty() {
+            return false;
+        }
+        let recovery = self.recovery.as_mut().expect("a recovery is under way");
         let since = *recovery.fetching_since.get_or_insert(cx.now);
         if loss_accepted && !self.receiver.is_under_way() && cx.now - since > EXPIRY + FAILOVER {
             recovery.fetching_since = None;
             self.drop_copy(cx);
         } else {
             cx.count("recovery_fetched_snapshot");
-            let members: Vec<NodeId> = cx.directory.members().keys().copied().collect();
-            self.request_snapshot_from(cx, &members);
+            self.request_snapshot_from(cx, &Vec::from_iter(sources));
         }
         false
     }

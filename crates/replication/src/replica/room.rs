@@ -15,7 +15,6 @@ use super::Replica;
 use crate::context::Context;
 use crate::files::archived::restored_runs;
 use crate::ledger::{Ceiling, Claim};
-use crate::log::snapshot::SnapshotReceiver;
 use crate::message::Topic;
 use crate::timeouts::{FAILOVER, GRACE, HEARTBEAT};
 use crate::{ClusterVersion, MemberState, NodeId, PartitionId, Peer, Replication, Time};
@@ -94,7 +93,7 @@ impl Replica {
         }
     }
 
-    /// A recovery's leader does not count. Its partition is down until it has the rows, so it takes them regardless.
+    /// A recovery's leader does not count. It asks for rows only if no replica can take its log.
     fn awaits_rows(&self) -> bool {
         self.following.is_some()
             && !self.is_fetching()
@@ -133,7 +132,7 @@ impl Replica {
     pub(super) fn abandon_copy_if_overdrawn(&mut self, cx: &mut Context) {
         if self.receiver.is_under_way() && cx.ledger.is_overdrawn() && self.awaits_rows() {
             cx.count("copy_abandoned_for_room");
-            self.receiver = SnapshotReceiver::default();
+            self.give_up_rows(cx);
             (self.reservation.is_waiting, self.reservation.retry_at) = (true, cx.now + GRACE);
         }
     }

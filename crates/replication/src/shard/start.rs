@@ -62,7 +62,7 @@ impl Replay {
             let directory = &mut node.common.directory;
             let Some(&replicated) = directory.replicated().get(partition.index()) else { continue };
             recovered.note_chosen(replicated);
-            let (redo_point, Recovered { epoch_state, history, replaced, .. }) =
+            let (redo_point, Recovered { epoch_state, history, replaced, receiver, .. }) =
                 (recovered.redo_point(), recovered);
             replaced.into_iter().for_each(|it| directory.remember(partition, it));
             let mut epoch_state = epoch_state.unwrap_or(EpochState::new(replicated));
@@ -75,6 +75,9 @@ impl Replay {
             let mut replica = Replica::new(partition, epoch_state, local);
             (replica.history, replica.redo_point) = (history, redo_point);
             replica.history.iter_mut().for_each(History::apply_all);
+            if receiver.is_under_way() && !local.awaits_raise() {
+                replica.give_up_rows(local);
+            }
             node.summaries.replicas.insert(partition, replica.summary());
             replicas.insert(partition, replica);
         }

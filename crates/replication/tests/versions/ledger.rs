@@ -113,3 +113,33 @@ fn a_replica_moves_to_a_nearly_full_node_if_that_lowers_a_fuller_one() {
     cluster.run(2000 * STEP);
     assert_eq!(cluster.processes[0].node.placements(), placements);
 }
+
+#[test]
+fn a_backup_that_waits_for_room_takes_no_rows_to_lead_a_recovery() {
+    let mut cluster = Cluster::of_three_with_room_for(8.3);
+    cluster.lose_last_of_three();
+    let led = cluster.waiting_for_room().into_iter();
+    let led = Vec::from_iter(led.filter(|&it| cluster.processes[0].node.term(it).is_some()));
+    let mut batch = Batch::new();
+    batch.put(Space(100), b"since", b"the failover");
+    let append = |&it| cluster.processes[0].node.append(it, batch.clone());
+    let barriers = Vec::from_iter(led.iter().map(append));
+    cluster.run_without(2, 100);
+    assert!(led.iter().zip(barriers).all(|(&it, at)| cluster.processes[0].node.has_passed(it, at)));
+
+    cluster.processes[0].log.clear();
+    for rank in [0, 2] {
+        cluster.start(rank, RELEASE).unwrap();
+        cluster.set_capacity(rank, 8.3);
+    }
+    for _ in 0..2000 {
+        cluster.step();
+        assert!(cluster.held(1) <= 8);
+    }
+    cluster.settle();
+    for partition in led {
+        let primary = cluster.processes.iter().find(|it| it.node.term(partition).is_some());
+        let rows = primary.unwrap().node.rows(partition).unwrap();
+        assert_eq!(rows.get(Space(100), b"since"), Some(&b"the failover"[..]));
+    }
+}

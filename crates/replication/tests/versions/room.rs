@@ -1,6 +1,6 @@
 //! Logs and tails stay within bounds while rows are slow to arrive, and a log can be thinned.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use shardline_replication::{Barrier, PartitionId, Sieve};
@@ -160,6 +160,21 @@ fn thinning_takes_out_the_rows_of_copies_that_were_cut_short() {
     );
 }
 
+/// Or every later replay would hold those rows, beside all that have come since.
+#[test]
+fn the_log_says_when_a_copy_has_been_given_up() {
+    let mut cluster = Cluster::with_rows(2);
+    cluster.processes[1].log.clear();
+    cluster.start(1, 4).unwrap();
+    while cluster.log_bytes(1) < 2 << 20 {
+        cluster.step();
+    }
+    cluster.start(1, 4).unwrap();
+    cluster.run_without(0, 5);
+    let [kept, _] = thinned(&cluster.processes[1].log, &[]);
+    assert!(kept.concat().len() < 100_000, "{} bytes are needed", kept.concat().len());
+}
+
 #[test]
 fn a_log_that_takes_no_more_writes_gives_up_the_replicas_that_have_moved() {
     let mut cluster = Cluster::with_rows(3);
@@ -181,26 +196,4 @@ fn a_log_that_takes_no_more_writes_gives_up_the_replicas_that_have_moved() {
     cluster.settle();
     let copies = cluster.processes[1].node.status().copies;
     assert!(!copies.is_empty() && copies.iter().all(|it| it.bytes > 4_000_000));
-}
-
-#[test]
-fn a_backups_room_is_unknown_from_its_restart_until_it_has_said_it_again() {
-    let mut cluster = Cluster::of(&[4; 3]);
-    let is_known_for_its_partitions = |cluster: &Cluster| {
-        let backup = Some(cluster.processes[1].node.me());
-        let shards = cluster.processes.iter().flat_map(|it| &it.node.shards);
-        let all = shards.flat_map(|it| (0..4).map(|at| (&it.replication, PartitionId(at))));
-        let led = all.filter(|&(it, at)| it.term(at).is_some() && it.route(at).backup == backup);
-        BTreeSet::from_iter(led.map(|(it, at)| !it.is_room_of_backup_unknown(at)))
-    };
-    for _ in 0..2 {
-        cluster.processes.iter_mut().for_each(|it| it.node.set_row_capacity(1 << 30));
-        cluster.settle();
-        assert_eq!(is_known_for_its_partitions(&cluster), [true].into());
-        cluster.start(1, 4).unwrap();
-        while is_known_for_its_partitions(&cluster).is_empty() {
-            cluster.step();
-        }
-        assert_eq!(is_known_for_its_partitions(&cluster), [false].into());
-    }
 }

@@ -617,7 +617,7 @@ pub(crate) enum Op {
     /// Makes a branch speculative, so that it can be the last agent, unless the partition is busy.
     Register,
     CloseCounter(u64),
-    /// Rows for a split's child.
+    /// Empties a split's child. Only release 0.5 and earlier send rows in it.
     Import(Option<Bytes>),
     SetCatalog(Box<CatalogChange>),
     /// Since cluster version 3. Empties all the engine's spaces but these, at the commit.
@@ -662,6 +662,8 @@ pub(crate) enum Op {
     /// As `Drain`, but the holders that stay are told to go, if they are younger than this.
     /// Since cluster version 6.
     Evict(Box<(LockSet, Duration, Age)>),
+    /// Replies with where its pin has got a spare, if anywhere; see `snapshot::spare`. Since cluster version 6.
+    MakeSpare,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

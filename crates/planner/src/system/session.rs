@@ -44,6 +44,8 @@ pub enum Function {
     Outcome,
     /// Since cluster version 4.
     ResetStatistics,
+    /// Since cluster version 6.
+    ExportSnapshot,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -80,6 +82,7 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "pg_postmaster_start_time" => (Function::StartTime, NONE, Type::TIMESTAMPTZ),
         "pg_blocking_pids" => (Function::BlockingPids, &[&[Type::INT4]], Type::INT4.array()),
         "pg_stat_statements_reset" => (Function::ResetStatistics, NONE, Type::VOID),
+        "pg_export_snapshot" => (Function::ExportSnapshot, NONE, Type::TEXT),
         "shardline_outcome" => (Function::Outcome, &[&[Type::TEXT]], Type::TEXT),
         "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
         _ => (Function::Pid, &[], Type::VOID),

@@ -91,6 +91,13 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         }
         Function::BlockingPids => return waits::blocking_pids(run, first as u32).await,
         Function::Outcome => return final_outcome(run, text(0)).await,
+        Function::ExportSnapshot => {
+            let backend = run.backend()?;
+            let Some(snapshot) = run.txn.export_snapshot().await? else {
+                refuse!("exporting a snapshot after the first query, unless READ ONLY DEFERRABLE,");
+            };
+            return Ok(backend.export_for_transaction(snapshot).into());
+        }
         Function::ResetStatistics => {
             run.confirm_rights(|access| access.is_superuser(run.current_role())).await?;
             run.require_superuser("reset the statistics")?;

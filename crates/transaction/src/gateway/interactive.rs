@@ -15,7 +15,7 @@ use crate::coordinator::participants::Participant;
 use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, Op};
-use crate::snapshot::reader::Cut;
+use crate::snapshot::cut::Cut;
 use crate::state::Shared;
 use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Phases, Savepoint, Txn};
 
@@ -193,10 +193,20 @@ impl Interactive {
     /// In place of a first step.
     pub async fn import_snapshot(&mut self, exported: &[u8]) -> Result<(), Failure> {
         let cut = Cut::import(exported).ok_or(Failure::Aborted(Abort::Canceled))?;
-        let txn = self.open(&Retries::new(self.age));
+        let (cut, mut lost) = (self.shared.state().join_cut(cut), Vec::new());
         self.stepping = true;
-        let txn = self.txn.insert(txn);
-        txn.join_snapshot(cut).await.map_err(Failure::Aborted)?;
+        let txn = loop {
+            let txn = self.open(&Retries::new(self.age));
+            // Another attempt may turn to the spares meanwhile.
+            let (txn, tried) = (self.txn.insert(txn), cut.pins());
+            let Err(why) = txn.join_snapshot(cut.clone()).await else { break txn };
+            let Abort::Lost(partition) = why else { return Err(Failure::Aborted(why)) };
+            lost.extend(tried.get(&partition).map(|it| it.peer));
+            if !cut.turn_to_spares(partition, &lost) {
+                return Err(Failure::Aborted(why));
+            }
+            self.shared.state().discard(txn.attempt);
+        };
         txn.with_attempt(|attempt, _| attempt.phase = Phase::Idle).map_err(Failure::Aborted)?;
         self.note_activity();
         (self.stepping, self.has_shown) = (false, true);

@@ -411,6 +411,7 @@ impl Txn {
                 return Ok(self.with_primary(|it, _| encode(&it.has_only_read(self.attempt)))?);
             }
             Op::CatalogAtCut => return Ok(encode(&Box::pin(self.catalog_at_cut()).await?)),
+            Op::MakeSpare => return Ok(encode(&Box::pin(self.make_spare()).await?)),
             Op::TimestampOfCut => return Ok(encode(&Box::pin(self.timestamp_of_cut()).await?)),
             Op::LockSchema(request) => return Ok(Box::pin(self.lock_schema_here(*request)).await?),
             Op::ReleaseDefinitions(held) => {

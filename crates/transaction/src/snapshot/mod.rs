@@ -22,6 +22,7 @@
 //! leaves its last stamp with its successor, who tells the leader that this is before the cut.
 
 pub mod admission;
+pub mod cut;
 pub mod give_way;
 pub mod inputs;
 pub mod leader;
@@ -29,6 +30,7 @@ pub mod members;
 pub mod pause;
 pub mod pin;
 pub mod reader;
+mod spare;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -199,6 +201,8 @@ pub(crate) enum CutMessage {
         numbers: Vec<u64>,
         pins: Pins,
     },
+    /// From a primary to its backup replica. Since cluster version 6.
+    Spare(Box<spare::Spare>),
 }
 
 /// What a shard says as it pauses. Since cluster version 4.
@@ -286,6 +290,7 @@ impl State {
             }
             CutMessage::KnownAtPause(cut, stamps) => self.cuts.leader.on_known(cut, stamps),
             CutMessage::BeforeCut(cut, stamps) => self.cuts.member.on_before_cut(cut, stamps),
+            CutMessage::Spare(spare) => self.on_spare(from, *spare),
             CutMessage::Join(cut) => self.cuts.member.join(cut, from),
             CutMessage::Release(cut) => self.cuts.member.release(cut, from),
         }

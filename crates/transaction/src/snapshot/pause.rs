@@ -250,6 +250,16 @@ impl State {
         }
     }
 
+    pub(super) fn keep_spare(&mut self, partition: PartitionId, pin: SharedPin, reader: Address) {
+        self.replication.count("spare_pin_kept");
+        let (cut, age, since) = (pin.borrow().cut, self.new_age(), self.now());
+        let (pins, readers) = Default::default();
+        let held = self.cuts.member.held.entry(cut);
+        let held = held.or_insert(Held { pins, readers, age, since, polled_at: since });
+        held.pins.entry(partition).or_insert(pin);
+        self.cuts.member.join(cut, reader);
+    }
+
     /// Gives up the oldest pins while the old rows that they keep take more than twice what the node
     /// has left. Waiting until it has nothing left would refuse writes for the sake of idle readers.
     pub fn limit_pins(&mut self) {
@@ -279,7 +289,11 @@ impl State {
             bytes += next.map_or_else(|| rows.bytes(), |next| rows.bytes_apart_from(next));
             (bytes > allowed).then_some(since)
         });
-        if let Some(too_old) = too_old {
+        let Some(too_old) = too_old else { return };
+        let spares = held.values_mut().map(|it| it.pins.extract_if(|_, it| it.borrow().is_spare()));
+        if spares.flatten().count() > 0 {
+            self.replication.count("spare_pins_given_up_for_memory");
+        } else {
             self.replication.count("pins_given_up_for_memory");
             held.retain(|_, it| it.since > too_old);
         }

@@ -51,6 +51,8 @@ enum Phase {
         before_cut: Vec<Stamp>,
         pending: FxHashSet<AttemptId>,
     },
+    /// A copy of another node's pin, made once that awaited no writer.
+    Spare,
     Broken,
 }
 
@@ -79,6 +81,18 @@ impl Pin {
         }))
     }
 
+    pub(super) fn spare(cut: CutId, rows: Rows) -> SharedPin {
+        let spare = Pin::of(cut, rows);
+        let mut pin = spare.borrow_mut();
+        (pin.phase, pin.unconfirmed) = (Phase::Spare, 0);
+        drop(pin);
+        spare
+    }
+
+    pub(super) fn is_spare(&self) -> bool {
+        matches!(self.phase, Phase::Spare)
+    }
+
     pub fn resume(
         &mut self,
         members: Rc<Members>,
@@ -103,7 +117,7 @@ impl Pin {
                 }
                 None => self.give_up(),
             },
-            Phase::Broken => {}
+            Phase::Spare | Phase::Broken => {}
         }
     }
 
@@ -189,7 +203,7 @@ impl Pin {
         match &self.phase {
             Phase::Paused(_) => true,
             Phase::Resumed { pending, .. } => pending.contains(&attempt),
-            Phase::Broken => false,
+            Phase::Spare | Phase::Broken => false,
         }
     }
 
@@ -198,7 +212,7 @@ impl Pin {
         match &self.phase {
             Phase::Paused(_) => false,
             Phase::Resumed { pending, .. } => self.is_confirmed() && pending.is_empty(),
-            Phase::Broken => true,
+            Phase::Spare | Phase::Broken => true,
         }
     }
 }

@@ -1,15 +1,14 @@
 //! Getting a cut for an attempt, and reading its pins.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use shardline_replication::{Address, Destination, PartitionId, Peer, ShardId, Time};
+use shardline_replication::{Address, ClusterVersion, Destination, PartitionId, Time};
 use shardline_store::Rows;
 
+use super::cut::Cut;
 use super::pin::{Pin, SharedPin};
 use super::{CutId, CutMessage, Pins, Question, Scope};
 use crate::catalog::change::Draft;
@@ -19,7 +18,7 @@ use crate::coordinator::attempt::Phase;
 use crate::feed::Timestamp;
 use crate::ids::{AttemptId, Key};
 use crate::locks::Target;
-use crate::message::{Op, ToPrimary, encode};
+use crate::message::{Op, ToPrimary};
 use crate::participant::branch::BranchState;
 use crate::state::{State, tell};
 use crate::timeouts::{FAILOVER, GIVE_UP, POLL, TICK};
@@ -33,51 +32,6 @@ pub(crate) struct Reader {
     waiting: FxHashMap<u64, (Option<Rc<Cut>>, Waker)>,
     /// Each is released when no attempt has it any more.
     cuts: Vec<Rc<Cut>>,
-}
-
-pub(crate) struct Cut {
-    pub id: CutId,
-    holders: Vec<Address>,
-    pins: FxHashMap<PartitionId, Address>,
-}
-
-/// Since cluster version 4 it is followed by the pins' shards, unless all are first shards.
-#[derive(Deserialize, Serialize)]
-struct ExportedCut {
-    id: CutId,
-    holders: Vec<Peer>,
-    pins: FxHashMap<PartitionId, Peer>,
-}
-
-impl Cut {
-    pub fn export(&self) -> Vec<u8> {
-        let mut holders = Vec::from_iter(self.holders.iter().map(|it| it.peer));
-        holders.dedup();
-        let pins = self.pins.iter().map(|(&partition, at)| (partition, at.peer)).collect();
-        let shards = Vec::from_iter(self.pins.iter().map(|(&partition, at)| (partition, at.shard)));
-        let exported = ExportedCut { id: self.id, holders, pins };
-        match shards.iter().all(|it| it.1 == ShardId::FIRST) {
-            true => encode(&exported),
-            false => encode(&(exported, shards)),
-        }
-    }
-
-    pub fn import(bytes: &[u8]) -> Option<Cut> {
-        let (ExportedCut { id, pins, .. }, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let shards: FxHashMap<PartitionId, ShardId> = match rest {
-            [] => FxHashMap::default(),
-            _ => postcard::from_bytes(rest).ok()?,
-        };
-        let shard_of = |partition| shards.get(&partition).copied().unwrap_or(ShardId::FIRST);
-        let pins = pins.into_iter().map(|(it, peer)| (it, Address { peer, shard: shard_of(it) }));
-        let pins = FxHashMap::from_iter(pins);
-        let holders = BTreeSet::from_iter(pins.values().copied()).into_iter().collect();
-        Some(Cut { id, holders, pins })
-    }
-
-    pub fn holder_of(&self, partition: PartitionId) -> Option<Address> {
-        self.pins.get(&partition).copied()
-    }
 }
 
 /// An attempt's part.
@@ -118,9 +72,7 @@ impl Reader {
         if self.cuts.iter().any(|cut| cut.id == id) {
             return;
         }
-        let holders = pins.iter().map(|&(holder, _)| holder).collect();
-        let pins = pins.iter().flat_map(|(holder, all)| all.iter().map(|&it| (it, *holder)));
-        let cut = Rc::new(Cut { id, holders, pins: pins.collect() });
+        let cut = Rc::new(Cut::new(id, &pins));
         for number in numbers {
             if let Some((answer, waker)) = self.waiting.get_mut(number) {
                 *answer = Some(cut.clone());
@@ -138,15 +90,26 @@ impl State {
         }
         let unused = self.cuts.reader.cuts.extract_if(.., |cut| Rc::strong_count(cut) == 1);
         for cut in Vec::from_iter(unused) {
-            cut.holders.iter().for_each(|&it| self.send_cut(it, CutMessage::Release(cut.id)));
+            cut.holders().into_iter().for_each(|it| self.send_cut(it, CutMessage::Release(cut.id)));
         }
+    }
+
+    /// Takes a cut that another attempt, on any node, still has.
+    pub fn join_cut(&mut self, cut: Cut) -> Rc<Cut> {
+        cut.holders().into_iter().for_each(|it| self.send_cut(it, CutMessage::Join(cut.id)));
+        let cuts = &mut self.cuts.reader.cuts;
+        let Some(known) = cuts.iter().find(|it| it.id == cut.id) else {
+            return cuts.push_mut(Rc::new(cut)).clone();
+        };
+        known.set_spares(cut.into_spares());
+        known.clone()
     }
 
     pub(super) fn on_is_reading(&mut self, from: Address, id: CutId, is_leaving: bool) {
         let Some(cut) = self.cuts.reader.cuts.iter().find(|cut| cut.id == id) else {
             return self.send_cut(from, CutMessage::Release(id));
         };
-        if is_leaving && let Some((&partition, _)) = cut.pins.iter().find(|it| *it.1 == from) {
+        if is_leaving && let Some(partition) = cut.partition_at(from) {
             let readers = self.attempts.values().filter(|it| {
                 it.snapshot.cut().or(it.cut_of_inputs()).is_some_and(|it| it.id == id)
             });
@@ -291,20 +254,32 @@ impl Txn {
         self.with_attempt(|attempt, _| attempt.snapshot.is_fresh = true)
     }
 
-    /// The same with a cut that another attempt, on any node, still has. This one can then outlive that.
-    pub(crate) async fn join_snapshot(&mut self, cut: Cut) -> Result<(), Abort> {
-        let (cut, partitions) = {
-            let state = &mut *self.shared.state();
-            cut.holders.iter().for_each(|&it| state.send_cut(it, CutMessage::Join(cut.id)));
-            let (cuts, partitions) =
-                (&mut state.cuts.reader.cuts, Vec::from_iter(cut.pins.keys().copied()));
-            let at = cuts.iter().position(|it| it.id == cut.id).unwrap_or(cuts.len());
-            cuts.extend((at == cuts.len()).then(|| Rc::new(cut)));
-            (cuts[at].clone(), partitions)
+    /// What another transaction needs to read this one's snapshot, for as long as this one has it. None
+    /// if it is too late to get a snapshot.
+    pub async fn export_snapshot(&self) -> Result<Option<Vec<u8>>, Abort> {
+        self.require_snapshot()?;
+        let Some(cut) = self.with_attempt(|it, _| it.snapshot.cut.clone())? else {
+            return Ok(None);
         };
+        let version = self.shared.state().replication.version();
+        if version >= ClusterVersion::RELEASE_0_6 && !cut.has_sought_spares() {
+            let calls = cut.pins().into_keys().map(|it| (it, self.do_op(it, Op::MakeSpare)));
+            let mut spares = FxHashMap::default();
+            for (partition, call) in Vec::from_iter(calls) {
+                let spare: Option<Address> = reply_of(partition, call.await)?;
+                spares.extend(spare.map(|it| (partition, it)));
+            }
+            cut.set_spares(Some(spares));
+        }
+        Ok(Some(cut.export()))
+    }
+
+    /// Like `begin_snapshot`, with a cut that this shard has joined. This attempt can then outlive the exporter's.
+    pub(crate) async fn join_snapshot(&mut self, cut: Rc<Cut>) -> Result<(), Abort> {
+        let partitions = cut.pins();
         self.read_cut(cut, &Scope::All).await?;
         // These follow the joins, so those have arrived before the other can let go.
-        let calls = partitions.into_iter().map(|it| (it, self.do_op(it, Op::CatalogAtCut)));
+        let calls = partitions.into_keys().map(|it| (it, self.do_op(it, Op::CatalogAtCut)));
         for (partition, call) in Vec::from_iter(calls) {
             reply_of::<CatalogVersion>(partition, call.await)?;
         }

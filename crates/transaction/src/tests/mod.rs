@@ -24,6 +24,7 @@ mod overload;
 mod requests;
 mod row_turns;
 mod shares;
+mod spares;
 mod splits;
 mod tickets;
 mod turns;

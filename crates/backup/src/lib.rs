@@ -18,7 +18,9 @@ mod rehearsal;
 mod rescue;
 mod restore;
 mod save;
+mod snapshot;
 mod strays;
+mod tables;
 
 use std::path::PathBuf;
 
@@ -34,6 +36,9 @@ pub use crate::rescue::rescue;
 
 /// The database that every cluster has, and whose backup holds all the others.
 const FIRST_DATABASE: &str = "shardline";
+
+const TRIES: usize = 5;
+const PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Any database's owner can store settings for it, and could so have a tool run its functions.
 const SETTINGS: &[(&str, &str)] = &[

@@ -55,6 +55,12 @@ impl Failure {
 
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<&tokio_postgres::Error> for Failure {
+    fn from(error: &tokio_postgres::Error) -> Self {
         let Some(reply) = error.as_db_error() else {
             let cause = error.source();
             let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));

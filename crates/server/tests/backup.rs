@@ -259,3 +259,61 @@ fn foreign_keys_act_in_the_same_order_after_a_restore() {
         assert_eq!(ask(cluster, "DELETE FROM rider; TABLE log"), "1");
     }
 }
+
+/// Keys that repeat, and nulls, in partitions that are read by ranges.
+const LARGE_TABLES: &str = "
+    CREATE TABLE taps (id int PRIMARY KEY, fare int);
+    INSERT INTO taps SELECT g, 1 FROM generate_series(1, 30000) g;
+    CREATE TABLE trips (gate text, id int, fare int, PRIMARY KEY (gate, id));
+    INSERT INTO trips SELECT 'gate ''' || g % 3, g, 1 FROM generate_series(1, 12000) g;
+    CREATE TABLE notes (gate int, fare int);
+    SELECT create_distributed_table('notes', 'gate');
+    INSERT INTO notes SELECT nullif(g % 50, 0), 1 FROM generate_series(1, 12000) g";
+
+#[test]
+fn a_backup_goes_on_with_its_snapshot_after_a_node_is_lost() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    cluster.wait();
+    ask(&cluster, LARGE_TABLES);
+    let dir = cluster.dir().join("backup");
+    let mut saving = backup(&cluster, &dir);
+    let saving = saving.args([1, 2].map(|it| cluster.sql_address(it))).stderr(Stdio::piped());
+    let saving = saving.spawn().unwrap();
+    eventually("it reads rows", || dir.join("table-0.copy").exists());
+    cluster.kill(0);
+    let change = "UPDATE taps SET fare = 2 WHERE id < 100";
+    eventually("the others go on", || cluster.connect(1).batch_execute(change).is_ok());
+
+    let saved = saving.wait_with_output().unwrap();
+    let complaints = String::from_utf8_lossy(&saved.stderr);
+    assert!(saved.status.success() && !complaints.contains("Starting again"), "{complaints}");
+    let target = Cluster::start(1);
+    succeed(&mut restore(&target, &dir));
+    let sums = "SELECT sum(fare), count(DISTINCT id) FROM taps;
+        SELECT sum(fare), count(DISTINCT id) FROM trips; SELECT sum(fare), count(gate) FROM notes";
+    assert_eq!(ask(&target, sums), "30000|30000\n12000|12000\n12000|11760");
+}
+
+#[test]
+fn an_exported_snapshot_lasts_until_its_transaction_ends() {
+    let cluster = Cluster::start(2);
+    ask(&cluster, "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    let (mut exporter, mut importer) = (cluster.connect(0), cluster.connect(1));
+    let export = |client: &mut postgres::Client| {
+        client.query_one("SELECT pg_export_snapshot()", &[]).map(|it| it.get::<_, String>(0))
+    };
+    exporter.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").unwrap();
+    let name = export(&mut exporter).unwrap();
+    assert_eq!(export(&mut exporter).unwrap(), name);
+    ask(&cluster, "INSERT INTO t VALUES (2)");
+
+    let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{name}'");
+    importer.batch_execute(&import).unwrap();
+    exporter.batch_execute("COMMIT").unwrap();
+    assert_eq!(importer.query("TABLE t", &[]).unwrap().len(), 1);
+    let late = cluster.connect(0).batch_execute(&import).unwrap_err();
+    assert_eq!(late.code(), Some(&SqlState::INVALID_PARAMETER_VALUE));
+
+    exporter.batch_execute("BEGIN; INSERT INTO t VALUES (3)").unwrap();
+    assert_eq!(export(&mut exporter).unwrap_err().code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+}

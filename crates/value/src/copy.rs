@@ -91,19 +91,29 @@ impl Options {
 
     /// Appends a row and its newline.
     pub fn write_row(&self, row: &[Value], context: &Context, out: &mut Vec<u8>) -> Result<()> {
-        let (mut field, start) = (Vec::new(), out.len());
+        let start = out.len();
         for (index, value) in row.iter().enumerate() {
             out.extend((index > 0).then_some(self.delimiter));
-            field.clear();
-            value.write_text(context, &mut field);
+            if value.is_null() {
+                out.extend_from_slice(self.null.as_bytes());
+                continue;
+            }
+            let field = out.len();
+            value.write_text(context, out);
             match self.format {
-                _ if value.is_null() => out.extend_from_slice(self.null.as_bytes()),
-                Format::Text => self.write_escaped(&field, out),
-                Format::Csv => self.write_quoted(&field, row.len() == 1, out),
+                Format::Text if self.is_plain(&out[field..]) => {}
+                Format::Text => self.write_escaped(&out.split_off(field), out),
+                Format::Csv => self.write_quoted(&out.split_off(field), row.len() == 1, out),
             }
         }
         out.push(b'\n');
         self.encoding.unwrap_or(context.encoding).encode_from(start, out)
+    }
+
+    /// Whether it surely needs no escapes. It looks at every byte, which lets it take many at once.
+    fn is_plain(&self, field: &[u8]) -> bool {
+        let is_special = |byte: u8| (byte < b' ') | (byte == b'\\') | (byte == self.delimiter);
+        !field.iter().fold(false, |found, &byte| found | is_special(byte))
     }
 
     fn write_escaped(&self, field: &[u8], out: &mut Vec<u8>) {

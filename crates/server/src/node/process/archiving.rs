@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use shardline_archive::{Monitor, Shards, THREAD, ship_for_ever};
@@ -13,9 +14,14 @@ use tokio::task::spawn_local;
 
 use crate::node::shard::Remote;
 
+/// The pool's threads take work in turn, and each keeps about 2 MiB of heap. With tokio's 10 s none would
+/// ever be idle for long enough, and the pool would stay as large as its largest burst.
+const IDLE_THREAD: Duration = Duration::from_millis(50);
+
 pub fn start(shards: Vec<Remote>, monitor: Arc<Monitor>, spool: PathBuf) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.enable_all().thread_name(THREAD).build()?;
+    let runtime =
+        runtime.enable_all().thread_name(THREAD).thread_keep_alive(IDLE_THREAD).build()?;
 
     let ship = move || runtime.block_on(ship_for_ever(&Remotes(shards), &monitor, &spool));
     std::thread::Builder::new().name(THREAD.into()).spawn(ship)?;

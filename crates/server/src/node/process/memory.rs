@@ -23,7 +23,7 @@ use crate::node::shard::{Budget, Heap, Room, Usage};
 use crate::tuning::{allocator, huge_pages};
 
 /// Huge pages and a stock of free memory make a big node faster, but would double a small one.
-pub const SMALL: u64 = 48 << 20;
+const SMALL: u64 = 48 << 20;
 /// A node gives back free memory once its size and its log have stood still for this many checks,
 /// and now and then from there on, unless it is so large that finding it would take long and gain little.
 const CALM_CHECKS: u32 = 5;
@@ -58,7 +58,6 @@ pub struct MemoryWatch {
     /// The size of the rows when it was last looked at.
     rows: Cell<u64>,
     backlog: Cell<u64>,
-    short: Cell<bool>,
     is_tight: Cell<Option<bool>>,
     heap: Cell<Heap>,
     last: Cell<Sighting>,
@@ -85,6 +84,8 @@ struct Gauge<P = ThisProcess> {
     settled: AtomicU64,
     /// For rows that have yet to come. Statements may not take it.
     reserved: AtomicU64,
+    /// Whether the node refuses new rows.
+    is_short: AtomicBool,
     checks_since_asked: AtomicU32,
     checks_since_big: AtomicU32,
     is_purging: AtomicBool,
@@ -145,16 +146,24 @@ pub fn default_limit() -> u64 {
 }
 
 /// Measures what a starting node will have left of its limit, before it has a [`MemoryWatch`].
-/// Like that, it stops the allocator from keeping free pages near the limit.
 pub fn room_below(limit: u64) -> impl Fn() -> Option<u64> + Send + Sync {
     let process = ThisProcess::open();
+    move || Some(limit.saturating_sub(process.resident()? + START_BYTES.min(limit / 8)))
+}
+
+/// Call it as a replay goes on. Like a [`MemoryWatch`], it keeps no stock of memory that the node cannot afford.
+pub fn replay_tuner(limit: u64, threads: usize) -> impl Fn() {
+    let process = ThisProcess::open();
     move || {
-        let resident = process.resident()?;
-        if is_tight(resident, limit) {
-            allocator::keep_free_pages(false);
-        }
-        Some(limit.saturating_sub(resident + START_BYTES.min(limit / 8)))
+        let resident = process.resident().unwrap_or(0);
+        let is_tight = is_tight(resident, limit);
+        huge_pages::allow(resident > SMALL && affords_huge_pages(limit, threads) && !is_tight);
+        allocator::keep_free_pages(!is_tight);
     }
+}
+
+fn affords_huge_pages(limit: u64, threads: usize) -> bool {
+    limit >= (threads as u64 - 1).max(1) * LIMIT_FOR_HUGE_PAGES
 }
 
 fn is_tight(resident: u64, limit: u64) -> bool {
@@ -176,10 +185,9 @@ impl MemoryWatch {
             capacity: Cell::default(),
             rows: Cell::new(0),
             backlog: Cell::new(0),
-            short: Cell::new(false),
             is_tight: Cell::new(None),
             heap: Cell::default(),
-            affords_huge_pages: limit >= (shards as u64 - 1).max(1) * LIMIT_FOR_HUGE_PAGES,
+            affords_huge_pages: affords_huge_pages(limit, shards),
             last: Cell::default(),
         }
     }
@@ -228,7 +236,7 @@ impl MemoryWatch {
         self.capacity.update(|it| it.next(rows + log, resident, full, is_exhausted));
         let row_capacity = self.capacity.get().bytes.saturating_sub(log);
         let short = resident > full && rows >= row_capacity;
-        if self.short.replace(short) != short {
+        if self.gauge.is_short.swap(short, Relaxed) != short {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
             } else {
@@ -276,7 +284,7 @@ impl MemoryWatch {
     }
 
     pub fn is_short(&self) -> bool {
-        self.short.get()
+        self.gauge.is_short.load(Relaxed)
     }
 
     pub fn resident(&self) -> Option<u64> {
@@ -299,8 +307,10 @@ impl<P: Process + Default> Gauge<P> {
         // Read first, so that `used` is from after any purge that has ended.
         let is_purging = self.is_purging.load(Acquire);
         let used = self.process.resident().unwrap_or(0);
-        let working_limit = self.at_rest.load(Relaxed) + WORKING_BYTES;
-        if used > working_limit {
+        // Once no row can take the reserve, those who delete rows may have a part of it.
+        let of_reserve = if self.is_short.load(Relaxed) { limit / RESERVE / 4 } else { 0 };
+        let working_limit = self.at_rest.load(Relaxed) + WORKING_BYTES.max(of_reserve);
+        if used > self.at_rest.load(Relaxed) + WORKING_BYTES {
             self.checks_since_big.store(0, Relaxed);
         }
         let free_below = |ceiling| isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize;
@@ -476,6 +486,17 @@ mod tests {
         assert!(gauge.headroom(limit) < 0);
         gauge.note_lull(resident, ceiling);
         assert_eq!(gauge.headroom(limit) as u64, ceiling - resident);
+    }
+
+    #[test]
+    fn a_large_node_that_is_full_has_more_working_memory_than_a_small_one() {
+        let limit = 32 << 30;
+        let full = limit - limit / RESERVE;
+        let gauge = Gauge::of(Fake { in_use: full.into(), ..Fake::default() });
+        gauge.tick(full, 0);
+        assert_eq!(gauge.headroom(limit) as u64, WORKING_BYTES);
+        gauge.is_short.store(true, Relaxed);
+        assert_eq!(gauge.headroom(limit), 512 << 20);
     }
 
     #[test]

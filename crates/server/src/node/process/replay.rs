@@ -11,20 +11,25 @@ use shardline_replication::{ClusterVersion, Config, Malformed, Replay, ReplayRoo
 use shardline_wal::Error;
 
 use super::{Log, ReplayProgress, Storage, memory};
-use crate::tuning::huge_pages;
 
-const MOST_THREADS: usize = 8;
+const MOST_THREADS: usize = 32;
 const BUNDLE_BYTES: usize = 1 << 20;
 /// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
 const BUNDLES_QUEUED: u64 = 64;
 /// They take no more than this part of the memory, which the rows may nearly fill.
 const QUEUED_OF_MEMORY: u64 = 64;
 
-#[derive(Default)]
 struct Bundle {
     bytes: Vec<u8>,
     /// The length of each write in it.
     lengths: Vec<usize>,
+}
+
+impl Bundle {
+    /// With room for the write that fills it, which would otherwise move all the others.
+    fn new() -> Bundle {
+        Bundle { bytes: Vec::with_capacity(BUNDLE_BYTES / 2 * 3), lengths: Vec::new() }
+    }
 }
 
 pub struct Opened {
@@ -43,11 +48,13 @@ pub fn open(
     config: &Config,
     (memory_limit, progress): (u64, &ReplayProgress),
 ) -> anyhow::Result<Opened> {
-    let backlog_room =
-        Arc::new(ReplayRoom::new(config.backlog_bytes, memory::room_below(memory_limit)));
     let queued = (memory_limit / QUEUED_OF_MEMORY / BUNDLE_BYTES as u64).clamp(2, BUNDLES_QUEUED);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
+    // Partitions seldom divide evenly, and with more threads than cores the kernel evens that out.
+    let shares = (2 * cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
+    let room = memory::room_below(memory_limit);
+    let backlog_room = Arc::new(ReplayRoom::new(config.backlog_bytes, room));
+    let tune_allocator = memory::replay_tuner(memory_limit, shares);
     thread::scope(|scope| {
         let start = |share| {
             let (queue, bundles) = sync_channel(queued as usize);
@@ -61,7 +68,7 @@ pub fn open(
             queues.iter().for_each(|queue| _ = queue.send(bundle.clone()));
         };
 
-        let (mut bundle, mut read, mut version) = (Bundle::default(), 0, None);
+        let (mut bundle, mut read, mut version) = (Bundle::new(), 0, None);
         let log = storage.replay(directory, |write| {
             version = Replay::version_of(write);
             bundle.bytes.extend_from_slice(write);
@@ -69,8 +76,8 @@ pub fn open(
             if bundle.bytes.len() >= BUNDLE_BYTES {
                 read += bundle.bytes.len() as u64;
                 progress.read_bytes.store(read, std::sync::atomic::Ordering::Relaxed);
-                huge_pages::allow(read > memory::SMALL);
-                send(std::mem::take(&mut bundle));
+                tune_allocator();
+                send(std::mem::replace(&mut bundle, Bundle::new()));
             }
         });
         send(bundle);

@@ -73,6 +73,7 @@ const RARE_PATHS: &[&str] = &[
     "recovery",
     "recovery_fetched_snapshot",
     "recovery_refused",
+    "recovery_took_log",
     "registration_erased",
     "registration_lost",
     "replica_readmitted",

@@ -21,6 +21,7 @@ mod save;
 mod snapshot;
 mod strays;
 mod tables;
+mod writer;
 
 use std::path::PathBuf;
 

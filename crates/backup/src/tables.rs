@@ -12,8 +12,9 @@ use futures_util::future::{Either, join, select, try_join_all};
 use shardline_client::{Cluster, Connection, Failure};
 use tokio_postgres::error::SqlState;
 
-use crate::archive::{Draft, Output, Table};
+use crate::archive::{Draft, Table};
 use crate::snapshot::{Answer, Session};
+use crate::writer::Writer;
 
 const SESSIONS_A_NODE: usize = 4;
 const MOST_SESSIONS: usize = 64;
@@ -35,7 +36,7 @@ struct Saving<'a> {
     /// None for a reference table.
     partitions: Option<i32>,
     unfinished: Cell<i32>,
-    output: RefCell<Option<Output>>,
+    output: RefCell<Option<Writer>>,
     page_rows: Cell<u64>,
     page_bytes: Cell<u64>,
 }
@@ -70,14 +71,17 @@ pub async fn save(
             let name = saving.table.borrow().name.clone();
             progress.set_message(name.clone());
             if saving.output.borrow().is_none() {
-                saving.output.replace(Some(draft.borrow().open_rows(saving.index)?));
+                saving
+                    .output
+                    .replace(Some(Writer::start(draft.borrow().open_rows(saving.index)?)?));
             }
             let mut reader = Reader { session, saving, rows: Cell::new(0) };
             if let Err(why) = reader.read(partition).await? {
                 unread.borrow_mut().push(crate::flaw(cluster.database(), &name, why));
             }
             if saving.unfinished.replace(saving.unfinished.get() - 1) == 1 {
-                draft.borrow_mut().close(saving.output.take().expect("it has been opened"))?;
+                let writer = saving.output.take().expect("it has been opened");
+                draft.borrow_mut().close(writer.finish()?)?;
             }
             progress.inc(1);
         }

@@ -9,10 +9,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, ErrorKind, Read};
-use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::mpsc::sync_channel;
-use std::thread;
 
 use rustix::fs::{Advice, fadvise};
 
@@ -23,8 +20,6 @@ use crate::frame::{self, BLOCK, HEADER, Header, Salt};
 use crate::manifest::Manifest;
 
 const READ_SIZE: usize = 256 << 10;
-/// So many segments are on their way into the page cache, so that the disk never waits for the replay.
-const SEGMENTS_AHEAD: usize = 2;
 
 /// The start of a segment that holds whole frames.
 #[derive(Clone, Copy)]
@@ -57,21 +52,13 @@ pub fn replay(
 ) -> Result<(Vec<Extent>, Position)> {
     check_unlisted(directory, manifest)?;
     let mut next = manifest.first_position;
-    let (opened, readers) = sync_channel(SEGMENTS_AHEAD);
-    let extents = thread::scope(|scope| {
-        scope.spawn(move || {
-            let open = |it| Reader::of(directory, manifest, it).inspect(Reader::read_ahead);
-            manifest.segments().try_for_each(|segment| opened.send(open(segment)).ok())
-        });
-        let read = |(segment, reader): (u64, Result<Reader>)| {
-            reader?.read_groups(segment, next, |_, body| {
-                frame::batches(body).for_each(&mut *replay);
-                next.0 += 1;
-            })
-        };
-        manifest.segments().zip(readers).map(read).collect::<Result<_>>()
-    })?;
-    Ok((extents, next))
+    let read = |segment| {
+        read_segment(directory, manifest, segment, next, |_, body| {
+            frame::batches(body).for_each(&mut *replay);
+            next.0 += 1;
+        })
+    };
+    Ok((manifest.segments().map(read).collect::<Result<_>>()?, next))
 }
 
 /// Gives `take` the header and the body of each group, of which the first is to be at `next`.
@@ -79,10 +66,31 @@ pub fn read_segment(
     directory: &Directory,
     manifest: &Manifest,
     segment: u64,
-    next: Position,
-    take: impl FnMut(&Header, &[u8]),
+    mut next: Position,
+    mut take: impl FnMut(&Header, &[u8]),
 ) -> Result<Extent> {
-    Reader::of(directory, manifest, segment)?.read_groups(segment, next, take)
+    let mut reader = Reader::open(directory.segment(segment), manifest.salt(segment))?;
+    let listed_length = manifest.lengths[(segment - manifest.segments().start) as usize];
+    if reader.length < listed_length {
+        let problem = format!("is cut from {listed_length} bytes to {}", reader.length);
+        return Err(Error::damaged(&reader.path, problem));
+    }
+    let (mut extent, mut body) = (Extent::empty(segment, next), Vec::new());
+    while let Some((offset, header)) = reader.next_header()? {
+        if offset != extent.length || header.position != next {
+            let (found, lost) = (header.position.0, next.0);
+            let problem = format!("has group {found} at byte {offset}, after bad group {lost}");
+            return Err(Error::damaged(&reader.path, problem));
+        }
+        if reader.read_body(&header, &mut body)? {
+            take(&header, &body);
+            extent.batches += frame::batches(&body).count() as u64;
+            extent.length += header.frame_len();
+            next.0 += 1;
+        }
+    }
+    reader.drop_cache();
+    Ok(extent)
 }
 
 /// A segment beyond the listed ones was still being made, so it cannot hold a frame.
@@ -97,41 +105,6 @@ fn check_unlisted(directory: &Directory, manifest: &Manifest) -> Result<()> {
 }
 
 impl Reader {
-    /// Of a listed segment.
-    fn of(directory: &Directory, manifest: &Manifest, segment: u64) -> Result<Reader> {
-        let reader = Reader::open(directory.segment(segment), manifest.salt(segment))?;
-        let listed_length = manifest.lengths[(segment - manifest.segments().start) as usize];
-        if reader.length < listed_length {
-            let problem = format!("is cut from {listed_length} bytes to {}", reader.length);
-            return Err(Error::damaged(&reader.path, problem));
-        }
-        Ok(reader)
-    }
-
-    fn read_groups(
-        mut self,
-        segment: u64,
-        mut next: Position,
-        mut take: impl FnMut(&Header, &[u8]),
-    ) -> Result<Extent> {
-        let (mut extent, mut body) = (Extent::empty(segment, next), Vec::new());
-        while let Some((offset, header)) = self.next_header()? {
-            if offset != extent.length || header.position != next {
-                let (found, lost) = (header.position.0, next.0);
-                let problem = format!("has group {found} at byte {offset}, after bad group {lost}");
-                return Err(Error::damaged(&self.path, problem));
-            }
-            if self.read_body(&header, &mut body)? {
-                take(&header, &body);
-                extent.batches += frame::batches(&body).count() as u64;
-                extent.length += header.frame_len();
-                next.0 += 1;
-            }
-        }
-        self.drop_cache();
-        Ok(extent)
-    }
-
     fn open(path: PathBuf, salt: Salt) -> Result<Reader> {
         let file = match File::open(&path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => {
@@ -179,18 +152,6 @@ impl Reader {
     fn read(&mut self, bytes: &mut [u8]) -> Result<()> {
         self.offset += bytes.len() as u64;
         self.file.read_exact(bytes).context("read", &self.path)
-    }
-
-    /// In steps, since the kernel reads only so much for each.
-    fn read_ahead(&self) {
-        for offset in (0..self.length).step_by(READ_SIZE) {
-            _ = fadvise(
-                self.file.get_ref(),
-                offset,
-                NonZero::new(READ_SIZE as u64),
-                Advice::WillNeed,
-            );
-        }
     }
 
     /// Only advice, so a refusal is no error.

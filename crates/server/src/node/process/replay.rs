@@ -12,7 +12,7 @@ use shardline_wal::Error;
 
 use super::{Log, ReplayProgress, Storage, memory};
 
-const MOST_THREADS: usize = 32;
+const MOST_THREADS: usize = 16;
 const BUNDLE_BYTES: usize = 1 << 20;
 /// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
 const BUNDLES_QUEUED: u64 = 64;
@@ -50,8 +50,7 @@ pub fn open(
 ) -> anyhow::Result<Opened> {
     let queued = (memory_limit / QUEUED_OF_MEMORY / BUNDLE_BYTES as u64).clamp(2, BUNDLES_QUEUED);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    // Partitions seldom divide evenly, and with more threads than cores the kernel evens that out.
-    let shares = (2 * cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
+    let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     let room = memory::room_below(memory_limit);
     let backlog_room = Arc::new(ReplayRoom::new(config.backlog_bytes, room));
     let tune_allocator = memory::replay_tuner(memory_limit, shares);

@@ -13,11 +13,11 @@ use shardline_wal::Error;
 use super::{Log, ReplayProgress, Storage, memory};
 
 const MOST_THREADS: usize = 16;
-const BUNDLE_BYTES: usize = 1 << 20;
+const MOST_BUNDLE_BYTES: u64 = 1 << 20;
 /// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
 const BUNDLES_QUEUED: u64 = 64;
 /// They take no more than this part of the memory, which the rows may nearly fill.
-const QUEUED_OF_MEMORY: u64 = 64;
+const QUEUED_OF_MEMORY: u64 = 256;
 
 struct Bundle {
     bytes: Vec<u8>,
@@ -27,8 +27,8 @@ struct Bundle {
 
 impl Bundle {
     /// With room for the write that fills it, which would otherwise move all the others.
-    fn new() -> Bundle {
-        Bundle { bytes: Vec::with_capacity(BUNDLE_BYTES / 2 * 3), lengths: Vec::new() }
+    fn new(bytes: usize) -> Bundle {
+        Bundle { bytes: Vec::with_capacity(bytes / 2 * 3), lengths: Vec::new() }
     }
 }
 
@@ -48,7 +48,9 @@ pub fn open(
     config: &Config,
     (memory_limit, progress): (u64, &ReplayProgress),
 ) -> anyhow::Result<Opened> {
-    let queued = (memory_limit / QUEUED_OF_MEMORY / BUNDLE_BYTES as u64).clamp(2, BUNDLES_QUEUED);
+    let queued_bytes = memory_limit / QUEUED_OF_MEMORY;
+    let bundle_bytes = (queued_bytes / 4).clamp(1, MOST_BUNDLE_BYTES) as usize;
+    let queued = (queued_bytes / bundle_bytes as u64).clamp(2, BUNDLES_QUEUED);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
     let room = memory::room_below(memory_limit);
@@ -67,16 +69,16 @@ pub fn open(
             queues.iter().for_each(|queue| _ = queue.send(bundle.clone()));
         };
 
-        let (mut bundle, mut read, mut version) = (Bundle::new(), 0, None);
+        let (mut bundle, mut read, mut version) = (Bundle::new(bundle_bytes), 0, None);
         let log = storage.replay(directory, |write| {
             version = Replay::version_of(write);
             bundle.bytes.extend_from_slice(write);
             bundle.lengths.push(write.len());
-            if bundle.bytes.len() >= BUNDLE_BYTES {
+            if bundle.bytes.len() >= bundle_bytes {
                 read += bundle.bytes.len() as u64;
                 progress.read_bytes.store(read, std::sync::atomic::Ordering::Relaxed);
                 tune_allocator();
-                send(std::mem::replace(&mut bundle, Bundle::new()));
+                send(std::mem::replace(&mut bundle, Bundle::new(bundle_bytes)));
             }
         });
         send(bundle);

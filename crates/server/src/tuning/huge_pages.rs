@@ -71,9 +71,8 @@ pub fn allow(allow: bool) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, kibibytes as _);
 }
 
-/// Allows huge pages, and moves the heap onto them.
-pub fn enable() {
-    allow(true);
+/// Onto huge pages, once those are allowed.
+pub fn move_heap() {
     _ = JOBS.try_send(Job::MoveHeap);
 }
 

@@ -261,7 +261,11 @@ impl MemoryWatch {
         let Heap { has_grown, trims } = self.heap.get();
         if resident > SMALL && is_writing && !has_grown && self.affords_huge_pages {
             self.heap.set(Heap { has_grown: true, trims });
-            huge_pages::enable();
+            huge_pages::allow(!is_tight(resident, self.limit));
+            // That fills the holes between small pages, which after a replay are a third of the heap.
+            if resident < self.limit / 2 {
+                huge_pages::move_heap();
+            }
         } else if calm % CALM_AGAIN == CALM_CHECKS
             && resident < LARGE
             && (calm > CALM_ONCE_GROWN || !has_grown)
@@ -277,6 +281,9 @@ impl MemoryWatch {
         huge_pages::fit_lead(self.gauge.settled.load(Relaxed).min(resident), is_tight);
         if self.is_tight.replace(Some(is_tight)) != Some(is_tight) {
             allocator::keep_free_pages(!is_tight);
+            if is_tight || self.heap.get().has_grown {
+                huge_pages::allow(!is_tight);
+            }
         }
         if self.is_short() && resident < LARGE {
             self.heap.update(|it| Heap { trims: it.trims.wrapping_add(1), ..it });

@@ -74,13 +74,52 @@ Without kills they stayed at 90% for the 90 s that were watched. So the limit ho
 Four nodes of 384 MiB, filled to 78%, peaked at 360 over three such kills. None of 8,361 payments was refused while a node was down, and 71 of 5,287 while it caught up.
 The survivors came within 4 MiB of refusing, though. By reading, the balancer took a node's waiting rebuilds for rows, and relieved it into the others' slack. It no longer does. The soak was not run again.
 
+### With the rows held level
+
+Much of that drift was the payments' own rows. `tests/soak --fill 90` deletes ballast as they add them, and counts the small inserts that are refused. Each row below is one run of 7 or 8 minutes, on three nodes of 512 MiB.
+
+| | Rows a node, MiB | Peak, MiB | Refused: a node down; catching up; whole |
+|---|---|---|---|
+| Before the changes below | 288 | 501 | 12%; 10%; 3% |
+| A replay takes no huge pages | 337 | **582** | 92%; 87%; 75% |
+| Nor does a node near its limit; a debug build | 307 | 500 | 13%; 31%; 10% |
+
+The fill goes by resident memory, so the runs differ in their rows. They show that the limit holds, and **no gain in refusals**.
+
+The second row was a wrong guess. The replayed node was smaller, but its first writes moved its heap onto huge pages, which filled every hole. Now that is done only below half of the limit.
+
+## Replay
+
+A copy that was given up stayed in a replay's memory to the end, since the log did not say so. Now it does. A replay also took huge pages whatever the limit, and kept free pages unless there was an archive.
+After a `forget`, a node of 240 MiB took 263 as it restarted. With both changes it took 246 and 241. A replay goes through the running node's peak again, with its own buffers besides. Those were then cut to a quarter, which was not measured.
+
+The machine was too crowded for a replay's time to mean anything, so these are CPU seconds.
+
+| Log | | The reader | The busiest other thread | All |
+|---|---|---|---|---|
+| 400 MiB of records | Before | 0.4 | 0.8 | 4.4 to 4.8 |
+| | A thread for each partition, and reading ahead | 0.45 | 0.47 | 5.2 to 5.4 |
+| 1,170 MiB, with checkpoints | Before | 0.43 | 0.23 | 1.6 |
+| | The same, and chunks packed straight into leaves | 0.77 | 0.10 | 2.1 |
+
+Asking the kernel for the next segments ahead (`WILLNEED`, from another thread) and feeding 21 threads made the reader slower. So the first went again, and there are at most 16 threads. What was kept has not been timed.
+A record costs about 1 µs for each row, nearly all in cache misses. So a log of records needs some ten cores to keep up with 1 GB a second.
+
+## A node that grew with its archive
+
+The node that prunes the archive grew by 5 MiB a minute, in step with its threads: from 86 MiB and 19 threads to 177 and 55, in 18 minutes. Tokio's blocking threads take work in turn, so none was ever idle for the 10 s after which it ends, and each kept about 2 MiB of heap.
+They now end after 50 ms. After 4.5 minutes that node had 95 MiB and 8 to 14 threads, where it had had 114 and 23.
+
 ## What is left
 
-- A recovery's leader takes its rows without room. That happens if a primary's disk is lost while its new backup waits.
+- A recovery's leader takes its rows without room if no replica [can take its log](a-recovery-hands-over-its-log.md#what-is-left).
 - Until cluster version 6 nobody says how large a copy is. It then begins if there is any room, and is given up once the node is exhausted.
-- Statements, small commits, the archive's backlog and cold files' filters hold no lease. They lower the capacity once they are measured.
+- Statements, commits of up to 8 kB, the archive's backlog and cold files' filters hold no lease. They lower the capacity once they are measured.
 - The balancer does not count cold files' bytes.
 - A sender rewinds its rows to the commit point, which copies the leaves that the retained log has touched. Nothing reserves that.
-- A restart while rebuilds wait can pass the limit. Of 240 MiB, a replay took 229 and 245 MiB, and 265 and 282 after a `forget`. The copies that were begun and given up may be the cause; that is not traced.
+- A very small node that restarts while rebuilds wait [can pass the limit](#replay).
+- The retained log is in memory, though it is on disk too. So nodes at 90% refuse some writes through a failure.
+- Holes among the rows never go back to the system. A node that had shed a fifth of its rows stayed at 94%.
+- A `DELETE` on a full node may hold 16 MiB, or a 64th of the limit if that is more. One of any size would have to delete by ranges.
 - A damaged log counts as room for the rebuild that will free it, but only while the rows fit twice beside it. Otherwise the rebuild waits until someone moves that log away.
 - A node is about 4% larger after a replay than it was before. That is not traced.

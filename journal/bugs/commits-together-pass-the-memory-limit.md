@@ -38,6 +38,11 @@ Two simpler designs were rejected by reasoning. An even share for each primary w
 `big_commits_of_many_primaries_beside_a_backup_with_little_room` and `a_load_elsewhere_takes_none_of_a_small_backups_room` were seen to fail, the first by what it admitted.
 The cost is a round trip for a job that adds over 128 kB to a big transaction, and a new request in cluster version 5.
 
+## Smaller writers
+
+Each primary's smaller writers had a sixteenth of the backup's room without a reservation, and any node 1 MiB. Many primaries together took a backup past its limit by up to 12%.
+They now reserve too, from a pool of their own, so that a load cannot have them refused. That replaced both allowances, and the question of whether a backup's room is known yet.
+
 ## What is left
 
-Until the upgrade from 0.4 is finalized there are no reservations, and a backup of 0.4 reports no room. Each primary's smaller writers need no reservation.
+Until the upgrade from 0.4 is finalized there are no reservations, and a backup of 0.4 reports no room. A writer of up to 8 kB, and the first 128 kB of each primary's shard, need none.

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::PartitionId;
 use shardline_store::Space;
 
+use super::cut::Cut;
 use super::pin::SharedPin;
-use super::reader::{Cut, SnapshotUse};
+use super::reader::SnapshotUse;
 use super::{CutId, Scope};
 use crate::coordinator::attempt::Attempt;
 use crate::gateway::interactive::Guard;

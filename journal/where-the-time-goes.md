@@ -113,3 +113,17 @@ None was kept. **A wrong guess:** that probes multiply as they are passed on. Th
 
 The question, before more machines were borrowed: on 48, at Kestrel's rate for each node and each busy row, are the pauses, the wide gaps and the needless failovers gone?
 The simulator did not show them at this strength, so only machines can tell. The 200 are worth a second visit only if they are gone.
+
+The cures are [ticketed cuts](snapshot-cuts.md), [gaps that follow a standing queue, and planned moves off a robbed machine](noisy-hosts.md), and [shares beside an index](split-counters.md). Both builds ran on the same 48 machines, once each, at 52,800 a second with 12 households.
+
+| Seconds 12 to 32 | `69be913b` | With the cures |
+|---|--:|--:|
+| Commits paused, a second | 3,462 | 0 |
+| Held for a ticket or a cut, in payments of 66 to 131 ms | 16.8 ms | 0.9 ms |
+| The gap on the 90th machine; the widest, ms | 1.1; 11.8 | 0; 5.8 |
+| Partitions failed over, a second | 3.6 | 1.6 |
+| Cross-shard payments that took under 33 ms; over 131 ms, at the gateway | 54%; 2.3% | 61%; 5.8% |
+
+With the cures it went through a zone's cut and return with none failed, a cross-shard p50 / p99 of 35 / 229 ms over 80 s, and right books. Every acknowledged commit was there.
+**But the older build held too,** for 36 s with no fault, at 36 / 183. So 48 machines show that the pauses are gone, and not that the 200 will hold.
+The slow end got no better: its wait for votes grew from 74 to 124 ms. Robbed machines now keep their partitions for 20 s, which may be why. The hosts were not the same from one minute to the next.

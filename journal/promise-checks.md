@@ -1257,3 +1257,40 @@ After each case the cluster had to become whole. Every acknowledged payment had 
 
 Not run: TLS, the feed's consumers, cold rows, a standby, blocked UDP, network cuts, heavy load, and a program file that cannot start. Copied bytes were not counted, so "moves no rows" was not checked.
 The paused node delayed no payment for over 0.3 s, so that case may have missed the partitions that had one replica. The checker was not shown a planted loss.
+
+## Promises 205 to 214
+
+Somebody who had written none of this tried debug builds on one host, whose load was 100 to 310 on 32 cores. So no wait was judged. Each run was made once.
+*Merged* is a trial merge that differs from 85d82402 by having ticketed cuts, and by lacking 9e92e31c.
+
+**Snapshot tables gave two wrong answers, which 136d7a96 fixes. No other run lost a commit or gave a wrong answer.**
+
+| Find | Now |
+|---|---|
+| A trigger of `TRUNCATE`, or a cascade's `BEFORE` trigger, could write a snapshot table. One stored a balance from the snapshot, and so undid a payment | Fixed |
+| A partition that was added or detached after the cut was read as it is now. A row that had moved there counted twice | Fixed |
+| A `cluster restart` that is paused past its lease is refused when it wakes, and calls its restart off. If another command has prepared the same node meanwhile, that is undone too, and its operator is not told | Open. Stopping the node then costs a failover |
+| A block that has only read and released a session's advisory lock can give way. Its `COMMIT` then gets `40001`. Not compared with 0.5 | Open |
+| On 22 nodes, the checker's first cut of the network stops all links for seconds. Its relay then reads `/proc` once for each link, which is the likely cause. Healthy nodes were failed over, a payment waited up to 15 s, and the cluster was whole after 31 and 39 s | Open, not traced |
+
+Every promise held in these runs of `shardline-checker local`, which all had `--read-only`:
+
+| Build | Seed, nodes | Beside | Faults |
+|---|---|---|---|
+| e62583f6 | 101, 4 | Shares, readers, reports, feed, functions, transfers, ledger | Kills, a pause, a cut, a planned restart, an old disk |
+| e62583f6 | 102, 4 | `--cold-rows tiny`, small splits, the archive with three restores, reports, feed, ledger, readers | A kill, a pause, a cut, a planned restart, an empty disk |
+| Carried blocks alone | 103, 4 | Readers, savepoints, doors, migrations, schema, advisory locks, jobs, feed, constraints. 1,970 branches were carried | Planned restarts, adds and removals, each also with a kill; a drain, a storm |
+| Entries in shares alone | 104, 4 | Shares, ledger, doors, transfers, functions, feed, cancel | Kills, a pause, a cut, a planned restart |
+| Merged | 105, 22 | Shares, readers, reports, feed, transfers, ledger. 4,417 cuts were ticketed | A kill, pauses, a cut, a planned restart. A second run had only the cut |
+
+By hand:
+
+| Subject | Tried | Checked |
+|---|---|---|
+| A hot ledger with a global index | 30,000 postings on the merged build, 17,000 jobs in shares, with entries deleted and inserted again. Beside them ran long blocks with savepoints and range locks, splits, changes of the schema, planned restarts, kills and a pause | Acknowledged and refused commits. Four kinds of report each found the balance equal to the entries, by the index and by a scan |
+| Backups | Five under that load, each with a node killed midway | Each went on with its snapshot. Its restore had every earlier commit, and the sums agreed |
+| Running readers | 46 statements with notices, settings, sequences, advisory locks, cursors, `COPY` and hidden writes | No effect was repeated, but for numbers that were drawn and skipped |
+| Long scans and lateral joins | 625 random scans of 30,000 rows, and about 290 joins that both accept | Equal to PostgreSQL's, but for one `max` of 0 and -0 |
+
+The test of `moves.rs` in 67e0a14b was read: it only adds assertions and halves a limit. Promise 207 was read and not run.
+Not tried: overload and so promise 210, optimised builds, power cuts, zones, TLS and mixed releases. The checks by hand were not shown a planted lie.

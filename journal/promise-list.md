@@ -234,3 +234,20 @@ Added at db206ef5. Row 200 replaces the last sentence of 178, and 192 qualifies 
 | 202 | A table whose expiry is paused loses no row that is loaded afterwards. | operations | (The server's tests); by hand |
 | 203 | A node counts a role's or a database's sessions, and refuses one over the limit with 53300. | security | (The server's tests) |
 | 204 | Blocks that add to a hot row, assign its other columns and then only insert share that row, and no answer changes. | sql, P2 | + doors; (the simulator, from seed 3,750,000,000) |
+
+## With readers that give way, carried blocks and ticketed cuts
+
+Added at 85d82402. Row 206 extends 108, and 211 qualifies 46.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 205 | A transaction reads its snapshot tables as of one instant, locks none of their rows, and cannot write them by any route. Foreign keys still hold. ▲ Its triggers and policies go by those old rows too. | P2, D, sql | + readers; (`readers::`); by hand |
+| 206 | A reader whose statement is running gives way, and its client sees one run of that statement. | D18, sql | + readers; by hand |
+| 207 | A table lets go of a file only on an operator's order, and only if no member and no archive has a copy. | operations, P4 | (The simulator) |
+| 208 | One planned restart runs at a time, and `--cancel` undoes `--prepare`. | operations | `planned-restart`, for safety; by hand |
+| 209 | An index that begins with a split counter has just the entries of its rows, for every reader. | schema, D26 | By hand; (the simulator) |
+| 210 | Costly transactions and blocks take turns. One that is refused gets 40001, and has written nothing. | clients | (overload); (the server's tests) |
+| 211 | A move carries an open block with its locks, writes and savepoints. ▲ A change of a table aborts the blocks that began after it and keep it waiting. | operations, schema | `--expect-events branch_carried`; by hand |
+| 212 | A long scan gives the same answer on a spare thread as on its shard. | architecture | By hand, against PostgreSQL |
+| 213 | A backup goes on with the same snapshot after a failover. | operations | By hand; (the server's tests) |
+| 214 | A snapshot is of one instant, though commits go on during its cut. | P2, D15 | + reports, `--read-only`, with `--expect-events cut_ticketed` on over 20 nodes |

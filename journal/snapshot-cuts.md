@@ -31,4 +31,4 @@ The store's trees are copy-on-write, so a pin is free. A cut for a few partition
 We wanted the settlement row read in 100 ms at p99 on 200 nodes. It takes about 200 in the simulation, and took 463 on real machines. Every node may be
 deciding a payment to that row, so a cut needs two rounds to the slowest of 200. Only watching would avoid that, and it is what we would try next.
 
-[How cuts were checked](checking-cuts.md) is an entry of its own.
+Large clusters have since [stopped pausing](ticketed-cuts.md). [How cuts were checked](checking-cuts.md) is an entry of its own.

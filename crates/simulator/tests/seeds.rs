@@ -153,7 +153,8 @@ fn a_change_of_the_catalog_survives_a_fault_at_every_step() {
 #[test]
 fn a_snapshot_survives_a_fault_at_every_step() {
     let paths = ["step interrupted", "pause_timed_out", "pin_broken", "snapshot_read_after_move"];
-    run_theme(FIRST_CUT_SEED, 100, &paths);
+    let ticketed = ["cut_ticketed", "commit_ticketed_for_cut"];
+    run_theme(FIRST_CUT_SEED, 100, &[&paths[..], &ticketed].concat());
 }
 
 #[test]

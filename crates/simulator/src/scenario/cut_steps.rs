@@ -20,6 +20,7 @@ const STEPS: &[&str] = &[
     "cut_begun",
     "paused_for_cut",
     "commit_paused",
+    "commit_ticketed_for_cut",
     "pins_kept",
     "cut",
     "snapshot",

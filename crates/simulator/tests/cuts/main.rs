@@ -5,6 +5,7 @@
 //! here: last agents, the values in rows, bulky commits, narrow cuts and the catalog.
 
 mod model;
+mod ticketed;
 
 use model::Remote::{Nothing, Reads, Writes};
 use model::{Bounds, Remote, Rule, SERIALIZABLE};

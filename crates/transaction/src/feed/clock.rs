@@ -98,7 +98,7 @@ impl Clock {
     }
 
     /// For a timestamp that is not below the clock: whether the oracle has opened its generation.
-    pub(super) fn is_open(&self, timestamp: Timestamp) -> bool {
+    pub fn is_open(&self, timestamp: Timestamp) -> bool {
         timestamp.0 < self.readings.opened_through()
     }
 
@@ -108,6 +108,11 @@ impl Clock {
 
     pub(super) fn observe_opened(&self, Generations(first, last): Generations) {
         self.readings.observe_opened(first.0, last.0);
+    }
+
+    /// For a stamp that the oracle has given, which opens the next generation.
+    pub fn observe_given(&self, stamp: Timestamp) {
+        self.observe_opened(Generations(stamp.next_generation(), stamp.next_generation()));
     }
 
     /// For a partition whose term begins. Returns its ceiling.

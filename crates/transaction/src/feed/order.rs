@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use shardline_replication::PartitionId;
 
-use super::oracle::Generations;
 use super::{Timestamp, Width};
 use crate::message::Body;
 use crate::snapshot::Stamp;
@@ -45,6 +44,10 @@ struct Wish {
 impl Shared {
     async fn ask_oracle(&self, body: Body) -> Option<Vec<Stamp>> {
         postcard::from_bytes(&self.request(PartitionId::SYSTEM, body).await.ok()?).ok()
+    }
+
+    pub(crate) async fn oracle_time(&self, above: Timestamp) -> Option<Timestamp> {
+        Some(self.ask_oracle(Body::Stamps { above, count: 1 }).await?.pop()?.timestamp)
     }
 
     /// A task, which ends when nobody is waiting.
@@ -74,8 +77,7 @@ impl Shared {
                 continue;
             };
             if let Some(last) = stamps.last() {
-                let opened = last.timestamp.next_generation();
-                self.state().clock.observe_opened(Generations(opened, opened));
+                self.state().clock.observe_given(last.timestamp);
             }
             for (wish, stamp) in wishes.iter().filter_map(Weak::upgrade).zip(stamps) {
                 self.state().clock.observe(stamp.timestamp);
@@ -90,9 +92,7 @@ impl Shared {
 impl Txn {
     /// This node's own clock may be far behind it.
     pub(crate) async fn oracle_time(&self) -> Result<Timestamp, Abort> {
-        let stamps = self.shared.ask_oracle(Body::Stamps { above: self.clock(), count: 1 }).await;
-        let stamp = stamps.and_then(|mut all| all.pop());
-        stamp.map(|it| it.timestamp).ok_or(Abort::Lost(PartitionId::SYSTEM))
+        self.shared.oracle_time(self.clock()).await.ok_or(Abort::Lost(PartitionId::SYSTEM))
     }
 
     /// For the branch that decides a commit which publishes, at most so many events. It must take no

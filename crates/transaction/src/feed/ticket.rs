@@ -50,7 +50,7 @@ impl Numbers {
         self.sent.get() + 1
     }
 
-    pub(super) fn has(&self, ticket: u64) -> bool {
+    pub fn has(&self, ticket: u64) -> bool {
         self.answered.get() >= ticket
     }
 
@@ -147,6 +147,16 @@ impl State {
         served.into_iter().for_each(|(.., waker)| waker.wake());
     }
 
+    /// Returns whether the ticket has come. If not, it is sent for, and the task will be woken.
+    pub fn poll_ticket(&mut self, ticket: u64, here: PartitionId, waker: &Waker) -> bool {
+        let has_come = self.clock.tickets.has(ticket);
+        if !has_come {
+            self.clock.tickets.want(ticket);
+            self.feed.tickets.waiters.push((ticket, here, waker.clone()));
+        }
+        has_come
+    }
+
     /// Housekeeping. Waiters look at their deadlines now, which spares each of them an alarm.
     pub fn tidy_tickets(&mut self) {
         let waiters = &mut self.feed.tickets.waiters;
@@ -206,11 +216,9 @@ impl Txn {
     async fn await_ticket(&self, ticket: u64, limit: Duration) -> Result<bool, Abort> {
         let deadline = self.shared.state().now() + limit;
         let outcome = self.shared.until(|state, waker| {
-            if state.clock.tickets.has(ticket) || state.now() >= deadline {
+            if state.now() >= deadline || state.poll_ticket(ticket, self.partition(), waker) {
                 return Some(Ok(state.clock.tickets.has(ticket)));
             }
-            state.clock.tickets.want(ticket);
-            state.feed.tickets.waiters.push((ticket, self.partition(), waker.clone()));
             let is_alive =
                 self.in_state(state, |it, _| it.branch(self.attempt).waker = Some(waker.clone()));
             is_alive.err().map(Err)
@@ -258,7 +266,7 @@ impl Txn {
         let (mut round_trips, mut round_ends_with) = (0, 0);
         loop {
             if self.shared.state().cuts.member.is_paused() {
-                Box::pin(self.shared.until_resumed(involved()?)).await;
+                Box::pin(self.shared.until_resumed_for_ticket(involved()?)).await;
             }
             let mut ticket = self.with_branch(|it| it.floor.ticket)?.max(for_locks).max(for_others);
             let cut = self.shared.state().feed.tickets.cut.as_ref().map(|it| it.1);
@@ -272,7 +280,7 @@ impl Txn {
             let Some(lane) = self.with_primary(|it, node| it.lane(node))? else { break };
             {
                 let state = &mut *self.shared.state();
-                if !is_ticketed {
+                if !is_ticketed && !state.is_ticketing() {
                     // Real-time order then rests on this, so it cannot be left to the oracle.
                     state.clock.observe(state.physical_time());
                     return Ok(Some(

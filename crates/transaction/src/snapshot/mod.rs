@@ -14,8 +14,9 @@
 //! 4. A read waits for the prepared writers of its rows, until they end or their coordinators say
 //!    that they are undecided. So it never waits for an idle transaction ([`reader`]).
 //!
-//! Commits are held for one round trip to the slowest node. A node that is kept waiting resumes by
-//! itself, which spoils the cut. One that does not reply is no *member* of it, and a pin that meets
+//! Commits are held for one round trip to the slowest node, so where that may be long they take tickets
+//! instead ([`ticketed`]). A node that is kept waiting resumes by itself, which spoils the cut.
+//! One that does not reply is no *member* of it, and a pin that meets
 //! its stamp cannot be used. Neither is ever a wrong answer, and nor are two leaders at once.
 //!
 //! Nor is a node that leads nothing a member, though its last commits may still be on their way. So it
@@ -31,6 +32,7 @@ pub mod pause;
 pub mod pin;
 pub mod reader;
 mod spare;
+mod ticketed;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -203,6 +205,14 @@ pub(crate) enum CutMessage {
     },
     /// From a primary to its backup replica. Since cluster version 6.
     Spare(Box<spare::Spare>),
+    /// As `Pause`, for a [`ticketed`] cut. Since cluster version 6.
+    TicketedPause {
+        cut: CutId,
+        scope: Scope,
+        limit: Duration,
+        holds_moves: bool,
+        leads: (PartitionId, EpochNumber),
+    },
 }
 
 /// What a shard says as it pauses. Since cluster version 4.
@@ -238,11 +248,14 @@ impl State {
 
     /// Returns whether a leader's task must be started.
     pub fn on_cut_message(&mut self, from: Address, message: CutMessage) -> bool {
+        let is_ticketed = matches!(message, CutMessage::TicketedPause { .. });
         match message {
             CutMessage::Wanted { number, scope } => {
                 return self.cuts.leader.on_wanted(from, number, scope);
             }
-            CutMessage::Pause { cut, scope, limit, holds_moves, leads: (partition, epoch) } => {
+            CutMessage::Pause { cut, scope, limit, holds_moves, leads }
+            | CutMessage::TicketedPause { cut, scope, limit, holds_moves, leads } => {
+                let (partition, epoch) = leads;
                 // One that has been deposed was probably slow, and so would be its word to resume.
                 let is_deposed = partition.0 < self.replication.partition_count() && {
                     let known = self.replication.route(partition);
@@ -253,7 +266,7 @@ impl State {
                 } else if holds_moves {
                     self.cuts.member.hold_moves(self.replication.now());
                 }
-                self.on_pause(from, cut, scope, limit);
+                self.on_pause(from, cut, scope, limit, is_ticketed);
             }
 
             CutMessage::Paused { .. } | CutMessage::Resume { .. } => {}

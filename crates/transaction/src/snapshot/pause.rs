@@ -9,6 +9,7 @@ use shardline_replication::{Address, Destination, PartitionId, Time};
 
 use super::members::{Members, Roster};
 use super::pin::{Pin, SharedPin};
+use super::ticketed::PATIENCE;
 use super::{Attendance, CutId, CutMessage, Scope, Stamp};
 use crate::feed::Timestamp;
 use crate::ids::Age;
@@ -19,10 +20,10 @@ use crate::timeouts::{FAILOVER, GIVE_UP, TIDY};
 
 #[derive(Default)]
 pub(crate) struct Member {
-    pauses: Vec<Pause>,
-    writers: Vec<Waker>,
+    pub(super) pauses: Vec<Pause>,
+    pub(super) writers: Vec<Waker>,
     /// How often those have been woken.
-    wakings: u64,
+    pub(super) wakings: u64,
     held: FxHashMap<CutId, Held>,
     pub moves_held_until: Time,
     /// Of nodes that have lately given up their last partitions, each with when it came.
@@ -39,7 +40,9 @@ pub(super) struct Pause {
     before_cut: Vec<Stamp>,
     /// The one that its leader was told of.
     pub roster: Option<Rc<Roster>>,
-    until: Time,
+    pub until: Time,
+    /// If it is ticketed: a commit that has had no ticket for this long goes on, and spoils the cut.
+    pub ticket_limit: Option<Duration>,
     pins: FxHashMap<PartitionId, SharedPin>,
 }
 
@@ -148,7 +151,14 @@ impl State {
         }
     }
 
-    pub(super) fn on_pause(&mut self, leader: Address, cut: CutId, scope: Scope, limit: Duration) {
+    pub(super) fn on_pause(
+        &mut self,
+        leader: Address,
+        cut: CutId,
+        scope: Scope,
+        limit: Duration,
+        is_ticketed: bool,
+    ) {
         let known = self.cuts.member.last_stamps(self.replication.now());
         if !known.is_empty() {
             self.send_cut(leader, CutMessage::KnownAtPause(cut, known));
@@ -164,7 +174,9 @@ impl State {
         } else if self.cuts.member.pauses.iter().any(|it| it.cut == cut) {
             return;
         }
-        let until = self.now() + limit.min(FAILOVER);
+        let limit = limit.min(FAILOVER);
+        let ticket_limit = is_ticketed.then_some(limit);
+        let until = self.now() + if is_ticketed { 3 * PATIENCE } else { limit };
         let mut pins = FxHashMap::default();
         for (partition, primary) in self.primaries.iter_mut().filter(|it| scope.contains(it.0)) {
             // One that is being handed over could not be confirmed.
@@ -179,7 +191,8 @@ impl State {
         self.attend(leader, cut, stamp, pins.keys().copied().collect());
         self.replication.count("paused_for_cut");
         let (before_cut, roster) = (Vec::new(), self.cuts.member.roster.clone());
-        self.cuts.member.pauses.push(Pause { cut, scope, stamp, before_cut, roster, until, pins });
+        let pause = Pause { cut, scope, stamp, before_cut, roster, until, ticket_limit, pins };
+        self.cuts.member.pauses.push(pause);
     }
 
     fn attend(&mut self, leader: Address, cut: CutId, stamp: Stamp, pinned: Vec<PartitionId>) {
@@ -214,13 +227,17 @@ impl State {
     pub(super) fn resume(
         &mut self,
         leader: Address,
-        Pause { cut, mut pins, scope, before_cut, .. }: Pause,
+        Pause { cut, mut pins, scope, before_cut, ticket_limit, .. }: Pause,
         above: Timestamp,
         members: Option<Rc<Members>>,
         readers: Vec<Address>,
     ) {
         self.clock.observe(above);
-        self.feed.tickets.on_cut(&self.clock.tickets, &scope);
+        // The oracle's stamp is above every ticket that its readers could have followed.
+        let outdates_tickets = ticket_limit.is_none();
+        if outdates_tickets {
+            self.feed.tickets.on_cut(&self.clock.tickets, &scope);
+        }
         if let Some(Members { roster, .. }) = members.as_deref() {
             self.cuts.member.roster = Some(roster.clone());
         }
@@ -230,7 +247,9 @@ impl State {
             };
             let primary = self.primaries.get_mut(partition);
             let Some(primary) = primary.filter(|_| !pin.borrow().is_broken()) else { return false };
-            primary.mark_everything();
+            if outdates_tickets {
+                primary.mark_everything();
+            }
             let prepared = primary.branches.iter().filter(|(_, it)| it.may_be_decided());
             let prepared = prepared.map(|(&attempt, _)| attempt).collect();
             pin.borrow_mut().resume(members.clone(), before_cut.clone(), prepared);
@@ -322,17 +341,26 @@ impl State {
 }
 
 impl Shared {
-    /// Waits until a decision that involves these partitions may be made.
+    /// Waits until a decision that involves these partitions may be made, with [`State::stamp`]. The
+    /// last of them decides.
     pub async fn until_resumed(&self, involved: Vec<PartitionId>) {
+        let here = *involved.last().expect("some partition decides");
+        self.until_ticketed(here, |pause| involved.iter().any(|&it| pause.scope.contains(it)))
+            .await;
+    }
+
+    /// The same, for a decision that will have a ticket.
+    pub async fn until_resumed_for_ticket(&self, involved: Vec<PartitionId>) {
         self.until_none_holds(|pause| involved.iter().any(|&it| pause.scope.contains(it))).await;
     }
 
-    /// The same, for a decision that may involve any.
+    /// The same, for a stamp of the oracle, which may involve any.
     pub async fn until_wholly_resumed(&self) {
         self.until_none_holds(|_| true).await;
     }
 
-    async fn until_none_holds(&self, holds: impl Fn(&Pause) -> bool) {
+    pub(super) async fn until_none_holds(&self, covers: impl Fn(&Pause) -> bool) {
+        let holds = |pause: &Pause| pause.ticket_limit.is_none() && covers(pause);
         loop {
             let left = {
                 let state = &mut *self.state();

@@ -248,20 +248,19 @@ impl Primary {
         }
     }
 
-    /// The same for a branch that commits with the oracle's stamp, and has not prepared. Its decision
-    /// is not durable yet, so this returns the pins that must be confirmed again.
+    /// The same for a branch that has not prepared, and commits during a ticketed pause or with the
+    /// oracle's stamp. Its decision is not durable yet, so this returns the pins that must be confirmed again.
     pub fn show_pins_own_decision(
         &self,
         attempt: AttemptId,
         stamp: Stamp,
     ) -> Vec<Weak<RefCell<Pin>>> {
-        let own = self
-            .branches
-            .get(&attempt)
-            .filter(|it| it.floor.has_asked_oracle() && !it.is_prepared());
+        let own = self.branches.get(&attempt).filter(|it| !it.is_prepared());
         let Some(branch) = own else { return Vec::new() };
         self.show_pins(attempt, stamp, || branch.writes.effects());
-        let pins = self.live_pins().filter(|pin| pin.borrow().awaits(attempt));
+        // One that is paused will be confirmed as it resumes.
+        let has_asked = branch.floor.has_asked_oracle();
+        let pins = self.live_pins().filter(|pin| has_asked && pin.borrow().awaits(attempt));
         pins.inspect(|pin| pin.borrow_mut().unconfirmed += 1).map(|it| Rc::downgrade(&it)).collect()
     }
 

@@ -26,6 +26,7 @@ mod row_turns;
 mod shares;
 mod spares;
 mod splits;
+mod ticketed_cuts;
 mod tickets;
 mod turns;
 mod waits;

@@ -46,7 +46,10 @@ impl Scenario {
                 let read = repertoire.everywhere(&[LOOK, Step::Read(Table::Accounts, slot)]);
                 let parts =
                     vec![vec![write], vec![think], vec![read, Step::Sign(PartitionId::SYSTEM)]];
-                self.within(PATIENCE, self.submit_block(gateway, parts)).await;
+                if self.within(PATIENCE, self.submit_block(gateway, parts)).await.is_none() {
+                    // A gateway that is down drops the block at once, so no time would ever pass.
+                    self.sleep(millis(10)).await;
+                }
             }
         };
         let moves = async {

@@ -1260,8 +1260,8 @@ The paused node delayed no payment for over 0.3 s, so that case may have missed 
 
 ## Promises 205 to 214
 
-Somebody who had written none of this tried debug builds on one host, whose load was 100 to 310 on 32 cores. So no wait was judged. Each run was made once.
-*Merged* is a trial merge that differs from 85d82402 by having ticketed cuts, and by lacking 9e92e31c.
+Somebody who had written none of this tried it on one host, whose load was mostly 60 to 310 on 32 cores. So no wait was judged. Each run was made once.
+*Merged* is a trial merge that differs from 85d82402 by having ticketed cuts, and by lacking 9e92e31c. *Final* has the code of 5f6c77f6, but for the order of two variants of a message. Only it was optimised.
 
 **Snapshot tables gave two wrong answers, which 136d7a96 fixes. No other run lost a commit or gave a wrong answer.**
 
@@ -1272,25 +1272,33 @@ Somebody who had written none of this tried debug builds on one host, whose load
 | A `cluster restart` that is paused past its lease is refused when it wakes, and calls its restart off. If another command has prepared the same node meanwhile, that is undone too, and its operator is not told | Open. Stopping the node then costs a failover |
 | A block that has only read and released a session's advisory lock can give way. Its `COMMIT` then gets `40001`. Not compared with 0.5 | Open |
 | On 22 nodes, the checker's first cut of the network stops all links for seconds. Its relay then reads `/proc` once for each link, which is the likely cause. Healthy nodes were failed over, a payment waited up to 15 s, and the cluster was whole after 31 and 39 s | Open, not traced |
+| With `--cold-rows tiny`, splits at 1 MB and an archive, the cluster was whole only 96 s after a node was added. That run (seed 108, merged) was stopped after 200 s, with no verdict. Its nodes logged "no node has a sound copy" of 52 files that the archive's task wanted, most before any kill. They had probably been merged away: the archive was whole, and three instants of that time restored with every table readable | Open, not traced |
 
 Every promise held in these runs of `shardline-checker local`, which all had `--read-only`:
 
 | Build | Seed, nodes | Beside | Faults |
 |---|---|---|---|
 | e62583f6 | 101, 4 | Shares, readers, reports, feed, functions, transfers, ledger | Kills, a pause, a cut, a planned restart, an old disk |
-| e62583f6 | 102, 4 | `--cold-rows tiny`, small splits, the archive with three restores, reports, feed, ledger, readers | A kill, a pause, a cut, a planned restart, an empty disk |
+| e62583f6 | 102, 4 | `--cold-rows tiny`, the archive with three restores, reports, feed, ledger, readers | A kill, a pause, a cut, a planned restart, an empty disk |
 | Carried blocks alone | 103, 4 | Readers, savepoints, doors, migrations, schema, advisory locks, jobs, feed, constraints. 1,970 branches were carried | Planned restarts, adds and removals, each also with a kill; a drain, a storm |
 | Entries in shares alone | 104, 4 | Shares, ledger, doors, transfers, functions, feed, cancel | Kills, a pause, a cut, a planned restart |
 | Merged | 105, 22 | Shares, readers, reports, feed, transfers, ledger. 4,417 cuts were ticketed | A kill, pauses, a cut, a planned restart. A second run had only the cut |
+| Merged | 107, 21 | Ticketed cuts, 84 splits, two restores, reports, sequences, functions, schema, pages, backfill | An add, and kills of one, two and all |
+| Merged | 108, 4 | `--cold-rows tiny`, shares, reports, feed, ledger, readers, savepoints, doors. **It failed `--expect-events`,** since nothing split or was carried, so its restores were not checked | Kills, a pause, a cut, planned restarts, an empty disk |
+| 0.5 beside merged | 110, 4 | Shares, reports, feed, ledger, savepoints, transfers, bystanders, migrations, copy | Kills, an add, a drain, a pause, a cut |
+| Merged | 111, 4 | 28 splits, carried blocks, shares, three restores, a standby, reports, feed, ledger, readers, savepoints, doors, copy, backfill | An add, kills, a pause, a cut, planned restarts, an empty disk |
+| Final | 112, 4 | `--cold-rows tiny`, shares, three restores, a standby, reports, feed, ledger, readers, savepoints, doors, transfers | Kills, a pause, a cut, a planned restart, an old disk |
+| Final | 113, 21 | Ticketed cuts, shares, two restores, reports, readers, feed, ledger, functions | Kills, a pause, a planned restart, an empty disk |
 
 By hand:
 
 | Subject | Tried | Checked |
 |---|---|---|
-| A hot ledger with a global index | 30,000 postings on the merged build, 17,000 jobs in shares, with entries deleted and inserted again. Beside them ran long blocks with savepoints and range locks, splits, changes of the schema, planned restarts, kills and a pause | Acknowledged and refused commits. Four kinds of report each found the balance equal to the entries, by the index and by a scan |
-| Backups | Five under that load, each with a node killed midway | Each went on with its snapshot. Its restore had every earlier commit, and the sums agreed |
+| A hot ledger with a global index | 30,000 postings on the merged build, 17,000 jobs in shares, with entries deleted and inserted again. Beside them ran long blocks with savepoints and range locks, splits, changes of the schema, planned restarts, kills and a pause. Again on 21 final nodes, with no change of the schema | Acknowledged and refused commits. Four kinds of report each found the balance equal to the entries, by the index and by a scan |
+| Backups | Six under that load, each with a node killed midway | Each went on with its snapshot. Its restore had every earlier commit, and the sums agreed |
+| Overload | 479 clients of costly functions, procedures that commit, and blocks on one row, with a kill. 78,000 were refused | A refused one left nothing of its last transaction, and the counts agreed. A role could not raise its priority |
 | Running readers | 46 statements with notices, settings, sequences, advisory locks, cursors, `COPY` and hidden writes | No effect was repeated, but for numbers that were drawn and skipped |
 | Long scans and lateral joins | 625 random scans of 30,000 rows, and about 290 joins that both accept | Equal to PostgreSQL's, but for one `max` of 0 and -0 |
 
 The test of `moves.rs` in 67e0a14b was read: it only adds assertions and halves a limit. Promise 207 was read and not run.
-Not tried: overload and so promise 210, optimised builds, power cuts, zones, TLS and mixed releases. The checks by hand were not shown a planted lie.
+Not tried: power cuts, zones, TLS, and `cluster finalize` under load. The checks by hand were not shown a planted lie.

@@ -15,3 +15,10 @@ fn every_race_runs_to_its_end_and_keeps_the_promises() {
         assert!(campaign.counts.get(race.into()) > 0, "{race:?} never reached its last step");
     }
 }
+
+/// Each kills the gateway of one of the script's own clients.
+#[test]
+fn a_race_of_carried_blocks_ends_though_a_gateway_is_down() {
+    let seeds = [309, 31_061, 31_154].map(|rank| FIRST_RACE_SEED + rank);
+    assert_eq!(Campaign::run(seeds.into_iter(), 1, |_| false).failures, []);
+}

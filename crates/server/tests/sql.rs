@@ -236,8 +236,8 @@ fn what_cannot_be_done_as_in_postgresql_is_refused_and_writes_nothing() {
          FROM generate_series(1, 9) n; SET TimeZone = 'Asia/Tokyo'; FETCH 1 FROM c; COMMIT",
         "SELECT pay_all() LIMIT 1",
         "SELECT row_number() OVER () FROM generate_series(1, 9) n WHERE pay(n) > 0 LIMIT 1",
-        "SELECT (SELECT n FROM paid, (SELECT) o JOIN unnest(ARRAY[id]) n ON true) FROM other.paid p",
-        "SELECT FROM paid, LATERAL (SELECT paid.id) s JOIN (SELECT) o ON true",
+        "SELECT (SELECT n FROM paid, ((SELECT) o JOIN unnest(ARRAY[id]) n ON true) j) FROM other.paid p",
+        "SELECT FROM paid, (LATERAL (SELECT paid.id) s JOIN (SELECT) o ON true) j",
         "WITH RECURSIVE a AS (SELECT * FROM paid), paid AS (SELECT 9) SELECT * FROM a",
         "CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql
          AS 'DECLARE given text[] := TG_ARGV; BEGIN PERFORM given[0]; RETURN NEW; END'",

@@ -21,6 +21,7 @@ const CHUNK_BYTES: usize = 32 << 10;
 const ROW_STEPS: usize = 8;
 
 /// Another thread gets it encoded, as another node does any part of a plan.
+/// Since cluster version 6. It passes only between the threads of one node.
 #[derive(Deserialize, Serialize)]
 pub struct Sieve {
     width: usize,
@@ -32,6 +33,7 @@ pub struct Sieve {
     fold: Option<Fold>,
 }
 
+/// Since cluster version 6. It passes only between the threads of one node.
 #[derive(Deserialize, Serialize)]
 struct Fold {
     keys: Vec<Expr>,

@@ -28,6 +28,9 @@ const LATE_REPLIES: u32 = 8;
 const LEAST_WINDOW: usize = 16;
 /// What all nodes together may have in flight to a partition at first, if that is less.
 const ALL_FIRST_WINDOWS: usize = 2048;
+/// What all nodes together may always have in flight to a partition. A few nodes' admission bounds their
+/// work already, and a window that turns back a finished job only wastes its CPU time.
+const ALL_LEAST_WINDOWS: usize = 512;
 const LONG_QUEUE: usize = 128;
 /// Work is taken to be queued for this many times as long as the last reply was, since queues grow.
 const DELAY_MARGIN: u32 = 3;
@@ -37,6 +40,11 @@ const REFUSAL_PAUSE: Duration = TIDY.saturating_mul(2);
 /// How many divide the first windows.
 pub(crate) fn callers(node: &Replication) -> usize {
     callers_among(node.node_count(), node.shard_count().into())
+}
+
+/// A share's holder never has so many that they need first windows.
+pub(crate) fn callers_of_share(node: &Replication) -> usize {
+    node.node_count().min(ALL_FIRST_WINDOWS / LEAST_WINDOW)
 }
 
 /// Among hundreds of nodes each shard counts, since it has windows of its own.
@@ -78,7 +86,8 @@ impl Flow {
 
     fn has_room(&mut self, callers: usize, now: Time) -> bool {
         let has_room = self.window.is_none_or(|window| {
-            self.waiting.is_empty() && self.in_flight.len() < window.max(first_window(callers))
+            let least = first_window(callers).max(ALL_LEAST_WINDOWS / callers.max(1));
+            self.waiting.is_empty() && self.in_flight.len() < window.max(least)
         });
         self.needed_at = if has_room { self.needed_at } else { now };
         has_room

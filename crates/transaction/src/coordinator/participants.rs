@@ -9,7 +9,7 @@ use shardline_replication::{Address, PartitionId, Peer, Replication, Time};
 use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Phase};
-use super::flow_control::{FlowControl, callers};
+use super::flow_control::{FlowControl, callers, callers_of_share};
 use super::poller::Poller;
 use super::readers::UnloggedReaders;
 use crate::feed::ticket::Need;
@@ -248,7 +248,7 @@ impl Participant {
 
 /// How many may be sending such work to the same partition. A share's holder has few callers.
 fn callers_for(ops: &Ops, node: &Replication) -> usize {
-    if matches!(ops.first(), Some(Op::InShare(_))) { 1 } else { callers(node) }
+    if matches!(ops.first(), Some(Op::InShare(_))) { callers_of_share(node) } else { callers(node) }
 }
 
 impl Attempt {

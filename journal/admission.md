@@ -142,3 +142,18 @@ Each is one run of a debug build, on a host with four to six times as many runna
 - The rig's `overload` passes with seed 1. Of the crowd's 198,654 payments, 171,134 succeeded and 8,666 were refused. The rest timed out or hung up. Successes took 0.84 s at p99, and 4.1 s at most, with the faults.
 - Three nodes at 2, 3 and 10 times their capacity served 107%, 85% and 98% of it, and were well again within 2 s. The build before served 96% at ten times on that host, so these rules did not raise the earlier 81%.
 - `convoy` served 11,903 of 12,000 a second. The windows stay: nothing here replaces them among 1,000 nodes.
+
+## Windows on three nodes
+
+With the new turns and without the thresholds of 32 nodes, seed 0 of `thrice-capacity` served 83.7%, where 85% is the limit. Each row has seeds 0 to 5.
+
+| | Served, % of the capacity | Mean |
+|---|---|--:|
+| As it was | 83.7 to 92.0 | 87.4 |
+| Each of three former small-cluster rules put back | 84.6 to 90.8 | 87.7 to 87.8 |
+| All callers may have 128 in flight to a partition | 85.8 to 89.9 | 87.6 |
+| 256 | 86.0 to 90.2 | 88.5 |
+| **512,** or 2,048 | **88.1 to 90.2** | **89.3** |
+
+Putting back any one rule made seed 0 pass, but only by chance. The loss was in the windows: they turned back 2,000 finished jobs in a run that committed about 11,000. With 512 they turn back none, and from 32 nodes up nothing changes.
+It was not run on real nodes.

@@ -114,7 +114,7 @@ None was kept. **A wrong guess:** that probes multiply as they are passed on. Th
 The question, before more machines were borrowed: on 48, at Kestrel's rate for each node and each busy row, are the pauses, the wide gaps and the needless failovers gone?
 The simulator did not show them at this strength, so only machines can tell. The 200 are worth a second visit only if they are gone.
 
-The cures are [ticketed cuts](snapshot-cuts.md), [gaps that follow a standing queue, and planned moves off a robbed machine](noisy-hosts.md), and [shares beside an index](split-counters.md). Both builds ran on the same 48 machines, once each, at 52,800 a second with 12 households.
+The cures are [ticketed cuts](ticketed-cuts.md), [gaps that follow a standing queue, and planned moves off a robbed machine](noisy-hosts.md), and [shares beside an index](split-counters.md). Both builds ran on the same 48 machines, once each, at 52,800 a second with 12 households.
 
 | Seconds 12 to 32 | `69be913b` | With the cures |
 |---|--:|--:|
@@ -127,3 +127,43 @@ The cures are [ticketed cuts](snapshot-cuts.md), [gaps that follow a standing qu
 With the cures it went through a zone's cut and return with none failed, a cross-shard p50 / p99 of 35 / 229 ms over 80 s, and right books. Every acknowledged commit was there.
 **But the older build held too,** for 36 s with no fault, at 36 / 183. So 48 machines show that the pauses are gone, and not that the 200 will hold.
 The slow end got no better: its wait for votes grew from 74 to 124 ms. Robbed machines now keep their partitions for 20 s, which may be why. The hosts were not the same from one minute to the next.
+
+## The 200 again: no collapse, but the target is missed
+
+This is `5f6c77f6` with thin LTO, but for the order of two kinds of message. The method was the same, on 200 other machines, whose **hosts were noisier:** the bare round trip beside the load was 7.4 ms, and 44 at p99.
+So the builds were not compared on equal terms. Each row is one run.
+
+| Run | Offered | Served | Cross-shard p50 / p99, ms | Failed |
+|---|--:|---|---|--:|
+| **E.** 170 s. A zone was cut off at 65 s and killed, and was started again at 123 s | 220,000 | **206,000 on average,** where A had 76,000. As few as 95,000 in a second after the loss, and 250,000 while catching up | About 110 / 1,800 at 12 s. Over the run, with the clients' backlog, 3,047 / 23,593 | **39,257,** of 37 million, from 30 s on |
+| F. 90 s. A zone was cut off from 45 s to 73 s | 165,000 | All but the last seconds' | About 80 / 600 before the cut; 105 / 2,884 over the run | 5 |
+
+All three checks of the books passed after each, with the accounts' check written so that it scans. In E each kind of payment had at least as many rows as were acknowledged, and the excess, 10,823, was within the 21,863 unknown outcomes.
+
+| Seconds 12 to 42 | The limit | E | F |
+|---|--:|--:|--:|
+| Five bare round trips and two syncs: on idle machines; beside the load, ms | 9 | 39 | 35 |
+| **The typical payment** at its gateway, ms | | **93** | **91** |
+| Waiting for votes; held for a ticket; the decision; the gateway's trips | | 38; 19; 16; 16 | 37; 15.5; 16; 16 |
+| **The slowest 1%,** ms | | **1,465** | **707** |
+| Of that, last agents, locks, turns and retries | | 1,331 | 367 |
+| A gateway's median: half of the machines; 90%; the last, ms | | 81; 102; 164 | 62; 86; 127 |
+| The median machine's CPUs, %: shards; tunnel and kernel; waiting; taken by the host | | 16; 33; 34; 13 | 14; 29; 35; 18 |
+| Commits paused, a second (A had 53,000) | | 0 | 0 |
+| The 90th machine's gap, ms (A had 35) | | 9 | 5 |
+| Partitions failed over with no fault, a second (A had 34) | | 8.5 | 12 |
+| Payments in shares, a second (A had 118) | | 18,300 | 12,800 |
+| Deadlock probes, a second (A had 800,000 in its collapse) | | 95,000 | 15,000 |
+
+The typical payment is 2.4 times what these machines' round trips allow beside the load, and ten times what idle ones would.
+
+## What stands in the way
+
+1. **Busy rows cannot take Kestrel's rate at these round trips.** In E turns refused 66,000 requests a second, mostly resent ones, while last agents committed 6,400. The slowest 1% spend nine tenths of their time there.
+   Refusing them keeps the rest of the cluster going, but their clients retry for 30 s and so hold connections that other payments need. The households are the likely rows; no counter names them.
+   A transfer by a last agent takes a loan, a vote, a delegation and a rerun, and the agent's choice is learned again after each move. Fewer trips for it, or putting a household's rows in one partition, are the designs left.
+2. **The hosts.** A third of each machine goes to its tunnel, and the load itself makes a bare round trip three to five times slower. Fewer packets would shorten every phase: a machine sends 13 for each transaction.
+3. **Tickets** still take 15 to 19 ms, by way of a relay.
+4. **Partitions never settle.** About 75 epochs begin each second, from failovers and moves off robbed machines.
+5. **Readers now pay for the slowest machine.** Two cuts end each second, so one connection read the hot account under three times a second, where the workload asks for ten.
+6. **The feed's reader falls behind:** by over a minute in E, and 49 s in F. Not traced.

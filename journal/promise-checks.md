@@ -1307,6 +1307,6 @@ Not tried: power cuts, zones, TLS, and `cluster finalize` under load. The checks
 
 The script of the race `CarriedBlocks` never ended if it killed the gateway of its own client, which 10 of 48 new seeds did. That was the script's fault, and is fixed. After that 30 more new seeds passed.
 Seed 800000000144 then showed that a restored cluster took up the branches that its original was carrying, and asked their gateway, which it does not know. It now aborts them.
-No new seeds were run in the other families on the merged code.
+The mutants `carried-*`, `interrupt-keeps-locks`, `log-handover` and `spare-changes` are caught. No new seeds were run in the other families on the merged code.
 
 A second reader found `time_among_blocks` weaker than it was: it accepts any number of later blocks being evicted, even before the two rounds are over. The changed tests of moves, cold restores and alerts are as strict as before.

@@ -107,7 +107,7 @@ None was kept. **A wrong guess:** that probes multiply as they are passed on. Th
 - The check of each account had not ended after 90 s, where the other two checks took 0.5 s. It joins 10,001 accounts to a grouping of the ledger. Those count as few, so every row of the ledger is fetched by its index through one node.
 - On nine machines, `--cores 1` and `--no-direct-io` changed the median by less than the hosts did: 37 and 26 ms by default, 45 and 35 with one core, and 29 and 37 with both.
 
-**What we got wrong.** The first run is void, since copying files to 200 machines took longer than the time allowed for it. That cost a sixth of the visit.
+**What we got wrong.** The first run is void, since copying files to 200 machines took longer than the time allowed for it. That cost a fifth of the visit.
 
 ## After the cures
 

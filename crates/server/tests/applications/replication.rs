@@ -137,7 +137,7 @@ fn await_acknowledgement(ours: &mut postgres::Client) {
 
 /// The statements of one numbered step of the recipe in the manual.
 fn recipe_step(number: u32) -> &'static str {
-    let manual = include_str!("../../../../docs/operations.md");
+    let manual = include_str!("../../../../docs/using/change-feed.md");
     let (_, recipe) = manual.split_once("### Catching up an archive").unwrap();
     let (_, step) = recipe.split_once(&format!("-- {number}. ")).unwrap();
     let (_, statements) = step.split_once('\n').unwrap();

@@ -41,7 +41,7 @@ Each tells what was found at the time. Some of the remedies have since been repl
 
 ## Older words
 
-Earlier entries use words that the code has since given up for [the standard ones](../docs/glossary.md).
+Earlier entries use words that the code has since given up for [the standard ones](../docs/concepts/glossary.md).
 
 | There | Standard | There | Standard |
 |---|---|---|---|

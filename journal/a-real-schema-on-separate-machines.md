@@ -62,7 +62,7 @@ The cross-shard p50 was 36 ms and the p99 1.7 s, with 543 failovers of partition
 
 In the rehearsal, `production` at 9,900 a second went through the loss and return of a zone with none failed, the books right, and a cross-shard p50 / p99 of 22 / 67 ms over 85 s. The second of the loss had a p99 of 301 ms.
 
-Later, on nine others, 0.3 and `c1c81200` took turns; [the benchmarks](../docs/benchmarks.md#separate-machines) have the figures. **Plain Kestrel gained nothing.** The direct votes save two hops only at light load, and here
+Later, on nine others, 0.3 and `c1c81200` took turns; [the benchmarks](../docs/reference/benchmarks.md#separate-machines) have the figures. **Plain Kestrel gained nothing.** The direct votes save two hops only at light load, and here
 each machine's tunnel took over a core. `production` fell from 77 / 157 ms to 29 / 70, which is 1.3 times plain's p99 where it was 2.9.
 In single runs a node of four cores took 71% of a core and one of one core 47%, for medians of 29 and 22 ms. With `--no-direct-io` too it was 16, but the hosts were quieter just then.
 

@@ -6,7 +6,7 @@ against it.
 
 Sixteen nodes and the load on one virtual machine with 32 cores and one disk; a million riders; runs of
 3 to 6 s; cross-shard waits in ms. Three runs, alternating with those of `b8441f1` in
-[`docs/benchmarks.md`](../docs/benchmarks.md).
+[`docs/reference/benchmarks.md`](../docs/reference/benchmarks.md).
 
 | | tx/s | p50 | p99 |
 |---|---|---|---|

@@ -314,7 +314,7 @@ Further runs, of 15 to 22 s. No payment failed, and the books were right, except
 
 | Load | Offered | Cross-shard p50 / p99 / p99.9 | Hot-row p50 / p99 | The settlement row's thread |
 |---|---|---|---|---|
-| Kestrel, with [the direct client](../docs/clients.md#going-straight-to-the-coordinator), on 205 | 220,000 | 22 / 95 / 161 | 28 / 106 | 53% |
+| Kestrel, with [the direct client](../docs/using/clients.md#going-straight-to-the-coordinator), on 205 | 220,000 | 22 / 95 / 161 | 28 / 106 | 53% |
 | Kestrel | 300,000 | 34 / 111 / 189 | 41 / 117 | 62% |
 | | 380,000, the most that we tried | 46 / 140 / 261 | 65 / 151 | 75% |
 | `running-balance` | 110,000 | 22 / 84 / 142 | 32 / 105 | 59% |
@@ -376,7 +376,7 @@ machines added. No payment failed, and the books were right. The cross-shard p50
 
 ## Simulated machines
 
-[The scale simulator](../docs/testing.md#the-scale-simulator) runs the real code on a model of those machines. Its runs last seconds.
+[The scale simulator](../docs/internals/scale-simulator.md) runs the real code on a model of those machines. Its runs last seconds.
 
 **200 nodes on the noisiest hosts**, with the code that then ran on real ones. A report and a fare change come about every 4 s, the settlement row's machine loses power, and five nodes join:
 

@@ -2,7 +2,7 @@
 
 ## The problem
 The known issues of 0.5 mixed bugs with limits of the fault model. A list that can never be emptied hides the entries that can. So each entry that claimed
-"no fix is possible" was argued again, and those that hold moved to [the promises](../docs/promises.md#beyond-one-backup).
+"no fix is possible" was argued again, and those that hold moved to [the promises](../docs/concepts/promises.md#beyond-one-backup).
 
 ## The test
 An entry is a limit only if two runs give the nodes the same input, and call for different answers.

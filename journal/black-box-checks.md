@@ -2,7 +2,7 @@
 
 The simulator runs the protocols, but not the sockets, the log files, the SQL engine or the command
 line, and it was written with the design in mind. [`crates/checker`](../crates/checker/src/lib.rs)
-was written from [the promises](../docs/promises.md) alone, before the database could run, and sees
+was written from [the promises](../docs/concepts/promises.md) alone, before the database could run, and sees
 only what a client sees.
 
 ## How to make answers checkable
@@ -295,7 +295,7 @@ return of that machine met no bulk write.
 
 An earlier check found that `bench --audit` and `backup` could wait for ever on a machine that had lost power and come back. Since cb2196f they use TCP keep-alive.
 
-[`promises.md`](../docs/promises.md#promises-that-it-does-not-check) lists what is still not checked from outside.
+[`promises.md`](../docs/internals/checker.md#what-it-does-not-check) lists what is still not checked from outside.
 
 ## The check of the first design with last agents
 

@@ -60,7 +60,7 @@ No payment failed. Of the cross-shard ones at most 0.004% took over 200 ms, exce
 two runs marked †. Latencies are in ms. The bare round trip is the median machine's, taken just after the run at
 its packet rate. Packets are those between nodes. CPU is of all four cores, and includes the tunnel, the load
 generator and the time that the host took away, which the last column shows for the worst machine. A *direct*
-client [sends each payment to its coordinator](../docs/clients.md#going-straight-to-the-coordinator).
+client [sends each payment to its coordinator](../docs/using/clients.md#going-straight-to-the-coordinator).
 
 | Machines | Commit | Held | Cross-shard p50 / p99 / p99.9 | Hot-row p50 / p99 / p99.9 | Bare p50 / p99 | Cross-shard over bare | Packets a transaction | CPU: median / busiest | Stolen |
 |---|---|---|---|---|---|---|---|---|---|

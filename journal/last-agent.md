@@ -19,7 +19,7 @@ instead of 158,000; with `FOR UPDATE` or a stored running balance, 3,300. Its lo
 | `counter-stored` | 983 | 25,500 |
 | 12 simulated machines, `touched`, cross-shard p50 / p99 in ms | 798 / 4,017 | 25 / 74 |
 
-Those on one machine are single runs on a busy host; [the benchmarks](../docs/benchmarks.md) have the later ones. The price is a second run
+Those on one machine are single runs on a busy host; [the benchmarks](../docs/reference/benchmarks.md) have the later ones. The price is a second run
 of the job, and a commit tree that is one level deeper.
 
 ## Two hot rows, and households

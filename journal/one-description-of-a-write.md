@@ -41,7 +41,7 @@ It does not compare the change feed's events. A publication is there only so tha
 
 ## The design
 
-[The architecture](../docs/architecture.md#writing-a-row) describes it. These were the choices. Only the chosen options were built.
+[The architecture](../docs/internals/writes.md) describes it. These were the choices. Only the chosen options were built.
 
 **One plan for each table, and not for each statement.** The review proposed `RowPlan::new(&Write, &Relation, WriteMode)`. But the general write
 cannot go by a statement's assignments. An update also alters the columns that an index build has yet to fill, or that an old release worked out

@@ -1,6 +1,6 @@
 # Overload
 
-[`docs/benchmarks.md`](../docs/benchmarks.md) has Kestrel's figures. This is what lay behind them.
+[`docs/reference/benchmarks.md`](../docs/reference/benchmarks.md) has Kestrel's figures. This is what lay behind them.
 
 ## Thousands of clients on one row
 

@@ -16,7 +16,7 @@ every 0.2 s. All then meet the same weather. Compare only within a row.
 | | 71.4 | | | | 56.6 |
 
 The second and third columns were built in 16 units a crate and the first in one, so they understate their gain. The
-kernel's 24 to 45 µs did not move. [`benchmarks.md`](../docs/benchmarks.md) has the result on a quiet machine.
+kernel's 24 to 45 µs did not move. [`benchmarks.md`](../docs/reference/benchmarks.md) has the result on a quiet machine.
 
 ## A guided build
 

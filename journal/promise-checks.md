@@ -23,7 +23,7 @@ A release build, on 32 cores that other work kept at a load of 60 to 150. Safety
 | **Unsure**, which is no pass | 34, 35, 36, 49, 50, 51, 52, and 54 but for the index being complete |
 | Held in the rig, and in their cases if they have any | 1–23, 26–30, 33, 37, 38, 41, 43–46, 56, 60–62, 64–66, 68–70 |
 | Their cases pass; the rig does not try them | 24, 47, 48, 55, 57, 59, 67, 71 |
-| What was run passes, but the project's own pages admit a remainder | 31 and 32 ([known-2](bugs/known-2-two-old-disks-and-a-paused-witness.md)), 58 ([known-5](bugs/known-5-portals-and-backups-pass-the-memory-limit.md)), 63 ([schema-3](bugs/schema-3-one-transaction-ends-every-slot.md)), 73 (the differences in [sql.md](../docs/sql.md)) |
+| What was run passes, but the project's own pages admit a remainder | 31 and 32 ([known-2](bugs/known-2-two-old-disks-and-a-paused-witness.md)), 58 ([known-5](bugs/known-5-portals-and-backups-pass-the-memory-limit.md)), 63 ([schema-3](bugs/schema-3-one-transaction-ends-every-slot.md)), 73 (the differences in [sql.md](../docs/using/sql.md)) |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
 
 - **39.** With one node held to 60 kB a second, payments on the others still waited 5.4 and 7.1 s after the fifth second, and a report 7.8 s; the controls were 0.6 to 1.3 s.
@@ -51,7 +51,7 @@ All 145 mutants fit the code; they were not run. The case of a big transaction t
 Three older changes were judged too.
 
 - **648e296 is weaker, over little.** It waits for an index's size where it used to demand it at once, so an index that is completed late would pass. The checker's `backfill` covers that.
-  It also runs `cluster wait` after `cluster add`, so two tests no longer show that `cluster add` waits for its splits, as `docs/operations.md` says it does.
+  It also runs `cluster wait` after `cluster add`, so two tests no longer show that `cluster add` waits for its splits, as `docs/operating/install.md` says it does.
 - **391520a made storms lighter**, with splits at 20,000 bytes in place of 5,000, and gave no reason. With 5,000 again, 599 of 600 seeds from 8,000,100,000 pass. The other fails at either size, on a
   row of first epochs that 3cb5dd4 has since removed. So it hid nothing that those seeds find.
 - **00d606c is as strict.** The fuzzer's `query` prepares a statement before it runs it, and its assertions are the same.
@@ -74,7 +74,7 @@ A release build, on 32 cores that the full CI and these runs kept at a load of 1
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig | 65, and 54 but for the index being complete |
-| **Broken** by a case of the [known issues](../docs/known-issues.md), though the rig held | 10 and 30 (a name that is hidden), 27 (a rehearsal's snapshot), 31 and 32 (two old disks of three), 42 (a drained node), 50 (a waiting scan), 63 (a lost slot does not show), 71, 73, 74 |
+| **Broken** by a case of the [known issues](../docs/reference/known-issues.md), though the rig held | 10 and 30 (a name that is hidden), 27 (a rehearsal's snapshot), 31 and 32 (two old disks of three), 42 (a drained node), 50 (a waiting scan), 63 (a lost slot does not show), 71, 73, 74 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 49, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 9, 26, 38, 39, 43, 44, 48, 58, 59, 66, 67 |
 | Held in the rig, and in their cases if they have any | 1–8, 11–23, 28, 29, 33, 37, 41, 46, 56, 60–62, 64, 68–70 |
@@ -82,7 +82,7 @@ A release build, on 32 cores that the full CI and these runs kept at a load of 1
 | Not judged | 25, which is tried by hand; 40, 53 and 75, which need idle or real machines; 72, whose `make` target was not part of this run |
 
 - **65.** In `shares`, with right clocks, 4 runs among 66,109 commits were fed in an order that a reader contradicts. No commit was fed before one that had been acknowledged before it began, and conflicts
-  between writers were in order. `docs/promises.md` exempts this, as PostgreSQL does, but the list and `docs/operations.md` promise a serial order. At f70581f it is not among the known issues.
+  between writers were in order. `docs/concepts/promises.md` exempts this, as PostgreSQL does, but the list and `docs/operating/install.md` promise a serial order. At f70581f it is not among the known issues.
   The count may be low: the checker no longer counts a contradiction that rests on when a reader began.
 - **34 to 36.** `one-machine`, `three`, `schema` and `big` held, with 0.8 s at most. In `shares` one wait was 1.2 s under a one-way cut, against a control of 0.19 s; it was not traced. In `tls` the ledger waited up to 1.5 s, against 1.0 s.
 - **45.** `moves` held, with 0.21 s at most. Only the ledger in `tls` passed the limit, with 1.5 s against that same control.
@@ -127,7 +127,7 @@ No plan was run again for a better verdict.
 |---|---|
 | **Broken** in the rig | 39, and 54 but for the index being complete |
 | **Broken** by its case, and fixed since | 63, in that a big transaction that no slot reads was refused. The rig's `feed` held |
-| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 10 and 30 (an object that was missing), 31 and 32 (two old disks), 49 (a change in doubt), 59 (a restored trigger), 71, 73 |
+| **Broken** by the [known issues](../docs/reference/known-issues.md), whose cases were not run here | 10 and 30 (an object that was missing), 31 and 32 (two old disks), 49 (a change in doubt), 59 (a restored trigger), 71, 73 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 46, 50, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 38, 41, 43, 44, 48, 58 |
 | Held in the rig, and in their cases if they have any | 1–9, 11–23, 26–29, 33, 37, 56, 60–62, 64–66, 68–70 |
@@ -237,7 +237,7 @@ No plan was run again for a better verdict.
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig | 39; and 49 and 50, by one error each |
-| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 31, 32, 48, 54, 59, 71, 73 |
+| **Broken** by the [known issues](../docs/reference/known-issues.md), whose cases were not run here | 31, 32, 48, 54, 59, 71, 73 |
 | **Unsure**, which is no pass | 34, 35, 36, 45, 46, 51, 52 |
 | What was run passes, but the known issues admit a remainder | 21, 27, 38, 41, 43, 44 |
 | Held in the rig, and in their cases if they have any | 1–20, 22, 23, 26, 28–30, 33, 37, 56, 60–66, 68–70 |
@@ -268,7 +268,7 @@ They were read by someone who did not change them, and tried on PostgreSQL 15.
 
 | Change | Judgement |
 |---|---|
-| `a-functions-literal-follows-the-time-zone` was removed | Right. After `SET TIME ZONE`, PL/pgSQL kept the old value, but gave the new one after `DISCARD PLANS`, a change of `search_path`, or another connection's `CREATE SCHEMA`. `CREATE TABLE` and `ANALYZE` did not change it. So PostgreSQL may give our answer at any call, and always does on a fresh connection. The old case did get one answer from an idle server, and `docs/sql.md` rightly keeps the difference. Functions in SQL, quoted or with `RETURN`, agree with ours. |
+| `a-functions-literal-follows-the-time-zone` was removed | Right. After `SET TIME ZONE`, PL/pgSQL kept the old value, but gave the new one after `DISCARD PLANS`, a change of `search_path`, or another connection's `CREATE SCHEMA`. `CREATE TABLE` and `ANALYZE` did not change it. So PostgreSQL may give our answer at any call, and always does on a fresh connection. The old case did get one answer from an idle server, and `docs/using/sql.md` rightly keeps the difference. Functions in SQL, quoted or with `RETURN`, agree with ours. |
 | The cases of a record's field, an unused argument in a view, a draw beside a set, and a cursor's conditional subquery | Each old case has been fixed, and each new one shows what is left. The README still names them. |
 | `an-old-jdbc-array-starts-at-one.py` | As strict, by reading. The old statement is now refused, and the new one wants the same element of the stored array. |
 
@@ -324,7 +324,7 @@ No plan was run again for a better verdict. The two later fixes of jobs that loo
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | 34 |
-| **Broken** by a case of the [known issues](../docs/known-issues.md) | 10 and 62 (a refused literal), 18 and 72 (what 0.2 leaves), 27 (a lone log and its seal), 31 and 32 (two old disks), 41 (a removed seed), 43 (a rehearsal's snapshot), 49 (a join with the catalog), 50 (an idle block, until finalizing), 54 (an index on a hot value), 59, 71, 73 |
+| **Broken** by a case of the [known issues](../docs/reference/known-issues.md) | 10 and 62 (a refused literal), 18 and 72 (what 0.2 leaves), 27 (a lone log and its seal), 31 and 32 (two old disks), 41 (a removed seed), 43 (a rehearsal's snapshot), 49 (a join with the catalog), 50 (an idle block, until finalizing), 54 (an index on a hot value), 59, 71, 73 |
 | **Broken** by [seeds of the simulator](bugs/seeds-and-mutants-after-the-fixes.md#a-second-run) that were not run here, though the rig held | 39, 46 |
 | **Broken** in this build and fixed since, though its cases pass | 57 ([a last agent](bugs/a-last-agent-loops-on-a-forgotten-row.md) and [an old function](bugs/an-old-function-loops-on-new-rows.md) could loop) |
 | **Unsure**, which is no pass | 35, 52 |
@@ -370,7 +370,7 @@ No plan was run again for a better verdict. The fixes from 30264672 on were not 
 | **Broken** in the rig, on a crowded machine | 34, 39, 49; and 48, by failovers of healthy nodes |
 | **Unsure**, which is no pass | 35, 36, 38, 45, 50, 51, 52 |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
-| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run here | All the others |
+| Held in the rig or in their cases, but for the [known issues](../docs/reference/known-issues.md), whose cases were not run here | All the others |
 
 - **34.** With all of a node's links but one cut, payments waited 3.8 s and a report 5.8 s, against controls of 0.64 and 1.1 s. Three healthy nodes had been failed over as slow in the two seconds before. On e3612c0 a report waited 3.0 s.
 - **39.** After the fifth second of a narrow link, payments waited 2.1 s and a report 4.2 s, against 0.32 and 0.61 s. On e3612c0 payments waited 2.4 s. As a lossy link recovered, the checker's load waited 4.5 s, against 0.99 s; that was not traced.
@@ -396,7 +396,7 @@ An optimised build. Beside the rig, probably twelve unloaded nodes of an earlier
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | None |
-| **Broken** by the [known issues](../docs/known-issues.md), whatever the rig found | 27, 31 and 32 (disks or a seal that are put back); 18 and 72 (what 0.2 leaves); 34, 39, 47 and 48 (crowded rows or machines, loss, ordered locks, many partitions); 38 (a loss soon after a needless failover); 41, 43, 49, 50, 54, 59, 71, 73 |
+| **Broken** by the [known issues](../docs/reference/known-issues.md), whatever the rig found | 27, 31 and 32 (disks or a seal that are put back); 18 and 72 (what 0.2 leaves); 34, 39, 47 and 48 (crowded rows or machines, loss, ordered locks, many partitions); 38 (a loss soon after a needless failover); 41, 43, 49, 50, 54, 59, 71, 73 |
 | **Unsure**, which is no pass | 30, since a block that is rolled back may see rows newer than its catalog, which is known only from the code; 45, which held here, but not in every seed of the simulator |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
 | Held in the rig or in their cases | All the others |
@@ -442,7 +442,7 @@ Safety verdicts count in full; the waits need an idle machine. No plan was run a
 | **Broken** in the rig's record | 1, 14 and 15, by that payment, and with them 5, since a resend would find no key and pay again; 48, by failovers of nodes that were only short of CPU |
 | **Unsure**, which is no pass | 34, 35, 36, 39, 45, 46, 49 to 52, and 54 but for the index being complete |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need idle or real machines; 72 and 74, whose `make` targets were not run |
-| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run here | All the others |
+| Held in the rig or in their cases, but for the [known issues](../docs/reference/known-issues.md), whose cases were not run here | All the others |
 
 - **1, 14 and 15.** A `hot` payment began 36 ms before five nodes were cut in halves for 2.6 s, and was acknowledged 0.58 s into the cut, just after the first failovers. At the close the wallet and the hot row include it,
   but `rig_payments` lacks its row, and with it version 8962 of that hot row. That gap is what `once` reports: nothing was applied twice. A power cut of all came 4 s after the cut healed, and other faults later.
@@ -489,7 +489,7 @@ The clock jumps ran beside its last two plans. The other rows ran before it, sid
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | 34 |
-| **Broken** by the [known issues](../docs/known-issues.md), whatever the rig found; their cases were not run here | 1, 5, 12, 14, 15, 18 and 72 (while a node runs 0.2); 27, 31 and 32 (disks or a seal that are put back); 38, 39, 41, 43, 45, 47 to 50, 54, 59, 67, 71, 73 |
+| **Broken** by the [known issues](../docs/reference/known-issues.md), whatever the rig found; their cases were not run here | 1, 5, 12, 14, 15, 18 and 72 (while a node runs 0.2); 27, 31 and 32 (disks or a seal that are put back); 38, 39, 41, 43, 45, 47 to 50, 54, 59, 67, 71, 73 |
 | **Unsure**, which is no pass | 35, since those reports may have waited for the lost machine's locks |
 | Not judged | 25 and 42, which are tried by hand; 40, 53 and 75, which need a benchmark or real machines; 74 |
 | Held in the rig or in their cases | All the others |
@@ -524,7 +524,7 @@ An optimised build. The 32 cores were 0 to 9% idle, at a load of 54 to 190, to w
 | Verdict | Promises |
 |---|---|
 | **Broken** in the rig's record | 44 and 48; 34, by the waits as a machine returns; 49 |
-| **Broken** by the [known issues](../docs/known-issues.md), whose cases were not run here | 77, 80 and 84, among others |
+| **Broken** by the [known issues](../docs/reference/known-issues.md), whose cases were not run here | 77, 80 and 84, among others |
 | **Unsure**, which is no pass | 35, 36, 39, 45, 50 to 52, 54 but for the index being complete; and 58, by those 148 MiB |
 | Not judged | 25, 40, 42, 53, 72, 74, 75, 81, 82 and 85; 80, 83 and 84 under random faults |
 | Held in the rig or in their cases | All the others |
@@ -544,7 +544,7 @@ An optimised build. The 32 cores were 0 to 9% idle, at a load of 54 to 190, to w
   So no regression was shown, but neither comparison was as starved.
 - **44 again.** After `move-and-kill` there was no ring. Partitions moved to the new node at one in three seconds, and ten were left. That was not traced, or tried on 0.3.
 - **49.** Side by side at a load of about 65, changes of tables cost a payment 1.2 s, and 0.82 s on 0.3. Both had failovers, so neither is judged.
-- **The case that fails** subscribes an archive with `copy_data = false`. Expiry is now [paused](../docs/operations.md#paused-expiry) until somebody resumes it, so its rows never go. With that one call added, it passes. The changelog gives that step.
+- **The case that fails** subscribes an archive with `copy_data = false`. Expiry is now [paused](../docs/using/expiry.md#paused-expiry) until somebody resumes it, so its rows never go. With that one call added, it passes. The changelog gives that step.
 - The rig says `held backup` when a plan names that act, even if it ended first. Only seed 23769 really tried a backup. The checker's load ends on time, and most plans outlasted it.
 
 ### What the documents promise less than at bcdd59e6
@@ -620,7 +620,7 @@ The 32 cores were at a load of 140 to 350, to which these runs added much. Safet
 | **Broken**, and fixed | 34, 37, 57, 72 and 104, by the hang; 44 and 61, by a clock that is years ahead |
 | **Unsure**, which is no pass | 35, 36, 49 to 52, 54, 90 and 94 |
 | Not judged | 25, 40, 42, 53, 74, 75, 80 to 85, 93, 95, 97, 98; 92 but for the drain; 101 with `real_time_order = false` |
-| Held in the rig or in their cases, but for the [known issues](../docs/known-issues.md), whose cases were not run | All the others |
+| Held in the rig or in their cases, but for the [known issues](../docs/reference/known-issues.md), whose cases were not run | All the others |
 
 - **The hang.** In `upgrade`, the only node of 0.4 stopped answering peers, clients and HTTP, half a second after a killed node of 0.3 had restarted. It had four cores, at cluster version 3.
   It logged nothing, and was still hung 90 s later. The others failed it over and went on. It was reproduced, and [is fixed](bugs/a-deadlock-trace-circles-before-version-4.md); the rig was not run on the fix.
@@ -837,7 +837,7 @@ A reader who had not written the changes judged them.
 | Nodes killed in turn need no operator; a monitor sees no constants; a timeout counts for one statement; one 42501 is 40001 | Reversed on purpose, and as exact. The refusal is still tested for nodes that crash together. |
 | The checker's storm, `rivals.rs`, `outcomes.rs`, `backlogs.rs`, `flaws.rs`, `subscribing.rs`, `random_losses.rs`, the rig's missing votes | Stricter: less vouching, and more assertions and seeds. |
 | The clone and full-store tests, the engine's test clock, the epochs' model, mutants, moved tests | As strict. The clone test now clears its spool, but also bounds the manifests. |
-| `docs/promises.md` | Wider for stopped nodes. The old-disk exception now also names a "drained or too slow" arbiter: **narrower in words,** though both were known issues. |
+| `docs/concepts/promises.md` | Wider for stopped nodes. The old-disk exception now also names a "drained or too slow" arbiter: **narrower in words,** though both were known issues. |
 
 Read from fb696cc6 to c0922282. Nothing was run.
 The test in the first row now runs, and the case of a change in doubt is back as it was.
@@ -972,7 +972,7 @@ These were left. The first three have [since been settled](expiry-permission.md#
 - `pg_restore --data-only` pauses nothing, since it is a plain `COPY`. The manual now says so.
 - Resuming one partition ends its parent's pause for unpublished partitions that are made later. The stored form has no exceptions, and the manual promises nothing for those.
 - A parent's owner can resume a partition of another owner. It can drop that partition too.
-- The ten refusals are of three kinds, all in [the manual](../docs/sql.md#what-is-refused): a write under a loop that locks in a correlated subquery; a record of other columns in an arm of `AND`, `CASE` or `coalesce` that is not needed;
+- The ten refusals are of three kinds, all in [the manual](../docs/reference/differences.md#what-is-refused): a write under a loop that locks in a correlated subquery; a record of other columns in an arm of `AND`, `CASE` or `coalesce` that is not needed;
   and a polymorphic `OUT` parameter over an array of a domain with a precision. 0.5 answered those ten rightly.
 - `(coalesce(t, t)).x` and the like read the first `x`. PostgreSQL cannot find any field of such a value.
 
@@ -1223,7 +1223,7 @@ What held:
 | Their conditions | Generated columns, a `CHECK` that is reached, `NOT NULL`, lengths, policies on either column, and values from subqueries or stable functions. A new index, column, type or publication, a delete and a new key, each under load | Counts and values were right. No wrong row was stored |
 | Keys checked in shares | Deletes, new keys and `TRUNCATE` of the hot row, with no action, `CASCADE` and `SET NULL`; `CASCADE` also with kills | No orphan, and the counter equaled its children. 9,900 jobs ran in shares without kills. The count with kills is unknown, since a restart resets it |
 
-About one in six of the blocks that did more than insert got `40P01`. The test kept changing its statement, so that each was among "the first few" of [the manual](../docs/sql.md).
+About one in six of the blocks that did more than insert got `40P01`. The test kept changing its statement, so that each was among "the first few" of [the manual](../docs/using/sql.md).
 
 Not tried: S3, a full disk, encryption, power cuts, mixed releases, deferred keys in shares, `--cold-rows real`, and the checker's `--beside doors`.
 

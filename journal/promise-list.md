@@ -1,6 +1,6 @@
 # What is promised, and whether it held
 
-At f939824, before the work on release 0.3. Sources: **B** and **P** the requirements that the design began with, **R** the README, **D***n* promise *n* of `docs/promises.md`, and other pages of `docs/` by name.
+At f939824, before the work on release 0.3. Sources: **B** and **P** the requirements that the design began with, **R** the README, **D***n* promise *n* of `docs/concepts/promises.md`, and other pages of `docs/` by name.
 A check in `code` is a verdict of [the fault rig](../tests/faults/README.md), `tests/faults/run`, with its plan in brackets if only one tries it. "+ *work*" is the checker's `--beside`, which the rig runs. *bugs* is a case written for one finding.
 
 **held** means that the rig found no breach in 69 trials, with 626 acts and 3.9 million acknowledged transactions, on one busy machine. **BROKEN** names findings in [`bugs/`](bugs/README.md), whose own reproductions are the

@@ -5,7 +5,7 @@
 **The question.** [The last comparison](the-rebuilt-path-measured.md) had a busy host, and the code has changed since. Which targets does the release meet?
 
 **The answer.** By the medians, flat out it does 2.4 times what 0.3 does, 3.8 times with `production`, and 50 times what PostgreSQL does. That is 3.0 times [the baseline's](baseline.md) recorded 136,777, which was not rerun, so that ratio is rough.
-It held 220,000 tx/s for a minute three times, with a p99 under 10 ms in two. **It misses the targets for user time, instructions, and TLS with expiry.** [The benchmarks](../docs/benchmarks.md#one-machine) list the targets and the commands.
+It held 220,000 tx/s for a minute three times, with a p99 under 10 ms in two. **It misses the targets for user time, instructions, and TLS with expiry.** [The benchmarks](../docs/reference/benchmarks.md#one-machine) list the targets and the commands.
 
 ### Method
 
@@ -59,7 +59,7 @@ In the other 29 runs nothing failed or was retried, and the books were right.
   That is 1.8 or 1.9 for each payment, which writes about 1.33: they were removing what the faster warm-up wrote. A steady state may be better, and was not measured.
 - **Light load costs more CPU than it did.** At 20,000 tx/s the nodes keep 13 or 14 cores busy, where 0.3 keeps 8 or 9. They poll before they sleep.
 - **Five seconds are short.** The only long run flat out, [of ten minutes](the-runtimes-targets.md) with expiry, was of an earlier build.
-- **None of this holds for separate machines.** [On 200](../docs/benchmarks.md#separate-machines) the target for p99 was missed, and a zone's loss at the peak collapsed the cluster.
+- **None of this holds for separate machines.** [On 200](../docs/reference/benchmarks.md#separate-machines) the target for p99 was missed, and a zone's loss at the peak collapsed the cluster.
 
 ## A thousand nodes on one machine
 

@@ -20,7 +20,7 @@ node, a payment took 10.7 ms. A node's thread used a third of a core, and the tu
 
 | Tried | Result | |
 |---|---|---|
-| **A client that goes straight to the home** | p50 a quarter lower, and a quarter fewer packets | [Kept](../docs/clients.md#going-straight-to-the-coordinator) |
+| **A client that goes straight to the home** | p50 a quarter lower, and a quarter fewer packets | [Kept](../docs/using/clients.md#going-straight-to-the-coordinator) |
 | The node spins for 1 ms before it sleeps | 9.6 ms against 11.1 once. Then, in turn: 18.9, 17.5, 23.8 against 17.4, 16.5, 22.0 | Dropped |
 | The same for 0.15 ms | 17.8, 26.9, 24.8 in those turns | Dropped |
 | No core ever idles, to spare all wake-ups | 49 ms, and the bare trip 3.0 ms | Dropped |
@@ -70,7 +70,7 @@ A waiter that holds nothing now [stands back](deadlocks.md#standing-back), which
 
 **Loading.** Every batch of a `COPY` prepared in all 3,264 partitions, for six rows in each. The loader now sorts its rows
 by partition, and 204 nodes on 12 machines load in 1 s instead of 20. The server cannot do that for a client, since a `COPY`
-is one transaction; [the clients' guide](../docs/clients.md#going-straight-to-the-coordinator) says what to do.
+is one transaction; [the clients' guide](../docs/using/clients.md#going-straight-to-the-coordinator) says what to do.
 
 **The read.** With 199 peers nearly all glimpses had been spoilt. We suspected that homes hear too seldom from each node. That
 was half right: what matters is having heard *since the last report*, which frees every key at once, and each run begins with one.

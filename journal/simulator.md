@@ -2,7 +2,7 @@
 
 **The problem.** The protocols were written in one go and had never run. Their faults hide in windows
 of microseconds, which a test on real processes hits by luck and cannot repeat.
-[docs/testing.md](../docs/testing.md) says what the simulator does; this says why, and what it found.
+[docs/internals/testing.md](../docs/internals/testing.md) says what the simulator does; this says why, and what it found.
 
 ## Choices
 

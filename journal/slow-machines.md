@@ -51,7 +51,7 @@ for 25 s. Syncs were delayed by a preloaded `fdatasync`, and packets dropped by 
 | One node loses 30% | under 1 s | 0.6 s | the same |
 | All four disks, 500 ms a sync | never | 24 s, as the load queued | none |
 
-[long-waits.md](long-waits.md#slow-machines-and-links) has later runs. The simulator's figures are in [docs/testing.md](a-million-seeds.md#the-long-run). Its network is harsher
+[long-waits.md](long-waits.md#slow-machines-and-links) has later runs. The simulator's figures are in [docs/internals/testing.md](a-million-seeds.md#the-long-run). Its network is harsher
 than loopback: each loss costs a whole time-out of 200 ms.
 
 ## What went wrong on the way

@@ -6,7 +6,7 @@ A backup goes through one connection at 13 MiB/s, and starts again at any failov
 Since [every record has a clock](tickets.md), the records up to one reading are a state that a power failure could have left. So the archive need not understand transactions. It cannot skip records either,
 since [a commit may only name its slot](the-stream-and-the-slots.md): a restore applies all of them to `Rows`, and ordinary recovery does the rest.
 
-The manual is [docs/archive.md](../docs/archive.md), and the layout is in `crates/archive/src/format/mod.rs`.
+The manual is [docs/operating/archive.md](../docs/operating/archive.md), and the layout is in `crates/archive/src/format/mod.rs`.
 
 ## Shipping
 

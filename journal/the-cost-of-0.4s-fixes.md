@@ -9,7 +9,7 @@ A payment that reads a hot row and then draws an id is **14 times slower**.
 ## Method
 
 0.3 (`bcdd59e6`) and 0.4 at `1c4c5c5a` ran in turn, three times, with no warm-up, on a VM with 32 cores (AMD EPYC) that ran nothing else. Each was built by its own `make build`.
-[The benchmarks](../docs/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out.
+[The benchmarks](../docs/reference/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out.
 [Kestrel was run again](#kestrel-again-at-495e80b2) on a later commit. No fix is measured by itself, except that `CACHE 1000` turns the ordering off.
 
 The host had other tenants. These are the seconds that the VM's CPUs together waited for it in each round. 0.4's rounds include PostgreSQL's trials.

@@ -10,7 +10,7 @@ By the medians, four nodes do 1.5 times what 0.3 did on sixteen, and 1.6 times w
 ## Method
 
 0.3 (`bcdd59e6`) and 0.4 at `f077cd9b` ran in turn, three times, on a VM with 32 cores (AMD EPYC) that ran nothing else. Each was built by its own `make build`, in 591 s and 315 s, and both made their profile.
-Every trial had a fresh database. [The benchmarks](../docs/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out. No change is measured by itself.
+Every trial had a fresh database. [The benchmarks](../docs/reference/benchmarks.md#one-machine) have the commands. No transaction failed, every check of the results passed, and no run is left out. No change is measured by itself.
 
 The host had other tenants. *Stolen* is the seconds that the VM's CPUs together waited for it. It is known for a round, not for each trial. The trials ran in the order of the tables, except that PostgreSQL's Kestrel came before ours.
 

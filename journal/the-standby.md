@@ -3,7 +3,7 @@
 ## The problem
 
 A restore from [the archive](the-archive.md) takes as long as the rows are large, and needs an archive that may have gone with its region. Promotion should take under 10 s, at any size.
-The manual is [docs/standby.md](../docs/standby.md).
+The manual is [docs/operating/standby.md](../docs/operating/standby.md).
 
 ## Where the rows are
 

@@ -49,7 +49,7 @@ None is worth a change. The measured ratio of 1.5 was at 128 clients, and the mo
 ## Not built
 
 A gateway could itself update a row that its block has read `FOR UPDATE`, and send the write with the commit. That would spare 11 of a new order's 18 trips.
-But its `UPDATE 1` could then rest on a row whose lock a failover has lost, which [the promises](../docs/promises.md) rule out.
+But its `UPDATE 1` could then rest on a row whose lock a failover has lost, which [the promises](../docs/concepts/promises.md) rule out.
 
 ## Attack
 

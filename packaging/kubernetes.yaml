@@ -1,4 +1,4 @@
-# Shardline in three zones, with a StatefulSet for each. docs/deploying.md has the steps.
+# Shardline in three zones, with a StatefulSet for each. docs/operating/deploying.md has the steps.
 # Change the image, the zones' names, the resources and the disks' size.
 apiVersion: v1
 kind: List

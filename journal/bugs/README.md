@@ -1,7 +1,7 @@
 # Bugs
 
 Each page tells how a bug of release 0.2 (f939824), 0.3 (bcdd59e6) or 0.4 (c15f16f2) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-What is still open is in the [known issues](../../docs/known-issues.md).
+What is still open is in the [known issues](../../docs/reference/known-issues.md).
 
 ## What the fixes cost together
 

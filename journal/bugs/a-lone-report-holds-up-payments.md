@@ -8,7 +8,7 @@ With no fault, a payment waited for all that was left of a report of 5 s, if the
 - names its rows by keys or an index, even as one message `BEGIN READ ONLY; …; COMMIT`;
 - calls a function that has `EXECUTE`, even a `STABLE` one, or follows `set_config`.
 
-That breaks the promise that `BEGIN READ ONLY` [holds no locks](../../docs/clients.md#transactions).
+That breaks the promise that `BEGIN READ ONLY` [holds no locks](../../docs/concepts/transactions.md).
 If `BEGIN READ ONLY` is sent by itself first, and no `COMMIT` with the report, the payment takes 0.04 s at most.
 
 ## Cause

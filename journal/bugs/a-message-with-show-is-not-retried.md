@@ -4,7 +4,7 @@ Found by a tester of the core, census-2. 0.4 has it too.
 
 ## How it showed
 A transaction was sent as one message, with a `SHOW`, or a `DECLARE` and a `FETCH`, after its update. Another node was killed, and it got `40001`, "locks were lost". Nothing of it was saved.
-The server should have run it again, as it does with a `SELECT` in their place. They are not among [the exceptions](../../docs/clients.md#transactions).
+The server should have run it again, as it does with a `SELECT` in their place. They are not among [the exceptions](../../docs/concepts/transactions.md).
 
 ## Cause
 Not confirmed. The session probably answers those statements itself, so that the message runs as a block. No fix was tried.

@@ -1,6 +1,6 @@
 # A promotion gave up on a crossing too soon, or never
 
-Found by a tester of the standby, standby-1, standby-5 and standby-6. All came with [the crossing of gaps](../../docs/standby.md#watching-and-mending).
+Found by a tester of the standby, standby-1, standby-5 and standby-6. All came with [the crossing of gaps](../../docs/operating/standby.md#when-the-archive-has-a-gap).
 
 ## How it showed
 1. A node restarted as it loaded the copy from beyond a gap. `promote` then succeeded as of before the gap, with 100 of 200 rows, though the archive was whole.

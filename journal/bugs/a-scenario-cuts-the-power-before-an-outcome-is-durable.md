@@ -26,7 +26,7 @@ The mutants `onlookers`, `roll-call`, `new-logs-forget`, `put-back-forgets` and 
 Somebody who did not write the change checked it: **the old scenario was wrong, and the new one is as strict.**
 
 Without the added commit the seed still sticks. Its trace shows the outcome reach the system partition's primary at 0.241 s, and three machines lose power at 0.245 s, the coordinator's replicas among them.
-No answer is wrong and nothing is lost. The client waits for a lock of that transaction, and [the promises](../../docs/promises.md) let data be unavailable until several stopped machines return.
+No answer is wrong and nothing is lost. The client waits for a lock of that transaction, and [the promises](../../docs/concepts/promises.md) let data be unavailable until several stopped machines return.
 A real cluster can do the same, and then every partition that needs that lock waits too, though its own replicas are up.
 
 The added commit comes after the disks are copied, so it might have let the third node see by itself that they are old. It does not: with the other branches of the scenario skipped,

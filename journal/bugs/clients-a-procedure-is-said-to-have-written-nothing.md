@@ -7,7 +7,7 @@ again from its start", or for `08007` that it takes effect whole or not at all. 
 
 ## Fix
 
-The hint now says that the earlier parts stay, and so does the table of errors in `docs/clients.md`. The code is unchanged, as PostgreSQL
+The hint now says that the earlier parts stay, and so does the table of errors in `docs/using/clients.md`. The code is unchanged, as PostgreSQL
 also gives `40001` and `40P01` for a later part. So a loop that retries every `40001` must still be kept from such a call.
 
 ## Test

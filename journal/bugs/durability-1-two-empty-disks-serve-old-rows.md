@@ -19,7 +19,7 @@ epoch's nodes are lost, new or old. The same goes for one, if it was promised an
 A new member sends nothing until its first directory is synced, or a crash would make it count as a lost disk.
 
 **What no fix can do.** On three machines, take a third node that was away, and two lost disks of which one is an old copy that shows no gap. Every byte on the three
-disks is then as after a power cut with at most one lost disk, which must be served. That is the case of "no third machine" in `docs/promises.md`.
+disks is then as after a power cut with at most one lost disk, which must be served. That is the case of "no third machine" in `docs/concepts/promises.md`.
 
 ## Test
 

@@ -13,7 +13,7 @@ A node decodes each new schema as it is first needed (`stamped_database`, in `sq
 so they all end late. Of 39,858 loads, 28,984 were thrown away. Those took 75 ms on average, and up to 1.5 s; the others took 9 ms.
 
 A message with a `NOTIFY` runs as a block, so it can meet a new schema three times or more: as it is planned, in its step, and in that step's second run. It also waits, at each of its two steps,
-for [a change that is in doubt](../../docs/known-issues.md), and for partitions that are closed for their moves back to the node that has woken.
+for [a change that is in doubt](../../docs/reference/known-issues.md), and for partitions that are closed for their moves back to the node that has woken.
 How the 1.4 s were divided on a quiet machine was not measured.
 
 The same went for what is made from a schema: each session compiled the table's checks, the function and the plan for itself. With a table of 40 checks that was nearly all of the wait.

@@ -1,7 +1,7 @@
 # An open transaction saw two definitions of a function
 
 ## How it showed
-A block called a function, another transaction read a row and replaced the function, and the block then wrote that row. Both committed. `docs/limits.md` listed it.
+A block called a function, another transaction read a row and replaced the function, and the block then wrote that row. Both committed. `docs/reference/limits.md` listed it.
 
 ## Cause
 Only views were validated at a block's later steps, and only those that it had used on its gateway.

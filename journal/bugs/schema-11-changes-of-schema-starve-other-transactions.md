@@ -1,7 +1,7 @@
 # Changes of schema starved other transactions
 
 ## How it showed
-A payment that queued for a row never ended while a function that nobody called was replaced five times a second. A role with no rights could do the same with its temporary tables. This is also `promises-3`, and the 15.8 s of `docs/promises.md`.
+A payment that queued for a row never ended while a function that nobody called was replaced five times a second. A role with no rights could do the same with its temporary tables. This is also `promises-3`, and the 15.8 s of `docs/concepts/promises.md`.
 
 ## Cause
 A superuser's redefinition, any change of a role, and the 65th altered table restarted every statement. Nothing protected the next attempt.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The gate of `docs/clients.md` made a temporary table with the name of one that `tap` writes. Its default ran as the superuser. With a
+The gate of `docs/using/clients.md` made a temporary table with the name of one that `tap` writes. Its default ran as the superuser. With a
 temporary `wallets` it rode for nothing. A role with a schema did the same by its `search_path`.
 
 ## Cause

@@ -17,7 +17,7 @@ At first that missed strings with escapes or tagged quotes, a row's text, a `DEC
 whatever its quotes. A set operation settles its strings as any cast does, which also mends **a view** with such a `UNION`: it had followed each reader's zone.
 A view that was made earlier still does, since its author's zone was not kept.
 
-A function's body, whose plan is not a session's own, and `'now'` and the like are read at each execution, as [the documents](../../docs/sql.md) say.
+A function's body, whose plan is not a session's own, and `'now'` and the like are read at each execution, as [the documents](../../docs/using/sql.md) say.
 
 The text of a row that also has a `regclass` was missed as well, since its name could not be read as a number. It is now read and written back as a name.
 

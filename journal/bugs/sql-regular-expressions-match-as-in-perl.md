@@ -23,4 +23,4 @@ are refused.
 ## Cost
 
 Such patterns take longer to compile and to match, within the same bound on work. An index, a generated column or a partition key
-that uses one may have to be [rebuilt](../../docs/operations.md#upgrading). Not measured.
+that uses one may have to be [rebuilt](../../docs/operating/upgrade.md). Not measured.

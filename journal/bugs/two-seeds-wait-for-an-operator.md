@@ -30,4 +30,4 @@ The simulator is unchanged, so `shardline-simulator trace SEED` still fails for 
 
 In both, the cluster counted as whole by `Status::problems` shortly before the power cut. Whether the mark was due or written by then was not traced.
 
-The known issues name this wait, but [the promises](../../docs/promises.md) do not: where one disk is lost and other machines stop too, they ask only that those return.
+The known issues name this wait, but [the promises](../../docs/concepts/promises.md) do not: where one disk is lost and other machines stop too, they ask only that those return.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Has a release store the SQL in sql/, and packs its files into archives/. See docs/upgrades.md."""
+"""Has a release store the SQL in sql/, and packs its files into archives/. See docs/internals/formats.md."""
 
 import argparse
 import os

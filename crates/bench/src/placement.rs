@@ -1,4 +1,4 @@
-//! Which nodes hold a key, worked out as any application could (`docs/clients.md`).
+//! Which nodes hold a key, worked out as any application could (`docs/using/clients.md`).
 //!
 //! It is only ever a hint. Whichever node is asked, the cluster finds the rows and gives the same
 //! answer, so a map that is out of date costs a round trip and nothing else.

@@ -1,4 +1,4 @@
-//! A black-box check of `docs/promises.md`. It shares no code with the database, and knows only
+//! A black-box check of `docs/concepts/promises.md`. It shares no code with the database, and knows only
 //! what a client can know: what it sent, what came back, and when.
 //!
 //! [`record`] drives any server that speaks PostgreSQL's protocol and writes a [`history`].

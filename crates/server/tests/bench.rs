@@ -79,7 +79,7 @@ fn kill_a_node_under(flags: &str) {
     assert!(result["apart_ms"].is_object(), "{result}");
 }
 
-/// Applications are told this rule in `docs/clients.md`, so it must not change.
+/// Applications are told this rule in `docs/using/clients.md`, so it must not change.
 #[test]
 fn a_client_can_work_out_a_keys_partition() {
     let cluster = Cluster::start(1);

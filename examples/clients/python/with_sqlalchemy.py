@@ -40,8 +40,8 @@ def pay(engine, request_id, amount):
                 session.get(Purse, 2).balance += amount
             return "paid"
         except OperationalError as error:
-            # 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-            if error.orig.sqlstate not in ("40001", "08007", None):
+            # 40001, 40P01, 57P01: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+            if error.orig.sqlstate not in ("40001", "40P01", "57P01", "08007", None):
                 raise
             time.sleep(0.05 * attempt)
     raise TimeoutError(f"the outcome of {request_id} is not known yet")

@@ -31,7 +31,7 @@ impl ClusterVersion {
     pub const RELEASE_0_5: ClusterVersion = ClusterVersion(5);
     /// Every format that release 0.6 added. Each says so in its own comment.
     pub const RELEASE_0_6: ClusterVersion = ClusterVersion(6);
-    /// That of this release. `docs/upgrades.md` says when and how to add one.
+    /// That of this release. `docs/internals/formats.md` says when and how to add one.
     pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_6;
 }
 

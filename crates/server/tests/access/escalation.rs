@@ -8,7 +8,7 @@ use postgres::Client;
 use super::{PASSWORD, code, log_in};
 use crate::harness::{Cluster, ask, shardline, succeed};
 
-/// With the superuser, the gate of `docs/clients.md`, and a role that owns a schema.
+/// With the superuser, the gate of `docs/using/clients.md`, and a role that owns a schema.
 fn with_roles() -> (Cluster, Client, Client, Client) {
     let cluster = Cluster::start_with(2, &["--partitions", "16"]);
     let mut admin = cluster.connect(0);

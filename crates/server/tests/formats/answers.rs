@@ -17,7 +17,7 @@ use crate::samples::{encoded, hex};
 
 pub const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/answers.txt");
 
-/// The starts of the lines that this release changes on purpose. `docs/operations.md` must tell
+/// The starts of the lines that this release changes on purpose. `docs/operating/install.md` must tell
 /// the operator what to rebuild, and a new function must be refused until the cluster is finalized.
 const CHANGED: &[&str] = &[];
 
@@ -108,5 +108,5 @@ fn functions_casts_and_keys_are_those_of_the_previous_release() {
     let [recorded, current] = [&recorded, &current].map(|it| BTreeSet::from_iter(it.lines()));
     let mut changes = Vec::from_iter(recorded.symmetric_difference(&current));
     changes.retain(|line| !CHANGED.iter().any(|start| line.starts_with(start)));
-    assert!(changes.is_empty(), "{changes:#?}\n\nSee \"Changing an answer\" in docs/upgrades.md.");
+    assert!(changes.is_empty(), "{changes:#?}\n\nSee \"Changing an answer\" in docs/internals/formats.md.");
 }

@@ -1,4 +1,4 @@
-//! Keeps what is sent and stored readable by the previous release; see `docs/upgrades.md`.
+//! Keeps what is sent and stored readable by the previous release; see `docs/internals/formats.md`.
 //!
 //! `released.txt` lists that release's formats. All must still be as they were, and any other must
 //! say that it waits for the next cluster version.
@@ -47,7 +47,7 @@ fn no_format_has_changed_without_a_new_cluster_version() {
         breaches.is_empty(),
         "{}\n\nThe previous release could not share a cluster with this one. Leave its types as they \
          are, and add a last variant or a new type, whose doc comment says \"Since cluster version \
-         N\" and which is used only from that version on. See docs/upgrades.md.",
+         N\" and which is used only from that version on. See docs/internals/formats.md.",
         breaches.join("\n")
     );
 }

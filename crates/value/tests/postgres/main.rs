@@ -198,7 +198,7 @@ fn call_query(name: &str, arguments: &[String]) -> String {
     }
 }
 
-/// Where we differ on purpose. Each is listed in `docs/sql.md`.
+/// Where we differ on purpose. Each is listed in `docs/using/sql.md`.
 fn is_known_difference(query: &str, theirs: &Outcome) -> bool {
     let has = |parts: &[&str]| parts.iter().any(|part| query.contains(part));
     let fails_with = |code: &str| theirs.as_ref().is_err_and(|theirs| theirs == code);

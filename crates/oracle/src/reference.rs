@@ -15,17 +15,24 @@ use tempfile::TempDir;
 /// PostgreSQL will not run as root, so then it runs as `nobody`.
 const NOBODY: u32 = 65_534;
 
-/// Listens only on a socket in its own directory, and stops when dropped.
+/// Listens on a socket in its own directory, and stops when dropped.
 pub struct Reference {
     server: Child,
     programs: PathBuf,
     directory: TempDir,
+    port: u16,
 }
 
 impl Reference {
     /// Starts the PostgreSQL 15 whose programs are in `$POSTGRES_BIN`, or else Debian's. On a Debian
     /// that ships another version, which differs in details, this says so and returns `None`.
     pub fn start() -> Result<Option<Self>> {
+        Self::start_on(None)
+    }
+
+    /// With a port, it also listens on loopback.
+    pub fn start_on(port: Option<u16>) -> Result<Option<Self>> {
+        let (host, port) = port.map_or(("", 5432), |port| ("127.0.0.1", port));
         let debian = Path::new("/usr/lib/postgresql");
         let programs = match std::env::var_os("POSTGRES_BIN") {
             Some(programs) => programs.into(),
@@ -47,11 +54,11 @@ impl Reference {
             .context("cannot run initdb: install postgresql-15, or set POSTGRES_BIN")?;
         ensure!(created.status.success(), "initdb: {}", String::from_utf8_lossy(&created.stderr));
         let server = command(&programs, "postgres", home)?
-            .args(["-F", "-h", "", "-p", "5432", "--timezone=UTC", "--jit=off", "-k"])
+            .args(["-F", "-h", host, "-p", &port.to_string(), "--timezone=UTC", "--jit=off", "-k"])
             .arg(home)
             .stderr(Stdio::null())
             .spawn()?;
-        let reference = Self { server, programs, directory };
+        let reference = Self { server, programs, directory, port };
         let deadline = Instant::now() + Duration::from_secs(120);
         while let Err(error) = reference.connect() {
             ensure!(Instant::now() < deadline, "PostgreSQL did not start: {error:#}");
@@ -72,7 +79,11 @@ impl Reference {
 
     pub fn connect(&self) -> Result<Client> {
         let mut config = Client::configure();
-        config.host_path(self.directory.path()).user("shardline").dbname("postgres");
+        config
+            .host_path(self.directory.path())
+            .port(self.port)
+            .user("shardline")
+            .dbname("postgres");
         Ok(config.connect(NoTls)?)
     }
 }

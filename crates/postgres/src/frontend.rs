@@ -5,15 +5,23 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::server::danger::ClientCertVerifier;
 use shardline_admission::{Admission, DEFAULT_MAX_WAIT};
 use shardline_sql::{Roster, Sessions, SqlEngine};
 use shardline_transaction::Client;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
+use crate::hba::Rules;
 use crate::metrics::Metrics;
 use crate::session::statements::SharedStatements;
 use crate::tls::Tls;
+
+/// Who may log in, and whose certificates are believed. The two are replaced together.
+pub struct LoginRules {
+    pub rules: Rules,
+    pub verifier: Option<Arc<dyn ClientCertVerifier>>,
+}
 
 /// What an operator chooses about client connections.
 #[derive(Clone)]
@@ -22,6 +30,8 @@ pub struct Options {
     pub tls: Option<Arc<dyn Fn() -> Tls + Send + Sync>>,
     /// Lets the built-in superuser in without a password from anywhere, or with TLS only over loopback.
     pub insecure: bool,
+    /// Gives the current rules. They take the place of what the two above say about logins.
+    pub login_rules: Option<Arc<dyn Fn() -> Arc<LoginRules> + Send + Sync>>,
     pub max_connections: usize,
     /// How long a transaction may wait to start, before it is refused.
     pub max_queue_wait: Duration,
@@ -36,6 +46,7 @@ impl Default for Options {
         Options {
             tls: None,
             insecure: false,
+            login_rules: None,
             max_connections: 10_000,
             max_queue_wait: DEFAULT_MAX_WAIT,
             roster: Arc::default(),

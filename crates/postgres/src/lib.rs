@@ -16,6 +16,7 @@
 
 mod alarm;
 mod answers;
+mod authentication;
 mod batch;
 mod clock;
 mod command;
@@ -23,6 +24,7 @@ mod connection;
 mod dispatch;
 mod frontend;
 mod handshakes;
+mod hba;
 mod keepalive;
 mod link;
 mod metrics;
@@ -48,8 +50,9 @@ use std::rc::Rc;
 
 use alarm::Alarm;
 use connection::Connection;
-pub use frontend::{Frontend, Options};
+pub use frontend::{Frontend, LoginRules, Options};
 pub use handshakes::{CLIENT_HANDSHAKES, HandshakeThread};
+pub use hba::{Abilities, BadRules, Network, Rules};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};

@@ -1,31 +1,25 @@
-//! The start of a connection: TLS, who the client is, and the settings that it asks for.
-//!
-//! A failed login never tells whether the role exists, and nothing secret reaches the log.
+//! The start of a connection: TLS, the startup message, and the settings that it asks for.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
-use ring::hmac;
 use shardline_sql::{
-    Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, SUPERUSER, Scopes, Seat,
-    Settings, Verifier, audit, boolean,
+    Assignment, DATABASE, Identity, MOST_SESSIONS, RESTRICTED, Role, Scopes, Seat, Settings, audit,
+    boolean,
 };
 use shardline_transaction::Catalog;
-use shardline_value::{Context, SqlError, SqlState, Value, utf8};
+use shardline_value::{SqlError, SqlState, Value};
 
 use crate::frontend::Frontend;
 use crate::link::{Link, within};
-use crate::refusal;
-use crate::scram::{BOUND_MECHANISM, Binding, Challenge, MECHANISM};
 use crate::tls::Tls;
-use crate::wire::{Authentication, Body, Closed, Fields, violation};
+use crate::wire::{Authentication, Body, Closed, Fields};
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 /// A node that leads no partition may not have heard of a new database.
-const FRESH_CATALOG_WAIT: Duration = Duration::from_secs(1);
+pub const FRESH_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 /// Superusers may go over the limit by this many, so as to end the sessions that have reached it.
 const RESERVED_CONNECTIONS: usize = 3;
@@ -63,12 +57,12 @@ fn too_many_clients() -> SqlError {
     SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
 }
 
-struct Startup<'a> {
-    frontend: &'a Frontend,
-    link: &'a mut Link,
-    peer: SocketAddr,
+pub struct Startup<'a> {
+    pub frontend: &'a Frontend,
+    pub link: &'a mut Link,
+    pub peer: SocketAddr,
     /// Once the connection is encrypted.
-    tls: Option<Tls>,
+    pub tls: Option<Tls>,
 }
 
 impl Startup<'_> {
@@ -87,13 +81,13 @@ impl Startup<'_> {
         };
         self.check_room(true)?;
 
-        let proven = self.authenticate(&role).await?;
         let database = database.as_deref().unwrap_or(DATABASE);
+        let proven = self.authenticate(&role, database).await?;
         let login = self.open_session(&role, proven, database, is_replication, parameters).await;
         login.inspect_err(|_| self.audit_failure(Some(&role)))
     }
 
-    fn audit_failure(&self, user: Option<&str>) {
+    pub fn audit_failure(&self, user: Option<&str>) {
         // It is refused in any case.
         _ = audit(&[
             ("event", "login_failed".into()),
@@ -174,17 +168,16 @@ impl Startup<'_> {
         if let Some(current) = &self.frontend.options.tls
             && self.link.socket.begins_with_tls().await?
         {
-            self.link
-                .socket
-                .encrypt_directly(self.tls.insert(current()).sql_config.clone())
-                .await?;
+            let config = self.adopt(current());
+            self.link.socket.encrypt_directly(config).await?;
         }
         loop {
             let packet = self.link.socket.startup_packet().await?;
             let mut fields = Fields::new(&packet);
             match (fields.u32()?, &self.frontend.options.tls) {
                 (TLS_REQUEST, Some(current)) if self.tls.is_none() => {
-                    self.link.socket.encrypt(self.tls.insert(current()).sql_config.clone()).await?;
+                    let config = self.adopt(current());
+                    self.link.socket.encrypt(config).await?;
                 }
                 (TLS_REQUEST | GSS_REQUEST, _) => self.link.socket.send(b"N").await?,
                 (CANCEL_REQUEST, _) => {
@@ -194,6 +187,14 @@ impl Startup<'_> {
                 _ => return Ok(packet),
             }
         }
+    }
+
+    fn adopt(&mut self, mut tls: Tls) -> Arc<rustls::ServerConfig> {
+        let rules = self.frontend.options.login_rules.as_ref();
+        if let Some(verifier) = rules.and_then(|current| current().verifier.clone()) {
+            tls = tls.verifying_clients(verifier);
+        }
+        self.tls.insert(tls).sql_config.clone()
     }
 
     fn read_parameters(&mut self, packet: &[u8]) -> Result<Vec<(String, String)>, SqlError> {
@@ -239,52 +240,6 @@ impl Startup<'_> {
         limit + RESERVED_CONNECTIONS * usize::from(is_superuser)
     }
 
-    /// Returns the role, and the catalog that has it.
-    async fn authenticate(&mut self, name: &str) -> Result<(Rc<Catalog>, Role), Closed> {
-        let Frontend { options, client, engine, .. } = self.frontend;
-        let shuns_tls = options.tls.is_some() && self.tls.is_none();
-        let trusts_all = options.insecure && options.tls.is_none();
-        let is_trusted = !needs_password(name, self.peer.ip(), trusts_all, shuns_tls)?;
-        // A node with certificates is in earnest, and the users of its machine are strangers too.
-        let is_in_earnest = options.tls.is_some() && !options.insecure;
-        let needs_no_proof = is_trusted && !is_in_earnest;
-        // So the superuser gets in while the cluster is down.
-        let catalog = match needs_no_proof {
-            true => match tokio::time::timeout(FRESH_CATALOG_WAIT, client.fresh_catalog()).await {
-                Ok(Ok(fresh)) => fresh,
-                Ok(Err(_)) | Err(_) => client.catalog(),
-            },
-            false => client.fresh_catalog().await.map_err(refusal::failed)?,
-        };
-        let role = engine.role(&catalog, name)?.filter(|role| role.can_login);
-        let verifier = role.as_ref().and_then(|role| role.verifier.clone());
-        if needs_no_proof || is_trusted && verifier.is_none() {
-            if let Some(role) = role {
-                return Ok((catalog, role));
-            }
-        } else if let verifier = verifier.unwrap_or_else(|| self.decoy(name))
-            && self.challenge(&verifier).await?
-        {
-            // The client may have taken its time, and the role have been changed meanwhile.
-            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
-            let is_let_in = |role: &Role| {
-                role.can_login
-                    && role.verifier.as_ref().is_some_and(|it| it.stored_key == verifier.stored_key)
-                    && role.valid_until.is_none_or(|until| Context::default().clock() <= until)
-            };
-            if let Some(role) = engine.role(&catalog, name)?.filter(is_let_in) {
-                return Ok((catalog, role));
-            }
-        }
-        // Any other name is left out, since people type passwords there by mistake.
-        let user = engine.role(&catalog, name)?.map(|_| name);
-        tracing::warn!(peer = %self.peer, user, "a client failed to log in");
-        self.audit_failure(user);
-        self.frontend.metrics.borrow_mut().logins_failed += 1;
-        let message = format!("password authentication failed for user \"{name}\"");
-        Err(SqlError::new(SqlState::INVALID_PASSWORD, message).into())
-    }
-
     async fn confirmed_catalog(&self) -> Result<Rc<Catalog>, SqlError> {
         let fresh = tokio::time::timeout(FRESH_CATALOG_WAIT, self.frontend.client.fresh_catalog());
         fresh.await.ok().and_then(Result::ok).ok_or_else(|| {
@@ -292,55 +247,6 @@ impl Startup<'_> {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
         })
     }
-
-    /// A verifier that no password fits, and that looks the same at each try, on every node. The
-    /// cluster's id is random, and is told to nobody who has not logged in.
-    fn decoy(&self, name: &str) -> Verifier {
-        let key =
-            hmac::Key::new(hmac::HMAC_SHA256, &self.frontend.client.cluster_id().to_le_bytes());
-        Verifier::unmatchable(hmac::sign(&key, name.as_bytes()).as_ref())
-    }
-
-    async fn challenge(&mut self, verifier: &Verifier) -> Result<bool, Closed> {
-        let end_point = self.tls.as_ref().and_then(|it| it.end_point);
-        let bound = end_point.map(|_| format!("{BOUND_MECHANISM}\0")).unwrap_or_default();
-        let first = self.ask(Authentication::Sasl, &format!("{bound}{MECHANISM}\0\0")).await?;
-        let mut fields = Fields::new(&first);
-        let binding = match (fields.string()?, &end_point) {
-            (BOUND_MECHANISM, Some(end_point)) => Binding::To(end_point.as_ref()),
-            (MECHANISM, Some(_)) => Binding::Declined,
-            (MECHANISM, None) => Binding::NotOffered,
-            _ => return Err(violation("client selected an invalid SASL mechanism").into()),
-        };
-        let nonce = BASE64.encode(rand::random::<[u8; 18]>());
-        let challenge =
-            Challenge::new(verifier, binding, utf8(fields.value()?.unwrap_or_default())?, &nonce)?;
-        let last = self.ask(Authentication::SaslContinue, &challenge.text).await?;
-        let Some(proof) = challenge.check(utf8(&last)?)? else { return Ok(false) };
-        self.link.output.authentication(Authentication::SaslFinal, &proof);
-        Ok(true)
-    }
-
-    async fn ask(&mut self, step: Authentication, data: &str) -> Result<Body, Closed> {
-        self.link.output.authentication(step, data);
-        self.link.flush(None).await?;
-        self.link.socket.password_packet().await
-    }
-}
-
-/// Who is let in on their word, and who is not even heard out.
-fn needs_password(
-    role: &str,
-    from: IpAddr,
-    insecure: bool,
-    shuns_tls: bool,
-) -> Result<bool, SqlError> {
-    let trusted = insecure || from.to_canonical().is_loopback();
-    if shuns_tls && !trusted {
-        let error = forbidden("connections from other machines must use TLS");
-        return Err(error.with_hint("Connect with sslmode=verify-full."));
-    }
-    Ok(!trusted || role != SUPERUSER)
 }
 
 /// Reads `-c name=value --name=value`, in which a backslash keeps a space from ending a word.
@@ -358,23 +264,13 @@ fn parse_options(options: &str) -> Result<Vec<(String, String)>, SqlError> {
         .collect()
 }
 
-fn forbidden(message: &str) -> SqlError {
+pub fn forbidden(message: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_the_superuser_is_trusted_and_only_nearby() {
-        let (near, far) = ("::ffff:127.0.0.1".parse().unwrap(), "192.0.2.1".parse().unwrap());
-        assert!(!needs_password(SUPERUSER, near, false, true).unwrap());
-        assert!(!needs_password(SUPERUSER, far, true, false).unwrap());
-        assert!(needs_password(SUPERUSER, far, false, false).unwrap());
-        assert!(needs_password("gate", near, true, false).unwrap());
-        assert!(needs_password("gate", far, false, true).is_err());
-    }
 
     #[test]
     fn options_are_read_as_postgresql_reads_them() {

@@ -36,6 +36,7 @@ mod kestrel;
 mod limits;
 mod lock_waits;
 mod locking_clauses;
+mod logins;
 mod long_scans;
 mod membership;
 mod metrics;

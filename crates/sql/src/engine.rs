@@ -1,6 +1,7 @@
 //! One node's engine: its caches, and the entry points for connections and for jobs.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::rc::{Rc, Weak};
 
@@ -467,6 +468,13 @@ impl SqlEngine {
 
     pub fn role(&self, catalog: &Catalog, name: &str) -> Result<Option<Role>> {
         Ok(self.database(catalog, DATABASE_ID)?.schema.access.roles.get(name).cloned())
+    }
+
+    /// A role and all that it belongs to. A superuser too belongs only to those that it was granted.
+    pub fn groups_of(&self, catalog: &Catalog, name: &str) -> Result<BTreeSet<String>> {
+        let access = &self.database(catalog, DATABASE_ID)?.schema.access;
+        let groups = access.groups_of(name).into_iter();
+        Ok(groups.filter(|&it| access.roles.contains_key(it)).map(String::from).collect())
     }
 
     pub fn database_name(&self, catalog: &Catalog, settings: &Settings) -> Result<String> {

@@ -62,6 +62,10 @@ impl From<SqlError> for Closed {
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn tcp(&self) -> Option<&TcpStream>;
+
+    fn client_certificate(&self) -> Option<&[u8]> {
+        None
+    }
 }
 
 impl Stream for TcpStream {
@@ -73,6 +77,10 @@ impl Stream for TcpStream {
 impl Stream for TlsStream<Box<dyn Stream>> {
     fn tcp(&self) -> Option<&TcpStream> {
         self.get_ref().0.tcp()
+    }
+
+    fn client_certificate(&self) -> Option<&[u8]> {
+        Some(self.get_ref().1.peer_certificates()?.first()?)
     }
 }
 
@@ -109,6 +117,11 @@ impl Socket {
 
     pub fn tcp(&self) -> Option<&TcpStream> {
         self.stream.tcp()
+    }
+
+    /// The one that the client has shown, which the handshake has verified.
+    pub fn client_certificate(&self) -> Option<&[u8]> {
+        self.stream.client_certificate()
     }
 
     pub fn parts(&self) -> [Part; 2] {

@@ -5,6 +5,7 @@
 //! certificate, and a node that is added needs no more than a copy of the files.
 
 mod issue;
+mod login_rules;
 mod reload;
 
 use std::fs;
@@ -14,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 pub use issue::{add_authority, make, retire_authorities};
+pub use login_rules::{CurrentRules, RuleFiles};
 use parking_lot::Mutex;
 pub use reload::Credentials;
 use rustls::client::Resumption;
@@ -40,22 +42,25 @@ pub const PEER_NAME: &str = "node.shardline.internal";
 pub const DAY: Duration = Duration::from_secs(86_400);
 
 fn read(dir: &Path, name: &str) -> Result<String> {
-    let path = dir.join(name);
+    read_file(&dir.join(name))
+}
+
+fn read_file(path: &Path) -> Result<String> {
     let text =
-        fs::read_to_string(&path).with_context(|| format!("could not read {}", path.display()))?;
+        fs::read_to_string(path).with_context(|| format!("could not read {}", path.display()))?;
     Ok(text.replace('\u{FEFF}', ""))
 }
 
 /// At least one.
-fn read_pem<T: PemObject>(dir: &Path, name: &str) -> Result<Vec<T>> {
-    let all: Result<Vec<T>, _> = T::pem_slice_iter(read(dir, name)?.as_bytes()).collect();
+fn read_pem<T: PemObject>(path: &Path) -> Result<Vec<T>> {
+    let all: Result<Vec<T>, _> = T::pem_slice_iter(read_file(path)?.as_bytes()).collect();
     // The parser's own message may quote the file, which may be a key.
     (all.ok().filter(|all| !all.is_empty()))
-        .with_context(|| format!("{} is not in PEM form", dir.join(name).display()))
+        .with_context(|| format!("{} is not in PEM form", path.display()))
 }
 
 fn read_certificates(dir: &Path, name: &str) -> Result<Vec<CertificateDer<'static>>> {
-    read_pem(dir, name)
+    read_pem(&dir.join(name))
 }
 
 fn read_token(dir: &Path, name: &str) -> Result<String> {
@@ -179,7 +184,7 @@ impl NodeCredentials {
         let monitor_token =
             dir.join(MONITOR_TOKEN).exists().then(|| read_token(dir, MONITOR_TOKEN));
         let (chain, roots) = (read_certificates(dir, NODE)?, roots_of(&operator.authorities)?);
-        let key: PrivateKeyDer = read_pem(dir, NODE_KEY)?.swap_remove(0);
+        let key: PrivateKeyDer = read_pem(&dir.join(NODE_KEY))?.swap_remove(0);
         let ends_at = end_of(&chain[0])?;
         let clock = Arc::new(PlausibleClock { now, ends_at });
 

@@ -14,6 +14,20 @@ use super::{DAY, NodeCredentials};
 
 const WARNING_DAYS: u64 = 30;
 
+/// Catch them before files are first read, so that no change is missed.
+pub(super) struct Hangups(Signals);
+
+impl Hangups {
+    pub fn catch() -> Result<Hangups> {
+        Ok(Hangups(Signals::new([SIGHUP])?))
+    }
+
+    pub fn answer(mut self, reload: impl Fn() + Send + 'static) -> Result<()> {
+        let run = move || self.0.forever().for_each(|_| reload());
+        Ok(std::thread::Builder::new().name("hangups".into()).spawn(run).map(drop)?)
+    }
+}
+
 #[derive(Clone)]
 pub struct Credentials(Arc<RwLock<Arc<NodeCredentials>>>);
 
@@ -30,13 +44,12 @@ impl Credentials {
             signal_hook::flag::register(SIGHUP, Arc::default())?;
             return Ok(None);
         };
-        let (mut hangups, first) = (Signals::new([SIGHUP])?, NodeCredentials::load(&dir)?);
+        let (hangups, first) = (Hangups::catch()?, NodeCredentials::load(&dir)?);
         // It may be this machine's clock that is wrong, and SIGHUP can mend the files.
         _ = first.check().inspect_err(|problem| error!("{problem:#}"));
         let credentials = Credentials::from(first);
         let shared = credentials.clone();
-        let reload = move || hangups.forever().for_each(|_| shared.reload(&dir));
-        std::thread::Builder::new().name("hangups".into()).spawn(reload)?;
+        hangups.answer(move || shared.reload(&dir))?;
         Ok(Some(credentials))
     }
 

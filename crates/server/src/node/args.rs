@@ -68,6 +68,15 @@ pub struct Args {
     /// With --certs, it only lets the superuser in over loopback without its password.
     #[arg(long, help_heading = "Security")]
     pub insecure: bool,
+    /// Who may log in, from where and how, in the form of PostgreSQL's pg_hba.conf. SIGHUP rereads it.
+    #[arg(long, value_name = "FILE", env = "SHARDLINE_HBA_FILE", help_heading = "Security")]
+    pub hba_file: Option<PathBuf>,
+    /// The authorities that sign SQL clients' certificates. The cluster's own may not be among them.
+    #[arg(long, value_name = "FILE", requires_all = ["hba_file", "certs"], help_heading = "Security")]
+    pub ssl_ca_file: Option<PathBuf>,
+    /// Those authorities' lists of revoked certificates.
+    #[arg(long, value_name = "FILE", requires = "ssl_ca_file", help_heading = "Security")]
+    pub ssl_crl_file: Option<PathBuf>,
     /// Encrypts the log with the first key in this file. Any others only decrypt.
     #[arg(long, value_name = "FILE", env = "SHARDLINE_KEY_FILE", help_heading = "Security")]
     pub key_file: Option<PathBuf>,

@@ -90,8 +90,17 @@ impl Server {
 
 /// Replays the log into the shards, and runs the first on this thread, beside the process's tasks.
 pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> {
-    let Setup { args, sockets, credentials, directory, storage, config, memory_limit, cores } =
-        setup;
+    let Setup {
+        args,
+        sockets,
+        credentials,
+        login_rules,
+        directory,
+        storage,
+        config,
+        memory_limit,
+        cores,
+    } = setup;
     let profile = &config.profile;
     let (began, clock) = (Instant::now(), Clock::start());
     let (is_new, promoted_files) = (Cell::new(false), OnceCell::new());
@@ -155,6 +164,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let options = shardline_postgres::Options {
         tls: credentials.clone().map(|it| Arc::new(move || it.current().public.clone()) as _),
         insecure: args.insecure,
+        login_rules,
         max_connections: args.max_connections,
         max_queue_wait: args.max_queue_wait.into(),
         roster: Arc::default(),

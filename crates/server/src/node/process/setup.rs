@@ -7,7 +7,7 @@ use shardline_replication::runs::Sizes;
 use shardline_replication::{Config, Incarnation};
 
 use super::{Directory, Storage, cores, disk, memory};
-use crate::certs::Credentials;
+use crate::certs::{Credentials, CurrentRules, RuleFiles};
 use crate::node::args::{Args, ColdSizes, Sockets};
 use crate::tuning::affinity;
 
@@ -15,6 +15,7 @@ pub struct Setup {
     pub args: Args,
     pub sockets: Sockets,
     pub credentials: Option<Credentials>,
+    pub login_rules: Option<CurrentRules>,
     pub directory: Directory,
     pub storage: Storage,
     pub config: Config,
@@ -27,6 +28,13 @@ impl Setup {
     pub fn claim(args: Args) -> Result<Setup> {
         let sockets = args.sockets()?;
         let credentials = Credentials::follow(args.certs.as_deref())?;
+        let rule_files = args.hba_file.clone().map(|rules| RuleFiles {
+            rules,
+            authorities: args.ssl_ca_file.clone(),
+            revocations: args.ssl_crl_file.clone(),
+            certs: args.certs.clone(),
+        });
+        let login_rules = rule_files.map(RuleFiles::follow).transpose()?;
         let storage = Storage::new(args.log_route(), args.key_file.clone())?;
         let directory = Directory::claim(&args.dir, &storage)?;
         let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);
@@ -60,6 +68,16 @@ impl Setup {
         config.file_cache_bytes = (memory_limit / 3) as usize;
         let cores = (args.cores.and_then(NonZero::new))
             .unwrap_or_else(|| cores::by_default(args.nodes_on_disk, memory_limit));
-        Ok(Setup { args, sockets, credentials, directory, storage, config, memory_limit, cores })
+        Ok(Setup {
+            args,
+            sockets,
+            credentials,
+            login_rules,
+            directory,
+            storage,
+            config,
+            memory_limit,
+            cores,
+        })
     }
 }

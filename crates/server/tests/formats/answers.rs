@@ -108,5 +108,8 @@ fn functions_casts_and_keys_are_those_of_the_previous_release() {
     let [recorded, current] = [&recorded, &current].map(|it| BTreeSet::from_iter(it.lines()));
     let mut changes = Vec::from_iter(recorded.symmetric_difference(&current));
     changes.retain(|line| !CHANGED.iter().any(|start| line.starts_with(start)));
-    assert!(changes.is_empty(), "{changes:#?}\n\nSee \"Changing an answer\" in docs/internals/formats.md.");
+    assert!(
+        changes.is_empty(),
+        "{changes:#?}\n\nSee \"Changing an answer\" in docs/internals/formats.md."
+    );
 }

@@ -96,10 +96,14 @@ fn aborted(abort: Abort) -> SqlError {
                     "Partition {} has no copy of it that can be read.",
                     partition.0
                 ))
-                .with_hint(
-                    "Nothing was written. Start any node that is down, and see the nodes' logs.",
-                )
+                .with_hint("Nothing was written. See the nodes' logs.")
         }
+        Abort::FileAway(partition) => retry("could not get a file of cold rows in time")
+            .with_detail(format!(
+                "Partition {} waits for a node or the archive to supply a copy of it.",
+                partition.0
+            ))
+            .with_hint("Start any node that is down, then run the transaction again."),
         // A connection reports its own interruptions, so the client did not ask for this one.
         Abort::Canceled => transaction_lost(),
     }

@@ -26,6 +26,9 @@ pub trait Disk {
 pub enum FileError {
     #[error("could not read file {0} of cold rows: {1}")]
     Unreadable(FileId, String),
+    /// A node or the archive may have a sound copy, but has not supplied it.
+    #[error("could not get a copy of file {0} of cold rows in time")]
+    Away(FileId),
     #[error("could not write a file of cold rows: the disk is full")]
     DiskFull,
     #[error("could not write a file of cold rows: {0}")]

@@ -145,6 +145,8 @@ pub enum Abort {
     /// It has written or locked a space that it [reads as an input](Txn::select_inputs).
     /// Since cluster version 6.
     WroteInput,
+    /// It needs a file of cold rows whose holder does not answer. Since cluster version 6.
+    FileAway(PartitionId),
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

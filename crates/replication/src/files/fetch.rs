@@ -59,9 +59,16 @@ pub(super) struct Fetching {
 pub(super) struct Failure {
     pub first: Time,
     pub last: Time,
-    /// At the last try.
+    /// When the last try began. The findings are no older.
+    pub asked_at: Time,
     pub on_nodes: Finding,
     pub in_archive: Finding,
+}
+
+impl Failure {
+    pub fn finding(&self) -> Finding {
+        self.on_nodes.max(self.in_archive)
+    }
 }
 
 struct Fetch {
@@ -254,7 +261,8 @@ impl Control<'_> {
             let failures = &mut stock.fetching.failures;
             failures.retain(|_, it| now - it.last < 2 * LONG_HOLD_DOWN);
             let first = failures.get(&file).map_or(now, |it| it.first);
-            failures.insert(file, Failure { first, last: now, on_nodes, in_archive });
+            let asked_at = stock.fetching.last_turn.0;
+            failures.insert(file, Failure { first, last: now, asked_at, on_nodes, in_archive });
             stock.fetching.current = None;
             self.cx.count("file_not_fetched");
             return false;
@@ -396,7 +404,7 @@ impl Control<'_> {
                 }
                 Finding::DamagedCopy
             }
-            Err(error @ (FileError::DiskFull | FileError::Failed(_))) => {
+            Err(error @ (FileError::DiskFull | FileError::Failed(_) | FileError::Away(_))) => {
                 tracing::warn!(%partition, %error, "could not store a file from another node");
                 fetch.sources.clear();
                 (fetch.may_recall, fetch.on_nodes) = (false, Finding::Unknown);

@@ -1,8 +1,8 @@
 //! Files that nobody can supply. A partition that names one can never be stocked, so it must let go of it.
 //!
 //! **Invariant: a table lets go of a file only on an operator's order, and only if no copy of it is left.**
-//! Every member must have said that it has none, and so must the archive. Silence proves nothing. Until then
-//! the file's rows give an error, and the status says why the partition is not whole.
+//! Every member must have said since the order that it has none, and so must the archive. Silence proves nothing.
+//! Until then the file's rows give an error, and the status says why the partition is not whole.
 //!
 //! A file that is kept only for the archive needs no order, since its loss costs a gap there and no row.
 
@@ -15,10 +15,10 @@ use super::archived::{HELD, restored_runs};
 use super::stock::Stock;
 use crate::log::backlog::MARK;
 use crate::timeouts::RESTART;
-use crate::{PartitionId, Replication};
+use crate::{PartitionId, Replication, Time};
 
 /// An order to accept a loss of data covers the files that are found lost for so long afterwards.
-pub(crate) const ORDER_LASTS: Duration = Duration::from_mins(10);
+const ORDER_LASTS: Duration = Duration::from_mins(10);
 /// For a file that only the archive needs, a silent member is awaited this long.
 const LONGEST_SILENCE: Duration = Duration::from_mins(10);
 
@@ -48,7 +48,7 @@ impl LostFiles {
 }
 
 impl Stock {
-    pub(super) fn lost_files(&self, has_order: bool) -> LostFiles {
+    pub(super) fn lost_files(&self, ordered_at: Option<Time>, now: Time) -> LostFiles {
         let mut lost = LostFiles::default();
         for (file, failure) in
             self.lacking.iter().filter_map(|it| Some((it, self.failure_of(it.id)?)))
@@ -57,7 +57,10 @@ impl Stock {
                 if failure.on_nodes == Finding::Unknown { LONGEST_SILENCE } else { RESTART };
             if failure.last - failure.first >= patience {
                 lost.unreadable.insert(file.id);
-                let is_gone = failure.on_nodes.max(failure.in_archive) == Finding::NoCopy;
+                let is_gone = failure.finding() == Finding::NoCopy;
+                // An earlier answer may be a minute old, and a node may have brought the file back since.
+                let has_order =
+                    ordered_at.is_some_and(|at| at <= failure.asked_at && now - at < ORDER_LASTS);
                 lost.given_up.extend((has_order && is_gone).then_some(file.id));
             }
         }

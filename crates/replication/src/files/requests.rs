@@ -1,7 +1,7 @@
 //! The reads, flushes and merges that the layer above asks of one shard.
 //!
-//! One that meets a missing or damaged file waits for that to be fetched, and is run again. So an error that
-//! reaches the caller is final: no node could supply the file.
+//! One that meets a missing or damaged file waits for that to be fetched, and is run again. If nobody supplies
+//! the file in time, the error says whether a copy may yet be found: [`FileError::Away`], or else `Unreadable`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use shardline_store::{File, FileId, JobId, Run};
 
 use super::FileWork;
 use super::io::{Operation, Request};
+use super::lost::Finding;
 use crate::control::Control;
 use crate::log::backlog::is_archived_job;
 use crate::shard::Local;
@@ -216,6 +217,8 @@ impl Control<'_> {
             (Ok(Done::Run(run)), work @ &Work::Build { job, .. }) => {
                 let is_new = |file: &&File| created.iter().any(|it| it.0 == file.id);
                 let new_files = Run::new(run.files().iter().filter(is_new).cloned().collect());
+                // The archive may still be reading them when their job is canceled.
+                stock.watch([&new_files].into_iter());
                 let awaits_archive =
                     !work.runs().is_empty() && new_files.bytes() > LARGE_MERGE_BYTES;
                 open.stage = Stage::Offered { job, run, new_files, since: now, awaits_archive };
@@ -231,6 +234,8 @@ impl Control<'_> {
                 open.repaired.push(bad);
                 // It may have been fetched since the read began. The first try only checks the file here.
                 stock.need_at_once(&file);
+                // An empty stock is dropped, with the failures that would end this wait.
+                stock.watch(work.runs().iter());
                 open.stage = Stage::AwaitsFile { file, error, since: now };
                 self.cx.count("read_awaited_file");
             }
@@ -294,12 +299,16 @@ impl Control<'_> {
                 open.stage = Stage::Running;
                 self.cx.files.submit(partition, Operation::Run(id, request));
             // Its holder may only be restarting.
-            } else if stock
+            } else if let Some(failure) = stock
                 .failure_of(file.id)
-                .is_some_and(|it| it.last >= *since && now - it.first >= RESTART)
+                .filter(|it| it.last >= *since && now - it.first >= RESTART)
             {
-                let error = error.clone();
-                tracing::error!(partition = %open.partition, %error, "no node has a sound copy");
+                let error = if failure.finding() == Finding::Unknown {
+                    FileError::Away(file.id)
+                } else {
+                    tracing::error!(partition = %open.partition, %error, "no node has a sound copy");
+                    error.clone()
+                };
                 self.cx.count("read_lacked_file");
                 self.cx.answer(id, Err(error));
             } else {

@@ -238,7 +238,7 @@ impl Control<'_> {
 
         replica.iter_mut().for_each(|it| it.lacks_files = !stock.lacking.is_empty());
         if let Some(replica) = replica.filter(|it| it.leader.is_some()) {
-            replica.lost_files = stock.lost_files(self.cx.now < self.cx.loss.covers_files_until);
+            replica.lost_files = stock.lost_files(self.cx.loss.ordered_at, self.cx.now);
             replica.review_stocking(&mut self.cx, stocked_at);
         } else if stock.owes_answer || self.cx.now >= stock.ask_at && !stock.on_disk.is_empty() {
             let offered = stock.offers.iter().flat_map(Run::files).filter(|it| stock.holds(it));

@@ -15,7 +15,6 @@ use crate::cluster::directory::Directory;
 use crate::context::Context;
 use crate::control::Control;
 use crate::epoch::recovery::spans_a_loss;
-use crate::files::lost::ORDER_LASTS;
 use crate::message::{Message, Topic};
 use crate::old_disks::quarantine::Progresses;
 use crate::shard::summaries::ReplicaSummary;
@@ -36,14 +35,14 @@ pub(crate) struct AcceptedLoss {
     has_asked_for_order: bool,
     /// Whether both histories are being served. In quarantine, the comparisons decide who stops.
     pub must_stop: bool,
-    /// See [`crate::files::lost`].
-    pub covers_files_until: Time,
+    /// When this node last had an order. See [`crate::files::lost`].
+    pub ordered_at: Option<Time>,
 }
 
 impl AcceptedLoss {
     pub fn order(&mut self, nodes: impl IntoIterator<Item = NodeId>, now: Time) {
         self.ordered.extend(nodes);
-        self.covers_files_until = now + ORDER_LASTS;
+        self.ordered_at = Some(now);
     }
 }
 

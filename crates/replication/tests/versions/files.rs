@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardline_replication::runs::{Done, FileError, Layers, Memory, Sizes, Work, next_merge};
 use shardline_replication::{
     ClusterVersion, Config, CopyState, EpochNumber, HELD, Incarnation, MARK, MemberState,
-    MemoryFiles, PartitionId, Replication, Status, WorkId,
+    MemoryFiles, PartitionId, RecordId, Replication, Status, WorkId,
 };
 use shardline_store::{Batch, FileId, JobId, LayerChange, Run, Space};
 
@@ -26,6 +26,8 @@ struct Site {
     rows: u32,
     scrub_period: Duration,
     wipes: u64,
+    /// The bytes of the file that [`with_lost_file`] has taken.
+    taken_away: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,7 +49,8 @@ impl Site {
 
     fn scrubbing(nodes: usize, scrub_period: Duration) -> Site {
         let cluster = Cluster::of(&vec![RELEASE; nodes]);
-        let mut site = Site { cluster, away: vec![], rows: 0, scrub_period, wipes: 0 };
+        let mut site =
+            Site { cluster, away: vec![], rows: 0, scrub_period, wipes: 0, taken_away: None };
         (0..nodes).for_each(|rank| site.restart(rank));
         site.settle();
         site
@@ -337,6 +340,33 @@ fn replaced_files_stay_and_reach_new_replicas_until_the_mark_has_passed_their_re
 }
 
 #[test]
+fn offered_files_stay_while_the_archive_holds_them_though_their_job_is_canceled() {
+    let mut site = Site::of(3);
+    site.primary().begin_archiving(PARTITION);
+    let job = site.begin_flush();
+    site.run(SECOND);
+    let shipment = site.primary().take_unarchived(|_| RecordId::default(), 1 << 20);
+    let offered = shipment.into_iter().find(|it| it.partition == PARTITION).unwrap().offered;
+    site.change(LayerChange::Cancel(job.id));
+    site.primary().abandon_file_work(job.work);
+    site.run(5 * SECOND);
+    assert_eq!(site.count(site.pair()[0], offered), Ok(30));
+    site.assert_tidy();
+}
+
+#[test]
+fn a_read_of_a_deleted_file_ends_on_a_node_that_has_no_other() {
+    let mut site = Site::of(3);
+    site.flush(1);
+    let unwatched = Vec::from_iter(site.runs().iter().map(|it| Run::new(it.files().to_vec())));
+    let mut batch = Batch::new();
+    batch.clear_space(SPACE);
+    site.primary().append(PARTITION, batch);
+    site.assert_tidy();
+    assert!(site.count(site.pair()[0], unwatched).is_err());
+}
+
+#[test]
 fn a_build_on_a_full_disk_fails_and_can_be_done_again() {
     let mut site = Site::of(3);
     let [primary, _] = site.pair();
@@ -497,7 +527,7 @@ fn a_primary_without_files_reads_them_from_a_former_replica() {
     site.wipe(primary);
     site.run(5 * SECOND);
     site.leave_room();
-    assert!(matches!(site.count_on_primary(), Err(FileError::Unreadable(..))));
+    assert!(matches!(site.count_on_primary(), Err(FileError::Away(_))));
     site.away.clear();
     site.run(SECOND);
     assert_eq!(site.count_on_primary(), Ok(60));
@@ -613,6 +643,7 @@ fn with_lost_file(leaves_damaged_copy: bool) -> (Site, FileId, u32) {
     site.primary().stop_archiving(PARTITION);
     site.flush(3);
     let ([primary, backup], file) = (site.pair(), site.runs()[1].files()[0].clone());
+    site.taken_away = Some(site.bytes_of(backup, file.id).clone());
     site.bytes_of(backup, file.id)[9] ^= 1;
     for rank in [primary].into_iter().chain((!leaves_damaged_copy).then_some(backup)) {
         site.disk(rank).partitions.get_mut(&PARTITION).unwrap().files.remove(&file.id);
@@ -676,6 +707,25 @@ fn a_file_is_not_given_up_while_a_member_is_silent() {
     site.away = vec![given_up];
     site.let_go_for(30);
     assert!(!site.named().contains(&file));
+}
+
+/// A file that has long been lacking is asked for only now and then.
+#[test]
+fn a_file_is_not_given_up_on_answers_from_before_the_order() {
+    let (mut site, file, _) = with_lost_file(false);
+    let bytes = site.taken_away.take().unwrap();
+    site.let_go_for(240);
+    let tries = site.cluster.count("file_not_fetched");
+    while site.cluster.count("file_not_fetched") == tries {
+        site.run(1);
+    }
+    let [finder, given_up] = site.bystanders()[..] else { panic!() };
+    site.disk(finder).partitions.entry(PARTITION).or_default().files.insert(file, bytes);
+    site.restart(finder);
+    site.run(SECOND);
+    site.accept_loss_of(given_up);
+    site.let_go_for(90);
+    assert_eq!(site.count_on_primary(), Ok(90));
 }
 
 #[test]

@@ -85,6 +85,12 @@ fn check_outcome(entry: &Entry, receipt: Option<&Receipt>) -> Result<(), String>
         {
             return Ok(());
         }
+        // Like a partition that is unavailable, it is given up only after 10 s of retries.
+        (Outcome::Refused(Failure::Aborted(Abort::FileAway(_))), None)
+            if entry.took(entry.began.0).as_secs() >= 10 =>
+        {
+            return Ok(());
+        }
         (Outcome::Refused(Failure::Aborted(abort)), None)
             if entry.kind == Kind::Whole && *abort != Abort::Canceled =>
         {

@@ -103,6 +103,9 @@ impl Txn {
             self.with_branch(|_| ())?;
             if let Some(result) = work.take(&mut self.shared.state()) {
                 return result.map_err(|error| {
+                    if let FileError::Away(_) = error {
+                        return Abort::FileAway(self.partition());
+                    }
                     tracing::error!(partition = self.partition().0, %error, "could not read cold rows");
                     Abort::Unreadable(self.partition())
                 });

@@ -178,6 +178,7 @@ impl Shared {
                 Abort::TooManyColdRows => "abort_by_cold_row_count",
                 Abort::WroteInput => "abort_by_write_of_input",
                 Abort::Unreadable(_) => "abort_by_unreadable_file",
+                Abort::FileAway(_) => "abort_by_absent_file",
             });
             let (attempt, now) = (state.attempts.remove(&id), state.now());
             let owners = attempt.iter().flat_map(|it| it.share_owners());
@@ -278,6 +279,11 @@ impl Shared {
                     self.state().replication.count("request_not_sent_to_third_primary");
                     return Err(Failure::Poison { partition });
                 }
+            }
+            Abort::FileAway(partition) => {
+                drop(attempt);
+                // The partition serves, so it must not be called unavailable.
+                self.wait_for(partition, retries).await.map_err(|_| Failure::Aborted(why))?;
             }
             Abort::StaleCatalog => {
                 retries.stale += 1;

@@ -137,6 +137,32 @@ fn a_file_that_no_node_has_is_an_error_and_not_an_absent_row() {
     }
 }
 
+/// The primary's node has lost its files, and the backup's is paused.
+fn without_files_at_hand() -> (Cluster, PartitionId) {
+    let (mut cluster, here) = cooled(4);
+    cluster.run(millis(500));
+    let [primary, backup, _] = cluster.roles_in(here);
+    cluster.files.remove(&primary);
+    cluster.paused = Some(backup);
+    (cluster, here)
+}
+
+#[test]
+fn a_transaction_waits_for_a_file_whose_holder_is_away() {
+    let (cluster, here) = &mut without_files_at_hand();
+    let read = cluster.submit(*here, cluster.getter(&[1], Mode::Shared));
+    cluster.run(millis(8000));
+    cluster.paused = None;
+    assert_eq!(cluster.wait(millis(5000), read), Ok(vec![1]));
+}
+
+#[test]
+fn a_holder_that_stays_away_gives_an_error_that_can_be_retried() {
+    let (cluster, here) = &mut without_files_at_hand();
+    let read = cluster.submit(*here, cluster.getter(&[1], Mode::Shared));
+    assert_eq!(cluster.wait(millis(20_000), read), Err(Failure::Aborted(Abort::FileAway(*here))));
+}
+
 /// More rows than one turn keeps. The one that is read has no lock but the range's.
 #[test]
 fn a_flush_keeps_the_rows_under_a_range() {

@@ -29,6 +29,8 @@ fn payments_on_cold_rows_survive_a_failover_and_a_restart_and_cannot_be_made_twi
     let record = payments.finish();
     cluster.wait();
     assert!((0..3).any(|node| count(&cluster, node, "cold_row_warmed") > 0));
+    let status = cluster.run(&["status"]);
+    assert!(status.contains("FILES  IN FILES"), "{status}");
     (0..3).for_each(|node| cluster.kill(node));
     succeed(&mut cluster.start_command());
 
@@ -88,4 +90,31 @@ fn partitions_split_under_load_once_their_files_are_large() {
     for id in (0..80_000).step_by(997) {
         assert_eq!(ask(client, &format!("SELECT id FROM t WHERE n = -{id}")), id.to_string());
     }
+}
+
+#[test]
+fn a_node_without_the_flag_does_not_fill_its_memory_to_split_files() {
+    let cluster = Cluster::unstarted();
+    let mut start = cluster.start_command();
+    start.args(["--nodes", "1", "--partitions", "1", "--", "--memory-limit", "256MiB"]);
+    succeed(start.args(["--split-size", "64MiB"]).env("SHARDLINE_COLD_ROWS", "real"));
+    let load = |ids: std::ops::Range<u32>| {
+        let client = &mut cluster.connect(0);
+        for first in ids.step_by(2000) {
+            let rows = format!("generate_series({first}, {first} + 1999) i");
+            insert(client, &format!("INSERT INTO t SELECT i, repeat('x', 2000) FROM {rows}"));
+        }
+    };
+    cluster.connect(0).batch_execute("CREATE TABLE t (id int PRIMARY KEY, note text)").unwrap();
+    load(0..200_000);
+    cluster.run(&["stop"]);
+    let earlier = cluster.messages(0).len();
+    succeed(cluster.start_command().env_remove("SHARDLINE_COLD_ROWS"));
+
+    load(200_000..234_000);
+    eventually("a split has been given up", || count(&cluster, 0, "split_begun") > 1);
+    let messages = &cluster.messages(0)[earlier..];
+    assert!(!messages.contains("at the memory limit"), "{messages}");
+    assert!(messages.contains("start every node with --cold-rows"), "{messages}");
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "234000");
 }

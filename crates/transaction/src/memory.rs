@@ -92,8 +92,12 @@ impl Memory {
 impl State {
     /// Zero if this node or the partition's backup is short of memory.
     pub fn memory_room_for(&self, partition: PartitionId) -> usize {
-        let is_backup_short = self.shortage_of_backup(partition) == Some(Shortage::Memory);
-        if self.memory.is_short || is_backup_short { 0 } else { self.memory.room }
+        if self.is_memory_short_for(partition) { 0 } else { self.memory.room }
+    }
+
+    /// On this node, or on the partition's backup.
+    pub fn is_memory_short_for(&self, partition: PartitionId) -> bool {
+        self.memory.is_short || self.shortage_of_backup(partition) == Some(Shortage::Memory)
     }
 
     /// On this node, or on the partition's backup.

@@ -2,15 +2,16 @@
 //!
 //! Cold rows go the same way as the others, through the logs, and each half flushes them to files of its own.
 //! That can take long, so they are read a piece at a time from the rows as they then are, with the tail between.
+//! A node that flushes no rows must have room for them all in memory.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::runs::Work;
+use shardline_replication::runs::{Piece, Work};
 use shardline_replication::{Barrier, Claim, PartitionId, Replication};
-use shardline_store::{Batch, Change, Image, Rows, Space, View, changes, is_valid};
+use shardline_store::{Batch, Change, Image, Rows, Run, Space, View, changes, is_valid};
 
 use super::map::PartitionMap;
 use super::window::Window;
@@ -77,11 +78,36 @@ pub(super) struct Split {
     tail: Rc<Tail>,
     /// The spaces that have been copied, up to the start of the tail, but for their `unread` keys.
     copied: BTreeMap<Space, Distribution>,
-    /// For each cold space whose copy is unfinished, the first key that is yet to be read.
-    unread: BTreeMap<Space, Vec<u8>>,
+    /// Each cold space whose copy is unfinished.
+    unread: BTreeMap<Space, Unread>,
     /// Whether it is sorting a piece of one.
     is_in_piece: bool,
     window: Window,
+}
+
+struct Unread {
+    /// The first key that is yet to be read.
+    from: Vec<u8>,
+    /// At most so many are left.
+    rows: u64,
+    /// What they would take in memory, if they are like the last piece's. Files do not say, since they are compressed.
+    bytes: u64,
+}
+
+impl Unread {
+    fn all_of(view: &View) -> Unread {
+        let in_memory = view.newest().len() + view.frozen().map_or(0, |it| it.rows.len());
+        let rows = in_memory as u64 + view.runs().iter().map(Run::rows).sum::<u64>();
+        Unread { from: Vec::new(), rows, bytes: view.bytes() as u64 + view.file_bytes() }
+    }
+
+    fn after(self, piece: Piece) -> Option<Unread> {
+        let sizes = piece.rows().map(|(key, row)| (key.len() + row.len()) as u64);
+        let (count, bytes) = sizes.fold((0, 0), |sum, size| (sum.0 + 1, sum.1 + size));
+        let rows = self.rows.saturating_sub(count);
+        let bytes = bytes.checked_div(count).map_or(self.bytes, |each| each.saturating_mul(rows));
+        Some(Unread { from: piece.rest?, rows, bytes })
+    }
 }
 
 impl Primary {
@@ -172,7 +198,8 @@ impl Shared {
     pub(crate) async fn await_room_to_import(&self, child: PartitionId) -> Result<(), Abort> {
         self.pace_half(child, is_engines).await;
         let state = self.state();
-        let is_full = state.replication.has_cold_rows() && state.memory_room_for(child) == 0;
+        let is_full = state.is_memory_short_for(child)
+            || state.replication.has_cold_rows() && state.memory_room_for(child) == 0;
         if is_full { Err(Abort::Canceled) } else { Ok(()) }
     }
 }
@@ -275,14 +302,15 @@ impl Split {
         for space in spaces.filter(|space| !self.copied.contains_key(space)) {
             if let Some(distribution) = engine.distribution(&catalog, space) {
                 match rows.view(space) {
-                    view if view.has_cold_layers() => _ = self.unread.insert(space, Vec::new()),
+                    view if view.has_cold_layers() => {
+                        _ = self.unread.insert(space, Unread::all_of(view))
+                    }
                     view => fresh.set_tree(space, view.clone()),
                 }
                 distributions.push((space, distribution));
             }
         }
-        let piece =
-            self.unread.pop_first().map(|(space, from)| (space, rows.view(space).clone(), from));
+        let piece = self.unread.keys().next().map(|&space| (space, rows.view(space).clone()));
         drop(rows);
 
         self.sort(&tail).await?;
@@ -296,28 +324,42 @@ impl Split {
         }
         self.reserve(0)?;
         match piece {
-            Some((space, view, from)) => self.sort_piece(space, view, from).await,
+            Some((space, view)) => self.sort_piece(space, view).await,
             None => Ok(()),
         }
     }
 
     /// For the rows that it has yet to write. So one that cannot end does not fill the node first.
     fn reserve(&self, bytes: usize) -> Result<(), Abort> {
-        let claim = Claim::Split(self.txn.partition());
-        let fits =
-            self.txn.with_primary(|_, replication| replication.reserve(claim, bytes as u64))?;
+        let partition = self.txn.partition();
+        let fits = self.txn.with_primary(|_, replication| {
+            let unflushed = self.unread.values().filter(|_| !replication.has_cold_rows());
+            let cold_bytes = unflushed.map(|it| it.bytes).fold(0, u64::saturating_add);
+            let all = cold_bytes.saturating_add(bytes as u64);
+            let fits = replication.reserve(Claim::Split(partition), all);
+            if !fits && cold_bytes > 0 {
+                replication.count("split_lacked_room_for_cold_rows");
+                tracing::warn!(
+                    %partition,
+                    "a split has no room for the cold rows: start every node with --cold-rows"
+                );
+            }
+            fits
+        })?;
         if fits { Ok(()) } else { Err(Abort::Canceled) }
     }
 
     /// The view is as of the start of the tail. Earlier changes to these keys have been sorted, and give the same rows.
-    async fn sort_piece(&mut self, space: Space, view: View, from: Vec<u8>) -> Result<(), Abort> {
+    async fn sort_piece(&mut self, space: Space, view: View) -> Result<(), Abort> {
+        let unread = self.unread.remove(&space).expect("its piece is the next");
+        let from = unread.from.clone();
         let (layers, max_bytes) = (layers_of(&view), CHUNKS_A_PIECE * self.chunk_bytes);
         drop(view);
         let scan = Work::Scan { layers, from, to: None, is_backward: false, max_bytes };
         let (piece, mut batch) = (self.txn.scan_files(scan).await?, Batch::new());
         self.txn.shared.state().replication.count("split_read_cold_rows");
         piece.rows().for_each(|(key, row)| batch.put(space, key, row));
-        self.unread.extend(piece.rest.map(|rest| (space, rest)));
+        self.unread.extend(unread.after(piece).map(|rest| (space, rest)));
         self.is_in_piece = true;
         let sorted = self.sort(batch.as_bytes()).await;
         self.is_in_piece = false;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardline_archive::Report;
 use shardline_replication::{CopyState, MemberState, Status};
 
-use crate::node::{Handle, Server, Shard};
+use crate::node::{Handle, Server, Shard, StoredFiles};
 use crate::text::names;
 
 const LONG_LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -143,6 +143,8 @@ pub struct Vitals {
     pub memory_bytes: Option<u64>,
     pub memory_limit: u64,
     pub disk_free_bytes: Option<u64>,
+    /// Those of cold rows, and of the archive's backlog.
+    pub files: StoredFiles,
     pub archive_lag_seconds: Option<f64>,
 }
 
@@ -210,6 +212,7 @@ impl Facts {
                 memory_bytes: server.memory.resident(),
                 memory_limit: server.memory.limit,
                 disk_free_bytes: server.disk_space.free_bytes(),
+                files: server.common.files.stored(),
                 archive_lag_seconds: archive.as_ref().map(|it| it.lag_seconds),
             },
             archive,

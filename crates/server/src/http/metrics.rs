@@ -181,7 +181,7 @@ impl Snapshot {
             (Counter, "log_written_bytes_total", "Bytes appended", read(&disk.bytes_written)),
             (Gauge, "log_bytes", "How much log a restart would read", read(&disk.log_bytes)),
             (Gauge, "row_bytes", "Size of the rows held, backups included", row_bytes),
-            (Gauge, "cold_file_bytes", "Size of the files of cold rows and of the archive's backlog", server.common.files.stored_bytes()),
+            (Gauge, "cold_file_bytes", "Size of the files of cold rows and of the archive's backlog", server.common.files.stored().bytes),
             (Counter, "expiry_rows_deleted_total", "Rows deleted because they had expired", expiry.deleted),
             (Counter, "expiry_rows_failed_total", "Failures to test or delete a row", expiry.failed),
             (Gauge, "expiry_lag_seconds", "Since the start of the last sweep that ended", expiry.lag.as_secs()),

@@ -84,6 +84,11 @@ pub struct Args {
     /// Above this, writes that add data are refused [default: 80% of the machine's memory]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     pub memory_limit: Option<ByteSize>,
+    /// Moves old rows to files on the node's disk, so that tables can outgrow memory. It is off because a partition
+    /// with files takes minutes for each GB to split. Turn it on, on every node, if a history would not fit in memory.
+    #[arg(long, value_name = "SIZES", env = "SHARDLINE_COLD_ROWS", help_heading = "Limits")]
+    // What it gains and what still fails are measured in `journal/cold-rows-under-load.md`.
+    pub cold_rows: Option<ColdSizes>,
     /// The changes that this node's primaries keep for replication slots. Beyond it the oldest are
     /// dropped, and the slots that still needed them are invalidated [default: an eighth of --memory-limit]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
@@ -129,10 +134,6 @@ pub struct Args {
     /// Splits a counter into shares from this many additions a second, so that tests can reach that.
     #[arg(long, hide = true)]
     pub share_threshold: Option<u32>,
-    /// Lets old rows leave memory for files. Not ready for use: see `journal/cold-files.md`.
-    #[arg(long, hide = true, value_name = "SIZES", env = "SHARDLINE_COLD_ROWS")]
-    // It lets history outgrow memory. It is off until full disks and long runs under faults have been dealt with.
-    pub cold_rows: Option<ColdSizes>,
     /// Leaves the terminal's session, so that closing the terminal does not end the node.
     #[arg(long, hide = true)]
     pub detach: bool,
@@ -142,6 +143,7 @@ pub struct Args {
 pub enum ColdSizes {
     Real,
     /// A few rows fill a file, so that tests reach merges.
+    #[value(hide = true)]
     Tiny,
 }
 

@@ -25,7 +25,9 @@ use tracing::error;
 
 pub use args::{Args, zone_label};
 pub use audit_log::is_audit_failing;
-pub use process::{Directory, Handle, ReplayProgress, Server, default_limit, restoring, standby};
+pub use process::{
+    Directory, Handle, ReplayProgress, Server, StoredFiles, default_limit, restoring, standby,
+};
 pub use shard::Shard;
 
 use crate::tuning::huge_pages;

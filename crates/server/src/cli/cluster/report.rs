@@ -1,6 +1,6 @@
 //! `shardline cluster status`, and the words that the other commands share with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
 use anyhow::Result;
@@ -15,7 +15,10 @@ use super::{resilience, upgrade};
 use crate::health::{self, Health, Problem};
 use crate::http::admin::HEALTH;
 use crate::http::client::{Api, for_all};
+use crate::node::StoredFiles;
 use crate::text::count;
+
+const COLUMNS: usize = 12;
 
 pub fn status(target: &Target, json: bool) -> Result<()> {
     let survey = target.survey().require_answer()?;
@@ -29,13 +32,16 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     let problems = survey.until_whole();
     let resilience = resilience::ask(&target.api, &survey, problems.is_empty());
     let archive = Reports::ask(&target.api, &survey);
-    let health = problems_of_nodes(&target.api, &survey);
+    let nodes = health_of_nodes(&target.api, &survey);
+    let health = health::summarize(nodes.iter().map(|(name, health)| (name.as_str(), health)));
+    let files = BTreeMap::from_iter(nodes.iter().map(|(name, it)| (name, it.vitals.files)));
     let mut out = std::io::stdout().lock();
     if json {
         let mut report = serde_json::to_value(&survey)?;
         report["problems"] = problems.into();
         report["resilience"] = serde_json::to_value(resilience)?;
         report["health"] = serde_json::to_value(health)?;
+        report["files"] = serde_json::to_value(files)?;
         report["archive"] = serde_json::to_value(archive)?;
         return Ok(writeln!(out, "{report:#}")?);
     }
@@ -44,6 +50,8 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
     // Shorter names first, which puts node-9 before node-10.
     members.sort_by_key(|member| member.profile.name.len());
     let zone = if members.iter().any(|it| it.profile.zone.is_some()) { "ZONE" } else { "" };
+    let has_files = files.values().any(|it| it.files > 0);
+    let [files_heading, size_heading] = if has_files { ["FILES", "IN FILES"] } else { ["", ""] };
     let heading = [
         "NODE",
         "MACHINE",
@@ -54,14 +62,20 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
         "BACKUPS",
         "ROWS",
         "LOAD/S",
+        files_heading,
+        size_heading,
         zone,
     ];
     let mut rows = vec![heading.map(String::from)];
-    rows.extend(members.iter().map(|member| row(member, survey.answer_of(&member.profile.name))));
-    let widths: [usize; 10] =
+    rows.extend(members.iter().map(|member| {
+        let name = &member.profile.name;
+        row(member, survey.answer_of(name), has_files.then(|| files.get(name)))
+    }));
+    let widths: [usize; COLUMNS] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     for row in rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        let cells = row.iter().zip(widths).filter(|&(_, width)| width > 0);
+        let cells = cells.map(|(cell, width)| format!("{cell:width$}  "));
         writeln!(out, "{}", cells.collect::<String>().trim_end())?;
     }
 
@@ -89,16 +103,21 @@ pub fn status(target: &Target, json: bool) -> Result<()> {
 }
 
 /// A node of an earlier release reports none.
-fn problems_of_nodes(api: &Api, survey: &Survey) -> Vec<Problem> {
+fn health_of_nodes(api: &Api, survey: &Survey) -> Vec<(String, Health)> {
     let answers = for_all(&survey.answers, |Status { profile, .. }| {
         let address =
             survey.address_of(&profile.name).filter(|_| !survey.has_left(&profile.name))?;
         Some((profile.name.clone(), api.get::<Health>(address, HEALTH).ok()?))
     });
-    health::summarize(answers.iter().flatten().map(|(name, health)| (name.as_str(), health)))
+    answers.into_iter().flatten().collect()
 }
 
-fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
+/// `files` is None if no node has any.
+fn row(
+    member: &Member,
+    status: Option<&Status>,
+    files: Option<Option<&StoredFiles>>,
+) -> [String; COLUMNS] {
     let state = match (member.state, status) {
         (MemberState::Active | MemberState::Draining | MemberState::Removing, None) => "down",
         (MemberState::Active, Some(Status { cluster: None, .. })) => "joining",
@@ -125,6 +144,11 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
         }
     }
     let known = |value: &dyn ToString| status.map_or("-".into(), |_| value.to_string());
+    let [file_count, file_bytes] = match files {
+        Some(Some(it)) => [it.files.to_string(), ByteSize(it.bytes).to_string()],
+        Some(None) => ["-".into(), "-".into()],
+        None => Default::default(),
+    };
     let profile = member.profile.clone();
     [
         profile.name,
@@ -136,6 +160,8 @@ fn row(member: &Member, status: Option<&Status>) -> [String; 10] {
         known(&backups),
         known(&ByteSize(bytes)),
         known(&load),
+        file_count,
+        file_bytes,
         profile.zone.unwrap_or_default(),
     ]
 }

@@ -11,11 +11,11 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::{FairMutex, Mutex};
+use serde::{Deserialize, Serialize};
 use shardline_archive::Monitor;
 use shardline_replication::runs::{Disk, is_intact};
 use shardline_replication::{FileDone, FileWork, Inventory, PartitionId, Recalled};
@@ -92,7 +92,8 @@ pub struct IdleFiles(Arc<Shared>);
 
 impl IdleFiles {
     pub fn new(log: PathBuf) -> IdleFiles {
-        IdleFiles(Arc::new(Shared { log, turn: None, promised: Mutex::new(0), stored: 0.into() }))
+        let (promised, stored) = Default::default();
+        IdleFiles(Arc::new(Shared { log, turn: None, promised, stored }))
     }
 
     fn of(&self, partition: PartitionId) -> PartitionFiles {
@@ -144,13 +145,21 @@ struct Shared {
     turn: Option<FairMutex<()>>,
     /// The bytes of the files that are being written.
     promised: Mutex<u64>,
-    /// And of those that are there.
-    stored: AtomicU64,
+    stored: Mutex<StoredFiles>,
+}
+
+/// The files that are on a node's disk.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct StoredFiles {
+    pub files: u64,
+    pub bytes: u64,
 }
 
 impl FileWorkers {
     pub fn new(log: PathBuf, cores: usize, archive: Arc<Monitor>) -> Result<FileWorkers> {
-        let stored = list_files(&log)?.iter().map(|it| it.2.len()).sum::<u64>().into();
+        let files = list_files(&log)?;
+        let bytes = files.iter().map(|it| it.2.len()).sum();
+        let stored = Mutex::new(StoredFiles { files: files.len() as u64, bytes });
         let pool = |name: &str, threads: usize| {
             Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()
         };
@@ -170,8 +179,8 @@ impl FileWorkers {
         })
     }
 
-    pub fn stored_bytes(&self) -> u64 {
-        self.shared.stored.load(Relaxed)
+    pub fn stored(&self) -> StoredFiles {
+        *self.shared.stored.lock()
     }
 
     /// So much of the disk is to stay free.
@@ -242,20 +251,22 @@ impl PartitionFiles {
                 }
             }
         }
-        self.replace(path, bytes.len() as u64, || fs::rename(unfinished, path))?;
+        self.replace(path, Some(bytes.len() as u64), || fs::rename(unfinished, path))?;
         sync_names(&self.directory)
     }
 
-    /// Counts a step that leaves so many bytes at this path.
+    /// Counts a step that leaves so many bytes at this path, or no file.
     fn replace(
         &self,
         path: &Path,
-        bytes: u64,
+        after: Option<u64>,
         step: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
-        let before = fs::metadata(path).map_or(0, |it| it.len());
+        let before = fs::metadata(path).ok().map(|it| it.len());
         step()?;
-        self.shared.stored.update(Relaxed, Relaxed, |it| (it + bytes).saturating_sub(before));
+        let StoredFiles { files, bytes } = &mut *self.shared.stored.lock();
+        *files = (*files + u64::from(after.is_some())).saturating_sub(before.is_some().into());
+        *bytes = (*bytes + after.unwrap_or(0)).saturating_sub(before.unwrap_or(0));
         Ok(())
     }
 }
@@ -280,7 +291,7 @@ impl Disk for PartitionFiles {
 
     fn delete(&mut self, file: FileId) -> io::Result<()> {
         let path = self.path(file);
-        match self.replace(&path, 0, || fs::remove_file(&path)) {
+        match self.replace(&path, None, || fs::remove_file(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result,
         }
@@ -326,12 +337,13 @@ mod tests {
                 [(PartitionId(7), [(FILE, known)].into())].into()
             );
         }
-        assert_eq!(files.shared.stored.load(Relaxed), length);
+        assert_eq!(*files.shared.stored.lock(), StoredFiles { files: 1, bytes: length });
         assert!(!unfinished.exists() && stranger.exists());
         assert_eq!(files.read(FILE, 0..length).unwrap(), bytes);
         assert!(files.read(FILE, 1..length + 1).is_err());
         (0..2).for_each(|_| files.delete(FILE).unwrap());
         assert!(files.read(FILE, 0..1).is_err());
+        assert_eq!(*files.shared.stored.lock(), StoredFiles::default());
     }
 
     #[test]

@@ -146,7 +146,7 @@ impl ShardHost {
                 server.memory.room(usage),
                 allocated,
                 usage.rows,
-                self.common.has_cold_rows.then(|| self.common.files.stored_bytes()),
+                self.common.has_cold_rows.then(|| self.common.files.stored().bytes),
             ));
         }
         if let Some(room) = memory.room() {

@@ -43,6 +43,7 @@ use tokio::task::spawn_local;
 use tracing::field::display;
 use tracing::{info, warn};
 
+pub use cold_files::StoredFiles;
 pub use directory::Directory;
 pub use handle::Handle;
 pub use memory::default_limit;

@@ -5,6 +5,8 @@ PORT    ?= 5433
 RIDERS  ?= 200000
 SEEDS   ?= 0..2000
 SEED    ?= 1
+FIRST   ?= 0
+COUNT   ?= 200000
 DEMO    := data/demo
 BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
@@ -16,7 +18,7 @@ SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
 .PHONY: build build-quick package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
     test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-training test-faults test-promises \
-    soak soak-cold simulate simulate-scale simulate-faults fuzz build-checker build-bill count test-count lint packages
+    soak soak-cold simulate simulate-scale simulate-faults simulate-seeds fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
 build: packages
@@ -198,6 +200,11 @@ simulate-scale: packages
 # Kestrel and its hot-row variants through random faults.
 simulate-faults: packages
 	$(SIMULATOR) seeds $(ARGS)
+
+# Seeds of every range and combination. Give FIRST a number that no run has used, to get new ones.
+simulate-seeds: packages
+	cargo run --profile simulation --package shardline-simulator -- \
+	    run --spread --first $(FIRST) --seeds $(COUNT) --max-failures 1000 $(ARGS)
 
 # A debug build, since that also checks arithmetic for overflow.
 fuzz: packages

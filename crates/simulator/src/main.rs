@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use clap::Parser;
 use shardline_simulator::epochs::Bounds;
-use shardline_simulator::{Campaign, Violation, is_timed, run, scale, simulated_time};
+use shardline_simulator::{
+    Campaign, SPREAD_RANKS, Violation, is_timed, run, scale, simulated_time,
+};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -20,6 +22,9 @@ enum Command {
         seeds: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
+        /// Draw each seed's range and combination, and count `--first` from the start of that.
+        #[arg(long)]
+        spread: bool,
         /// By default, one for each core.
         #[arg(long)]
         threads: Option<NonZero<usize>>,
@@ -68,8 +73,24 @@ enum Command {
 
 fn main() -> ExitCode {
     let verdict = match Command::parse() {
-        Command::Run { seeds, first, threads, max_failures, until_wrong, timed, counts } => {
+        Command::Run {
+            seeds,
+            first,
+            spread,
+            threads,
+            max_failures,
+            until_wrong,
+            timed,
+            counts,
+        } => {
             let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
+            if spread && seeds.end > SPREAD_RANKS {
+                eprintln!(
+                    "With --spread, --first and --seeds may add up to {SPREAD_RANKS} at most."
+                );
+                return ExitCode::FAILURE;
+            }
+            let seeds = seeds.map(|it| if spread { shardline_simulator::spread(it) } else { it });
             let enough = |campaign: &Campaign| match until_wrong {
                 true => campaign.failures.iter().any(|(_, it)| !matches!(it, Violation::Stuck(_))),
                 false => campaign.failures.len() >= max_failures,

@@ -19,6 +19,7 @@ mod restores;
 mod scale;
 mod service;
 mod slowness;
+mod spread;
 mod two_disks;
 mod unwitnessed;
 mod zones;
@@ -47,6 +48,7 @@ pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};
 pub use slowness::slow_machine_among_starved;
+pub use spread::{SPREAD_RANKS, spread};
 
 use crate::Violation::{self, Stuck};
 use crate::check::EntryId;

@@ -127,13 +127,15 @@ impl Archive {
     /// A complete replica has all records after its mark, since it may be the one that has to ship them.
     /// Those up to a partition's first base may be from before the archive began. And those that are archived
     /// may have been freed by a later mark, which was then rolled back, or which a copy has yet to apply.
+    /// After an accepted loss, the archive of a partition begins again.
     pub fn check_kept(&self, partition: PartitionId, unkept: RecordId) -> Result<(), String> {
         let Some(log) = self.logs.get(&partition) else { return Ok(()) };
         if log.next.range(..unkept).next_back().is_some_and(|(_, record)| record.0 == unkept) {
             return Ok(());
         }
-        let is_from_birth = log.next.contains_key(&RecordId::default());
-        match is_from_birth || log.bases.keys().next().is_some_and(|&base| base < unkept) {
+        let birth = Some(RecordId::default()).filter(|it| log.next.contains_key(it));
+        let mut starts = birth.into_iter().chain(log.bases.keys().copied());
+        match starts.any(|start| start < unkept && !unkept.follows_a_loss_since(start)) {
             true => {
                 Err(format!("a replica lacks a record after its mark: {unkept:?} of {partition}"))
             }

@@ -104,6 +104,7 @@ impl World {
         let marks = self.process_mut(host).node().marks();
         let disk = &mut self.hosts[host.0].disk;
         if disk.contents.marks != marks && disk.stalled_until <= self.agenda.now() {
+            tracing::debug!("{host} writes {marks:?}");
             disk.contents.marks = marks.clone();
             self.process_mut(host).node().on_marks_written(marks);
         }

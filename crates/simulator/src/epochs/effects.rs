@@ -29,6 +29,7 @@ impl Bounds {
             }
             Step::In(epoch, node, act) => self.act(&mut state, epoch, node, act),
             Step::FetchRows { node, from } => fetch_rows(&mut state, node, from),
+            Step::LogHandover(step) => self.take_log_handover(&mut state, step),
             Step::DropCopy(node) => state.write_disk(node, |disk| disk.copy = None),
             Step::Snapshot(node) => _ = state.snapshots.insert(node, state.node(node).disk.clone()),
             Step::StrikeTwo(faults) => self.strike_two(&mut state, faults),

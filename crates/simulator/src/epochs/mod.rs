@@ -11,6 +11,7 @@
 //! Left out: transactions, checkpoints, and an operator who accepts the loss of rows.
 
 mod effects;
+mod log_handover;
 mod rehearsal;
 mod state;
 mod steps;
@@ -71,6 +72,9 @@ pub struct Bounds {
     /// Let a copy of all the disks run by itself, and put so many of its disks into the original.
     #[arg(long, default_value_t = 0, conflicts_with = "kinds")]
     pub rehearsed: u8,
+    /// Let a copy that has only the log send that to those that have the rows.
+    #[arg(long)]
+    pub log_handover: bool,
     /// Hand over without first draining the log, to show that draining only saves time.
     #[arg(long)]
     pub hasty: bool,
@@ -162,6 +166,11 @@ pub enum Rule {
     TwoMustDeny,
     /// Those who promise a recovery's epoch list the starts of its answerers.
     Introduction,
+    /// A copy takes a log that is handed over only if its own ends lower, and it may still follow that log's
+    /// epoch. Either would do.
+    TakeOnlyLater,
+    /// The records that it takes may yet be dropped.
+    TakeUnsettled,
 }
 
 impl Bounds {
@@ -299,7 +308,7 @@ impl Chooser<Bounds> for Tastes {
             | Step::Absence(_)
             | Step::Rehearsal(_) => weights[2],
             Step::In(.., Act::Writes | Act::Strays) => weights[3],
-            Step::FetchRows { .. } => weights[4],
+            Step::FetchRows { .. } | Step::LogHandover(_) => weights[4],
             Step::In(.., Act::LearnsOfSettling) | Step::DropCopy(_) | Step::Mended => weights[5],
             Step::In(..) => weights[6],
         };

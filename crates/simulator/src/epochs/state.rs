@@ -10,6 +10,7 @@ use shardline_transaction::replication::{
     DiskState, Epoch, EpochNumber, EpochState, History, Incarnation, Lsn, NodeId, Peer, RecordId,
 };
 
+use super::log_handover::Offer;
 use super::rehearsal::Other;
 use super::unwitnessed::Mark;
 
@@ -169,6 +170,7 @@ pub struct State {
     /// The third node, while the others have no witness.
     pub away: Option<NodeId>,
     pub other: Other,
+    pub offer: Option<Offer>,
     pub proposals: u8,
     pub writes: u8,
     pub strays: u8,
@@ -217,6 +219,7 @@ impl State {
             unmended: None,
             away: None,
             other: Other::Absent,
+            offer: None,
             proposals: 0,
             writes: 0,
             strays: 0,

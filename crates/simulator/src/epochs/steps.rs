@@ -8,6 +8,7 @@ use shardline_transaction::replication::{
     Epoch, EpochNumber, MemberState, NodeId, Peer, RecoveryOutcome, decide_recovery,
 };
 
+use super::log_handover::LogHandover;
 use super::rehearsal::Rehearsal;
 use super::state::{Disk, Log, NodeSet, State, Term, bit};
 use super::unwitnessed::Absence;
@@ -32,6 +33,7 @@ pub enum Step {
         node: NodeId,
         from: NodeId,
     },
+    LogHandover(LogHandover),
     DropCopy(NodeId),
     Snapshot(NodeId),
     Strike(NodeId, Fault),
@@ -94,6 +96,9 @@ impl Bounds {
             {
                 steps.push(Step::DropCopy(node));
             }
+        }
+        if self.log_handover {
+            self.list_log_handovers(state, steps);
         }
         if self.rehearsed > 0 {
             self.list_rehearsal(state, steps);

@@ -85,6 +85,15 @@ fn nor_a_learner_beside_a_backup_that_has_only_the_log() {
 }
 
 #[test]
+fn nor_a_log_that_is_handed_over_however_late() {
+    holds_in_every_state("--log-handover --nodes 3 --proposals 2 --writes 1 --kinds empty-disk");
+    let faults = "--kinds restart,empty-disk,old-disk --faults 2";
+    let flags = format!("--log-handover --proposals 4 --writes 2 --strays 1 {faults}");
+    let finding = bounds(&flags).sample(1, 500_000);
+    assert!(finding.counterexample.is_none(), "{finding}");
+}
+
+#[test]
 fn after_two_losses_old_rows_are_never_served() {
     holds_in_every_state("--proposals 2 --writes 0 --kinds loss --faults 2 --overlapping");
 }
@@ -194,6 +203,9 @@ fn every_rule_is_needed() {
                     Rule::Ancestry => sample(TWO_REHEARSED),
                     Rule::Introduction => {
                         sample("--nodes 4 --proposals 1 --writes 0 --rehearsed 2")
+                    }
+                    Rule::TakeOnlyLater | Rule::TakeUnsettled => {
+                        sample("--log-handover --kinds empty-disk")
                     }
                     Rule::Denial => sample(ONE_REHEARSED),
                     Rule::TwoMustDeny => {

@@ -700,13 +700,14 @@ impl Replication {
         let synced = cx.directory.cluster().is_some()
             && cx.changed_in <= cx.log.synced()
             && node.notices[cx.shard.index()].iter().all(|it| !it.follows_entry());
+        let is_lacking = self.replicas.values().any(Replica::is_without_witness);
         Status {
             profile: cx.config.profile.clone(),
             cluster: cx.directory.cluster(),
             version: self.version(),
             partition_count: self.partition_count(),
             members: cx.members(),
-            directory_digest: (synced && !cx.awaits_place() && !cx.awaits_unmarking())
+            directory_digest: (synced && !cx.awaits_place() && !cx.awaits_unmarking(is_lacking))
                 .then(|| cx.directory.digest()),
             copies,
             moves_wanted: node.driver.as_ref().and_then(|driver| driver.moves_wanted(cx)),

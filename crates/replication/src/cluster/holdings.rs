@@ -26,7 +26,7 @@ pub(crate) struct Holding {
     pub partition: PartitionId,
     pub epoch: EpochNumber,
     pub bytes: u64,
-    /// Whether it has its rows and reaches the epoch's other nodes, as a failover needs.
+    /// Whether it has its rows and files, and reaches the epoch's other nodes, as a failover needs.
     pub is_ready: bool,
 }
 
@@ -54,7 +54,8 @@ impl Control<'_> {
         let replicas = self.summaries.replicas.iter().filter_map(|(&partition, summary)| {
             let epoch = Some(cx.route(partition)).filter(|it| it.has_copy_on(cx.me.node))?;
             let answers = |peer| peer == cx.me || cx.detector.is_live(peer, cx.now);
-            let is_ready = summary.row_bytes.is_some() && epoch.peers().all(answers);
+            let is_ready =
+                summary.row_bytes.is_some() && !summary.lacks_files && epoch.peers().all(answers);
             let of_files = cx.ledger.files.weight(partition, cx.ledger.capacity, cx.now);
             let bytes = summary.row_bytes.map_or(0, |it| it.max(of_files));
             Some(Holding { partition, epoch: epoch.number, bytes, is_ready })

@@ -136,11 +136,12 @@ impl<L: LocalRef> Context<'_, L> {
     }
 
     /// Whether a mark would hold up a recovery, though no drain keeps the partitions from having witnesses.
-    pub fn awaits_unmarking(&self) -> bool {
+    /// A replica that `is_lacking` a witness may be marked at any moment.
+    pub fn awaits_unmarking(&self, is_lacking: bool) -> bool {
         let Unwitnessed { inherited, own, on_disk, .. } = &self.stale_disk.unwitnessed;
         let is_drained =
             || self.has_third_machine() && active_machines(self.directory.members().values()) < 3;
-        (on_disk != inherited || !own.is_empty()) && !is_drained()
+        (is_lacking || on_disk != inherited || !own.is_empty()) && !is_drained()
     }
 
     /// Whether the cluster has a machine for a witness, if only a drained one.

@@ -40,6 +40,10 @@ impl Marking {
 }
 
 impl Replica {
+    pub fn is_without_witness(&self) -> bool {
+        self.marking.lacking_since.is_some()
+    }
+
     pub(super) fn review_mark(&mut self, cx: &mut Context) {
         let (partition, epoch, now) = (self.partition, cx.route(self.partition), cx.now);
         if cx.is_last_disk(partition) {

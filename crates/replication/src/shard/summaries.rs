@@ -37,6 +37,8 @@ pub(crate) struct ReplicaSummary {
     pub leads: bool,
     /// None unless it is complete.
     pub row_bytes: Option<u64>,
+    /// On a primary: whether either replica lacks a file of cold rows.
+    pub lacks_files: bool,
 }
 
 impl Summaries {
@@ -68,6 +70,7 @@ impl Replica {
             known_durable: self.known_durable(),
             leads: self.leader.is_some(),
             row_bytes: self.history.as_ref().filter(|it| it.is_complete()).map(|it| it.bytes()),
+            lacks_files: self.leader.as_ref().is_some_and(|it| !it.is_stocked()),
         }
     }
 }

@@ -482,6 +482,17 @@ fn a_former_replica_keeps_its_files_until_an_epoch_is_stocked() {
 }
 
 #[test]
+fn a_partition_is_exposed_to_a_loss_until_its_backup_has_the_files() {
+    let (mut site, _) = with_unstocked_backup();
+    let exposed = |site: &Site| site.cluster.resilience().unwrap().machine.exposed;
+    assert_eq!(exposed(&site), 1);
+    site.leave_room();
+    site.settle();
+    site.run(10 * SECOND);
+    assert_eq!(exposed(&site), 0);
+}
+
+#[test]
 fn a_former_replica_keeps_its_files_until_its_log_says_that_it_has_left() {
     let (mut site, [_, former]) = with_unstocked_backup();
     site.cluster.processes[former].node.is_disk_full = true;

@@ -66,6 +66,20 @@ fn two_disks_from_a_time_without_a_witness_are_refused_until_one_is_vouched_for(
     }
 }
 
+/// The cut may end just before the mark is due, and the node hear of that only afterwards.
+#[test]
+fn a_node_that_is_about_to_mark_its_disk_does_not_count_as_whole() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    let [primary, backup] = cluster.primary_and_backup();
+    let mut was_whole = true;
+    while cluster.marks(backup) == Marks::default() {
+        was_whole = cluster.processes[backup].node.status().directory_digest.is_some();
+        cluster.run_without(3 - primary - backup, 20);
+    }
+    assert!(!was_whole);
+    cluster.settle();
+}
+
 #[test]
 fn a_restart_beside_a_drained_machine_leaves_no_gap_in_the_marks() {
     let mut cluster = Cluster::without_third(MemberState::Draining);

@@ -51,7 +51,7 @@ impl Cluster {
         self.processes[rank].node.set_row_capacity((partitions * PARTITION_BYTES as f64) as u64);
     }
 
-    fn resilience(&self) -> Option<Resilience> {
+    pub(super) fn resilience(&self) -> Option<Resilience> {
         self.processes.iter().find_map(|it| it.node.resilience())
     }
 }

@@ -16,9 +16,12 @@ fn every_race_runs_to_its_end_and_keeps_the_promises() {
     }
 }
 
-/// Each kills the gateway of one of the script's own clients.
+/// Some kill the gateway of one of the script's own clients.
 #[test]
 fn a_race_of_carried_blocks_ends_though_a_gateway_is_down() {
-    let seeds = [309, 31_061, 31_154].map(|rank| FIRST_RACE_SEED + rank);
-    assert_eq!(Campaign::run(seeds.into_iter(), 1, |_| false).failures, []);
+    let seeds = (FIRST_RACE_SEED + Race::CarriedBlocks as u64..).step_by(Race::VARIANTS.len());
+    let dropped = |it: &Campaign| it.counts.get("block sent to a gateway that is down");
+    let campaign = Campaign::run(seeds.take(100), 1, |it| it.seeds >= 12 && dropped(it) > 0);
+    assert_eq!(campaign.failures, []);
+    assert!(dropped(&campaign) > 0);
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shardline_replication::NodeId;
+
 use super::cluster::{Cluster, SPACE, millis};
 use super::moves::{DRAINED, drain};
 use crate::ids::CATALOG_NAME;
@@ -128,4 +130,20 @@ fn a_logged_block_takes_no_work_and_goes_on_if_the_move_is_put_off() {
         assert_eq!(reply, Ok(vec![0]));
     }
     assert_eq!((cluster.commit(block), cluster.count("branch_carried")), (Ok(()), 10));
+}
+
+/// As in a cluster that has been restored to an instant of a move.
+#[test]
+fn a_carried_block_whose_gateway_is_no_member_is_aborted() {
+    let cluster = &mut Cluster::start();
+    let partition = cluster.partition_on(1);
+    let _block = cluster.begin(partition, cluster.putter(b"a", b"never"));
+    cluster.run(millis(100));
+    cluster.carry_in_place(partition);
+    let client = cluster.client(1);
+    for branch in client.0.state().primaries.get_mut(&partition).unwrap().branches.values_mut() {
+        branch.sender.as_mut().unwrap().peer.node = NodeId(1);
+    }
+    cluster.until(millis(5000), |it| it.count("orphan_aborted") == 1);
+    assert_eq!(cluster.transact(partition, cluster.getter(b"a", Mode::Exclusive)), b"");
 }

@@ -1,6 +1,9 @@
 //! A snapshot has all of a commit or none of it.
 
-use super::cluster::{Cluster, NODES, PARTITIONS, SPACE, millis};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis};
 use crate::{Abort, Mode, PartitionId};
 
 /// A writer of both partitions that are to be read has its coordinator in a third. It gets its votes
@@ -71,4 +74,88 @@ fn commit_between_two_pins(events: u32) {
     assert_eq!((cluster.count("cut_begun"), cluster.count("cut_spoilt")), (cuts + 1, 0));
     assert_eq!(cluster.wait(millis(100), writer), Ok(Vec::new()));
     assert_eq!(cluster.transact(early, report), b"11");
+}
+
+/// Three partitions that share no node with each other, or with the leader of cuts. The first two have a row.
+fn partitions_apart() -> (Cluster, [PartitionId; 3]) {
+    let mut cluster = Cluster::of_size(10, 32);
+    let mut taken = vec![cluster.primary_of(PartitionId::SYSTEM)];
+    let apart = [(); 3].map(|()| {
+        let is_apart = |it: &_| cluster.roles_in(*it)[..2].iter().all(|it| !taken.contains(it));
+        let partition = (0..32).map(PartitionId).find(is_apart).unwrap();
+        taken.extend(&cluster.roles_in(partition)[..2]);
+        partition
+    });
+    for &partition in &apart[..2] {
+        cluster.transact(partition, cluster.putter(b"a", b"0"));
+    }
+    (cluster, apart)
+}
+
+/// Sends a job, and once that is acknowledged writes the late partition.
+fn write_in_turn(cluster: &mut Cluster, home: PartitionId, job: Job, late: PartitionId) {
+    let [first, second] = [home, late].map(|it| cluster.client(cluster.primary_of(it)));
+    let write = cluster.putter(b"a", b"2");
+    cluster.spawn(async move {
+        first.submit(home, job).await.unwrap();
+        second.submit(late, write).await.unwrap();
+    });
+}
+
+/// Returns when the early partition has paused, and its clock has jumped ahead. The late one has not heard.
+fn report_with_one_paused(cluster: &mut Cluster, both: [PartitionId; 2]) -> Pending<Reply> {
+    let read = cluster.getter(b"a", Mode::Shared);
+    let report = cluster.job(async move |txn| {
+        txn.require_snapshot()?;
+        Ok([txn.call(both[0], read.clone()).await?, txn.call(both[1], read.clone()).await?]
+            .concat())
+    });
+    let report = cluster.submit(PartitionId::SYSTEM, report);
+    cluster.until(millis(100), |it| it.count("cut_begun") > 0);
+    let [early, late] = both.map(|it| cluster.primary_of(it));
+    cluster.held.push((cluster.primary_of(PartitionId::SYSTEM), late));
+    cluster.until(millis(100), |it| it.client(early).0.state().cuts.member.is_paused());
+    let clock = cluster.client(early).0.state().clock.clone();
+    clock.observe(clock.get().plus(millis(60_000)));
+    report
+}
+
+/// The leader stands still, so it does not notice that it has waited for too long.
+#[test]
+fn a_node_that_has_resumed_by_itself_spoils_the_cut() {
+    let (mut cluster, [early, late, _]) = partitions_apart();
+    let report = report_with_one_paused(&mut cluster, [early, late]);
+    cluster.paused = Some(cluster.primary_of(PartitionId::SYSTEM));
+    let write = cluster.putter(b"a", b"1");
+    write_in_turn(&mut cluster, early, write, late);
+    cluster.run(millis(100));
+    cluster.held.clear();
+    cluster.run(millis(2));
+    cluster.paused = None;
+    assert_eq!(cluster.wait(millis(1000), report), Ok(b"12".into()));
+    assert_eq!(cluster.count("pause_timed_out"), 1);
+}
+
+#[test]
+fn a_last_agent_that_is_paused_during_its_run_does_not_decide() {
+    let (mut cluster, [early, late, home]) = partitions_apart();
+    cluster.hot.push((early, b"a"));
+    let (runs, may_end) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let (write, gate) = (cluster.putter(b"a", b"1"), may_end.clone());
+    let job = cluster.job(async move |txn| {
+        txn.call(early, write.clone()).await?;
+        runs.set(runs.get() + 1);
+        while runs.get() > 1 && !gate.get() {
+            txn.sleep(millis(1)).await?;
+        }
+        Ok(Vec::new())
+    });
+    write_in_turn(&mut cluster, home, job, late);
+    cluster.until(millis(100), |it| it.count("rerun") > 0);
+    let report = report_with_one_paused(&mut cluster, [early, late]);
+    may_end.set(true);
+    cluster.run(millis(12));
+    cluster.held.clear();
+    assert_eq!(cluster.wait(millis(1000), report), Ok(b"00".into()));
+    cluster.until(millis(100), |it| it.count("commit_by_last_agent") == 1);
 }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::cluster::{Cluster, Job, PARTITIONS, Pending, SPACE, millis, put};
 use super::splits::double;
-use crate::{Failure, Mode, PartitionId};
+use crate::{Abort, Failure, Mode, PartitionId};
 
 /// Keys that are in every partition, now and after a doubling.
 fn keys_of(client: u8) -> impl Iterator<Item = [u8; 2]> {
@@ -251,6 +251,23 @@ fn a_change_of_the_schema_evicts_neither_an_earlier_block_nor_one_that_overlaps_
         assert_eq!(cluster.commit(block), Ok(()));
     }
     cluster.wait(millis(1000), change).unwrap();
+}
+
+/// Each is still open when the one before has ended, and the change has tried again.
+#[test]
+fn a_change_of_the_schema_evicts_a_later_block_only_after_two_rounds() {
+    let cluster = &mut Cluster::start();
+    let partition = cluster.partition_on(1);
+    let mut open = cluster.begin(partition, cluster.putter(b"a", b""));
+    let change = change_the_table(cluster);
+    for key in [b"b", b"c"] {
+        cluster.run(millis(3000));
+        let next = cluster.begin(partition, cluster.putter(key, b"row"));
+        assert_eq!(cluster.commit(std::mem::replace(&mut open, next)), Ok(()));
+    }
+    cluster.wait(millis(3000), change).unwrap();
+    assert_eq!(cluster.commit(open), Err(Failure::Aborted(Abort::StaleCatalog)));
+    assert_eq!(cluster.transact(partition, cluster.getter(b"c", Mode::Shared)), b"");
 }
 
 #[test]

@@ -1,10 +1,17 @@
 //! Readers that run between the steps of a change of the catalog.
 
-use super::{LOOK, OWN_SLOT, Scenario, TOUCH, WAIT, at, touch_many_rows};
-use crate::rng::millis;
-use crate::workload::program::{Slot, Step, Table};
-use crate::world::Effect;
+use std::cell::Cell;
+
+use futures::future::{join, join_all};
 use shardline_transaction::PartitionId;
+use strum::VariantArray;
+
+use super::{LOOK, OWN_SLOT, PATIENCE, Scenario, TOUCH, WAIT, at, touch_many_rows};
+use crate::Violation;
+use crate::rng::millis;
+use crate::scenario::commit_steps::Blow;
+use crate::workload::program::{Slot, Step, Table, Write};
+use crate::world::{Bait, Effect};
 
 impl Scenario {
     /// A reader that uses a definition waits for a writer that uses none. The definition is changed,
@@ -43,6 +50,48 @@ impl Scenario {
         }
         self.sleep(millis(200)).await;
         Some(())
+    }
+
+    /// Long blocks always overlap on the lists, which are to be truncated: `evict`. Each also reads an account
+    /// that is written right afterwards: `evict-aborts`. A fault may strike as the first is evicted.
+    pub(super) async fn truncate_under_blocks(&self) -> Result<Option<()>, Violation> {
+        let (is_over, length) = (Cell::new(false), self.rng.span(millis(900), millis(2000)));
+        let (repertoire, home) = (&self.workload.repertoire, PartitionId::SYSTEM);
+        let client = async |rank: u8| {
+            self.sleep(length * rank.into() / 4).await;
+            let own = OWN_SLOT + 1 + rank;
+            // One that has only read gives way instead.
+            let use_list = match rank {
+                0 => Step::Read(Table::Lists, own),
+                _ => Step::Write(own, Write::Append),
+            };
+            let mut parts = vec![vec![repertoire.everywhere(&[LOOK, use_list])]];
+            parts.extend([vec![Step::Sleep(length)], vec![repertoire.everywhere(&[LOOK])]]);
+            parts.extend((rank > 0).then(|| vec![Step::Sign(home)]));
+            while !is_over.get() {
+                self.within(PATIENCE, self.submit_block(self.any_host(), parts.clone())).await;
+                self.sleep(self.moment()).await;
+            }
+        };
+        let change = async {
+            self.sleep(length).await;
+            let steps = vec![Step::ReadCatalog, Step::Alter { truncate: true }, Step::Sign(home)];
+            let change = self.submit(self.any_host(), home, steps);
+            let evictor = self.lie_in_wait(Bait::Step("evicted_for_change"), 8 * length).await;
+            let is_struck = evictor.is_some() && self.rng.chance(0.5);
+            if is_struck {
+                self.strike(self.any_host(), self.rng.pick(Blow::VARIANTS)).await;
+            }
+            let has_ended = self.within(PATIENCE / 2, change).await.is_some();
+            let write = vec![repertoire.everywhere(&[TOUCH]), Step::Sign(home)];
+            _ = self.submit(self.any_host(), home, write);
+            is_over.set(true);
+            match has_ended || is_struck {
+                true => Ok(evictor.map(drop)),
+                false => Err(Violation::Stuck("blocks have starved a change of the schema".into())),
+            }
+        };
+        join(join_all((0..4).map(client)), change).await.1
     }
 
     /// A bulky transaction changes the schema too. That commits first, and lets in a reader whose

@@ -48,6 +48,7 @@ impl Scenario {
                     vec![vec![write], vec![think], vec![read, Step::Sign(PartitionId::SYSTEM)]];
                 if self.within(PATIENCE, self.submit_block(gateway, parts)).await.is_none() {
                     // A gateway that is down drops the block at once, so no time would ever pass.
+                    self.count("block sent to a gateway that is down");
                     self.sleep(millis(10)).await;
                 }
             }

@@ -69,6 +69,7 @@ pub enum Race {
     ExpectedAbsentee,
     RunningReader,
     CarriedBlocks,
+    EvictedBlocks,
 }
 
 impl Race {
@@ -122,7 +123,7 @@ impl Race {
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
-            DelayedStamps | CopyWithoutRoom | ExpectedAbsentee => 2,
+            DelayedStamps | CopyWithoutRoom | ExpectedAbsentee | EvictedBlocks => 2,
             _ => 6,
         }
     }
@@ -173,6 +174,7 @@ impl Scenario {
                 // The cluster never becomes whole again.
                 Race::OldDisksDuringCopy => return self.put_disks_back_during_copy().await,
                 Race::CarriedBlocks => Some(self.move_with_blocks().await?),
+                Race::EvictedBlocks => self.truncate_under_blocks().await?,
                 Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
                 Race::CopyWithoutRoom => self.fail_over_to_full_node().await?,
                 Race::ExpectedAbsentee => self.await_absentee().await?,

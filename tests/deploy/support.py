@@ -50,9 +50,9 @@ class Case(unittest.TestCase):
         certs = {"SHARDLINE_CERTS": str(self.certs)} if self.certs.exists() else {}
         return run(BINARY, "cluster", words[0], "--dir", self.scratch / "data", *words[1:], env=certs)
 
-    def start_cluster(self, nodes: int) -> None:
+    def start_cluster(self, nodes: int, *flags: object) -> None:
         self.addCleanup(self.cluster, "stop")
-        self.cluster("start", "--nodes", nodes, "--partitions", 12, "--base-port", PORT, "--", "--cores", 1)
+        self.cluster("start", "--nodes", nodes, "--partitions", 12, "--base-port", PORT, "--", "--cores", 1, *flags)
         self.cluster("wait")
 
     def sql(self, statement: str, port: int = PORT) -> str:

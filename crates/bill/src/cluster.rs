@@ -95,7 +95,7 @@ impl Cluster {
         let (server, _) = listener.accept()?;
         server.set_nonblocking(true)?;
         let (server, frontend) = (server.try_into()?, self.members[rank % NODES].frontend.clone());
-        spawn_local(shardline_postgres::serve(server, frontend, pending()));
+        spawn_local(shardline_postgres::serve(server, client.local_addr()?, frontend, pending()));
         Ok(client)
     }
 

@@ -45,6 +45,7 @@ mod wire;
 mod working_set;
 
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 
@@ -65,9 +66,11 @@ use wire::Closed;
 use working_set::{Part, WorkingSet};
 
 /// Serves one client until it leaves. Spawn it on the node's thread. If `too_late` ends before the
-/// client has logged in, the connection is closed.
+/// client has logged in, the connection is closed. `peer` is the client's address, as a proxy may have
+/// given it.
 pub async fn serve(
     stream: TcpStream,
+    peer: SocketAddr,
     frontend: Rc<Frontend>,
     too_late: impl Future<Output = ()> + 'static,
 ) {
@@ -78,7 +81,7 @@ pub async fn serve(
     };
     let working_set = Rc::<WorkingSet>::default();
     let shared = (alarm.clone(), working_set.clone());
-    let conversation = Box::pin(converse(stream, frontend, shared, Box::pin(too_late)));
+    let conversation = Box::pin(converse(stream, peer, frontend, shared, Box::pin(too_late)));
     let parts = [Part::of(&*working_set), Part::of(&*conversation), Part::of(&*alarm)];
     // A panic outside a guard may have left the conversation half-way, so it closes the connection.
     let mut run = pin!(shardline_fiber::run(conversation, pause));
@@ -93,13 +96,13 @@ pub async fn serve(
 
 async fn converse(
     stream: TcpStream,
+    peer: SocketAddr,
     frontend: Rc<Frontend>,
     (alarm, working_set): (Rc<Alarm>, Rc<WorkingSet>),
     too_late: Pin<Box<dyn Future<Output = ()>>>,
 ) {
     frontend.metrics.borrow_mut().connections_accepted += 1;
-    let Ok(peer) = stream.set_nodelay(true).and_then(|()| stream.peer_addr()) else { return };
-    let Ok(own) = stream.local_addr() else { return };
+    let Ok(own) = stream.set_nodelay(true).and_then(|()| stream.local_addr()) else { return };
     let mut link = Link::new(stream);
     let login = tokio::select! {
         biased;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use shardline_admission::DEFAULT_MAX_WAIT;
+use shardline_postgres::Network;
 use shardline_replication::{Profile, Release};
 use shardline_wal::Route;
 
@@ -77,6 +78,10 @@ pub struct Args {
     /// Those authorities' lists of revoked certificates.
     #[arg(long, value_name = "FILE", requires = "ssl_ca_file", help_heading = "Security")]
     pub ssl_crl_file: Option<PathBuf>,
+    /// The addresses or ranges of load balancers that begin each SQL connection with a PROXY header.
+    /// They can pass for any client, so name no others.
+    #[arg(long, value_name = "CIDR", value_delimiter = ',', help_heading = "Security")]
+    pub proxy_protocol: Vec<Network>,
     /// Encrypts the log with the first key in this file. Any others only decrypt.
     #[arg(long, value_name = "FILE", env = "SHARDLINE_KEY_FILE", help_heading = "Security")]
     pub key_file: Option<PathBuf>,

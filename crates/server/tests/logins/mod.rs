@@ -1,5 +1,6 @@
 //! Who gets in on the SQL port.
 
+mod proxies;
 mod rules;
 
 use std::fs;

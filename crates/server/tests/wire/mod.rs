@@ -15,7 +15,10 @@ pub struct Wire {
 
 impl Wire {
     pub fn open(port: u16) -> Wire {
-        let stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        Wire::on(TcpStream::connect(("127.0.0.1", port)).unwrap())
+    }
+
+    pub fn on(stream: TcpStream) -> Wire {
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.set_nodelay(true).unwrap();
         Wire { stream, key: Vec::new() }

@@ -1,7 +1,7 @@
 //! Accepts SQL connections, and gives each to the shard that has the fewest.
 
 use std::future::pending;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::pin::pin;
 use std::rc::Rc;
@@ -11,12 +11,13 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use shardline_admission::Slot;
-use shardline_postgres::{CLIENT_HANDSHAKES, is_only_a_greeting};
+use shardline_postgres::{CLIENT_HANDSHAKES, Network, is_only_a_greeting};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Server;
+use super::proxies::Proxies;
 use crate::node::shard::Remote;
 use crate::ports::{self, Callers, Strangers};
 
@@ -26,17 +27,27 @@ const ACCEPTS_IN_A_ROW: usize = 16;
 /// The longest that a login waits for the thread of TLS handshakes to catch up.
 const HANDSHAKES_WAIT: Duration = Duration::from_millis(10);
 
-type Logins = shardline_admission::Logins<IpAddr, TcpStream>;
+type Logins = shardline_admission::Logins<IpAddr, (TcpStream, SocketAddr)>;
 
-pub async fn accept(listener: TcpListener, server: Rc<Server>, shards: Vec<Remote>) {
+pub async fn accept(
+    listener: TcpListener,
+    proxies: Vec<Network>,
+    server: Rc<Server>,
+    shards: Vec<Remote>,
+) {
     let mut strangers = Strangers::new(ports::BACKLOG, LOGIN_GRACE);
     let (logins, (finisher, finished)) = (Logins::new(shards.len(), now()), unbounded_channel());
-    let (mut door, mut last) = (Door { listener, server, logins, finished }, 0);
+    let proxies = Proxies::new(proxies);
+    let (mut door, mut last) =
+        (Door { listener, proxies, proxied: 0, server, logins, finished }, 0);
     // Each connection holds a clone of its shard's.
     let counts = Vec::from_iter(shards.iter().map(|_| Arc::new(())));
     loop {
         door.wait_for_turn(&mut strangers).await;
-        let Some((stream, from, slot)) = door.logins.start(now(), has_hung_up) else { continue };
+        let Some(((stream, peer), from, slot)) = door.logins.start(now(), |it| has_hung_up(&it.0))
+        else {
+            continue;
+        };
         let login = Login { slot: Some(slot), finisher: finisher.clone() };
         let closed = strangers.admit(from).await;
         // The shard drops this when the login ends.
@@ -49,7 +60,7 @@ pub async fn accept(listener: TcpListener, server: Rc<Server>, shards: Vec<Remot
         let in_turn = (1..=shards.len()).map(|step| (last + step) % shards.len());
         last = in_turn.min_by_key(|&it| Arc::strong_count(&counts[it])).unwrap_or(0);
         let count = counts[last].clone();
-        shards[last].tell(move |shard| shard.serve_client(stream, closed, count));
+        shards[last].tell(move |shard| shard.serve_client(stream, peer, closed, count));
     }
 }
 
@@ -67,6 +78,9 @@ impl Drop for Login {
 
 struct Door {
     listener: TcpListener,
+    proxies: Proxies,
+    /// How many connections proxies have made.
+    proxied: usize,
     server: Rc<Server>,
     logins: Logins,
     finished: UnboundedReceiver<Slot>,
@@ -108,10 +122,17 @@ impl Door {
         let mut should_yield = false;
         tokio::select! {
             (stream, from) = ports::accept(&self.listener, Callers::Clients) => {
-                // Dropping a client that there is no room for closes its connection.
-                drop(self.logins.arrive(stream, from.ip()));
-                should_yield = self.logins.waiting().is_multiple_of(ACCEPTS_IN_A_ROW);
+                let count = if self.proxies.includes(from.ip()) {
+                    self.proxies.await_header(stream, from);
+                    self.proxied += 1;
+                    self.proxied
+                } else {
+                    self.arrive(stream, from);
+                    self.logins.waiting()
+                };
+                should_yield = count.is_multiple_of(ACCEPTS_IN_A_ROW);
             }
+            Some((stream, from)) = self.proxies.next_client() => self.arrive(stream, from),
             Some(slot) = self.finished.recv() => self.logins.finish(slot),
             () = tick => {}
         }
@@ -119,6 +140,11 @@ impl Door {
         if should_yield {
             tokio::task::yield_now().await;
         }
+    }
+
+    fn arrive(&mut self, stream: TcpStream, from: SocketAddr) {
+        // Dropping a client that there is no room for closes its connection.
+        drop(self.logins.arrive((stream, from), from.ip()));
     }
 }
 

@@ -17,6 +17,7 @@ mod guards;
 mod handle;
 mod host;
 mod memory;
+mod proxies;
 mod raise;
 mod renewal;
 mod replay;
@@ -241,7 +242,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let damaged = shardline_wal::set_aside_logs(&directory.log())?;
     spawn_local(set_aside::free_when_needless(server.clone(), damaged));
     spawn_local(standby::leave_if_overruled(server.clone()));
-    spawn_local(clients::accept(sql_listener, server.clone(), remotes));
+    spawn_local(clients::accept(sql_listener, args.proxy_protocol, server.clone(), remotes));
 
     // The cluster's history begins with what this very process was promoted with.
     if is_new.get() {

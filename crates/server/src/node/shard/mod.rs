@@ -101,6 +101,7 @@ impl Shard {
     pub fn serve_client(
         &self,
         stream: std::net::TcpStream,
+        peer: std::net::SocketAddr,
         closed: impl Future<Output = ()> + 'static,
         held: impl Sized + 'static,
     ) {
@@ -109,7 +110,7 @@ impl Shard {
             let _held = held;
 
             if let Ok(stream) = TcpStream::from_std(stream) {
-                shardline_postgres::serve(stream, frontend, closed).await;
+                shardline_postgres::serve(stream, peer, frontend, closed).await;
             }
         });
     }

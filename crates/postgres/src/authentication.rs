@@ -5,13 +5,15 @@
 use std::cell::Cell;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::hmac;
-use shardline_sql::{Role, SUPERUSER, Verifier};
+use shardline_sql::{Lockout, Role, SUPERUSER, Verifier, audit};
 use shardline_transaction::Catalog;
 use shardline_value::{Context, SqlError, SqlState, utf8};
+use tokio::time::Instant;
 
 use crate::frontend::Frontend;
 use crate::hba::{Attempt, ClientCert, Method, Rule, Rules};
@@ -20,6 +22,10 @@ use crate::scram::{BOUND_MECHANISM, Binding, Challenge, MECHANISM};
 use crate::startup::{FRESH_CATALOG_WAIT, Startup, forbidden};
 use crate::tls::is_issued_to;
 use crate::wire::{Authentication, Body, Closed, Fields, violation};
+
+/// Every password is refused so long after it has come. Otherwise the round trip that counts it would
+/// show that its role exists.
+const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
 /// A role, and the catalog that has it.
 type Proven = (Rc<Catalog>, Role);
@@ -141,9 +147,16 @@ impl Startup<'_> {
         role: Option<Role>,
         why: &str,
     ) -> Result<Proven, Closed> {
-        let verifier = role.filter(|it| it.can_login).and_then(|it| it.verifier);
+        let role = role.filter(|it| it.can_login);
+        let verifier = role.as_ref().and_then(|it| it.verifier.clone());
         let verifier = verifier.unwrap_or_else(|| self.decoy(user));
-        if let Some(proof) = self.challenge(&verifier).await? {
+        let proof = self.challenge(&verifier).await?;
+        let refusal_time = Instant::now() + REFUSAL_DELAY;
+        let lockout = match &role {
+            Some(role) => self.frontend.sessions.count_password(role, proof.is_some()).await?,
+            None => Lockout::Open,
+        };
+        if let (Some(proof), Lockout::Open) = (proof, lockout) {
             // The client may have taken its time, and the role have been changed meanwhile.
             let catalog = self.fresh_catalog().await?;
             let is_let_in = |role: &Role| {
@@ -157,7 +170,23 @@ impl Startup<'_> {
             }
         }
         let message = format!("password authentication failed for user \"{user}\"");
-        Err(self.fail(user, why, SqlError::new(SqlState::INVALID_PASSWORD, message)))
+        let why = if lockout == Lockout::Locked { "the role is locked out" } else { why };
+        let refusal = self.fail(user, why, SqlError::new(SqlState::INVALID_PASSWORD, message));
+        if lockout == Lockout::Begun {
+            self.report_lockout(user);
+        }
+        tokio::time::sleep_until(refusal_time).await;
+        Err(refusal)
+    }
+
+    fn report_lockout(&self, user: &str) {
+        tracing::warn!(peer = %self.peer, user, "locked a role out after failed logins");
+        // It is locked in any case.
+        _ = audit(&[
+            ("event", "role_locked".into()),
+            ("user", user.into()),
+            ("client", self.peer.to_string().into()),
+        ]);
     }
 
     async fn fresh_catalog(&self) -> Result<Rc<Catalog>, SqlError> {

@@ -57,8 +57,8 @@ pub use reply::{Notice, Outcome, Reply};
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest, LockQueue,
-    MOST_SESSIONS, Notification, Registration, Roster, Running, Seat, Sequences, Session, Sessions,
-    State, first_change_after_restore, pause_expiry_after_restore,
+    Lockout, MOST_SESSIONS, Notification, Registration, Roster, Running, Seat, Sequences, Session,
+    Sessions, State, first_change_after_restore, pause_expiry_after_restore,
 };
 pub use settings::{
     Assigned, Assignment, Identity, RESTORING, RESTRICTED, Scopes, Settings, TransactionModes,

@@ -6,6 +6,7 @@
 mod column;
 mod last_rights;
 mod lending;
+pub mod lockout;
 mod owner;
 mod verifier;
 

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Context, DateOrder, Encoding, Parameter, Result, SqlState, TimeZone};
 
 use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE};
-pub use self::parameters::{on_or_off, parameters, unrecognized};
+pub use self::parameters::{milliseconds, on_or_off, parameters, unrecognized};
+use crate::access::lockout::{FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
 use crate::catalog::Definer;
 use crate::catalog::{DEFAULT_SEARCH_PATH, Oid, PG_TEMP, Temporary};
@@ -38,8 +39,14 @@ const REPLICATION_ROLE: &str = "session_replication_role";
 /// While it is `low`, the session's transactions give way under overload.
 const PRIORITY: &str = "shardline.priority";
 /// Only superusers may set these.
-pub const RESTRICTED: [&str; 4] =
-    [REPLICATION_ROLE, PRIORITY, "log_lock_waits", "log_min_duration_statement"];
+pub const RESTRICTED: [&str; 6] = [
+    REPLICATION_ROLE,
+    PRIORITY,
+    "log_lock_waits",
+    "log_min_duration_statement",
+    FAILED_LOGIN_ATTEMPTS,
+    PASSWORD_LOCK_TIME,
+];
 /// `shardline restore` turns it on.
 pub const RESTORING: &str = "shardline.restoring";
 /// While it is on, deletes are published as those of row expiry are.

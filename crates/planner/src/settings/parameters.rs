@@ -5,6 +5,7 @@
 
 use shardline_value::{Encoding, Result, SqlError, TimeZone};
 
+use crate::access::lockout::{self, FAILED_LOGIN_ATTEMPTS, MOST_FAILED_LOGINS, PASSWORD_LOCK_TIME};
 use crate::parse::boolean;
 use crate::{bail, error, refuse};
 
@@ -231,6 +232,19 @@ pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
             bail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed")
         }
         (_, None) => return Ok(None),
+        (_, Some(value))
+            if name.eq_ignore_ascii_case(FAILED_LOGIN_ATTEMPTS)
+                && lockout::failed_logins(value).is_none() =>
+        {
+            Err(invalid(value).with_hint(format!("Give a number from 0 to {MOST_FAILED_LOGINS}.")))?
+        }
+        (_, Some(value))
+            if name.eq_ignore_ascii_case(PASSWORD_LOCK_TIME)
+                && lockout::lock_time(value).is_none() =>
+        {
+            Err(invalid(value)
+                .with_hint("Give a time from 1s to 24d with its unit, such as '30min'."))?
+        }
         (Kind::Any, Some(value)) => value.to_owned(),
         (Kind::Boolean, Some(value)) => on_or_off(boolean(name, value)?).to_owned(),
         (Kind::Timeout, Some(never @ "-1")) if name == "log_min_duration_statement" => never.into(),

@@ -46,6 +46,8 @@ pub enum Function {
     ResetStatistics,
     /// Since cluster version 6.
     ExportSnapshot,
+    /// Since cluster version 6.
+    UnlockRole,
 }
 
 pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
@@ -83,6 +85,7 @@ pub fn signatures(name: &str) -> impl Iterator<Item = Signature> {
         "pg_blocking_pids" => (Function::BlockingPids, &[&[Type::INT4]], Type::INT4.array()),
         "pg_stat_statements_reset" => (Function::ResetStatistics, NONE, Type::VOID),
         "pg_export_snapshot" => (Function::ExportSnapshot, NONE, Type::TEXT),
+        "shardline_unlock_role" => (Function::UnlockRole, &[&[Type::TEXT]], Type::BOOL),
         "shardline_outcome" => (Function::Outcome, &[&[Type::TEXT]], Type::TEXT),
         "pg_stat_clear_snapshot" => (Function::ClearSnapshot, NONE, Type::VOID),
         _ => (Function::Pid, &[], Type::VOID),

@@ -1,5 +1,6 @@
 //! Who gets in on the SQL port.
 
+mod lockout;
 mod proxies;
 mod rules;
 
@@ -14,6 +15,11 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, eventually, shardline, succeed};
+
+fn audit_log(cluster: &Cluster, node: u16) -> String {
+    let files = fs::read_dir(cluster.node_dir(node).join("audit")).unwrap();
+    files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect()
+}
 
 /// A node's files, and its clients'.
 struct Files(TempDir);

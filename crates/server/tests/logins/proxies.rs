@@ -79,9 +79,7 @@ fn a_named_proxys_client_has_its_own_address_everywhere() {
     let other = b"PROXY TCP4 192.0.2.8 192.0.2.1 4002 5432\r\n";
     assert!(log_in(&mut as_proxy(&cluster), other, "shardline").contains("28000"));
     assert!(cluster.messages(0).contains("peer=192.0.2.8:4002"));
-    let audit = std::fs::read_dir(cluster.node_dir(0).join("audit")).unwrap();
-    let audit =
-        String::from_iter(audit.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()));
+    let audit = super::audit_log(&cluster, 0);
     assert!(audit.contains("192.0.2.7:4001") && audit.contains("192.0.2.8:4002"), "{audit}");
 }
 

@@ -152,6 +152,9 @@ impl Editor<'_> {
         let id =
             self.owned(self.schema.access.database_named(alter.dbname().unwrap_or_default())?)?;
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
+        if super::session::sets_lockout(clause) {
+            refuse!("a lockout after failed logins for a whole database");
+        }
         let settings = self.schema.access.database_settings.entry(id).or_default();
         super::session::edit_stored(self.run, self.caller, settings, clause)
     }

@@ -63,6 +63,9 @@ impl Editor<'_> {
             self.administered(&name)?;
         }
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
+        if super::session::sets_lockout(clause) {
+            self.require_version_6("a lockout after failed logins")?;
+        }
         super::session::edit_stored(run, self.caller, &mut self.role(&name).settings, clause)
     }
 

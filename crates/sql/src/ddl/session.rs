@@ -6,6 +6,7 @@ use pg_raw_parse::nodes::VariableSetStmt;
 use pg_raw_parse::raw::VariableSetKind;
 use shardline_value::Result;
 
+use crate::access::lockout::{FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME};
 use crate::catalog::Oid;
 use crate::execute::Run;
 use crate::{Assignment, Control, RESTORING, RESTRICTED, bail, job, refuse};
@@ -37,6 +38,13 @@ fn set(run: &Run, statement: &VariableSetStmt) -> Result<()> {
         _ => refuse!("SET TRANSACTION in a function"),
     }
     Ok(())
+}
+
+pub fn sets_lockout(clause: Node) -> bool {
+    let Node::VariableSetStmt(clause) = clause else { return false };
+    let name = clause.name().unwrap_or_default().to_ascii_lowercase();
+    matches!(clause.kind, VariableSetKind::VAR_SET_VALUE | VariableSetKind::VAR_SET_CURRENT)
+        && [FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME].contains(&name.as_str())
 }
 
 pub fn edit_stored(

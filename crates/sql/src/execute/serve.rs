@@ -183,7 +183,7 @@ impl Run {
             | Job::NamedPiece { .. }
             | Job::AmendingPiece { .. }
             | Job::Call { .. } => Err(malformed())?,
-            Job::Session(operation) => Box::pin(operation.run(&self.txn)).await?,
+            Job::Session(operation) => Box::pin(operation.run(&self.txn, &self.engine)).await?,
             Job::Feed(operation) => Box::pin(operation.run(&self.txn)).await?,
             Job::Accesses { accesses } => match Box::pin(self.access_here(accesses)).await? {
                 answers if is_assumed && answers.contains(&Answer::Failed) => Err(misjudged())?,

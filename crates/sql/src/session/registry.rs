@@ -38,6 +38,7 @@ pub struct Sessions {
     backends: RefCell<FxHashMap<u32, Rc<Backend>>>,
     pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
+    pub(super) lockouts: RefCell<super::lockout::Lockouts>,
     pub(super) counts: RefCell<FxHashMap<Oid, Rc<super::DatabaseCounts>>>,
     pub(crate) last_survey: RefCell<Option<Rc<Survey>>>,
     /// Once it has been read. It is written only as a cluster begins.
@@ -114,6 +115,8 @@ pub(crate) enum Request {
     SpaceSizes(Vec<shardline_store::Space>),
     /// As `Reserve`. Since cluster version 6.
     ReserveForSmaller(crate::backup_room::Reservation),
+    /// Since cluster version 6.
+    LiftLockout(Oid),
 }
 
 impl Sessions {
@@ -131,6 +134,7 @@ impl Sessions {
             backends,
             roster,
             keeper,
+            lockouts: RefCell::default(),
             counts: RefCell::default(),
             last_survey: RefCell::default(),
             timeline: Default::default(),
@@ -375,6 +379,10 @@ impl Sessions {
             Request::Statistics => return job::encode(&self.engine.statistics().totals()),
             Request::ResetStatistics => {
                 self.engine.statistics().reset();
+                None
+            }
+            Request::LiftLockout(role) => {
+                self.lockouts.borrow_mut().lift(role);
                 None
             }
             Request::Time => return job::encode(&now()),

@@ -7,6 +7,7 @@
 //! depends on it.
 
 use std::rc::Rc;
+use std::time::Instant;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
 use crate::expiry::{Pause, PauseCause, PauseEdit, Permissions, Permit, SlotChange};
 use crate::job::{self, Job};
-use crate::{Reply, Timeline, bail, error};
+use crate::{Reply, SqlEngine, Timeline, bail, error, refuse};
 
 /// Its number is the schema's in the catalog, whose spaces are apart from the partitions'.
 pub(super) const SPACE: Space = FIRST_ENGINE_SPACE;
@@ -123,6 +124,8 @@ pub enum Operation {
     SwapSlotAndEndPermits(String, Box<[Option<Slot>; 2]>, Oid),
     /// Answered by a list of at most one [`Timeline`]. Since cluster version 6.
     PeekTimeline,
+    /// Answered by a [`super::Lockout`]. It touches no row. Since cluster version 6.
+    CountPassword(super::lockout::PasswordAttempt),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -185,7 +188,7 @@ impl Operation {
         }
     }
 
-    pub async fn run(self, txn: &Txn) -> Flow<Vec<u8>> {
+    pub async fn run(self, txn: &Txn, engine: &SqlEngine) -> Flow<Vec<u8>> {
         let partition = self.partition(txn.partition_map());
         if txn.here() != Some(partition) {
             return txn.call(partition, self.into_job()).await.map_err(crate::execute::stop);
@@ -224,6 +227,10 @@ impl Operation {
                     rows.set(&job::encode(&(Key::Quiet, &name)), Some(&(&name, end))).await?;
                 }
                 Vec::new()
+            }
+            Operation::CountPassword(attempt) => {
+                let Some(sessions) = engine.sessions() else { refuse!("a node without sessions") };
+                job::encode(&sessions.lockouts.borrow_mut().count(attempt, Instant::now()))
             }
             Operation::PeekTimeline => job::encode(&rows.peek::<Timeline>(Key::Timeline).await?),
             Operation::PeekStarts => job::encode(&rows.peek::<(String, Lsn)>(Key::Starts).await?),

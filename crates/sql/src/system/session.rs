@@ -10,7 +10,7 @@ use shardline_value::{Result, Type, Value};
 
 use super::table::{Record, record};
 use super::{LockMode, SessionFunction as Function, waits};
-use crate::access::{Access, SUPERUSER_ID};
+use crate::access::{Access, SUPERUSER_ID, no_such_role};
 use crate::catalog::Oid;
 use crate::ddl::BackfillKind;
 use crate::execute::{Flow, Run};
@@ -103,9 +103,24 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
             run.require_superuser("reset the statistics")?;
             warn_of_silence(run, "statistics", run.sessions()?.reset_statistics().await)?;
         }
+        Function::UnlockRole => return Ok(unlock_role(run, text(0)).await?.into()),
         Function::ClearSnapshot => {}
     }
     Ok("".into())
+}
+
+/// Returns whether every node has answered.
+async fn unlock_role(run: &Run, name: &str) -> Flow<bool> {
+    let id_in = |access: &Access| access.roles.get(name).map(|it| it.id);
+    run.confirm_rights(|access| (access.is_superuser(run.current_role()), id_in(access))).await?;
+    run.require_superuser("unlock a role")?;
+    let id = id_in(&run.database().schema.access).ok_or_else(|| no_such_role(name))?;
+    run.backend()?.audit_slot("role_unlocked", name, &run.settings())?;
+    let silent = run.sessions()?.lift_lockout(id).await;
+    if silent > 0 {
+        warn(run, format!("{silent} node(s) did not answer, and may still have the lock"))?;
+    }
+    Ok(silent == 0)
 }
 
 fn address(run: &Run, is_client: bool) -> Result<SocketAddr> {

@@ -146,7 +146,7 @@ impl<'a> Slots<'a> {
 
     async fn run<T: DeserializeOwned>(self, operation: Operation) -> Flow<T> {
         match self.txn {
-            Some(txn) => Ok(job::decode(&operation.run(txn).await?)?),
+            Some(txn) => Ok(job::decode(&operation.run(txn, &self.sessions.engine).await?)?),
             None => Ok(self.sessions.submit(operation).await?),
         }
     }

@@ -1,0 +1,152 @@
+//! Locks a role out for a while after too many wrong passwords.
+//!
+//! Only the primary of the system partition counts, so to guess on many nodes gains nothing. It is asked
+//! after a proof has been checked and before the client is answered, so neither does guessing in
+//! parallel. The counts are in memory: a failed login writes nothing, and a new primary starts afresh.
+//!
+//! A right password resets no count. Otherwise each login of an application would buy more guesses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shardline_transaction::replication::ClusterVersion;
+use shardline_value::Result;
+
+use super::rows::Operation;
+use super::{Request, Sessions};
+use crate::access::Role;
+use crate::catalog::Oid;
+use crate::error;
+
+/// For so long a shard takes a role for locked without asking again, however many logins it gets.
+const REFUSAL_SPAN: Duration = Duration::from_secs(1);
+
+/// Since cluster version 6.
+#[derive(Deserialize, Serialize)]
+pub struct PasswordAttempt {
+    /// A job may be run twice.
+    id: u64,
+    role: Oid,
+    is_right: bool,
+    most_failures: u32,
+    lock_time: Duration,
+}
+
+/// Since cluster version 6.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Lockout {
+    Open,
+    /// By this very attempt.
+    Begun,
+    Locked,
+}
+
+#[derive(Default)]
+pub(super) struct Lockouts {
+    /// Each role's latest failures, the oldest first.
+    failures: BTreeMap<Oid, VecDeque<(u64, Instant)>>,
+    /// When this shard last learned that a role is locked.
+    refusals: BTreeMap<Oid, Instant>,
+}
+
+impl Lockouts {
+    pub fn count(&mut self, attempt: PasswordAttempt, now: Instant) -> Lockout {
+        let PasswordAttempt { id, role, is_right, most_failures, lock_time } = attempt;
+        let failures = self.failures.entry(role).or_default();
+        let is_recent = |(_, time): &(u64, Instant)| now - *time < lock_time;
+        let is_full = |failures: &VecDeque<_>| failures.len() >= most_failures as usize;
+        if is_full(failures) && failures.back().is_some_and(is_recent) {
+            return Lockout::Locked;
+        }
+        failures.retain(is_recent);
+        if !is_right && failures.iter().all(|it| it.0 != id) {
+            failures.push_back((id, now));
+        }
+        if is_full(failures) { Lockout::Begun } else { Lockout::Open }
+    }
+
+    pub fn lift(&mut self, role: Oid) {
+        self.failures.remove(&role);
+        self.refusals.remove(&role);
+    }
+}
+
+impl Sessions {
+    /// Must precede any answer to a password. It does the same for a right one as for a wrong one.
+    pub async fn count_password(self: &Rc<Self>, role: &Role, is_right: bool) -> Result<Lockout> {
+        let is_known = self.client.cluster_version() >= ClusterVersion::RELEASE_0_6;
+        let Some((most_failures, lock_time)) = role.lockout().filter(|_| is_known) else {
+            return Ok(Lockout::Open);
+        };
+        let (role, asked_at) = (role.id, Instant::now());
+        let refused_at = self.lockouts.borrow().refusals.get(&role).copied();
+        if refused_at.is_some_and(|it| asked_at - it < REFUSAL_SPAN) {
+            return Ok(Lockout::Locked);
+        }
+        let attempt =
+            PasswordAttempt { id: rand::random(), role, is_right, most_failures, lock_time };
+        let lockout = self.submit(Operation::CountPassword(attempt)).await.map_err(|_| {
+            error!(
+                CANNOT_CONNECT_NOW,
+                "could not check the password because the cluster is unavailable"
+            )
+        })?;
+        if lockout != Lockout::Open {
+            self.lockouts.borrow_mut().refusals.insert(role, asked_at);
+        }
+        Ok(lockout)
+    }
+
+    /// Tells every shard, since any may have been the primary. Returns how many nodes did not answer.
+    pub(crate) async fn lift_lockout(&self, role: Oid) -> usize {
+        let answers = self.ask_all::<()>(self.nodes_for(None), &Request::LiftLockout(role)).await;
+        answers.iter().filter(|it| it.is_none()).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Lockout::*;
+    use super::*;
+
+    /// Each attempt has its id, its second, whether it is right, and its verdict. Three failures lock for 10 s.
+    fn check(attempts: &[(u64, u64, bool, Lockout)]) {
+        let (mut lockouts, start) = (Lockouts::default(), Instant::now());
+        for &(id, second, is_right, expected) in attempts {
+            let (role, lock_time) = (Oid(1), Duration::from_secs(10));
+            let attempt = PasswordAttempt { id, role, is_right, most_failures: 3, lock_time };
+            assert_eq!(
+                lockouts.count(attempt, start + Duration::from_secs(second)),
+                expected,
+                "{id}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_lock_lasts_from_the_failure_that_began_it() {
+        check(&[
+            (1, 0, false, Open),
+            (2, 1, false, Open),
+            (3, 2, true, Open),
+            (4, 9, false, Begun),
+            (5, 18, false, Locked),
+            (6, 18, true, Locked),
+            (7, 19, false, Open),
+            (8, 19, true, Open),
+        ]);
+    }
+
+    #[test]
+    fn old_failures_and_a_job_that_is_run_again_do_not_count() {
+        check(&[
+            (1, 0, false, Open),
+            (2, 5, false, Open),
+            (2, 5, false, Open),
+            (3, 10, false, Open),
+            (4, 14, false, Begun),
+        ]);
+    }
+}

@@ -1,5 +1,6 @@
 //! More clients than a node can serve at once.
 
+use std::fs;
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,14 @@ fn metric(cluster: &Cluster, name: &str) -> u64 {
 /// Has the node find all that `arrive` sends at once.
 fn while_paused<T>(cluster: &Cluster, arrive: impl FnOnce() -> T) -> T {
     cluster.signal(0, Signal::STOP);
+    // A signal takes effect some time after it was sent.
+    let pid = fs::read_to_string(cluster.node_dir(0).join("pid")).unwrap();
+    eventually("every thread has stopped", || {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().flatten();
+        threads.all(|it| {
+            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        })
+    });
     let arrived = arrive();
     cluster.signal(0, Signal::CONT);
     arrived

@@ -58,7 +58,7 @@ fn make_missing_tokens(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn authority() -> CertificateParams {
+pub(super) fn authority() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Shardline cluster authority");
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));

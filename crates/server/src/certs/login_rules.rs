@@ -63,7 +63,7 @@ impl RuleFiles {
         for own in own.iter().flatten() {
             ensure!(
                 !keys.contains(&key_of(own)?),
-                "{} has the cluster's own authority, and whoever that certifies can join as a node. \
+                "{} has the cluster's own authority, whose certificates can make a node. \
                  Sign clients' certificates with another",
                 path.display()
             );

@@ -1,11 +1,13 @@
 //! A cluster's credentials: making them, and loading them.
 //!
-//! Each cluster has a certificate authority of its own, and holding a key that it has certified is
-//! what makes a process one of the cluster's nodes. Nodes trust each other fully, so they share one
+//! Each cluster has a certificate authority of its own, and holding a key that it has certified for
+//! [`PEER_NAME`] is what makes a process one of the cluster's nodes.
+//! Nodes trust each other fully, so they share one
 //! certificate, and a node that is added needs no more than a copy of the files.
 
 mod issue;
 mod login_rules;
+mod peer_verifier;
 mod reload;
 
 use std::fs;
@@ -17,11 +19,13 @@ use anyhow::{Context, Result, ensure};
 pub use issue::{add_authority, make, retire_authorities};
 pub use login_rules::{CurrentRules, RuleFiles};
 use parking_lot::Mutex;
+use peer_verifier::PeerVerifier;
 pub use reload::Credentials;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::NoServerSessionStorage;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use shardline_postgres::Tls;
@@ -86,9 +90,8 @@ fn roots_of(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore
 }
 
 fn check_chain(chain: &[CertificateDer], authorities: &[CertificateDer<'static>]) -> Result<()> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots_of(authorities)?, provider());
     let now = plausible(SystemTime::now());
-    verifier.build()?.verify_client_cert(&chain[0], &chain[1..], now)?;
+    PeerVerifier::new(roots_of(authorities)?)?.verify_client_cert(&chain[0], &chain[1..], now)?;
     Ok(())
 }
 
@@ -175,7 +178,7 @@ impl NodeCredentials {
     /// Whether a node with these files would accept another with the same.
     pub fn check(&self) -> Result<()> {
         check_chain(&self.chain, &self.operator.authorities).with_context(|| {
-            format!("{NODE} has expired, or no authority in {AUTHORITY} has signed it")
+            format!("{NODE} has expired, lacks the name {PEER_NAME}, or no authority in {AUTHORITY} has signed it")
         })
     }
 
@@ -192,10 +195,9 @@ impl NodeCredentials {
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let mut peer_server = ServerConfig::builder_with_details(provider(), clock.clone())
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(Arc::new(PeerVerifier::new(roots.clone())?))
             .with_single_cert(chain.clone(), key.clone_key())?;
         let mut peer_client = ClientConfig::builder_with_details(provider(), clock)
             .with_safe_default_protocol_versions()?
@@ -239,6 +241,25 @@ mod tests {
             let wrong = NodeCredentials::with_clock(dir.path(), clock).unwrap();
             handshake(&wrong, &right).await.unwrap();
             handshake(&right, &wrong).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_certificate_that_the_authority_gave_to_another_makes_no_node() {
+        let dir = tempfile::tempdir().unwrap();
+        make(dir.path(), Vec::new(), DAY).unwrap();
+        let node = NodeCredentials::load(dir.path()).unwrap();
+        let key = rcgen::KeyPair::from_pem(&read(dir.path(), AUTHORITY_KEY).unwrap()).unwrap();
+        let authority = rcgen::Issuer::new(issue::authority(), key);
+        for (name, is_node) in [(PEER_NAME, true), ("wiki.example.com", false)] {
+            let key = rcgen::KeyPair::generate().unwrap();
+            let params = rcgen::CertificateParams::new([name.into()]).unwrap();
+            let certificate = params.signed_by(&key, &authority).unwrap();
+            fs::write(dir.path().join(NODE), certificate.pem()).unwrap();
+            fs::write(dir.path().join(NODE_KEY), key.serialize_pem()).unwrap();
+            let caller = NodeCredentials::load(dir.path()).unwrap();
+            assert_eq!(handshake(&caller, &node).await.is_ok(), is_node, "{name}");
+            assert_eq!(caller.check().is_ok(), is_node, "{name}");
         }
     }
 

@@ -223,5 +223,5 @@ fn only_a_good_certificate_of_the_clients_authority_is_believed() {
     assert_eq!(with("good"), "ok");
 
     let own = fail(second_node(&files, &cluster).args(["--ssl-ca-file", "ca.pem"]));
-    assert!(own.contains("can join as a node"), "{own}");
+    assert!(own.contains("the cluster's own authority"), "{own}");
 }

@@ -199,7 +199,7 @@ impl Startup<'_> {
         // Any other name is left out, since people type passwords there by mistake.
         let user = engine.role(&client.catalog(), user).ok().flatten().map(|_| user);
         tracing::warn!(peer = %self.peer, user, why, "a client failed to log in");
-        self.audit_failure(user);
+        self.audit_failure(user, error.code);
         metrics.borrow_mut().logins_failed += 1;
         error.into()
     }

@@ -80,6 +80,8 @@ impl<'a> Connection<'a> {
         let Err(closed) = self.serve_messages(working_set).await;
         self.pipeline.batch.abandon(&mut self.pipeline.link.output);
         self.pipeline.session.discard_temporary();
+        self.pipeline.session.note_for_audit(closed.code());
+        self.pipeline.session.audit_failure();
         closed
     }
 
@@ -230,6 +232,7 @@ impl<'a> Connection<'a> {
                     session.backend.counts.deadlocks.update(|it| it + 1);
                 }
                 self.pipeline.link.output.error(&error);
+                self.pipeline.session.note_for_audit(error.code);
                 self.pipeline.session.fail();
                 self.skipping = true;
                 self.pipeline.link.flush_wanted = true;

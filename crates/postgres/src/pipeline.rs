@@ -101,6 +101,7 @@ impl<'a> Pipeline<'a> {
                 let began = clock::instant();
                 Box::pin(dispatch.commit_block()).await?;
                 dispatch.session.transaction.timing.busy += clock::instant() - began;
+                dispatch.session.audit_commit();
             }
             return Ok(());
         };
@@ -114,6 +115,10 @@ impl<'a> Pipeline<'a> {
         }
         if dispatch.session.backend.procedure.has_more() || reply.backfill.is_some() {
             Box::pin(dispatch.follow_up(script, reply)).await;
+        }
+        dispatch.session.adopt_audited_events(reply);
+        if then == Then::Commit && reply.error.is_none() {
+            dispatch.session.audit_commit();
         }
         let Session { frontend, transaction, .. } = &mut *dispatch.session;
         let took = clock::instant() - began;

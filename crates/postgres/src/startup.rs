@@ -84,13 +84,14 @@ impl Startup<'_> {
         let database = database.as_deref().unwrap_or(DATABASE);
         let proven = self.authenticate(&role, database).await?;
         let login = self.open_session(&role, proven, database, is_replication, parameters).await;
-        login.inspect_err(|_| self.audit_failure(Some(&role)))
+        login.inspect_err(|closed| self.audit_failure(Some(&role), closed.code()))
     }
 
-    pub fn audit_failure(&self, user: Option<&str>) {
+    pub fn audit_failure(&self, user: Option<&str>, code: SqlState) {
         // It is refused in any case.
         _ = audit(&[
             ("event", "login_failed".into()),
+            ("sqlstate", code.as_str().into()),
             ("user", user.map_or(Value::Null, Value::from)),
             ("client", self.peer.to_string().into()),
         ]);

@@ -1,6 +1,7 @@
 //! Nobody gets in who should not, and those who do can touch only what they were granted.
 
 mod audit;
+mod audit_outcomes;
 mod escalation;
 mod leaks;
 mod policies;

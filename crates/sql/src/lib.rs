@@ -29,7 +29,9 @@ mod statistics;
 mod system;
 
 pub use access::{DATABASE, Role, SUPERUSER, Verifier};
-pub use audit::{audit, turn_on_audit};
+pub use audit::{
+    AuditTrail, AuditedAction, AuditedEvent, Ending, audit, is_on as is_audit_on, turn_on_audit,
+};
 pub use backup_room::renew_reservations;
 pub use bind::Origin;
 pub use commit_room::set_room_for_commits;

@@ -9,7 +9,7 @@ use shardline_transaction::Halt;
 use shardline_value::codec::{Put, Reader};
 use shardline_value::{Column, SqlError, Value};
 
-use crate::{Assigned, Backfill, Cursor, Sequences, Severity, Tag, job};
+use crate::{Assigned, AuditedEvent, Backfill, Cursor, Sequences, Severity, Tag, job};
 
 /// Most replies have nothing but outcomes, and each other field is then a zero. Since cluster version 4
 /// those are left out, which shortens the record of every payment.
@@ -75,21 +75,25 @@ pub struct Reply {
     pub backfill: Option<Backfill>,
     /// The transaction may commit only after a script that [commits](crate::Script::commits).
     pub has_deferred_events: bool,
+    /// What its job has put in the audit log. It is sent last of all, from cluster version 6 on.
+    #[serde(skip)]
+    pub audited: Option<Vec<AuditedEvent>>,
 }
 
 impl Reply {
     /// Encodes one that has an error.
     pub(crate) fn to_halt(&self) -> Halt {
-        self.halt_from(job::encode(self))
+        Halt::Error(self.append_trailer(job::encode(self)))
     }
 
-    /// Since cluster version 4 the error's schema follows the reply.
-    fn halt_from(&self, encoded: Vec<u8>) -> Halt {
-        let schema = self.error.as_ref().and_then(|error| error.schema.as_ref());
-        Halt::Error(match schema {
-            Some(schema) => job::append(schema, encoded),
-            None => encoded,
-        })
+    /// Since cluster version 4 the error's schema follows the reply. An empty one stands for none.
+    fn append_trailer(&self, encoded: Vec<u8>) -> Vec<u8> {
+        let schema = self.error.as_ref().and_then(|error| error.schema.as_deref());
+        match (schema, &self.audited) {
+            (schema, Some(events)) => job::append(&(schema.unwrap_or_default(), events), encoded),
+            (Some(schema), None) => job::append(&schema, encoded),
+            (None, None) => encoded,
+        }
     }
 
     /// Reads the result of a script's job, whether it succeeded or failed with the engine's error.
@@ -146,8 +150,11 @@ impl Reply {
         let Ok((mut rest, after)) = postcard::take_from_bytes::<Reply>(&whole) else {
             return *self = SqlError::internal("malformed reply").into();
         };
-        if let Some(error) = &mut rest.error {
-            error.schema = postcard::from_bytes(after).ok();
+        if let Ok((schema, after)) = postcard::take_from_bytes::<String>(after) {
+            rest.audited = postcard::from_bytes(after).ok();
+            if let Some(error) = rest.error.as_mut().filter(|_| !schema.is_empty()) {
+                error.schema = Some(schema);
+            }
         }
         *self = Reply { outcomes: std::mem::take(&mut self.outcomes), ..rest };
     }
@@ -264,8 +271,8 @@ impl ReplyWriter {
         self.bytes.truncate(self.end);
         self.bytes.put_any(rest);
         assert_eq!(self.bytes.remove(self.end), 0);
-        let bytes = self.take_with_count();
-        if rest.error.is_some() { Err(rest.halt_from(bytes)) } else { Ok(bytes) }
+        let bytes = rest.append_trailer(self.take_with_count());
+        if rest.error.is_some() { Err(Halt::Error(bytes)) } else { Ok(bytes) }
     }
 }
 

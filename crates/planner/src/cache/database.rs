@@ -116,6 +116,14 @@ impl Database {
         self.audited.get_or_init(|| self.audited_uses()).contains(&(need.0, need.1.whole()))
     }
 
+    /// For work that uses these tables, and any views and functions.
+    pub fn may_audit_use_of(&self, tables: &[Oid]) -> bool {
+        let mut objects = self.audited.get_or_init(|| self.audited_uses()).iter().map(|it| &it.0);
+        objects.any(|it| {
+            tables.contains(it) || !self.schema.tables.contains_key(it) && self.schema.contains(*it)
+        })
+    }
+
     #[cold]
     fn audited_uses(&self) -> FxHashSet<Need> {
         let (schema, mut uses) = (&self.schema, FxHashSet::default());

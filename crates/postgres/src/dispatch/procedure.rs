@@ -34,6 +34,8 @@ pub async fn finish_procedure(
         }
         number += 1;
         dispatch.session.adopt_session(reply);
+        dispatch.session.adopt_audited_events(reply);
+        dispatch.session.audit_commit();
         dispatch.session.begin_next();
         if limit.is_some_and(|limit| start.elapsed() > limit) {
             let message = "canceling statement due to statement timeout";

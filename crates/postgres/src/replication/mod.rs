@@ -5,7 +5,7 @@ mod pgoutput;
 mod sender;
 pub mod snapshot;
 
-use shardline_sql::{Column, ReplicationCommand, SlotSnapshot};
+use shardline_sql::{AuditedAction, Column, ReplicationCommand, SlotSnapshot};
 use shardline_transaction::Interactive;
 use shardline_value::{Encoding, Result, SqlError, SqlState, Type, Value};
 
@@ -71,28 +71,26 @@ impl Replication {
                 "IDENTIFY_SYSTEM"
             }
             ReplicationCommand::CreateSlot { name, plugin, is_temporary, snapshot } => {
-                backend.audit_slot("create_slot", &name, settings)?;
-                self.create_slot(pipeline, name, plugin, is_temporary, snapshot).await?;
+                let settings = settings.clone();
+                let action =
+                    AuditedAction::begin(("create_slot", &name), None, &settings, backend.pid)?;
+                let made = self.create_slot(pipeline, name, plugin, is_temporary, snapshot).await;
+                action.end(made.as_ref().err());
+                made?;
                 "CREATE_REPLICATION_SLOT"
             }
             ReplicationCommand::DropSlot { name, may_wait } => {
-                backend.audit_slot("drop_slot", &name, settings)?;
-                let held = pipeline.session.backend.hold_slot(
-                    &name,
-                    may_wait,
-                    &pipeline.session.settings.current,
-                );
-                let held = wait(
-                    &mut watch(
-                        pipeline.link,
-                        &pipeline.session.backend,
-                        &pipeline.session.settings.current,
-                    ),
-                    held,
-                )
-                .await?;
-                // This commits, so the client is told its outcome.
-                held.remove().await.map_err(SqlError::from)?;
+                let action =
+                    AuditedAction::begin(("drop_slot", &name), None, settings, backend.pid)?;
+                let remove = async {
+                    let held = backend.hold_slot(&name, may_wait, settings);
+                    let held = wait(&mut watch(pipeline.link, backend, settings), held).await?;
+                    // This commits, so the client is told its outcome.
+                    held.remove().await.map_err(SqlError::from)
+                };
+                let removed = remove.await;
+                action.end(removed.as_ref().err());
+                removed?;
                 "DROP_REPLICATION_SLOT"
             }
             ReplicationCommand::Start { .. }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt};
-use shardline_sql::{FeedStart, HeldSlot, Timeline};
+use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Timeline};
 use shardline_transaction::replication::ClusterVersion;
-use shardline_value::{Lsn, Result, SqlError, SqlState, Value};
+use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::decoding::{Chunk, Decoding};
@@ -57,13 +57,8 @@ pub async fn stream_changes(
     let (client, settings) =
         (&pipeline.session.frontend.client, &pipeline.session.settings.current);
     let backend = &*pipeline.session.backend;
-    shardline_sql::audit(&[
-        ("event", "stream".into()),
-        ("user", (*settings.login().name).into()),
-        ("pid", Value::Int(backend.pid.into())),
-        ("object", slot.into()),
-        ("publications", publications.join(", ").into()),
-    ])?;
+    let action =
+        AuditedAction::begin(("stream", slot), Some(&publications), settings, backend.pid)?;
     let start = async {
         let timeline = backend.timeline().await?;
         let (asked, wanted) = (wanted, timeline.inward(wanted));
@@ -87,8 +82,9 @@ pub async fn stream_changes(
             FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
         Ok((slot, claimed.position.unwrap_or_default(), position, feed, timeline))
     };
-    let (slot, saved, position, start, timeline) =
-        wait(&mut watch(pipeline.link, backend, settings), start).await?;
+    let started = wait(&mut watch(pipeline.link, backend, settings), start).await;
+    action.end(started.as_ref().err());
+    let (slot, saved, position, start, timeline) = started?;
     let engine = &pipeline.session.frontend.engine;
     let context = pipeline.session.display_context();
     let decoding = Decoding { start, context, timeline: timeline.clone(), is_binary, has_messages };

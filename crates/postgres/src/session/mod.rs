@@ -1,5 +1,6 @@
 //! What a session remembers between messages. Nothing here waits, or touches the client's socket.
 
+mod audit;
 pub mod portals;
 pub mod statements;
 pub mod transaction;
@@ -368,6 +369,7 @@ impl<'a> Session<'a> {
         if self.transaction.has_statements && !self.transaction.is_outcome_unknown() {
             self.backend.counts.rollbacks.update(|it| it + 1);
         }
+        self.audit_failure();
         self.cursors.roll_back();
         if let Some(settings) = &self.transaction.settings_before {
             self.settings.roll_back(settings);
@@ -409,6 +411,8 @@ impl<'a> Session<'a> {
         } else if transaction.status != Status::Failed {
             metrics.refused += 1;
         }
+        // The audit log's line is waited for, and other sessions run meanwhile.
+        drop(metrics);
         // A ROLLBACK must not seem to settle what may have committed.
         if transaction.status == Status::Idle || transaction.commit != CommitState::NotRequested {
             return self.roll_back();
@@ -433,6 +437,7 @@ impl<'a> Session<'a> {
         let last = transaction.savepoints.last();
         let is_shared = last.is_some_and(|it| Rc::ptr_eq(&it.settings.current, settings));
         let settings_bytes = if is_shared { 0 } else { 3 * settings.bytes().len() };
+        let audited = transaction.audit.as_ref().map_or(0, |it| it.events.len());
         let block = transaction.open_block(&self.frontend.client, &mut self.inherited_age)?;
         let savepoint = Savepoint {
             name: name.to_owned(),
@@ -440,6 +445,7 @@ impl<'a> Session<'a> {
             cursors: self.cursors.savepoint(),
             portals: self.portals.savepoint(),
             effects: self.backend.savepoint(),
+            audited,
             settings: self.settings.clone(),
             modes,
             _charge: self.retained.charge(SAVEPOINT_BYTES + name.len() + settings_bytes),
@@ -469,6 +475,7 @@ impl<'a> Session<'a> {
         self.cursors.roll_back_to(savepoint.cursors);
         self.portals.roll_back_to(savepoint.portals);
         self.backend.roll_back(savepoint.effects);
+        transaction.audit.iter_mut().for_each(|it| it.roll_back(savepoint.audited));
         self.settings.roll_back(&savepoint.settings);
         transaction.modes = Some(savepoint.modes);
         transaction.status = Status::InBlock;

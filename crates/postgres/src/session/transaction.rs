@@ -30,6 +30,8 @@ pub struct Transaction {
     pub effort: Effort,
     pub timing: crate::timing::Timing,
     pub earlier: Option<Box<crate::slow_log::Earlier>>,
+    /// Present while the audit log is owed its outcome.
+    pub audit: Option<Box<shardline_sql::AuditTrail>>,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
     /// Why the block was given up, if the transaction has outlived it.
@@ -73,6 +75,7 @@ pub struct Savepoint {
     pub name: String,
     pub writes: shardline_transaction::Savepoint,
     pub effects: usize,
+    pub audited: usize,
     pub settings: Scopes,
     pub cursors: usize,
     pub portals: usize,

@@ -48,6 +48,15 @@ pub enum Closed {
     Fatal(SqlError),
 }
 
+impl Closed {
+    pub fn code(&self) -> shardline_value::SqlState {
+        match self {
+            Closed::Gone => shardline_value::SqlState::CONNECTION_FAILURE,
+            Closed::Fatal(error) => error.code,
+        }
+    }
+}
+
 impl From<io::Error> for Closed {
     fn from(_: io::Error) -> Closed {
         Closed::Gone

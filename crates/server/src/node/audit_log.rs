@@ -92,6 +92,7 @@ fn line_of(now: &str, fields: &[(&str, Value)]) -> String {
         let value = match value {
             Value::Int(number) => json!(number),
             Value::Bool(flag) => json!(flag),
+            Value::Json(text) => serde_json::from_str(text).ok()?,
             other => json!(other.as_str()?),
         };
         Some((name.to_string(), value))

@@ -21,6 +21,17 @@ fn folder(cluster: &Cluster) -> PathBuf {
     cluster.node_dir(0).join("audit")
 }
 
+/// Those of all its nodes, in order of time.
+pub(super) fn lines(cluster: &Cluster) -> Vec<serde_json::Value> {
+    let folders = (0..).map_while(|node| cluster.node_dir(node).join("audit").read_dir().ok());
+    let files = folders.flatten().map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+    let log = String::from_iter(files);
+    let mut lines: Vec<serde_json::Value> =
+        log.lines().filter_map(|it| serde_json::from_str(it).ok()).collect();
+    lines.sort_by(|one, other| one["timestamp"].as_str().cmp(&other["timestamp"].as_str()));
+    lines
+}
+
 /// Whether one line has all these texts.
 fn has_line(cluster: &Cluster, parts: &[&str]) -> bool {
     let files = folder(cluster).read_dir().unwrap();

@@ -137,11 +137,14 @@ pub struct Attempt<'a> {
     assigned: Assigned,
     cursors: usize,
     effects: usize,
+    audited: usize,
     deferrals_left: u32,
 }
 
 impl Attempt<'_> {
-    pub fn undo(self) -> Result<()> {
+    /// `error` is the one that has been caught, if any.
+    pub fn undo(self, error: Option<&SqlError>) -> Result<()> {
+        self.run.undo_audited(self.audited, error.map(|it| it.code));
         self.run.txn.roll_back(&self.savepoint);
         self.run.cursors.roll_back_to(self.cursors);
         self.run.roll_back_deferred(self.deferred.clone());
@@ -205,6 +208,7 @@ impl Run {
             reference_changes: self.count_reference_changes(),
             assigned: self.session.assigned().clone(),
             effects: self.session.backend().map_or(0, |backend| backend.savepoint()),
+            audited: self.audit_savepoint(),
             deferrals_left: self.remote.stop_deferring(),
         }
     }

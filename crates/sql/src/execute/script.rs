@@ -332,6 +332,9 @@ impl Run {
         if self.has_snapshot_tables() {
             Box::pin(self.follow_snapshot_tables()).await?;
         }
+        if let Some(audit) = self.audit.get() {
+            audit.end_statement();
+        }
         let planned = self.plan_statement(script, step)?;
         let partitions = self.charge_to(script, &planned);
         if let Some(checks) = &planned.domain_checks {
@@ -521,7 +524,10 @@ impl Run {
                 _ = guard(|| self.note_refusal(key));
                 Outcome::of("".into())
             }
-            Some(Step::Backfill(work)) => Box::pin(work.0.run(self, work.1.clone())).await?,
+            Some(Step::Backfill(work)) => {
+                self.audit.get_or_init(Box::default).is_backfill.set(true);
+                Box::pin(work.0.run(self, work.1.clone())).await?
+            }
             Some(Step::Expiry(work)) => Box::pin(work.clone().run(self)).await?,
             None => {
                 Box::pin(self.finish_deferred()).await?;
@@ -687,6 +693,12 @@ impl Run {
         }
         if self.here.is_none() && (is_outdated || !script.only_acknowledges()) {
             self.txn.show_reads();
+        }
+        if crate::audit::is_on() {
+            let error = script.rest.as_ref().and_then(|it| Some(it.error.as_ref()?.code));
+            if let Some(events) = self.take_audited(error) {
+                script.rest().audited = Some(events);
+            }
         }
         let reply = match &script.rest {
             None => script.outcomes.finish(),

@@ -28,7 +28,9 @@ use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
 use crate::settings::RESTORING;
-use crate::{Identity, Reply, Script, Session, Sessions, Settings, SqlEngine, error, job};
+use crate::{
+    AuditTrail, Ending, Identity, Reply, Script, Session, Sessions, Settings, SqlEngine, error, job,
+};
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
 /// How often, and how many times, a sweep on a full node looks whether the outboxes have been trimmed.
@@ -517,6 +519,13 @@ impl<'a> Sweep<'a> {
                 return None;
             }
         };
+        let mut reply = Reply::decode(&reply);
+        if let Some(events) = reply.audited.take().filter(|it| !it.is_empty()) {
+            let mut trail = AuditTrail::new(Some(script.session.context.statement_start));
+            (trail.events, trail.error) = (events, reply.error.as_ref().map(|it| it.code));
+            let ending = if trail.error.is_none() { Ending::Committed } else { Ending::RolledBack };
+            trail.end(ending, &self.expiring.settings, 0);
+        }
         let rest = match self.client.is_backlogged() && !self.is_behind() {
             true => Pace::longest_rest(sent.elapsed()),
             false => self.pace.rest(sent, Instant::now(), self.is_behind()),
@@ -529,6 +538,6 @@ impl<'a> Sweep<'a> {
             true => self.client.sleep(rest).await,
             false => self.client.rest(rest).await,
         }
-        Some(ExpiryStep::answer_in(&Reply::decode(&reply)))
+        Some(ExpiryStep::answer_in(&reply))
     }
 }

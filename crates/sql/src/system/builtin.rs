@@ -63,7 +63,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         Builtin::Session(function) => Box::pin(session::call(function, run, arguments)).await?,
         Builtin::Replication(function) => {
             if let Some(event) = audited_as(function) {
-                run.backend()?.audit_slot(event, text(0), &run.settings())?;
+                run.audit_slot(event, text(0))?;
             }
             Box::pin(replication::call(function, run, arguments)).await?
         }

@@ -115,8 +115,12 @@ async fn unlock_role(run: &Run, name: &str) -> Flow<bool> {
     run.confirm_rights(|access| (access.is_superuser(run.current_role()), id_in(access))).await?;
     run.require_superuser("unlock a role")?;
     let id = id_in(&run.database().schema.access).ok_or_else(|| no_such_role(name))?;
-    run.backend()?.audit_slot("role_unlocked", name, &run.settings())?;
+    let (settings, pid) = (run.settings(), run.backend()?.pid);
+    let action = crate::AuditedAction::begin(("role_unlocked", name), None, &settings, pid)?;
     let silent = run.sessions()?.lift_lockout(id).await;
+    if silent == 0 {
+        action.end(None);
+    }
     if silent > 0 {
         warn(run, format!("{silent} node(s) did not answer, and may still have the lock"))?;
     }

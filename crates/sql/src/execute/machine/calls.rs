@@ -120,7 +120,7 @@ impl Run {
         match end? {
             End::Returned(result) => Ok(result),
             End::Suspended { commits } => {
-                start.filter(|_| !commits).map_or(Ok(()), |start| start.undo())?;
+                start.filter(|_| !commits).map_or(Ok(()), |start| start.undo(None))?;
                 Ok(machine.suspend(commits).map(|()| Value::Null)?)
             }
             End::Finished(_) => unreachable!("a function's code returns"),

@@ -84,7 +84,7 @@ impl Machine<'_> {
             return Err(error);
         };
         self.run.rely_on_caught_error(&error);
-        attempt.undo()?;
+        attempt.undo(Some(&error))?;
         let (slots, located) = ((block.first_error_item.0..).map(Slot), self.locate(error.clone()));
         slots.zip(error_items(&located)).for_each(|(slot, item)| self.frame.set(slot, item));
         self.rare().controls.push(Control::Handler(error));

@@ -59,7 +59,8 @@ impl Machine<'_> {
             return Ok(());
         }
         self.unit(self.function(), FragmentId(fragment as usize))?;
-        if !self.run.is_watched() {
+        // A use that is audited may be undone and made again, and the log must learn of that.
+        if !self.run.is_watched() && !self.run.has_audited() {
             self.call.settled = self.call.settled.with(needs);
         }
         self.begin_tally(fragment, is_tallied);

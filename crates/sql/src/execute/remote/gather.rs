@@ -497,7 +497,8 @@ impl Run {
                     && !self.opens_as_another()
                     && !self.has_reads_ahead()
                     && !self.has_older_references()
-                    && !self.has_constraint_modes() =>
+                    && !self.has_constraint_modes()
+                    && !self.may_be_audited(&function) =>
             {
                 frame.eval(place, &[]).ok()
             }

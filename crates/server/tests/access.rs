@@ -4,6 +4,7 @@ mod audit;
 mod audit_outcomes;
 mod escalation;
 mod leaks;
+mod orders;
 mod policies;
 mod snapshots;
 mod woken;

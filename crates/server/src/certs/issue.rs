@@ -19,8 +19,8 @@ use super::{
 };
 
 const AUTHORITY_DAYS: u32 = 3650;
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
+pub(super) const PUBLIC: u32 = 0o644;
+pub(super) const SECRET: u32 = 0o600;
 
 /// Gives the nodes a new key and certificate, and makes whatever else is missing. With no hosts, the
 /// certificate names those of the one that it replaces.
@@ -51,11 +51,15 @@ pub fn make(dir: &Path, mut hosts: Vec<String>, lifetime: Duration) -> Result<()
 
 fn make_missing_tokens(dir: &Path) -> Result<()> {
     for token in [TOKEN, MONITOR_TOKEN].into_iter().filter(|it| !dir.join(it).exists()) {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret)?;
-        write(dir, token, &(BASE64_URL_SAFE_NO_PAD.encode(secret) + "\n"), SECRET)?;
+        write(dir, token, &(new_token()? + "\n"), SECRET)?;
     }
     Ok(())
+}
+
+pub(super) fn new_token() -> Result<String> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret)?;
+    Ok(BASE64_URL_SAFE_NO_PAD.encode(secret))
 }
 
 pub(super) fn authority() -> CertificateParams {
@@ -100,7 +104,7 @@ fn certified_hosts(dir: &Path) -> Result<Vec<String>> {
     Ok(names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect())
 }
 
-fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
+pub(super) fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
     let path = dir.join(name);
     let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
     file.and_then(|mut file| file.write_all(text.as_bytes()))

@@ -9,6 +9,7 @@ mod issue;
 mod login_rules;
 mod peer_verifier;
 mod reload;
+mod tokens;
 
 use std::fs;
 use std::path::Path;
@@ -30,6 +31,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use shardline_postgres::Tls;
 use shardline_sql::SqlEngine;
+pub use tokens::{Right, Tokens, add_token, withdraw_token};
 use x509_cert::TbsCertificate;
 use x509_cert::der::Decode;
 
@@ -39,6 +41,8 @@ pub const NODE: &str = "node.pem";
 pub const NODE_KEY: &str = "node.key";
 pub const TOKEN: &str = "admin.token";
 pub const MONITOR_TOKEN: &str = "monitor.token";
+pub const NAMED_TOKENS: &str = "tokens.txt";
+const SHORTEST_TOKEN: usize = 16;
 
 /// The name that nodes expect of each other, whatever address they dial.
 pub const PEER_NAME: &str = "node.shardline.internal";
@@ -69,7 +73,11 @@ fn read_certificates(dir: &Path, name: &str) -> Result<Vec<CertificateDer<'stati
 
 fn read_token(dir: &Path, name: &str) -> Result<String> {
     let token = read(dir, name)?.trim().to_owned();
-    ensure!(token.len() >= 16, "{} is too short to be a secret", dir.join(name).display());
+    ensure!(
+        token.len() >= SHORTEST_TOKEN,
+        "{} is too short to be a secret",
+        dir.join(name).display()
+    );
     Ok(token)
 }
 
@@ -126,8 +134,7 @@ pub struct NodeCredentials {
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
     pub operator: OperatorCredentials,
-    /// Good only for reading.
-    pub monitor_token: Option<String>,
+    pub tokens: Tokens,
     pub ends_at: SystemTime,
     chain: Vec<CertificateDer<'static>>,
 }
@@ -184,8 +191,6 @@ impl NodeCredentials {
 
     fn with_clock(dir: &Path, now: fn() -> SystemTime) -> Result<NodeCredentials> {
         let operator = OperatorCredentials::with_token(dir, TOKEN)?;
-        let monitor_token =
-            dir.join(MONITOR_TOKEN).exists().then(|| read_token(dir, MONITOR_TOKEN));
         let (chain, roots) = (read_certificates(dir, NODE)?, roots_of(&operator.authorities)?);
         let key: PrivateKeyDer = read_pem(&dir.join(NODE_KEY))?.swap_remove(0);
         let ends_at = end_of(&chain[0])?;
@@ -212,7 +217,7 @@ impl NodeCredentials {
             peer_server: Arc::new(peer_server),
             peer_client: Arc::new(peer_client),
             operator,
-            monitor_token: monitor_token.transpose()?,
+            tokens: Tokens::load(dir)?,
             ends_at,
             chain,
         })

@@ -1,6 +1,6 @@
 //! Who may use the HTTP port.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use axum::Router;
@@ -9,18 +9,20 @@ use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
-use subtle::ConstantTimeEq;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::certs::Credentials;
+use super::orders::{Operator, deny};
+use crate::certs::{Credentials, Right};
 use crate::ports::{self, Callers, Strangers};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,24 +34,30 @@ pub const REQUEST_BYTES: usize = 32 << 10;
 
 pub async fn require_token(
     State(credentials): State<Option<Credentials>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
-    let Some(credentials) = credentials.as_ref().map(Credentials::current) else {
-        return next.run(request).await;
+    let Some(credentials) = credentials else { return next.run(request).await };
+    let (current, offered) = (credentials.current(), offered_token(&request));
+    let only_reads = request.method().is_safe();
+    let Some(token) = offered.as_ref().and_then(|it| current.tokens.find(it)) else {
+        let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Shardline""#)];
+        let advice = "give the text of admin.token or monitor.token, as a bearer token or as any user's password\n";
+        let refusal = (StatusCode::UNAUTHORIZED, challenge, advice).into_response();
+        // A browser always asks once without.
+        return if offered.is_none() && only_reads {
+            refusal
+        } else {
+            deny(request, refusal).await
+        };
     };
-    let offered = offered_token(&request).unwrap_or_default();
-    let is_offered = |token: &String| bool::from(offered.as_bytes().ct_eq(token.as_bytes()));
-    let is_monitor = credentials.monitor_token.as_ref().is_some_and(is_offered);
-    if is_offered(&credentials.operator.token) || is_monitor && request.method().is_safe() {
-        return next.run(request).await;
-    } else if is_monitor {
-        return (StatusCode::FORBIDDEN, "monitor.token only reads; this needs admin.token\n")
-            .into_response();
+    request.extensions_mut().insert(Operator(token.name.clone()));
+    if token.right == Right::Monitor && !only_reads {
+        let advice = "monitor.token only reads; this needs admin.token\n";
+        return deny(request, (StatusCode::FORBIDDEN, advice).into_response()).await;
     }
-    let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Shardline""#)];
-    let advice = "give the text of admin.token or monitor.token, as a bearer token or as any user's password\n";
-    (StatusCode::UNAUTHORIZED, challenge, advice).into_response()
+    request.extensions_mut().insert(credentials);
+    next.run(request).await
 }
 
 /// Programs send a bearer token. A browser can only send a password.
@@ -78,8 +86,8 @@ pub async fn require_local_names(request: Request, next: Next) -> Response {
     if [header::HOST, header::ORIGIN].iter().filter_map(|name| headers.get(name)).all(is_local) {
         return next.run(request).await;
     }
-    (StatusCode::FORBIDDEN, "call this node localhost, or by its loopback address\n")
-        .into_response()
+    let advice = "call this node localhost, or by its loopback address\n";
+    deny(request, (StatusCode::FORBIDDEN, advice).into_response()).await
 }
 
 /// Every connection counts as a stranger's, since it is each request that bears the token.
@@ -100,9 +108,9 @@ pub async fn serve(
         let acceptor =
             credentials.as_ref().map(|it| TlsAcceptor::from(it.current().public.config.clone()));
         let conversation = async move {
-            let Some(tls) = acceptor else { return converse(socket, app).await };
+            let Some(tls) = acceptor else { return converse(socket, from, app).await };
             if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                converse(socket, app).await;
+                converse(socket, from, app).await;
             }
         };
         tokio::spawn(async move {
@@ -114,10 +122,14 @@ pub async fn serve(
     }
 }
 
-async fn converse(socket: impl AsyncRead + AsyncWrite, app: Router) {
+async fn converse(socket: impl AsyncRead + AsyncWrite, from: SocketAddr, app: Router) {
     let mut socket = TimeoutStream::new(socket);
     socket.set_read_timeout(Some(IDLE_TIMEOUT));
     socket.set_write_timeout(Some(IDLE_TIMEOUT));
     let (socket, app) = (TokioIo::new(Box::pin(socket)), TowerToHyperService::new(app));
+    let app = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(from);
+        app.call(request)
+    });
     _ = http1::Builder::new().max_buf_size(REQUEST_BYTES).serve_connection(socket, app).await;
 }

@@ -10,6 +10,7 @@ pub mod client;
 mod console;
 mod health;
 mod metrics;
+mod orders;
 pub mod replaying;
 pub mod restart;
 pub mod standby;
@@ -88,6 +89,7 @@ impl Port {
         credentials: Option<Credentials>,
     ) -> Result<Port> {
         let is_local = credentials.is_none() && listener.local_addr()?.ip().is_loopback();
+        let guarded = guarded.layer(axum::middleware::from_fn(orders::audit));
         let guarded = match is_local {
             true => guarded.layer(axum::middleware::from_fn(access::require_local_names)),
             false => guarded,

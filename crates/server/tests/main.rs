@@ -53,6 +53,7 @@ mod restarts;
 mod routes;
 mod schema_changes;
 mod sessions;
+mod size_limit;
 mod sql;
 mod statistics;
 mod types;

@@ -77,6 +77,7 @@ struct Caches {
     term_counts: TermCounts,
     turns: Turns,
     sweeps: Sweeps,
+    size_limits: crate::size_limit::SizeLimits,
     wide_reads: Rc<()>,
     statistics: Statistics,
     feed_metrics: Cell<FeedMetrics>,
@@ -443,7 +444,9 @@ impl SqlEngine {
         let (schema, id) = (&first.schema, first.schema.access.database_named(database)?);
         first.rights(settings.user().id).require(schema, &[(id, Privilege::Connect)])?;
         settings.enter(id);
-        Ok(schema.access.database_settings.get(&id).cloned().unwrap_or_default())
+        let stored = schema.access.database_settings.get(&id).into_iter().flatten();
+        // A limit is read from the catalog, and need not travel with each of the session's jobs.
+        Ok(stored.filter(|it| it.0 != crate::settings::MAX_SIZE).cloned().collect())
     }
 
     /// Counts a new session for its role and its database, unless that would pass a `CONNECTION LIMIT`.
@@ -724,6 +727,10 @@ impl SqlEngine {
 
     pub fn sweeps(&self) -> &Sweeps {
         &self.0.sweeps
+    }
+
+    pub(crate) fn size_limits(&self) -> &crate::size_limit::SizeLimits {
+        &self.0.size_limits
     }
 
     /// To be held while every partition is read. Also says whether this shard has another such read.

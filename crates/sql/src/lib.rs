@@ -25,6 +25,7 @@ mod procedure_part;
 mod reply;
 mod script;
 mod session;
+mod size_limit;
 mod statistics;
 mod system;
 
@@ -71,4 +72,5 @@ pub use shardline_planner::plpgsql::program::Severity;
 use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};
+pub use size_limit::measure_databases_for_ever;
 pub use statistics::{Effort, Histogram, StatementTotals, Stoppage};

@@ -1,7 +1,7 @@
 //! What open transactions hold on a shard. Each is weighed over all its branches there, since one that is
 //! spread over many partitions is small in each.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shardline_replication::{NodeId, Time};
 
 use crate::ids::AttemptId;
@@ -89,6 +89,12 @@ impl Client {
         state.primaries.values().filter(is_for).map(written).sum()
     }
 
+    /// Those that this shard runs, or has a branch of.
+    pub fn open_attempts(&self) -> FxHashSet<AttemptId> {
+        let state = self.0.state();
+        state.all_branches().map(|it| it.1).chain(state.attempts.keys().copied()).collect()
+    }
+
     /// This shard's part of how far the node is below its memory limit.
     pub fn memory_room(&self) -> usize {
         self.0.state().memory.room()
@@ -96,6 +102,11 @@ impl Client {
 }
 
 impl Txn {
+    #[inline]
+    pub fn attempt_id(&self) -> AttemptId {
+        self.attempt
+    }
+
     /// Of the rows that it has written in this partition.
     pub fn written_here(&self) -> usize {
         let (here, state) = (self.here(), self.shared.state());

@@ -1,7 +1,7 @@
 //! The spaces in which this crate keeps its own state.
 
-pub use shardline_locks::Age;
-pub(crate) use shardline_locks::{AttemptId, CATALOG_NAME, Key, as_bytes};
+pub use shardline_locks::{Age, AttemptId};
+pub(crate) use shardline_locks::{CATALOG_NAME, Key, as_bytes};
 use shardline_store::Space;
 use smallvec::SmallVec;
 

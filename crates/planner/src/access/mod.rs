@@ -22,6 +22,7 @@ pub use verifier::Verifier;
 
 use crate::catalog::{FIRST_PUBLIC, Oid, Schema};
 use crate::error;
+use crate::settings::{MAX_SIZE, bytes_in};
 
 /// The database that every cluster starts with.
 pub const DATABASE: &str = "shardline";
@@ -220,6 +221,13 @@ impl Access {
     pub fn database_named(&self, name: &str) -> Result<Oid> {
         let missing = || error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
         self.databases.get(name).copied().ok_or_else(missing)
+    }
+
+    /// A database's limit, in bytes.
+    pub fn max_size(&self, database: Oid) -> Option<u64> {
+        let (_, text) =
+            self.database_settings.get(&database)?.iter().find(|it| it.0 == MAX_SIZE)?;
+        bytes_in(text)
     }
 
     pub fn is_superuser(&self, id: Oid) -> bool {

@@ -41,6 +41,7 @@ pub struct Database {
     pub schema: Schema,
     /// About what a copy of the schema takes.
     pub schema_bytes: usize,
+    pub max_size: Option<u64>,
     scope: Scope,
     is_same_for_all_roles: bool,
     other_scopes: Memo<Scope, Rc<Database>>,
@@ -84,6 +85,7 @@ impl Database {
         Database {
             number: MADE.fetch_add(1, Relaxed),
             stamp,
+            max_size: schema.access.max_size(schema.database),
             schema,
             schema_bytes,
             scope,

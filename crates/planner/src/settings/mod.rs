@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Context, DateOrder, Encoding, Parameter, Result, SqlState, TimeZone};
 
 use self::parameters::{MEANINGFUL, MESSAGE_LEVELS, STYLE_ALONE};
-pub use self::parameters::{milliseconds, on_or_off, parameters, unrecognized};
+pub use self::parameters::{bytes_in, milliseconds, on_or_off, parameters, unrecognized};
 use crate::access::lockout::{FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME};
 use crate::access::{Access, DATABASE_ID, Role, SUPERUSER, SUPERUSER_ID, no_such_role};
 use crate::catalog::Definer;
@@ -47,6 +47,8 @@ pub const RESTRICTED: [&str; 6] = [
     FAILED_LOGIN_ATTEMPTS,
     PASSWORD_LOCK_TIME,
 ];
+/// Only a superuser may set it, and only for a database. No session has a value of its own.
+pub const MAX_SIZE: &str = "shardline.max_size";
 /// `shardline restore` turns it on.
 pub const RESTORING: &str = "shardline.restoring";
 /// While it is on, deletes are published as those of row expiry are.

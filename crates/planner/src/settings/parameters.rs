@@ -217,6 +217,13 @@ pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
         {
             refuse!("changing {name}")
         }
+        None if name.eq_ignore_ascii_case(super::MAX_SIZE) && value.is_some() => {
+            return Err(error!(
+                CANT_CHANGE_RUNTIME_PARAM,
+                "parameter \"{name}\" cannot be set in this way"
+            )
+            .with_hint("A superuser can set it with ALTER DATABASE."));
+        }
         None if name.eq_ignore_ascii_case(super::AS_EXPIRY) => (name, Kind::Boolean),
         None if name.eq_ignore_ascii_case(super::PRIORITY) => {
             (name, Kind::Limited(|it| one_of(it, &["normal", "low"])))
@@ -320,6 +327,14 @@ pub fn milliseconds(value: &str) -> Option<u64> {
     };
     let count = (number.trim().parse::<f64>().ok()? * scale as f64).round();
     (0.0..=f64::from(i32::MAX)).contains(&count).then_some(count as u64)
+}
+
+/// Of a size such as `10GB`. It must have a unit, since PostgreSQL's parameters differ in their defaults.
+pub fn bytes_in(value: &str) -> Option<u64> {
+    let (number, unit) = value.trim().split_at(value.trim().find(char::is_alphabetic)?);
+    let power = ["B", "kB", "MB", "GB", "TB"].iter().position(|it| *it == unit)?;
+    let bytes = (number.trim().parse::<f64>().ok()? * 1024f64.powi(power as i32)).round();
+    (1.0..i64::MAX as f64).contains(&bytes).then_some(bytes as u64)
 }
 
 fn spell_timeout(milliseconds: u64) -> String {

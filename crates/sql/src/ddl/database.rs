@@ -9,6 +9,7 @@ use pg_raw_parse::nodes::{
 use shardline_value::Result;
 
 use super::Editor;
+use super::session::Keeper;
 use crate::access::{Access, DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
 use crate::catalog::{Oid, Table};
 use crate::execute::Flow;
@@ -156,7 +157,7 @@ impl Editor<'_> {
             refuse!("a lockout after failed logins for a whole database");
         }
         let settings = self.schema.access.database_settings.entry(id).or_default();
-        super::session::edit_stored(self.run, self.caller, settings, clause)
+        super::session::edit_stored(self.run, self.caller, (Keeper::Database, settings), clause)
     }
 }
 

@@ -8,6 +8,7 @@ use pg_raw_parse::raw::{RoleSpecType, RoleStmtType};
 use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
+use super::session::Keeper;
 use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, is_predefined, no_such_role};
 use crate::catalog::Oid;
 use crate::execute::Run;
@@ -66,7 +67,8 @@ impl Editor<'_> {
         if super::session::sets_lockout(clause) {
             self.require_version_6("a lockout after failed logins")?;
         }
-        super::session::edit_stored(run, self.caller, &mut self.role(&name).settings, clause)
+        let (caller, settings) = (self.caller, &mut self.role(&name).settings);
+        super::session::edit_stored(run, caller, (Keeper::RoleOrRoutine, settings), clause)
     }
 
     fn configure_role(&mut self, name: &str, option: &DefElem) -> Result<()> {

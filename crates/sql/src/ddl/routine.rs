@@ -94,7 +94,7 @@ fn configure(run: &Run, routine: &mut Routine, option: &DefElem) -> Result<()> {
         ("set", _) => super::session::edit_stored(
             run,
             run.current_role(),
-            &mut routine.settings,
+            (super::session::Keeper::RoleOrRoutine, &mut routine.settings),
             option.arg(),
         )?,
         (other, _) => refuse!("the function option {other}"),

@@ -4,12 +4,14 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::VariableSetStmt;
 use pg_raw_parse::raw::VariableSetKind;
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use crate::access::lockout::{FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME};
 use crate::catalog::Oid;
 use crate::execute::Run;
-use crate::{Assignment, Control, RESTORING, RESTRICTED, bail, job, refuse};
+use crate::settings::{MAX_SIZE, bytes_in};
+use crate::{Assignment, Control, RESTORING, RESTRICTED, bail, error, job, refuse};
 
 const MOST_STORED_BYTES: usize = 16 << 10;
 
@@ -47,10 +49,36 @@ pub fn sets_lockout(clause: Node) -> bool {
         && [FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME].contains(&name.as_str())
 }
 
+/// What has stored settings.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Keeper {
+    Database,
+    RoleOrRoutine,
+}
+
+fn is_restricted(name: &str) -> bool {
+    name == MAX_SIZE || RESTRICTED.contains(&name)
+}
+
+fn check_max_size(run: &Run, size: &str) -> Result<()> {
+    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_6 {
+        return Err(crate::expiry::needs_finalizing(MAX_SIZE));
+    } else if bytes_in(size).is_none() {
+        return Err(error!(
+            INVALID_PARAMETER_VALUE,
+            "invalid value for parameter \"{MAX_SIZE}\": \"{size}\""
+        )
+        .with_hint(
+            "Give a size above zero in B, kB, MB, GB or TB, as in '10GB'. RESET lifts the limit.",
+        ));
+    }
+    Ok(())
+}
+
 pub fn edit_stored(
     run: &Run,
     caller: Oid,
-    stored: &mut Vec<(String, String)>,
+    (keeper, stored): (Keeper, &mut Vec<(String, String)>),
     clause: Node,
 ) -> Result<()> {
     let Node::VariableSetStmt(clause) = clause else { bail!(SYNTAX_ERROR, "expected SET") };
@@ -65,20 +93,24 @@ pub fn edit_stored(
             Control::Reset(Some(name)) => (name, None),
             Control::Reset(None) => {
                 let is_superuser = run.database().schema.access.is_superuser(caller);
-                stored.retain(|(name, _)| !is_superuser && RESTRICTED.contains(&name.as_str()));
+                stored.retain(|(name, _)| !is_superuser && is_restricted(name));
                 return Ok(());
             }
             _ => refuse!("this form of SET"),
         }
     };
+    let name = if name.eq_ignore_ascii_case(MAX_SIZE) { MAX_SIZE.into() } else { name };
     // A function that runs as its owner must not store what only its caller may set.
-    if (name == RESTORING || RESTRICTED.contains(&name.as_str()))
+    if (name == RESTORING || is_restricted(&name))
         && !run.database().schema.access.is_superuser(caller)
     {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
     }
     crate::check_snapshot_tables(&run.txn.client(), (&name, value.as_deref()), false)?;
-    settings.assignment(&run.database().schema.access, &name, value.as_deref())?;
+    match value.as_deref().filter(|_| name == MAX_SIZE && keeper == Keeper::Database) {
+        Some(size) => check_max_size(run, size)?,
+        None => _ = settings.assignment(&run.database().schema.access, &name, value.as_deref())?,
+    }
     stored.retain(|(known, _)| *known != name);
     stored.extend(value.map(|value| (name, value)));
     // Any role may store settings for itself, and every node keeps many copies of the schema.

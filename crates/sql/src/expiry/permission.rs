@@ -26,7 +26,7 @@ use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::{Slot, Slots};
-use crate::settings::{AS_EXPIRY, RESTORING, SNAPSHOT_TABLES};
+use crate::settings::{AS_EXPIRY, MAX_SIZE, RESTORING, SNAPSHOT_TABLES};
 use crate::{Sessions, SqlEngine, bail, error, job};
 
 /// Since cluster version 6.
@@ -68,7 +68,7 @@ pub fn check_as_expiry(client: &Client, parameter: &str) -> Result<()> {
         parameter.split_once('.').is_some_and(|it| it.0.eq_ignore_ascii_case("shardline"));
     if is(AS_EXPIRY) && !has_permits(client) {
         return Err(needs_finalizing(AS_EXPIRY));
-    } else if is_ours && !is(AS_EXPIRY) && !is(RESTORING) && !is(SNAPSHOT_TABLES) {
+    } else if is_ours && ![AS_EXPIRY, MAX_SIZE, RESTORING, SNAPSHOT_TABLES].into_iter().any(is) {
         return Err(error!(INVALID_NAME, "invalid configuration parameter name \"{parameter}\"")
             .with_detail("\"shardline\" is a reserved prefix."));
     }

@@ -1,7 +1,7 @@
 //! The sessions of one shard, and what others may ask about them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -117,6 +117,10 @@ pub(crate) enum Request {
     ReserveForSmaller(crate::backup_room::Reservation),
     /// Since cluster version 6.
     LiftLockout(Oid),
+    /// Answered by the shard's part of each limited database. Since cluster version 6.
+    MeasureDatabases(BTreeMap<Oid, Vec<shardline_store::Space>>),
+    /// The sums of those, each with its limit. Since cluster version 6.
+    DatabaseSizes(BTreeMap<Oid, (u64, u64)>),
 }
 
 impl Sessions {
@@ -256,7 +260,7 @@ impl Sessions {
         answers.iter().filter(|it| it.is_none()).count()
     }
 
-    pub(super) async fn gather_all<T: DeserializeOwned>(
+    pub(crate) async fn gather_all<T: DeserializeOwned>(
         &self,
         request: &Request,
     ) -> (Vec<(NodeId, T)>, usize) {
@@ -376,6 +380,15 @@ impl Sessions {
             Request::PartitionSizes => return job::encode(&self.client.partition_sizes()),
             Request::DatabaseCounts => return job::encode(&self.own_database_counts()),
             Request::SpaceSizes(spaces) => return job::encode(&self.own_space_sizes(spaces)),
+            Request::MeasureDatabases(spaces) => {
+                return job::encode(&vec![
+                    self.engine.size_limits().measure(&self.client, &spaces),
+                ]);
+            }
+            Request::DatabaseSizes(sizes) => {
+                self.engine.size_limits().learn(sizes);
+                return job::encode(&Vec::<()>::new());
+            }
             Request::Statistics => return job::encode(&self.engine.statistics().totals()),
             Request::ResetStatistics => {
                 self.engine.statistics().reset();

@@ -259,6 +259,13 @@ impl Run {
         self.session.assigned().current.role().id
     }
 
+    /// The database and its limit, if it has one.
+    #[inline]
+    pub(crate) fn max_size(&self) -> Option<(Oid, u64)> {
+        let database = self.view.database.borrow();
+        Some((database.schema.database, database.max_size?))
+    }
+
     /// Fails if the role has been dropped.
     pub fn role_name(&self, role: Oid) -> Result<String> {
         match self.view.database.borrow().schema.access.role(role) {

@@ -265,6 +265,9 @@ impl Run {
             return Ok(());
         }
         let (relation, table) = (pending.relation, &pending.relation.table);
+        if self.max_size().is_some() {
+            self.grow_by_keys(&pending.accesses, &self.writes.freed)?;
+        }
         let purposes = std::mem::take(&mut pending.purposes);
         let mut failures = self.apply(std::mem::take(&mut pending.accesses), credit).await?;
         // PostgreSQL writes each row with all its entries, and checks foreign keys after the last.

@@ -41,11 +41,17 @@ pub struct WriteState {
     order: Cell<Order>,
     /// The space that [`Run::lock_bounds`] has last locked.
     locked_bounds: Cell<Option<Space>>,
+    /// See [`Run::grow_by_keys`].
+    freed: Cell<usize>,
 }
 
 impl WriteState {
     pub(super) fn new(order: Order) -> WriteState {
-        WriteState { order: Cell::new(order), locked_bounds: Cell::default() }
+        WriteState {
+            order: Cell::new(order),
+            locked_bounds: Cell::default(),
+            freed: Cell::default(),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use crate::execute::remote::access::Place;
 use crate::execute::remote::edits::{Edit, Edits};
 use crate::execute::{Flow, Frame, Run};
 use crate::plan::{ChangeKind, Credit, RowEffect, RowPlan};
+use crate::size_limit::Growth;
 
 /// A new row that has passed its checks.
 pub(crate) struct Insertion<'a, Row> {
@@ -90,7 +91,10 @@ impl Run {
             true => Edits::can_hold(staged.len(), bytes.len()) && self.may_defer(credit),
             false => self.check_size(bytes.len()).is_ok(),
         };
-        if !is_allowed || !self.try_to_lock(&mut staged, bytes)? {
+        if !is_allowed
+            || !self.try_to_lock(&mut staged, bytes)?
+            || self.max_size().is_some() && !self.has_room_for(&staged)
+        {
             return Ok(false);
         }
         // The first edit is the row's own.
@@ -115,6 +119,13 @@ impl Run {
             credit.record(true);
         }
         Ok(true)
+    }
+
+    #[inline(never)]
+    fn has_room_for(&self, staged: &[Staged]) -> bool {
+        let inserts = staged.iter().filter(|it| it.edit == Edit::Insert);
+        let bytes = inserts.map(|it| it.target.key.len() + it.target.value.len()).sum();
+        self.grow_database(bytes, Growth::NewData).is_ok()
     }
 
     /// Says whether all the edits that need no other partition have their locks, and will succeed.

@@ -1,0 +1,243 @@
+//! Keeps a database within its `shardline.max_size`.
+//!
+//! One shard adds up the sizes of the limited databases about once a second, and tells all the others.
+//! A shard refuses a write if that size, and all that it has itself let in since, leave no room. So a
+//! write costs no message, and the limit can be passed by what the other shards have let in meanwhile.
+//! The size has the growth of open transactions too, or one of them could fill the nodes unseen.
+//!
+//! Nothing here is saved. A shard that has not been told a size takes the database for empty.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shardline_fiber::guard;
+use shardline_store::Space;
+use shardline_transaction::{AttemptId, Client, PartitionId};
+use shardline_value::{Result, SqlError};
+
+use crate::access::DATABASE_ID;
+use crate::catalog::Oid;
+use crate::execute::Run;
+use crate::session::Request;
+use crate::settings::MAX_SIZE;
+use crate::{Sessions, SqlEngine, error};
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// A round sends two requests to each shard, so a cluster with more has longer periods.
+const SHARDS_A_PERIOD: usize = 1000;
+/// A full database may grow by this part of its limit, or by this much, in [`Growth::Slight`].
+const SLACK_PART: u64 = 16;
+const LEAST_SLACK: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Growth {
+    NewData,
+    /// A number that takes one more byte, or an index entry that moves. Payments and deletes need these.
+    Slight,
+}
+
+/// One shard's part. Since cluster version 6.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Measurement {
+    partitions: u32,
+    sizes: BTreeMap<Oid, u64>,
+}
+
+/// What a shard knows of each limited database.
+#[derive(Default)]
+pub(crate) struct SizeLimits(RefCell<FxHashMap<Oid, Usage>>);
+
+#[derive(Default)]
+struct Usage {
+    /// As of this shard's last measurement.
+    size: u64,
+    /// What this shard has let in since then. It may have been rolled back.
+    added: u64,
+    /// The same by transaction, and also from earlier for those that were still open.
+    open: FxHashMap<AttemptId, u64>,
+    /// The least size since it was last within its limit. The slack counts from there.
+    least_while_full: Option<u64>,
+}
+
+impl Usage {
+    fn admit(&mut self, bytes: u64, growth: Growth, limit: u64) -> bool {
+        let most = match growth {
+            Growth::NewData => limit,
+            Growth::Slight => {
+                let full = self.least_while_full.unwrap_or_default().max(limit);
+                full.saturating_add(LEAST_SLACK.max(limit / SLACK_PART))
+            }
+        };
+        let fits = self.size + self.added + bytes <= most;
+        self.added += if fits { bytes } else { 0 };
+        fits
+    }
+
+    fn learn(&mut self, size: u64, limit: u64) {
+        self.size = size;
+        let least = self.least_while_full.map_or(size, |it| it.min(size));
+        self.least_while_full = (size > limit).then_some(least);
+    }
+}
+
+/// A limited database, as the shard that adds up sizes sees it.
+struct Limited {
+    limit: u64,
+    /// The size of its reference tables, which are in the catalog.
+    reference_bytes: usize,
+    other_spaces: Vec<Space>,
+}
+
+fn limited_databases(engine: &SqlEngine, client: &Client) -> Result<BTreeMap<Oid, Limited>> {
+    let (catalog, mut all) = (client.catalog(), BTreeMap::new());
+    let access = &engine.database(&catalog, DATABASE_ID)?.schema.access;
+    for (id, limit) in access.databases.values().filter_map(|&id| Some((id, access.max_size(id)?)))
+    {
+        let database = engine.database(&catalog, id)?;
+        let spaces = |is_reference| {
+            let tables = database.schema.tables.values();
+            tables.filter(move |it| it.is_reference() == is_reference).flat_map(|it| it.spaces())
+        };
+        let reference_bytes = spaces(true).map(|it| catalog.rows.tree(it).bytes()).sum();
+        all.insert(id, Limited { limit, reference_bytes, other_spaces: spaces(false).collect() });
+    }
+    Ok(all)
+}
+
+impl SizeLimits {
+    pub fn measure(&self, client: &Client, databases: &BTreeMap<Oid, Vec<Space>>) -> Measurement {
+        self.forget_ended(client);
+        let (partitions, mut all) = (client.led_partitions(), self.0.borrow_mut());
+        all.retain(|id, _| databases.contains_key(id));
+        let sizes = databases.iter().map(|(&id, spaces)| {
+            let in_all =
+                |&space| partitions.iter().map(move |&it| client.size_of(it, space).1 as u64);
+            let usage = all.entry(id).or_default();
+            usage.size += std::mem::take(&mut usage.added);
+            (id, spaces.iter().flat_map(in_all).chain(usage.open.values().copied()).sum())
+        });
+        Measurement { sizes: sizes.collect(), partitions: partitions.len() as u32 }
+    }
+
+    /// Also called apart from the rounds, so that a shard which they miss keeps no entry for ever.
+    fn forget_ended(&self, client: &Client) {
+        let mut all = self.0.borrow_mut();
+        if all.values().any(|it| !it.open.is_empty()) {
+            let running = client.open_attempts();
+            all.values_mut().for_each(|it| it.open.retain(|attempt, _| running.contains(attempt)));
+        }
+    }
+
+    pub fn learn(&self, sizes_and_limits: BTreeMap<Oid, (u64, u64)>) {
+        for (id, (size, limit)) in sizes_and_limits {
+            self.0.borrow_mut().entry(id).or_default().learn(size, limit);
+        }
+    }
+}
+
+/// Run it on a fiber, on every shard.
+pub async fn measure_databases_for_ever(engine: SqlEngine, client: Client) {
+    let mut known = BTreeMap::new();
+    loop {
+        client.rest(PERIOD).await;
+        engine.size_limits().forget_ended(&client);
+        let is_leader = client.led_partitions().contains(&PartitionId::SYSTEM);
+        let limited = is_leader.then(|| guard(|| limited_databases(&engine, &client)));
+        match (engine.sessions(), limited) {
+            (Some(sessions), Some(Ok(Ok(limited)))) if !limited.is_empty() => {
+                let shards = add_up(&sessions, &client, &limited, &mut known).await;
+                client.rest(PERIOD * (shards / SHARDS_A_PERIOD) as u32).await;
+            }
+            _ => known.clear(),
+        }
+    }
+}
+
+/// One round, which updates the sizes and limits that are `known`. Returns how many shards have answered.
+async fn add_up(
+    sessions: &Sessions,
+    client: &Client,
+    limited: &BTreeMap<Oid, Limited>,
+    known: &mut BTreeMap<Oid, (u64, u64)>,
+) -> usize {
+    let spaces = limited.iter().map(|(&id, it)| (id, it.other_spaces.clone())).collect();
+    let (parts, _) = sessions.gather_all::<Measurement>(&Request::MeasureDatabases(spaces)).await;
+    // A partition that is changing hands is counted twice or not at all.
+    let counted: u32 = parts.iter().map(|(_, it)| it.partitions).sum();
+    if counted <= client.partition_count() {
+        let sizes = limited.iter().map(|(id, database)| {
+            let sum: u64 = parts.iter().filter_map(|(_, it)| it.sizes.get(id)).sum();
+            let earlier = known.get(id).filter(|_| counted < client.partition_count());
+            let size = (sum + database.reference_bytes as u64).max(earlier.map_or(0, |it| it.0));
+            (*id, (size, database.limit))
+        });
+        *known = sizes.collect();
+        sessions.gather_all::<()>(&Request::DatabaseSizes(known.clone())).await;
+    }
+    parts.len()
+}
+
+impl Run {
+    /// Counts bytes that are about to be written, unless the database has no room for them.
+    #[inline]
+    pub(crate) fn grow_database(&self, bytes: usize, growth: Growth) -> Result<()> {
+        match self.max_size() {
+            Some(limit) if bytes > 0 => self.grow_within(limit, bytes as u64, growth),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline(never)]
+    fn grow_within(&self, (id, limit): (Oid, u64), bytes: u64, growth: Growth) -> Result<()> {
+        let mut all = self.engine.size_limits().0.borrow_mut();
+        let usage = all.entry(id).or_default();
+        if usage.admit(bytes, growth, limit) {
+            *usage.open.entry(self.txn.attempt_id()).or_default() += bytes;
+            return Ok(());
+        }
+        let size = usage.size + usage.added;
+        drop(all);
+        // A backup may have been taken of a database that was over its limit.
+        if self.is_restoring() { Ok(()) } else { Err(self.full_database(size, limit)) }
+    }
+
+    #[cold]
+    fn full_database(&self, size: u64, limit: u64) -> SqlError {
+        let database = self.database();
+        let name = database.schema.database_name();
+        error!(
+            CONFIGURATION_LIMIT_EXCEEDED,
+            "database \"{name}\" has no room within its size limit"
+        )
+        .with_detail(format!(
+            "It has {size} bytes with those being written, and {MAX_SIZE} is {limit}."
+        ))
+        .with_hint("Delete rows, or ask a superuser to raise the limit.")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slight_growth_has_one_slack_however_far_the_limit_was_passed() {
+        let (mut usage, limit) = (Usage::default(), 1000);
+        usage.learn(900, limit);
+        assert!(
+            usage.admit(100, Growth::NewData, limit) && !usage.admit(1, Growth::NewData, limit)
+        );
+        for (size, room) in
+            [(9 << 20, 1 << 20), (10 << 20, 0), (5 << 20, 1 << 20), (0, (1 << 20) + limit)]
+        {
+            usage.added = 0;
+            usage.learn(size, limit);
+            assert!(
+                usage.admit(room, Growth::Slight, limit) && !usage.admit(1, Growth::Slight, limit)
+            );
+        }
+    }
+}

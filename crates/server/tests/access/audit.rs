@@ -89,6 +89,13 @@ fn a_refusal_is_told_from_a_success() {
 }
 
 #[test]
+fn a_checkpoint_is_logged_once() {
+    let (cluster, mut admin) = audited_cluster();
+    admin.batch_execute("CHECKPOINT").unwrap();
+    assert_eq!(lines(&cluster).iter().filter(|it| it["statement"] == "CHECKPOINT").count(), 1);
+}
+
+#[test]
 fn a_long_definition_is_logged_whole() {
     let (cluster, mut admin) = audited_cluster();
     let rights = ["SELECT"; 6000].join(", ");

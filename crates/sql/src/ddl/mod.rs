@@ -86,6 +86,10 @@ type Variables<'a> = Option<(&'a Environment, &'a Frame<'a>)>;
 pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'a, Tag> {
     let statement = async move {
         let (tree, is_alone) = (Tree::parse(text)?, run.script.take_right_to_backfill());
+        if let Node::CheckPointStmt(_) = tree.root() {
+            // Or it would be logged both here and on its session's node, where it is then run.
+            run.go_to_session()?;
+        }
         run.audit_definition(text)?;
         match tree.root() {
             Node::DoStmt(block) => return routine::run_block(run, block).await,

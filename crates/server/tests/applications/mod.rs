@@ -35,6 +35,7 @@ applications! {
     django_hordak: python("hordak_ledger.py"),
     alembic: python("alembic_migrations.py"),
     procrastinate: python("procrastinate_queue.py"),
+    payments_service: python("payments_service.py"),
     pgmq: python("pgmq_queue.py"),
     active_record: program("ruby", &source("ruby"), &["active_record.rb"]),
     hibernate: java("Entities"),

@@ -123,6 +123,11 @@ impl Report {
         packets as f64 / self.seconds() / self.throughput(self.measured())
     }
 
+    /// The furthest that the feed's reader was behind.
+    pub fn feed_lag(&self) -> Duration {
+        self.usage.iter().map(|usage| usage.feed_lag).max().unwrap_or_default()
+    }
+
     pub fn events(&self) -> BTreeMap<&'static str, u64> {
         let mut events = BTreeMap::new();
         for (&event, count) in self.usage.iter().flat_map(|usage| &usage.events) {
@@ -202,6 +207,7 @@ impl Report {
         writeln!(f, "{:<22}{median:>10.0}{max:>10.0}  n{machine}", "tunnel's queue, ms")?;
         let (median, max, machine) = self.spread(|usage| 1000.0 * usage.gap.as_secs_f64());
         writeln!(f, "{:<22}{median:>10.1}{max:>10.1}  n{machine}", "longest gap, ms")?;
+        writeln!(f, "{:<22}{:>20}", "feed's longest lag, ms", self.feed_lag().as_millis())?;
         let mut machines = Vec::from_iter(self.usage.iter().enumerate());
         machines.sort_by_key(|(_, usage)| Reverse(usage.node_cpu.max(usage.tunnel_cpu)));
         for (id, usage) in machines.into_iter().take(4) {

@@ -44,9 +44,9 @@ pub use engine::{Coordinator, SqlEngine};
 pub use execute::{Suspended, Unfetched, boxed, check_snapshot_tables, wrote_snapshot_table};
 pub use expiry::{ExpiryMetrics, Sweeps, check_as_expiry, compare_clocks_for_ever, sweep_for_ever};
 pub use feed::{
-    FeedBatch, FeedColumn, FeedMessage, FeedMetrics, FeedPages, FeedRelation, FeedRound, FeedStart,
-    FeedStream, Timeline, feed_clock, retain_for_ever, snapshot_job, snapshot_position, time_of,
-    trim_feed, watch_delays_for_ever,
+    FeedBatch, FeedColumn, FeedFetcher, FeedMessage, FeedMetrics, FeedPages, FeedRelation,
+    FeedRound, FeedStart, FeedStream, Timeline, feed_clock, retain_for_ever, snapshot_job,
+    snapshot_position, time_of, trim_feed, watch_delays_for_ever,
 };
 pub use full::set_uncommitted_bytes;
 pub use job::CopyPiece;

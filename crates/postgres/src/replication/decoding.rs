@@ -4,10 +4,13 @@
 //! and so every payment that touches one. The shard only fetches the pages and writes the socket.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 
 use futures_util::{Stream, stream};
 use shardline_fiber::guard;
-use shardline_sql::{FeedMessage, FeedPages, FeedRound, FeedStart, FeedStream, Timeline};
+use shardline_sql::{
+    FeedFetcher, FeedMessage, FeedPages, FeedRound, FeedStart, FeedStream, Timeline,
+};
 use shardline_transaction::Client;
 use shardline_value::{Context, Lsn, Result, SqlError};
 use tokio::sync::{mpsc, oneshot};
@@ -17,7 +20,8 @@ use crate::wire::Output;
 
 /// A shard sends one chunk in a turn, so this bounds both its pause and the feed's rate.
 const CHUNK_BYTES: usize = 384 << 10;
-const CHUNKS_AHEAD: usize = 2;
+/// The sender takes a round trip for all that are ready, so this bounds the rate too.
+pub const CHUNKS_AHEAD: usize = 16;
 
 pub struct Decoding {
     pub start: FeedStart,
@@ -40,6 +44,7 @@ pub struct Chunk {
 enum Request {
     Send(Result<Chunk>),
     Fetch(FeedRound, oneshot::Sender<FeedPages>),
+    FetchAhead(FeedRound),
 }
 
 impl Decoding {
@@ -50,13 +55,18 @@ impl Decoding {
             Some(thread) => _ = thread.send(self),
             None => _ = tokio::task::spawn_local(self.run(shard)),
         }
-        stream::unfold(requests, async |mut requests| {
+        stream::unfold((requests, FeedFetcher::new(client)), async |(mut requests, mut fetcher)| {
             loop {
-                match requests.recv().await? {
-                    Request::Send(chunk) => return Some((chunk, requests)),
-                    Request::Fetch(round, answer) => match round.fetch(client).await {
+                let request = poll_fn(|cx| {
+                    fetcher.advance(cx);
+                    requests.poll_recv(cx)
+                });
+                match request.await? {
+                    Request::FetchAhead(round) => _ = fetcher.ask(round),
+                    Request::Send(chunk) => return Some((chunk, (requests, fetcher))),
+                    Request::Fetch(round, answer) => match fetcher.fetch(round).await {
                         Ok(pages) => _ = answer.send(pages),
-                        Err(error) => return Some((Err(error), requests)),
+                        Err(error) => return Some((Err(error), (requests, fetcher))),
                     },
                 }
             }
@@ -107,7 +117,8 @@ impl Decoding {
             if batch.is_last {
                 let (answer, pages) = oneshot::channel();
                 shard.send(Request::Fetch(feed.round(), answer)).await.map_err(|_| gone())?;
-                feed.take(pages.await.map_err(|_| gone())?)?;
+                let ahead = feed.take(pages.await.map_err(|_| gone())?)?;
+                shard.send(Request::FetchAhead(ahead)).await.map_err(|_| gone())?;
             }
         }
     }

@@ -8,13 +8,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Timeline};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::decoding::{Chunk, Decoding};
+use super::decoding::{CHUNKS_AHEAD, Chunk, Decoding};
 use super::snapshot::{take_snapshot, wait, watch};
 use crate::link::{Link, unless_terminated};
 use crate::pipeline::Pipeline;
@@ -89,11 +89,10 @@ pub async fn stream_changes(
     let context = pipeline.session.display_context();
     let decoding = Decoding { start, context, timeline: timeline.clone(), is_binary, has_messages };
     let batches = decoding.begin(client, pipeline.session.frontend.options.has_feed_threads);
-    let batches = batches.then(async |chunk: Result<Chunk>| {
-        let mut chunk = chunk?;
-        // The role may have lost its right before these changes were made.
-        if !chunk.messages.bytes().is_empty() {
-            let catalog = client.fresh_catalog().await.map_err(refusal::failed)?;
+    // The role may have lost its right before these changes were made.
+    let fresh_catalog = async || client.fresh_catalog().await.map_err(refusal::failed);
+    let batches = with_later(batches, &fresh_catalog).and_then(async |(mut chunk, catalog)| {
+        if let Some(catalog) = catalog {
             engine.require_replication(&catalog, settings)?;
             // Before the upgrade is finalized there are no policies, and no role can have `BYPASSRLS`.
             if client.cluster_version() >= ClusterVersion::RELEASE_0_6 {
@@ -140,6 +139,25 @@ pub async fn stream_changes(
         slot.note_failure(error).await;
     }
     ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
+}
+
+/// Gives each chunk that has messages something that was fetched after the chunk was made. One fetch
+/// serves all that are ready, or the stream could carry only one chunk in each round trip.
+fn with_later<T: Clone>(
+    chunks: impl Stream<Item = Result<Chunk>>,
+    fetch: &impl AsyncFn() -> Result<T>,
+) -> impl Stream<Item = Result<(Chunk, Option<T>)>> {
+    let has_messages = |chunk: &Chunk| !chunk.messages.bytes().is_empty();
+    let groups = chunks.ready_chunks(CHUNKS_AHEAD).then(move |chunks| async move {
+        let is_needed = chunks.iter().flatten().any(has_messages);
+        let fetched = if is_needed { Some(fetch().await?) } else { None };
+        let pair = move |chunk| {
+            let own = fetched.clone().filter(|_| has_messages(&chunk));
+            (chunk, own)
+        };
+        Ok::<_, SqlError>(stream::iter(chunks).map_ok(pair))
+    });
+    groups.try_flatten()
 }
 
 /// Returns why the slot can no longer be used.
@@ -255,5 +273,36 @@ impl Sender<'_> {
                 body.put_u8(wants_reply.into());
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    fn chunk(has_messages: bool) -> Result<Chunk> {
+        let (messages, tables, position, last_message) = Default::default();
+        let mut chunk = Chunk { messages, tables, position, last_message };
+        if has_messages {
+            chunk.messages.copy_data(|body| body.put_u8(b'w'));
+        }
+        Ok(chunk)
+    }
+
+    #[test]
+    fn chunks_that_are_ready_share_a_fetch_and_later_ones_do_not() {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let fetches = Cell::new(0);
+        let fetch = async || Ok(fetches.replace(fetches.get() + 1));
+        let mut pairs = pin!(with_later(stream::poll_fn(|cx| receiver.poll_recv(cx)), &fetch));
+        let mut next = || pairs.next().now_or_never().flatten().unwrap().unwrap().1;
+        [true, false, true, true].into_iter().for_each(|it| _ = sender.send(chunk(it)));
+        assert_eq!([next(), next(), next()], [Some(0), None, Some(0)]);
+        _ = sender.send(chunk(true));
+        assert_eq!([next(), next()], [Some(0), Some(1)]);
+        _ = sender.send(chunk(false));
+        assert_eq!((next(), fetches.get()), (None, 2));
     }
 }

@@ -12,7 +12,7 @@ use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Lsn, Result};
 
 use super::page::{Entry, Selection};
-use super::{FeedMessage, FeedStart, FeedStream, Operation, timestamp_before};
+use super::{FeedFetcher, FeedMessage, FeedStart, FeedStream, Operation, timestamp_before};
 use crate::catalog::Oid;
 
 /// Together they are little enough for a node at its memory limit.
@@ -68,7 +68,7 @@ pub async fn sends_before(
     may_be_own: bool,
 ) -> Result<bool> {
     let mut has_sent = false;
-    let mut stream = FeedStream::new(start)?;
+    let (mut stream, mut fetcher) = (FeedStream::new(start)?, FeedFetcher::new(client));
     stream.takes_messages = true;
     loop {
         let batch = stream.next_batch()?;
@@ -91,15 +91,11 @@ pub async fn sends_before(
         if batch.position >= end {
             return Ok(has_sent);
         }
-        await_more(client, &mut stream, batch.is_last).await?;
+        if batch.is_last {
+            let pages = fetcher.fetch(stream.round()).await?;
+            fetcher.ask(stream.take(pages)?);
+        } else {
+            client.rest(Duration::ZERO).await;
+        }
     }
-}
-
-async fn await_more(client: &Client, stream: &mut FeedStream, needs_round: bool) -> Result<()> {
-    if needs_round {
-        let pages = stream.round().fetch(client).await?;
-        return stream.take(pages);
-    }
-    client.rest(Duration::ZERO).await;
-    Ok(())
 }

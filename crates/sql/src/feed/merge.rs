@@ -3,39 +3,26 @@
 //! The next event is the least of those that have been fetched, provided that every partition with
 //! none fetched is known to have nothing before it. So a transaction need not fit in memory.
 //!
-//! Each shard is asked once for all its partitions, and answers when they have something new.
+//! A reader that has caught up asks every partition in one round, which takes as long as the slowest
+//! machine. One that is behind waits only for the partitions that hold it up, and asks ahead for the
+//! others. Otherwise the busiest partition would yield one page for each of those slow rounds.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
-use futures_util::{StreamExt, stream};
+use shardline_transaction::PartitionId;
 use shardline_transaction::feed::{Position, Timestamp};
-use shardline_transaction::{Client, PartitionId};
 use shardline_value::{Result, SqlError};
 
-use super::Operation;
+use super::fetch::{Cursor, FeedPages, FeedRound};
 use super::page::{Entry, Key, Pages, Selection};
 use crate::error;
 
-/// A reader that has caught up rests this long for each request of a round.
-const REST_A_REQUEST: Duration = Duration::from_micros(100);
-const REQUESTS_AT_ONCE: usize = 256;
-/// The pages of all partitions together, and the limits for each.
+/// The pages of all partitions together if they are equally busy, and the limits for each. Busier
+/// partitions share as much again, in proportion to what they have lately yielded.
 const ROUND_BYTES: usize = 16 << 20;
 const PAGE_BYTES: (usize, usize) = (16 << 10, 256 << 10);
-
-/// What a merge needs next. Only this is done on a shard, so that the rest can be done on any thread.
-pub struct FeedRound {
-    /// Each with the shard that last answered for it.
-    cursors: Vec<((PartitionId, Position), Option<u16>)>,
-    most_bytes: usize,
-    is_behind: bool,
-    selection: Selection,
-}
-
-pub struct FeedPages(Vec<Pages>);
 
 pub struct Merge {
     selection: Selection,
@@ -49,13 +36,18 @@ pub struct Merge {
     last: Option<Key>,
     /// After a change of selection, the events up to this one are fetched again and left out.
     skipped: Option<Key>,
+    has_asked: bool,
 }
 
 struct Source {
     /// The next entry of each page.
     entries: VecDeque<Entry>,
     through: Position,
+    /// Whether its last page ended for lack of room.
     has_more: bool,
+    is_asked: bool,
+    /// Those of all sources are kept within `ROUND_BYTES`.
+    recent_bytes: usize,
     /// The one that last answered for it. If none did, it is asked by itself.
     shard: Option<u16>,
 }
@@ -66,12 +58,21 @@ impl Source {
             entries: VecDeque::new(),
             through: Position::after(timestamp),
             has_more: true,
+            is_asked: false,
+            recent_bytes: 0,
             shard: None,
         }
     }
 
+    /// There are few sizes, since a request has one for all its partitions.
+    fn page_bytes(&self, least: usize) -> usize {
+        (least << (self.recent_bytes / least).max(1).ilog2()).min(PAGE_BYTES.1)
+    }
+
+    /// One that has more is asked for its next page while it still has a whole one.
     fn is_short(&self, page_bytes: usize) -> bool {
-        self.entries.iter().map(Entry::bytes_left).sum::<usize>() < page_bytes / 2
+        let left: usize = self.entries.iter().map(Entry::bytes_left).sum();
+        left <= if self.has_more { page_bytes } else { page_bytes / 2 }
     }
 
     /// The last timestamp of which it has fetched every event.
@@ -96,6 +97,7 @@ impl Merge {
             resolved: start,
             last: None,
             skipped: None,
+            has_asked: false,
         }
     }
 
@@ -141,36 +143,58 @@ impl Merge {
         Ok(None)
     }
 
-    /// Asks for the partitions that are running short. Its pages must be taken before the next event.
+    /// For when it has no next event. Its pages must be taken before it is asked for one again.
     pub fn round(&mut self) -> FeedRound {
-        let most_bytes =
-            (ROUND_BYTES / self.sources.len().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
-        let is_behind = self.sources.iter().any(|it| it.has_more && it.entries.is_empty());
-        let mut cursors = Vec::new();
+        let resolved = self.resolved;
+        let holds_up = |it: &Source| it.entries.is_empty() && it.resolved() <= resolved;
+        let is_behind = self.sources.iter().any(|it| it.has_more && holds_up(it));
+        let asked = self.ask(is_behind);
+        let is_needed = |it: &Source| if is_behind { holds_up(it) } else { !it.has_more };
+        let sources = self.sources.iter().zip((0..).map(PartitionId));
+        let awaited = sources.filter(|(it, _)| it.is_asked && is_needed(it)).map(|it| it.1);
+        FeedRound { awaited: awaited.collect(), ..asked }
+    }
+
+    /// Asks for the partitions that are running short, or only for those of them that have more.
+    pub fn ask(&mut self, is_behind: bool) -> FeedRound {
+        let least = (ROUND_BYTES / self.sources.len().max(1)).clamp(PAGE_BYTES.0, PAGE_BYTES.1);
+        let (mut cursors, awaited) = (Vec::new(), BTreeSet::new());
         for (source, partition) in self.sources.iter_mut().zip((0..).map(PartitionId)) {
-            // Those that have nothing more would keep the others waiting.
-            let can_wait = is_behind && !source.has_more && !source.entries.is_empty();
-            if !can_wait && source.is_short(most_bytes) {
-                source.has_more = false;
-                cursors.push(((partition, source.through), source.shard.take()));
+            let most_bytes = source.page_bytes(least);
+            if !source.is_asked && (source.has_more || !is_behind) && source.is_short(most_bytes) {
+                source.is_asked = true;
+                let (after, shard) = (source.through, source.shard);
+                cursors.push(Cursor { partition, after, shard, most_bytes });
             }
         }
-        FeedRound { cursors, most_bytes, is_behind, selection: self.selection.clone() }
+        let is_first = !std::mem::replace(&mut self.has_asked, true);
+        FeedRound { cursors, awaited, is_first, is_behind, selection: self.selection.clone() }
     }
 
     pub fn take(&mut self, answers: FeedPages) -> Result<()> {
         let given = self.given_through();
-        for Pages(shard, pages) in answers.0 {
+        for (asked, pages) in answers.0 {
+            for Cursor { partition, .. } in asked {
+                let source = &mut self.sources[partition.index()];
+                // One that fails even by itself is not asked again without a rest.
+                source.has_more &= source.shard.take().is_some();
+                source.is_asked = false;
+            }
+            let Some(Pages(shard, pages)) = pages else { continue };
             for (partition, page) in pages {
                 let (mut page, source) =
                     (page.ok_or_else(invalidated)?, &mut self.sources[partition.index()]);
+                source.recent_bytes += page.bytes();
                 source.entries.extend(page.take_first()?);
-                (source.has_more, source.shard) = (page.is_full, shard);
-                source.through = page.through.max(source.through);
+                source.has_more = page.through < Position::after(page.through.timestamp);
+                (source.through, source.shard) = (page.through.max(source.through), shard);
                 while self.sources.len() < page.partition_count as usize {
                     self.sources.push(Source::after(given));
                 }
             }
+        }
+        while self.sources.iter().map(|it| it.recent_bytes).sum::<usize>() > ROUND_BYTES {
+            self.sources.iter_mut().for_each(|it| it.recent_bytes /= 2);
         }
         let sources = self.sources.iter().zip(0..);
         self.heads =
@@ -178,38 +202,5 @@ impl Merge {
         let empty = self.sources.iter().filter(|it| it.entries.is_empty());
         self.resolved = empty.map(Source::resolved).min().unwrap_or(Timestamp(u64::MAX));
         Ok(())
-    }
-}
-
-impl FeedRound {
-    /// Its partitions, in groups that one request can serve.
-    fn groups(&self, client: &Client) -> Vec<Vec<(PartitionId, Position)>> {
-        let (mut alone, mut by_shard) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for &(cursor, shard) in &self.cursors {
-            match shard {
-                Some(shard) => {
-                    by_shard.entry((client.primary_of(cursor.0), shard)).or_default().push(cursor)
-                }
-                None => alone.push(vec![cursor]),
-            }
-        }
-        alone.into_iter().chain(by_shard.into_values()).collect()
-    }
-
-    /// Asks the shards once. A partition that is unavailable holds the feed up, and no more.
-    pub async fn fetch(self, client: &Client) -> Result<FeedPages> {
-        let (groups, most_bytes) = (self.groups(client), self.most_bytes);
-        if !self.is_behind {
-            client.sleep(REST_A_REQUEST * groups.len() as u32).await;
-        }
-        let answers = stream::iter(groups).map(async |cursors| {
-            let (first, selection) = (cursors[0].0, self.selection.clone());
-            Operation::Pull { cursors, most_bytes, selection }.submit(client, first).await
-        });
-        let (mut answers, mut all) = (answers.buffer_unordered(REQUESTS_AT_ONCE), Vec::new());
-        while let Some(answer) = answers.next().await {
-            all.extend(answer?);
-        }
-        Ok(FeedPages(all))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. A write to a published table also puts an [`Event`] in its partition's outbox, which commits
 //!    with it, under the transaction's timestamp (`execute::publish`).
-//! 2. A consumer's node polls every partition (`outbox`), and merges their events by timestamp (`merge`).
+//! 2. A consumer's node polls every partition (`fetch`, `outbox`), and merges their events by timestamp (`merge`).
 //! 3. It decodes each by the schema as it was then (`history`), as its publications say (`decode`).
 //! 4. What the consumer acknowledges is saved in its slot (`session::slots`). One node trims the
 //!    outboxes up to the oldest slot, and invalidates those that a partition has given up on (`retention`).
@@ -11,6 +11,7 @@
 mod backlog;
 mod decode;
 mod delays;
+mod fetch;
 mod history;
 mod lsn;
 mod merge;
@@ -24,11 +25,11 @@ mod timeline;
 pub(crate) use backlog::{is_caught_up, sends_before};
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
+pub use fetch::{FeedFetcher, FeedPages, FeedRound};
 pub(crate) use history::History;
 pub use lsn::{FeedSignature, feed_clock, time_of};
 pub(crate) use lsn::{position_after, restart_position, timestamp_before};
 pub(crate) use merge::invalidated;
-pub use merge::{FeedPages, FeedRound};
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};
 pub use outbox::{snapshot_job, snapshot_position};

@@ -9,8 +9,9 @@ use shardline_transaction::{Catalog, Client};
 use shardline_value::{Lsn, Result, SqlError};
 
 use super::decode::Decoder;
+use super::fetch::{FeedPages, FeedRound};
 use super::history::History;
-use super::merge::{FeedPages, FeedRound, Merge};
+use super::merge::Merge;
 use super::page::Entry;
 use super::switch::{FeedSwitch, Successors};
 use super::{Change, Event, FeedMessage, Stored, lsn};
@@ -198,8 +199,10 @@ impl FeedStream {
         self.merge.round()
     }
 
-    pub fn take(&mut self, pages: FeedPages) -> Result<()> {
-        self.merge.take(pages)
+    /// Returns what can be fetched while these are decoded, for `FeedFetcher::ask`.
+    pub fn take(&mut self, pages: FeedPages) -> Result<FeedRound> {
+        self.merge.take(pages)?;
+        Ok(self.merge.ask(true))
     }
 
     fn send(

@@ -10,6 +10,7 @@ mod catalog_changes;
 mod clients;
 mod concurrent_ddl;
 mod escrow;
+mod feed;
 mod hot_rows;
 mod key_locks;
 mod limits;

@@ -122,6 +122,9 @@ impl Explainer<'_> {
                 let method = match (join.keys.is_empty(), join.narrowing.is_empty()) {
                     (true, _) => "nested loop",
                     (false, true) => "hash",
+                    (false, false) if plan.inputs.len() > 3 => {
+                        "the third input if the first is small, else the second; the last for many matches"
+                    }
                     (false, false) => "the last input if the first is small, else the second",
                 };
                 return format!("{:?} Join ({method})", join.kind);

@@ -276,7 +276,7 @@ impl Footprint {
         for (position, input) in inputs.iter().enumerate() {
             let scattered = self.scatters;
             self.add_operator(database, input, is_sent, fed);
-            if is_narrowed && position == 1 || super::partial::is_fallback(input) {
+            if is_narrowed && matches!(position, 1 | 3) || super::partial::is_fallback(input) {
                 self.scatters = scattered;
             }
         }

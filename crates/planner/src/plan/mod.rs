@@ -29,6 +29,7 @@ mod implication;
 mod join_order;
 mod ledger;
 mod locking;
+mod many_matches;
 mod naming;
 mod page;
 mod partial;
@@ -165,7 +166,8 @@ pub enum Generator {
     Rows,
 }
 
-/// Its inputs are the left side, the right side, and perhaps a narrowed right side.
+/// Its inputs are the left side, the right side, and perhaps a narrowed right side. A fourth yields the
+/// same rows as that, by scans; see `many_matches`.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Join {
     pub kind: JoinKind,
@@ -614,6 +616,7 @@ fn optimize_query(database: &Database, slots: &mut Slots, plan: Plan) -> Result<
     let mut plan = pushdown::push_down(database, slots, plan);
     barrier::remove_barriers(&mut plan);
     access_path::find_key_first(database, slots, &mut plan)?;
+    many_matches::add_scans(database, &mut plan);
     partial::choose_at_run_time(database, &mut plan);
     optimize_subqueries(database, slots, &mut plan)?;
     let everything = vec![true; plan.width];

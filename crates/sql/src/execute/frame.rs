@@ -16,6 +16,8 @@ pub struct Frame<'a> {
     pub(super) schema_changes: Cell<u32>,
     /// Whether it is within a read of the catalogs that has been noted as a whole.
     pub(super) is_noted: Cell<bool>,
+    /// How many more bytes of rows a report may fetch by an index; see `read::fetch_limit`.
+    pub(super) fetch_limit: Cell<Option<u32>>,
     pub(super) common_tables: Option<&'a dyn CommonTables>,
     pub(super) kept: Option<&'a Kept>,
     /// The values of its [`Op::Once`]s, which it shares with its forks.
@@ -41,6 +43,7 @@ impl<'a> Frame<'a> {
             evaluator: Evaluator::new(context, variables),
             schema_changes: Cell::new(0),
             is_noted: Cell::new(false),
+            fetch_limit: Cell::new(None),
             common_tables: None,
             kept: None,
             once: RefCell::default(),
@@ -61,7 +64,7 @@ impl<'a> Frame<'a> {
     pub(super) fn fork(&self) -> Frame<'a> {
         let (evaluator, schema_changes) = (self.evaluator.clone(), self.schema_changes.clone());
         let (is_noted, once) = (self.is_noted.clone(), self.once.clone());
-        Frame { evaluator, schema_changes, is_noted, once, ..*self }
+        Frame { evaluator, schema_changes, is_noted, once, fetch_limit: Cell::new(None), ..*self }
     }
 
     /// Gives an [`Op::Once`] an empty place for its value.

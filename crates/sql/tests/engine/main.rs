@@ -16,6 +16,7 @@ mod key_locks;
 mod limits;
 mod local_indexes;
 mod locks;
+mod many_matches;
 mod narrow_locks;
 mod nested_subqueries;
 mod node;

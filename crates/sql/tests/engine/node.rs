@@ -29,6 +29,7 @@ pub struct TestNode {
     held: RefCell<Vec<(Time, Peer, Packet)>>,
     pub now: Cell<Time>,
     pub round_trip: Duration,
+    pub bytes_sent: Cell<usize>,
     scripts: Cell<u64>,
 }
 
@@ -65,7 +66,7 @@ impl TestNode {
         let engine = SqlEngine::new();
         let node = new_node(1, engine.clone(), split);
         let peers = (0..peers).map(|it| new_node(2 + it, SqlEngine::new(), split)).collect();
-        let (network, is_paused, hears_only, held, now, scripts) = Default::default();
+        let (network, is_paused, hears_only, held, now, bytes_sent, scripts) = Default::default();
         let test = TestNode {
             engine,
             node,
@@ -76,6 +77,7 @@ impl TestNode {
             held,
             now,
             round_trip,
+            bytes_sent,
             scripts,
         };
         for (one, other) in
@@ -126,6 +128,7 @@ impl TestNode {
                 node.synced(now, write.number);
             }
             while let Some(packet) = node.poll_packet() {
+                self.bytes_sent.update(|it| it + packet.bytes.len());
                 network.push_back((now + self.round_trip / 2, node.hello().peer(), packet));
             }
         }

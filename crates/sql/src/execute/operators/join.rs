@@ -3,16 +3,20 @@
 //! How the right side is read depends on how many rows the left has. For a few, only their matches
 //! are looked up. For many, all of it is read, and the left side flows past without being kept.
 //! If a report's few rows turn out to have very many matches, those flow past the few instead.
+//! If those matches are only wanted for their groups, it stops looking them up and has them scanned for.
 
 use rustc_hash::FxHashMap;
 use shardline_value::{Result, Value};
 use smallvec::SmallVec;
 
+use crate::execute::read::fetch_limit::{FetchLimit, Fetched};
 use crate::execute::{Buffer, Bulk, Flow, Frame, ITEM_STEPS, Row, Run, Sink, breathe};
 use crate::plan::{Expr, Join, JoinKind, Operator, Plan, Repartition};
 
 /// How many left rows have their matches looked up at once.
 const BATCH_ROWS: usize = 1000;
+/// The same, where each batch takes a scan. Every partition is sent its keys.
+const SCANNED_BATCH_ROWS: usize = 16_000;
 /// Beyond this many batches it is cheaper to fetch the whole right side from other partitions.
 /// Within one partition, reading it all costs so little that one batch is the most.
 const MOST_BATCHES: usize = 64;
@@ -153,22 +157,25 @@ impl Run {
         left: &[Row],
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (right, batch_rows) = match inputs.get(2) {
+        let (mut right, mut batch_rows) = match inputs.get(2) {
             _ if !join.lateral.is_empty() => (&inputs[1], 1),
             Some(narrowed) => (narrowed, BATCH_ROWS),
             _ => (&inputs[1], usize::MAX),
         };
+        let is_narrowed = batch_rows == BATCH_ROWS;
+        let is_report = is_narrowed && self.txn.reads_snapshot();
+        let may_flow = is_report && !join.conditions.iter().any(Expr::waits);
+        // Under locks, a scan would hold up the whole table's writers.
+        let (mut scanned, mut limit) = (inputs.get(3).filter(|_| is_report), FetchLimit::default());
         // A full join has rows even if its left side has none.
-        let nothing = (left.is_empty() && join.kind == JoinKind::Full).then_some(left);
-        let may_flow = batch_rows == BATCH_ROWS
-            && self.txn.reads_snapshot()
-            && !join.conditions.iter().any(Expr::waits);
+        let mut rest = (!left.is_empty() || join.kind == JoinKind::Full).then_some(left);
         let mut are_many = false;
-        for batch in left.chunks(batch_rows).chain(nothing) {
+        while let Some(rows) = rest {
+            let (batch, later) = rows.split_at(batch_rows.min(rows.len()));
             for (slot, value) in &join.lateral {
                 frame.set(*slot, self.evaluate(frame, value, &batch[0]).await?);
             }
-            if batch_rows == BATCH_ROWS {
+            if is_narrowed {
                 for (slot, (key, _)) in join.narrowing.iter().zip(&join.keys) {
                     frame.set(*slot, distinct_values(frame, key, batch)?);
                 }
@@ -179,8 +186,20 @@ impl Run {
                     are_many = may_flow && matches.len() >= MOST_MATCHES_KEPT;
                     Ok(!are_many && matches.keep(row)?)
                 };
-                self.stream(frame, right, &mut keep).await?;
+                if let Some(by_scans) = scanned {
+                    match Box::pin(self.stream_within(frame, right, &mut limit, &mut keep)).await? {
+                        Fetched::All => {}
+                        Fetched::Retry => continue,
+                        Fetched::TooMany => {
+                            (right, batch_rows, scanned) = (by_scans, SCANNED_BATCH_ROWS, None);
+                            continue;
+                        }
+                    }
+                } else {
+                    self.stream(frame, right, &mut keep).await?;
+                }
             }
+            rest = (!later.is_empty()).then_some(later);
             let wants_more = if are_many {
                 drop(matches);
                 Box::pin(self.flow_matches(frame, join, right, batch, sink)).await?

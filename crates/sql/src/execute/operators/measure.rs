@@ -26,10 +26,11 @@ impl Run {
             sink(row)
         };
         let start = self.context().clock();
-        let wants_more = self.stream(frame, input, &mut count).await?;
+        // A join may stop its input by an error, and go on.
+        let outcome = self.stream(frame, input, &mut count).await;
         let totals = [rows, runs + 1, micros + self.context().clock() - start];
         frame.set(slot, Value::Array(totals.map(Value::Int).into()));
-        Ok(wants_more)
+        outcome
     }
 
     pub(super) async fn report(

@@ -1,5 +1,6 @@
 //! Reading tables: which keys, under which locks, and which of the transaction's own writes show.
 
+pub(super) mod fetch_limit;
 pub(super) mod index_merge;
 pub(super) mod local_index;
 mod lock_order;

@@ -61,12 +61,14 @@ struct Reader<'a> {
     declares: Option<(&'a Txn, Mode)>,
     /// What the sink does, if it is known to group the rows.
     grouping: Option<&'a Grouping<'a>>,
+    /// Of the rows that it has fetched by their keys, since this was last taken.
+    fetched_bytes: usize,
 }
 
 impl<'a> Reader<'a> {
     fn new(frame: &'a Frame, relation: &'a Relation, scan: &'a Scan) -> Reader<'a> {
         let values = nulls(relation.width());
-        Reader { frame, relation, scan, values, declares: None, grouping: None }
+        Reader { frame, relation, scan, values, declares: None, grouping: None, fetched_bytes: 0 }
     }
 
     /// Whether the rest of a range may be left to a [`LongScan`].
@@ -597,9 +599,11 @@ impl Run {
                 if can_stop { merge.next(self).await? } else { merge.next_unordered(self).await? };
             if keys.is_empty() {
                 return Ok(true);
-            } else if !self.fetch_rows(&mut reader, keys, sink).await? {
+            }
+            if !self.fetch_rows(&mut reader, keys, sink).await? {
                 return Ok(false);
             }
+            reader.frame.count_fetched(std::mem::take(&mut reader.fetched_bytes))?;
         }
     }
 
@@ -664,6 +668,7 @@ impl Run {
         });
         let (mut row_locks, mut wants_more) = (Vec::new(), true);
         for (key, row) in keys.iter().zip(rows) {
+            reader.fetched_bytes += key.len() + row.as_ref().map_or(0, Vec::len);
             if row.map_or(Ok(false), |row| reader.accepts(key, &row))? {
                 let lock = |mode| Spot::of_key(self, relation, key).access(Verb::Require(mode));
                 row_locks.extend(declared.map(lock));

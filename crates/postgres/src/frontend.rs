@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::hba::Rules;
 use crate::metrics::Metrics;
+use crate::overload_log::OverloadLog;
 use crate::session::statements::SharedStatements;
 use crate::tls::Tls;
 
@@ -64,6 +65,7 @@ pub struct Frontend {
     pub sessions: Rc<Sessions>,
     pub statements: SharedStatements,
     pub metrics: RefCell<Metrics>,
+    pub(crate) overload_log: RefCell<OverloadLog>,
     closed_until: Cell<Option<Instant>>,
 }
 
@@ -82,6 +84,7 @@ impl Frontend {
             statements: Default::default(),
             options,
             metrics: RefCell::default(),
+            overload_log: RefCell::default(),
             closed_until: Cell::default(),
         }
     }

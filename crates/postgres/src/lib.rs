@@ -28,6 +28,7 @@ mod hba;
 mod keepalive;
 mod link;
 mod metrics;
+mod overload_log;
 mod pipeline;
 mod refusal;
 mod replication;

@@ -183,3 +183,20 @@ fn a_crowd_of_costly_payments_is_served_in_part_and_the_rest_leave_no_trace() {
     assert!(served > 0);
     assert_eq!(ask(&mut client, "SELECT sum(n) FROM t"), served.to_string());
 }
+
+#[test]
+fn the_log_names_the_table_whose_row_refuses_transactions() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "100ms"]);
+    let table =
+        "CREATE TABLE wallets (id int PRIMARY KEY, n int); INSERT INTO wallets VALUES (1, 0)";
+    cluster.connect(0).batch_execute(table).unwrap();
+    let slow = encode("Query UPDATE wallets SET n = length(pg_sleep(0.005)::text) WHERE id = 1");
+    let mut crowd = Vec::from_iter((0..60).map(|_| Wire::log_in(cluster.sql_port(0))));
+    eventually("the log names the table", || {
+        crowd.iter_mut().for_each(|it| it.send(&slow));
+        crowd.iter_mut().for_each(|it| _ = it.receive_until_ready());
+        let names_it =
+            |it: &str| it.contains("refusing") && it.contains("shardline.public.wallets");
+        cluster.messages(0).lines().any(names_it)
+    });
+}

@@ -97,9 +97,9 @@ struct SharedLoad {
 /// Where a whole transaction is best run.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum Coordinator {
-    /// With a hash of the first row that it needs there, as far as that is known.
+    /// With a hash of the first row that it needs there, as far as that is known, and that row's table.
     /// A row that it only reads has none: a queue there would hold up transactions that do not conflict.
-    Partition(PartitionId, Option<u64>),
+    Partition(PartitionId, Option<u64>, Option<Oid>),
     Any,
     /// It may need its session. Anywhere else it would be run in vain, and skip serial numbers.
     Gateway,
@@ -107,11 +107,11 @@ pub enum Coordinator {
 
 impl Coordinator {
     pub fn first_row(self) -> Option<u64> {
-        if let Coordinator::Partition(_, row) = self { row } else { None }
+        if let Coordinator::Partition(_, row, _) = self { row } else { None }
     }
 
     pub fn partition(self) -> Option<PartitionId> {
-        if let Coordinator::Partition(partition, _) = self { Some(partition) } else { None }
+        if let Coordinator::Partition(partition, ..) = self { Some(partition) } else { None }
     }
 }
 
@@ -360,7 +360,7 @@ impl SqlEngine {
                     FxBuildHasher.hash_one((row, part))
                 });
                 let row = (!only_reads).then_some(row);
-                best = Some((stake, Coordinator::Partition(map.partition_of(hash), row)));
+                best = Some((stake, Coordinator::Partition(map.partition_of(hash), row, table)));
             }
         }
         best.map(|(_, coordinator)| coordinator)
@@ -540,6 +540,20 @@ impl SqlEngine {
         let namespace = schema.namespace_name(schema.table_with_space(space)?.namespace);
         let (name, key) = schema.describe_key(space, key)?;
         Some((format!("{}.{namespace}.{name}", schema.database_name()), key))
+    }
+
+    /// The table of the row that a transaction begins with, after its database and its schema.
+    pub fn describe_first_table(
+        &self,
+        catalog: &Catalog,
+        database: Oid,
+        coordinator: Coordinator,
+    ) -> Option<String> {
+        let Coordinator::Partition(_, _, Some(table)) = coordinator else { return None };
+        let schema = &guard(|| self.database(catalog, database)).ok()?.ok()?.schema;
+        let table = schema.tables.get(&table)?;
+        let namespace = schema.namespace_name(table.namespace);
+        Some(format!("{}.{namespace}.{}", schema.database_name(), table.name))
     }
 
     fn database_with(&self, catalog: &Catalog, space: Space) -> Option<Rc<Database>> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shardline_sql::{Coordinator, Reply, Script, Stoppage, boxed};
-use shardline_transaction::{Catalog, Failure, Phase};
+use shardline_transaction::{Abort, Catalog, Failure, Phase};
 use shardline_value::{Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
@@ -191,6 +191,7 @@ impl Dispatch<'_, '_> {
             let result = outcome_of(request, watch, &mut session.transaction.timing.phases).await;
             if let Ok(Err(failure)) = &result {
                 session.transaction.commit = CommitState::after(failure);
+                log_if_overloaded(session, failure, coordinator);
             }
             let read = result.and_then(|result| read_reply(result, reply));
             if read.is_err() || !reply.needs_gateway {
@@ -282,6 +283,16 @@ fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordin
     session.alarm.during(limit, find)
 }
 
+#[cold]
+fn log_if_overloaded(session: &Session, failure: &Failure, coordinator: Coordinator) {
+    let &Failure::Aborted(Abort::Overloaded(partition)) = failure else { return };
+    let (frontend, database) = (session.frontend, session.settings.current.database);
+    let table =
+        frontend.engine.describe_first_table(&frontend.client.catalog(), database, coordinator);
+    let table = table.filter(|_| coordinator.partition() == Some(partition));
+    frontend.overload_log.borrow_mut().note_refusal(partition, table);
+}
+
 async fn run_step(
     session: &mut Session<'_>,
     watch: &mut Watch<'_>,
@@ -297,6 +308,9 @@ async fn run_step(
     let deadlock = block.deadlock.take().and_then(|rows| {
         frontend.engine.describe_deadlock(&frontend.client.catalog(), settings, &rows)
     });
+    if let Ok(Err(failure)) = &result {
+        log_if_overloaded(session, failure, Coordinator::Gateway);
+    }
     session.transaction.has_run = true;
     let timing = &mut session.transaction.timing;
     timing.phases.add_with_locks(Phase::Execution, took.as_micros() as u64, locked);

@@ -103,7 +103,7 @@ None was kept. **A wrong guess:** that probes multiply as they are passed on. Th
 
 ## What else it showed
 
-- The feed's one reader ended 13 to 29 s behind, even at half the rate. Its node sent 17 to 30 MB a second through its tunnel. That is not traced.
+- The feed's one reader ended 13 to 29 s behind, even at half the rate. Its node sent 17 to 30 MB a second through its tunnel. That was [traced later](the-feeds-rate.md).
 - The check of each account had not ended after 90 s, where the other two checks took 0.5 s. It joins 10,001 accounts to a grouping of the ledger. Those count as few, so every row of the ledger is fetched by its index through one node.
 - On nine machines, `--cores 1` and `--no-direct-io` changed the median by less than the hosts did: 37 and 26 ms by default, 45 and 35 with one core, and 29 and 37 with both.
 
@@ -166,4 +166,4 @@ The typical payment is 2.4 times what these machines' round trips allow beside t
 3. **Tickets** still take 15 to 19 ms, by way of a relay.
 4. **Partitions never settle.** About 75 epochs begin each second, from failovers and moves off robbed machines.
 5. **Readers now pay for the slowest machine.** Two cuts end each second, so one connection read the hot account under three times a second, where the workload asks for ten.
-6. **The feed's reader falls behind:** by over a minute in E, and 49 s in F. Not traced.
+6. **The feed's reader falls behind:** by over a minute in E, and 49 s in F. [Traced since](the-feeds-rate.md).

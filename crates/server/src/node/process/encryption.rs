@@ -7,6 +7,7 @@
 //! The log's checksums cover the ciphertext, so damage is told from a missing key. The version stays in the
 //! clear, so an older release refuses the log and does not take it for a damaged one.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use shardline_wal::{self as wal, Position, Route};
 /// Since cluster version 6. It stands where the first entry's variant would, and no variant has this position.
 const ENCRYPTED: u8 = 0x7f;
 const HEAD_BYTES: usize = size_of::<ClusterVersion>() + 1;
+/// A group with checkpoints in it is smaller than this, unless somebody writes in bulk.
+const KEPT_BYTES: usize = 4 << 20;
 
 /// How this node stores any log.
 #[derive(Clone)]
@@ -33,6 +36,8 @@ pub struct Codec {
     encryptor: Option<Encryptor>,
     decryptor: Decryptor,
     plain: Vec<u8>,
+    /// Reused for each group, since every commit would wait for a fresh buffer's page faults.
+    stored: Vec<u8>,
 }
 
 pub struct Log {
@@ -59,7 +64,12 @@ impl Storage {
     pub fn codec(&self) -> Codec {
         let keys = self.keys.lock();
         let encryptor = keys.as_ref().map(|it| Encryptor::new(it.first()));
-        Codec { encryptor, decryptor: Decryptor::new(keys.as_ref()), plain: Vec::new() }
+        Codec {
+            encryptor,
+            decryptor: Decryptor::new(keys.as_ref()),
+            plain: Vec::new(),
+            stored: Vec::new(),
+        }
     }
 
     /// Opens a log whose writes are not wanted.
@@ -103,16 +113,23 @@ impl Codec {
 
     /// None if the write is stored as it is: it has no entries, or the previous release must be able to read it.
     pub fn encode(&mut self, write: &[u8]) -> Option<Vec<u8>> {
+        let mut stored = Vec::new();
+        self.encode_onto(write, &mut stored).map(|_| stored)
+    }
+
+    /// Says where in `stored` it has put the write.
+    fn encode_onto(&mut self, write: &[u8], stored: &mut Vec<u8>) -> Option<Range<usize>> {
         let encryptor = self.encryptor.as_mut()?;
         let (version, entries) = write.split_at_checked(size_of::<ClusterVersion>())?;
         if entries.is_empty() || Replay::version_of(write) < Some(ClusterVersion::RELEASE_0_6) {
             return None;
         }
-        let mut stored = Vec::with_capacity(HEAD_BYTES + OVERHEAD_BYTES + entries.len());
+        let start = stored.len();
+        stored.reserve(HEAD_BYTES + OVERHEAD_BYTES + entries.len());
         stored.extend(version);
         stored.push(ENCRYPTED);
-        encryptor.encrypt(version, entries, &mut stored);
-        Some(stored)
+        encryptor.encrypt(version, entries, stored);
+        Some(start..stored.len())
     }
 
     fn with_stored<T>(
@@ -121,8 +138,14 @@ impl Codec {
         store: impl FnOnce(&[&[u8]]) -> T,
     ) -> T {
         let writes = writes.iter().map(AsRef::as_ref);
-        let encrypted = Vec::from_iter(writes.clone().map(|write| self.encode(write)));
-        store(&Vec::from_iter(writes.zip(&encrypted).map(|(it, own)| own.as_deref().unwrap_or(it))))
+        let mut stored = std::mem::take(&mut self.stored);
+        let places = Vec::from_iter(writes.clone().map(|it| self.encode_onto(it, &mut stored)));
+        let all = writes.zip(places).map(|(write, place)| place.map_or(write, |at| &stored[at]));
+        let output = store(&Vec::from_iter(all));
+        stored.clear();
+        stored.shrink_to(KEPT_BYTES);
+        self.stored = stored;
+        output
     }
 }
 

@@ -8,8 +8,7 @@
 //! - is unwound, if it has been canceled or is over its budget of memory or stack.
 //!
 //! The unwinding ends at the nearest [`guard`], and so does a panic. What cannot count its work,
-//! such as a library's one long call, goes to another thread by [`aside`]. Long work that needs
-//! nothing of its shard goes [`in_spare_time`].
+//! such as a library's one long call, goes to another thread by [`aside`].
 //!
 //! The kernel may refuse a stack. A poll without one cannot yield, so it waits for a turn of its own,
 //! and is unwound if it keeps the thread for long.
@@ -24,7 +23,6 @@ mod group;
 mod guard;
 mod meter;
 mod shares;
-mod spare;
 mod stack;
 mod task;
 mod workers;
@@ -42,8 +40,7 @@ pub use guard::{
 };
 pub use meter::Metered;
 pub use shares::{Tally, set_shard_count, shard_share};
-pub use spare::{Progress, SpareCall, allow_spare_thread, in_spare_time};
-pub use stack::unbroken;
+pub use stack::{keep_more_stacks, unbroken};
 pub use task::{run, run_in_group};
 pub use workers::{aside, spawn_thread};
 
@@ -103,7 +100,6 @@ fn checkpoint() {
 fn yield_if_due() {
     let is_heavy = STEPS.take() >= HEAVY_STEPS;
     let now = Instant::now();
-    spare::note_checkpoint(now);
     let start = SLICE_START.get().unwrap_or(now);
     SLICE_START.set(Some(start));
     if is_heavy || now - start >= SLICE {

@@ -24,6 +24,8 @@ const DEPTH_LIMIT_BYTES: usize = if cfg!(debug_assertions) { 32 << 20 } else { 8
 const SHALLOW_BYTES: usize = 1 << 20;
 /// Fibers nest: a connection runs a job, and the job a piece of itself.
 const STACKS_KEPT: usize = 4;
+/// A report has a paused piece for each of the shard's partitions.
+const MOST_STACKS_KEPT: usize = 32;
 /// How long a call that got no stack, and so cannot yield, may keep the thread. Heartbeats wait for it.
 const STACKLESS_LIMIT: Duration = Duration::from_millis(100);
 
@@ -51,6 +53,7 @@ thread_local! {
     static BASE: Cell<usize> = const { Cell::new(0) };
     static HAS_BEEN_DEEP: Cell<bool> = const { Cell::new(false) };
     static SPARE: RefCell<Vec<Stack>> = const { RefCell::new(Vec::new()) };
+    static KEPT: Cell<usize> = const { Cell::new(STACKS_KEPT) };
     /// When the running call began, if it cannot yield for lack of a stack.
     static STACKLESS_SINCE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
@@ -90,7 +93,11 @@ impl Stack {
         if let CoroutineResult::Yield(Some(rest)) = stop {
             return Some(Paused { stack: Some(self), rest });
         }
-        let kept = if are_scarce() && has_other_shards() { 1 } else { STACKS_KEPT };
+        let kept = match are_scarce() {
+            true if has_other_shards() => 1,
+            true => STACKS_KEPT,
+            false => KEPT.get(),
+        };
         // A thread may drop its tasks as it ends.
         _ = SPARE.try_with(|spare| {
             let mut spare = spare.borrow_mut();
@@ -110,6 +117,12 @@ impl Drop for Stack {
             self.0.resume(Order::Resume(None));
         }
     }
+}
+
+/// For a thread that has memory and address space to spare. Mapping or unmapping a stack holds up the
+/// whole process, so it had better not be done for each report.
+pub fn keep_more_stacks() {
+    KEPT.set(MOST_STACKS_KEPT);
 }
 
 /// Whether the kernel has ever refused a stack, as it does under `ulimit -v`.
@@ -251,4 +264,30 @@ pub fn is_too_deep() -> bool {
 fn position() -> usize {
     let local = 0_u8;
     (&raw const local).addr()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Piece;
+
+    impl Work for Piece {
+        fn run(&self) {
+            suspend(Duration::ZERO);
+        }
+    }
+
+    fn stacks_left_by(pieces: usize) -> usize {
+        let paused = Vec::from_iter((0..pieces).map(|_| start(Stack::take(), Rc::new(Piece))));
+        assert!(paused.into_iter().all(|it| it.unwrap().resume(None).is_none()));
+        SPARE.with_borrow(Vec::len)
+    }
+
+    #[test]
+    fn a_thread_with_room_keeps_the_stacks_of_one_report_for_the_next() {
+        assert_eq!(stacks_left_by(13), STACKS_KEPT);
+        keep_more_stacks();
+        assert_eq!([13, 13].map(stacks_left_by), [13, 13]);
+    }
 }

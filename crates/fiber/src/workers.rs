@@ -33,7 +33,7 @@ static REPLACED: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// On a worker: lives for as long as the fiber waits for the call.
-    pub static CALLER: RefCell<Option<Weak<()>>> = const { RefCell::new(None) };
+    static CALLER: RefCell<Option<Weak<()>>> = const { RefCell::new(None) };
 }
 
 /// Makes a call on another thread, while the other tasks of this one go on. The call draws on the

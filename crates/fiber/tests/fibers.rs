@@ -11,8 +11,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use shardline_fiber::{
-    Failure, Interrupt, Metered, Progress, allow_spare_thread, aside, guard, guard_future,
-    in_spare_time, measure, run, set_headroom, step, step_freeing,
+    Failure, Interrupt, Metered, aside, guard, guard_future, measure, run, set_headroom, step,
+    step_freeing,
 };
 
 #[global_allocator]
@@ -192,22 +192,4 @@ fn others_run_and_fail_while_a_statement_frees_its_memory() {
     }
     let other = guarded(|| hold(100));
     assert!(is_out_of_memory(finish(task).flatten()) && is_out_of_memory(other));
-}
-
-#[test]
-fn a_spare_call_that_gets_no_cpu_is_handed_back_and_unwound() {
-    assert!(in_spare_time(|| ()).is_none(), "a simulator must have no threads");
-    allow_spare_thread(|| ());
-    let ((release, held), (alive, ended)) = (mpsc::channel::<()>(), mpsc::channel::<()>());
-    let work = move || {
-        let _alive = alive;
-        _ = held.recv();
-        spin()
-    };
-    let mut call = in_spare_time(work).unwrap();
-    while !matches!(call.poll(), Progress::Starved) {
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    drop((call, release));
-    ended.recv().unwrap_err();
 }

@@ -1,8 +1,6 @@
-//! A long scan gives what its rows would one at a time, wherever it runs.
+//! A long scan gives what its rows would one at a time.
 
-use std::fs;
-
-use crate::harness::{Cluster, ask, eventually};
+use crate::harness::{Cluster, ask};
 
 /// Integers of every length and sign, NULLs, and a column that the older rows lack.
 const SOURCE: &str = "
@@ -37,18 +35,9 @@ fn start() -> (Cluster, postgres::Client) {
     (cluster, client)
 }
 
-/// The scheduling policy of each of the node's spare threads.
-fn spare_threads(cluster: &Cluster) -> Vec<i32> {
-    let pid = fs::read_to_string(cluster.node_dir(0).join("pid")).unwrap();
-    let threads = fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap();
-    let stats = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("stat")).ok());
-    let spare = stats.filter(|stat| stat.contains("(spare)"));
-    spare.map(|stat| stat.split(' ').nth(40).unwrap().parse().unwrap()).collect()
-}
-
 #[test]
-fn answers_are_the_same_under_locks_and_on_spare_cpus() {
-    let (cluster, mut client) = start();
+fn answers_are_the_same_under_locks_and_on_a_snapshot() {
+    let (_cluster, mut client) = start();
     let mut digest = |begin: &str, query: &str, rows: &str| {
         client.batch_execute(begin).unwrap();
         let query = query.replace("rows", rows);
@@ -60,13 +49,7 @@ fn answers_are_the_same_under_locks_and_on_spare_cpus() {
     let expected = QUERIES.map(|query| digest("BEGIN", query, "source"));
     let after_a_write = "BEGIN; UPDATE stored SET small = small WHERE (city, id) = (1, 1)";
     assert_eq!(QUERIES.map(|query| digest(after_a_write, query, "stored")), expected);
-    assert_eq!(spare_threads(&cluster), [0; 0], "others wait for a scan that holds locks");
-
     assert_eq!(QUERIES.map(|query| digest("BEGIN READ ONLY", query, "stored")), expected);
-    eventually("spare threads run only on idle CPUs", || {
-        let policies = spare_threads(&cluster);
-        !policies.is_empty() && policies.iter().all(|&it| it == libc::SCHED_IDLE)
-    });
 }
 
 #[test]

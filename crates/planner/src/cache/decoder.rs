@@ -1,20 +1,15 @@
 //! Decoding the same columns of many rows.
 
-use serde::{Deserialize, Serialize};
 use shardline_value::{Type, Value, key, row};
 
 use super::Relation;
 
-/// Since cluster version 6. It passes only between the threads of one node.
-#[derive(Deserialize, Serialize)]
 pub struct Decoder {
     /// The key's columns up to the last that is wanted, each with its place if it is.
     key: Vec<(Type, Option<usize>)>,
     stored: Vec<Stored>,
 }
 
-/// Since cluster version 6. It passes only between the threads of one node.
-#[derive(Deserialize, Serialize)]
 struct Stored {
     /// How many columns lie between the last that was wanted and this.
     skipped: usize,

@@ -64,27 +64,17 @@ pub fn pin_to(cpus: Option<CpuSet>) {
 /// For a thread that runs for microseconds at a time. Since Linux 6.12, one that has asked for a short
 /// time slice preempts others when it wakes, instead of waiting for the rest of theirs. It gets no
 /// larger a share, so this needs no privilege.
+#[expect(unsafe_code, reason = "rustix does not offer sched_setattr")]
 pub fn ask_for_short_slices() {
     const SLICE_NANOS: u64 = 100_000;
-    set_scheduling(0, libc::SCHED_FLAG_KEEP_POLICY, SLICE_NANOS);
-}
-
-/// Any other thread that wakes takes the calling thread's CPU at once, and the scheduler counts that
-/// CPU as idle when it places them.
-pub fn run_only_when_idle() {
-    set_scheduling(libc::SCHED_IDLE, 0, 0);
-}
-
-#[expect(unsafe_code, reason = "rustix does not offer sched_setattr")]
-fn set_scheduling(policy: i32, flags: i32, slice_nanos: u64) {
     let Ok(sched_nice) = rustix::process::getpriority_process(None) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
-        sched_flags: flags as u64,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice,
         sched_priority: 0,
-        sched_runtime: slice_nanos,
+        sched_runtime: SLICE_NANOS,
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -114,7 +114,12 @@ fn do_job(job: Job) {
             let smaps = fs::read_to_string("/proc/self/smaps").unwrap_or_default();
             meant_to_be_huge(&smaps).for_each(|range| advise(range, MADV_COLLAPSE));
         }
-        Job::PrefaultFrom(start) => advise(start..start + LEAD.load(Relaxed), MADV_POPULATE_WRITE),
+        // A call holds the process's lock on its mappings. A shard that maps a stack waits for
+        // that, and the other shards' page faults wait behind it. So each call takes only one page.
+        Job::PrefaultFrom(start) => {
+            let pages = (start..start + LEAD.load(Relaxed)).step_by(PAGE);
+            pages.for_each(|page| advise(page..page + PAGE, MADV_POPULATE_WRITE));
+        }
     }
 }
 

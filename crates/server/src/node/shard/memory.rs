@@ -1,5 +1,6 @@
 //! A shard's side of the memory limit: what it reports, and what it is told.
 
+use rustix::process::{Resource, getrlimit};
 use shardline_fiber::{Headroom, shard_share};
 use shardline_replication::MemoryUse;
 use shardline_transaction::{DiskRoom, Node};
@@ -109,8 +110,17 @@ impl Room {
         let before = before.map(|it| it.heap).unwrap_or_default();
         if self.heap.has_grown && !before.has_grown {
             huge_pages::keep_ahead_of_this_thread();
+            if is_address_space_free() {
+                shardline_fiber::keep_more_stacks();
+            }
         } else if self.heap.trims != before.trims {
             allocator::give_back();
         }
     }
+}
+
+/// Under `ulimit -v` or strict overcommit, an idle stack's address space is lost to the heap.
+fn is_address_space_free() -> bool {
+    let overcommit = std::fs::read_to_string("/proc/sys/vm/overcommit_memory");
+    getrlimit(Resource::As).current.is_none() && overcommit.is_ok_and(|it| it.trim() != "2")
 }

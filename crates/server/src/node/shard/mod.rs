@@ -82,7 +82,6 @@ impl Shard {
     pub fn new(seed: ShardSeed, fittings: Fittings) -> Rc<Shard> {
         let Fittings { clock, inboxes, options, budget } = fittings;
         budget.apply_to_this_thread(inboxes.all.len());
-        shardline_fiber::allow_spare_thread(crate::tuning::affinity::run_only_when_idle);
         let engine = SqlEngine::new();
         let node = Node::from_seed(seed, Rc::new(engine.clone()));
         node.set_event_limit(budget.feed_bytes);

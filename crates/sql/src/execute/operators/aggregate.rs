@@ -4,7 +4,6 @@ use std::cell::RefCell;
 
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use shardline_fiber::{ITEM_STEPS, step};
 use shardline_value::{Accumulator, Result, SqlError, Value};
 
 use super::Seen;
@@ -141,21 +140,6 @@ impl Groups {
                 self.keys.insert_full(key.iter().cloned().collect()).0
             });
         }
-    }
-
-    /// Takes in the groups of rows that come after its own. No aggregate may be holding rows.
-    pub fn merge(&mut self, aggregation: &Aggregation, mut later: Groups) -> Result<()> {
-        let (count, mut states) = (aggregation.calls.len(), later.states.take().into_iter());
-        for key in later.keys.iter() {
-            step(ITEM_STEPS * (1 + count));
-            self.find(aggregation, key);
-            for (own, state) in
-                self.states[self.last * count..][..count].iter_mut().zip(&mut states)
-            {
-                own.accumulator.merge(state.accumulator)?;
-            }
-        }
-        Ok(())
     }
 }
 

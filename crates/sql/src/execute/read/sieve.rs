@@ -4,9 +4,7 @@
 //! needed. Expressions and aggregates are those of every other operator.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use shardline_fiber::step;
 use shardline_transaction::RowBatch;
 use shardline_value::{Result, Value};
@@ -20,9 +18,6 @@ use crate::plan::{Aggregation, Evaluator, Expr, Scan};
 const CHUNK_BYTES: usize = 32 << 10;
 const ROW_STEPS: usize = 8;
 
-/// Another thread gets it encoded, as another node does any part of a plan.
-/// Since cluster version 6. It passes only between the threads of one node.
-#[derive(Deserialize, Serialize)]
 pub struct Sieve {
     width: usize,
     conditions: Vec<Expr>,
@@ -33,8 +28,6 @@ pub struct Sieve {
     fold: Option<Fold>,
 }
 
-/// Since cluster version 6. It passes only between the threads of one node.
-#[derive(Deserialize, Serialize)]
 struct Fold {
     keys: Vec<Expr>,
     /// If the keys are plain columns. They are decoded only for a group's first row.
@@ -46,15 +39,13 @@ struct Fold {
 }
 
 /// How far a scan has come in a batch.
-#[derive(Clone)]
 pub struct Position {
-    pub batch: Arc<RowBatch>,
+    pub batch: RowBatch,
     /// `None` at its start.
     pub from: Option<Vec<u8>>,
     pub is_at_end: bool,
-    /// These count the earlier batches too.
+    /// It counts the earlier batches too.
     pub rows: usize,
-    pub bytes: usize,
 }
 
 impl Sieve {
@@ -82,10 +73,6 @@ impl Sieve {
         let untested =
             Decoder::new(relation, |it| scan.wanted[it] && is_needed[it] && !is_tested[it]);
         Sieve { width, conditions, tested, untested, fold }
-    }
-
-    pub fn new_groups(&self) -> Option<Groups> {
-        self.fold.as_ref().map(|fold| Groups::new(&fold.aggregation))
     }
 
     /// Adds a chunk's rows to their groups.
@@ -164,7 +151,7 @@ impl Sieve {
             Break(end) => return end,
         };
         (at.is_at_end, at.from) = (from.is_none(), from);
-        (at.rows, at.bytes) = (at.rows + rows, at.bytes + CHUNK_BYTES);
+        at.rows += rows;
         Ok(true)
     }
 }

@@ -164,7 +164,7 @@ From here on `live` also encrypts its logs and its archive, and [its report's sc
 | At 170,000 for 110 s, on the other machine, in fresh memory | 27 | 170 | 5.8 | 29 | 55 |
 | The same with the old scan, in used memory | 2.8 | 170 | 4.9 | 17 | 32 |
 
-**A wrong guess: the report was not the spells' only cause.** Its scan took 0.6 µs for each payment, all off the shards, and spells came all the same. They were not traced.
+**A wrong guess: the report was not the spells' only cause.** Its scan took 0.6 µs for each payment, all off the shards, and spells came all the same. They were [traced later](the-spells-traced.md), and the spare thread was deleted.
 A report's median time fell from 106 ms to 71 in the last two rows. Their tails cannot be compared, since the host and the memory differed.
 One more run changed between the old scan, the loop on the shard and the spare thread every 8 s. It is void: its CPUs waited 184 s, and all three fell seconds behind.
 

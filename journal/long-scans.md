@@ -4,14 +4,14 @@
 `live`'s report sums a ledger that only grows, on the shards that serve payments. That was [the likely cause](live-at-the-peak.md#the-spells) of its slow spells.
 A row of a plain sum took 85 ns, and one with a filter or a grouping over 200. Each row worked out again which columns to decode, copied each operand, and evaluated `now() - interval` anew.
 
-**Scans are now two to six times cheaper, and a report's are off the shards. [The spells are still there.](live-at-the-peak.md#without-the-report-on-the-shards)**
+**Scans are now two to six times cheaper. [The spells had other causes.](the-spells-traced.md)**
 
 ## Options
 
 | Option | Verdict |
 |---|---|
 | **One loop over a leaf's rows,** with constants settled and columns decoded only when needed | Built ([`sieve.rs`](../crates/sql/src/execute/read/sieve.rs)). It uses the same evaluator and accumulators as every other operator |
-| **That loop on a thread that gets only idle CPUs** | Built ([`long_scan.rs`](../crates/sql/src/execute/read/long_scan.rs), [`spare.rs`](../crates/fiber/src/spare.rs)) |
+| **That loop on a thread that gets only idle CPUs** | Built, and [later deleted](#the-spare-thread-was-deleted) |
 | Typed columns, a batch at a time | Not built. It is a second evaluator, and would serve only integers without NULLs. We estimate another factor of two for those |
 | Keep the sums of unchanged subtrees | Not built. The ledger's keys are random, so at the peak every branch and a large part of the leaves change between two reports |
 | Scan at the backups | Not built. They are on the same shards |
@@ -60,3 +60,15 @@ Each row is of 30 seconds, leaving out the two after each change.
 
 **The gain is the loop's. The spare thread added nothing at this size, and may cost 1 ms.** Its CPUs probably share cores with the shards'.
 It was kept because a shard's part of a scan is then a twentieth, which should matter for tables far larger than this. That was not measured.
+
+## The spare thread was deleted
+A guided build changed between the two ways every 5 s, in two runs of `live` at 147,000 for about three minutes. Each cell is the median of 32 to 36 seconds. The CPUs waited 27 s for the host in all.
+
+| A second's cross-shard p99, ms | On the spare thread | On the shard | A report's ms: spare; shard |
+|---|--:|--:|---|
+| The first run's first half | 12.7 | 13.8 | 18; 20 |
+| Its second half | 14.8 | 11.2 | 81; 70 |
+| The second run's first half | 9.5 | 9.5 | 24; 21 |
+| Its second half | 10.9 | 9.3 | 63; 52 |
+
+The larger the ledger, the worse the spare thread did, for payments and for the report. So it is gone, with the merging of its groups. Larger tables, and machines with many idle cores, were not measured.

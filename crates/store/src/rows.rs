@@ -337,7 +337,17 @@ impl Trees {
     }
 
     fn apply_staged(&mut self, staged: &[u8]) {
+        if staged.len() > STAGED_BYTES {
+            return self.apply_many(staged);
+        }
         changes(staged).for_each(|change| self.apply(change, Warmth::Cold));
+    }
+
+    #[inline(never)]
+    fn apply_many(&mut self, staged: &[u8]) {
+        let mut held = Held::new();
+        changes(staged).for_each(|change| self.apply_soon(change, &mut held));
+        self.apply_held(&mut held);
     }
 
     fn apply(&mut self, change: Change, warmth: Warmth) {

@@ -328,3 +328,26 @@ if date == u64::MAX { batch.redate(date); }
         Rows::default().apply(&bytes);
     }
 }
+
+#[test]
+fn a_large_staged_batch_is_committed_whole_and_in_order() {
+    let (slot, mut staged, mut model) = (Slot::new(SlotSpace(0), 0), Batch::new(), Model::new());
+    for number in 0..1001u32 {
+        let key = vec![(number * 7 % 11) as u8];
+        if number % 3 == 0 {
+            staged.delete(Space(1), &key);
+            model.remove(&key);
+        } else {
+            staged.put(Space(1), &key, &number.to_le_bytes());
+            model.insert(key, number.to_le_bytes().into());
+        }
+    }
+    let mut batch = Batch::new();
+    batch.stage(slot, staged.as_bytes(), &[]);
+    batch.commit_slot(slot);
+    let (mut alone, mut in_a_group) = (Rows::default(), Rows::default());
+    alone.apply(batch.as_bytes());
+    in_a_group.apply_all([batch.as_bytes()].into_iter());
+    assert_same(alone.tree(Space(1)), &model);
+    assert_same(in_a_group.tree(Space(1)), &model);
+}

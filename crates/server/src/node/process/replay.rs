@@ -12,7 +12,9 @@ use shardline_wal::Error;
 
 use super::{Log, ReplayProgress, Storage, memory};
 
-const MOST_THREADS: usize = 16;
+const MOST_THREADS: u64 = 16;
+/// Each thread's heap takes about 1 MiB beyond its rows, which a small node that is full has no room for.
+const MEMORY_A_THREAD: u64 = 64 << 20;
 const MOST_BUNDLE_BYTES: u64 = 1 << 20;
 /// How far one thread may fall behind the disk. A checkpoint gives one all the work for a while.
 const BUNDLES_QUEUED: u64 = 64;
@@ -52,7 +54,8 @@ pub fn open(
     let bundle_bytes = (queued_bytes / 4).clamp(1, MOST_BUNDLE_BYTES) as usize;
     let queued = (queued_bytes / bundle_bytes as u64).clamp(2, BUNDLES_QUEUED);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let shares = (cores / sharers.max(1) as usize).clamp(1, MOST_THREADS);
+    let most_threads = (memory_limit / MEMORY_A_THREAD).clamp(1, MOST_THREADS) as usize;
+    let shares = (cores / sharers.max(1) as usize).clamp(1, most_threads);
     let room = memory::room_below(memory_limit);
     let backlog_room = Arc::new(ReplayRoom::new(config.backlog_bytes, room));
     let tune_allocator = memory::replay_tuner(memory_limit, shares);

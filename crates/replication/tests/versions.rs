@@ -24,6 +24,8 @@ mod latecomers;
 mod ledger;
 #[path = "versions/node.rs"]
 mod node;
+#[path = "versions/planned.rs"]
+mod planned;
 #[path = "versions/pruning.rs"]
 mod pruning;
 #[path = "versions/raises.rs"]

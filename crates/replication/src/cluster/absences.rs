@@ -15,7 +15,7 @@ use std::time::Duration;
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::Message;
-use crate::timeouts::{LONGEST_RESTART, REFRESH, RESTART, RETURN};
+use crate::timeouts::{ABSENCE, LONGEST_RESTART, REFRESH, RESTART, RETURN};
 use crate::{ClusterVersion, Incarnation, NodeId, Peer, Refusal, Replication, Time};
 
 #[derive(Default)]
@@ -52,6 +52,12 @@ impl Absences {
         let returning_at = self.nodes.get(&left.node).and_then(|it| it.returning_at);
         let since = since.max(self.deadline(left).unwrap_or(since));
         is_planned || returning_at.is_some_and(|at| now - at < RESTART) && now - since < RETURN
+    }
+
+    /// Whether it is expected, and has not been away for long. No rows are copied meanwhile on account of a
+    /// slow node: a restart slows others for a moment, and its end is the quickest way to two complete replicas.
+    pub fn expects_soon(&self, left: Peer, since: Time, now: Time) -> bool {
+        now - since < ABSENCE && self.expects(left, since, now)
     }
 }
 

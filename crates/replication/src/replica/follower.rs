@@ -219,13 +219,15 @@ impl Replica {
     fn faster_source(&self, cx: &mut Context) -> Option<NodeId> {
         let Following { epoch, .. } = self.following?;
         let (primary, former) = (epoch.primary.node, cx.replicated(self.partition));
+        let source = former.copies().find(|it| !epoch.has_copy_on(it.node))?;
         let is_needed = epoch.backup == Some(cx.me)
             && !self.history.as_ref()?.is_complete()
             && !self.receiver.is_catching_up()
             && (!self.receiver.is_under_way() || self.rows_from == Some(primary))
-            && (cx.excludes(primary) || self.is_failed(cx, epoch.primary));
-        let source = former.copies().find(|it| is_needed && !epoch.has_copy_on(it.node))?.node;
-        (cx.live(source).is_some() && !cx.excludes(source)).then_some(source)
+            && (cx.excludes(primary) && !cx.absences.expects_soon(source, self.entered_at, cx.now)
+                || self.is_failed(cx, epoch.primary));
+        let source = source.node;
+        (is_needed && cx.live(source).is_some() && !cx.excludes(source)).then_some(source)
     }
 
     pub(super) fn request_snapshot_from(&mut self, cx: &mut Context, nodes: &[NodeId]) {

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::net::failure_detector::Failure;
 use crate::net::health::Health;
 use crate::replica::transfer::RebuildPressure;
-use crate::timeouts::{GRACE, RESTART};
+use crate::timeouts::{FAILOVER, GRACE, RESTART};
 use crate::{NodeId, Peer, Time};
 
 /// The grace ends when the log, which both ends keep in memory, has grown by half the size of the rows.
@@ -63,24 +63,28 @@ impl Replica {
 
     /// Whether a node that asks for the rows is not to have them, or not yet.
     pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
-        let Some((leader, history)) = self.leader.as_ref().zip(self.history.as_ref()) else {
+        let epoch = cx.route(self.partition);
+        if !epoch.has_copy_on(from) {
+            let learner = self.leader.as_ref().and_then(|it| it.learner.as_ref());
+            // Its last request can cross the change of epoch that took its role. Whoever needs the rows asks again.
+            let may_be_late = self.recovery.is_none() && cx.now - self.entered_at < FAILOVER
+                || self.leader.is_some() && epoch.placement().arbiter == Some(from);
+            return may_be_late && learner.is_none_or(|it| it.peer.node != from);
+        }
+        let history = self.history.as_ref().filter(|_| self.leader.is_some());
+        let Some((Absentee { peer, since, .. }, history)) = self.absentee.zip(history) else {
             return false;
         };
-        if leader.epoch.placement().arbiter == Some(from) {
-            // Its last request can cross the readmission that made it the arbiter again.
-            return leader.learner.as_ref().is_none_or(|learner| learner.peer.node != from);
-        }
-        let Some(absentee) = self.absentee else { return false };
+        // A degraded node is not readmitted, and is failed over only from a complete backup.
+        let has_degraded_node = cx.monitor.health() == Health::Degraded
+            || [from, peer.node].into_iter().any(|node| cx.excludes(node));
         self.is_in_grace(cx)
-            && leader.epoch.has_copy_on(from)
             // An empty partition costs nothing to rebuild, but a new placement driver would plan from that.
-            && (history.bytes() > 0 || cx.absences.expects(absentee.peer, absentee.since, cx.now))
+            && (history.bytes() > 0 || cx.absences.expects(peer, since, cx.now))
             && !cx.memory_is_short
             && cx.rebuild_pressure != RebuildPressure::Full
             && (history.tail_bytes() < history.bytes() / 2 || history.tail_bytes() < log_share(cx))
-            // A degraded node is not readmitted, and is failed over only from a complete backup.
-            && cx.monitor.health() != Health::Degraded
-            && ![from, absentee.peer.node].into_iter().any(|node| cx.excludes(node))
+            && (!has_degraded_node || cx.absences.expects_soon(peer, since, cx.now))
     }
 
     /// The absentee, if it is back and fit. It is forgotten once it can be of no more use.

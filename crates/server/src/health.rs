@@ -103,6 +103,8 @@ pub const CHECKS: &[Check] = {
             "Expired rows are not being deleted", "`shardline_expiry` says why."),
         check(("certificate_expiring", Ticket), |it| it.certificate_end.is_some_and(|end| end < SystemTime::now() + CERTIFICATE_NOTICE),
             "The certificate expires within 30 days", "Renew it with `shardline certs`, and send the node SIGHUP."),
+        check(("damaged_log_takes_room", Notice), |it| it.has_large_damaged_log,
+            "A damaged log takes much of the disk", "If a rebuild waits for room, move the node's `log/set-aside-N` to another disk."),
         // A drained node may not be sent the catalog, which has the setting.
         check(("no_archive", Notice), |it| it.is_active() && it.archive.is_none(),
             "The cluster has no archive", "`shardline backup --continuous` starts one."),
@@ -120,6 +122,7 @@ pub struct Facts {
     is_audit_failing: bool,
     is_memory_full: bool,
     is_disk_full: bool,
+    has_large_damaged_log: bool,
     archive: Option<Report>,
     certificate_end: Option<SystemTime>,
     vitals: Vitals,
@@ -207,6 +210,7 @@ impl Facts {
             is_audit_failing: crate::node::is_audit_failing(),
             is_memory_full: server.memory.is_short(),
             is_disk_full: server.is_disk_nearly_full(),
+            has_large_damaged_log: server.disk_space.has_large_damaged_log.get(),
             certificate_end: server.credentials.as_ref().map(|it| it.current().ends_at),
             vitals: Vitals {
                 memory_bytes: server.memory.resident(),

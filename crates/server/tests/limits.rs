@@ -367,8 +367,8 @@ fn a_damaged_log_that_takes_the_disks_room_is_deleted_once_its_partitions_are_re
     cluster.wait();
 }
 
-#[test]
-fn a_rebuild_does_not_wait_for_the_room_that_its_damaged_log_takes() {
+/// Node 2 has started again beside its damaged log, on a disk of this size.
+fn with_a_damaged_log(disk_mib: u64) -> Cluster {
     let cluster = Cluster::unstarted();
     let on_small_disks = bad_disks(&cluster);
     succeed(on_small_disks(cluster.start_command()).args(["--nodes", "3", "--partitions", "24"]));
@@ -380,14 +380,32 @@ fn a_rebuild_does_not_wait_for_the_room_that_its_damaged_log_takes() {
     // The other two have no room for the rows of the third, whose own disk is the smallest.
     fs::write(cluster.dir().join("size"), (200 << 20).to_string()).unwrap();
     let node = cluster.node_dir(2);
-    fs::write(node.join("size"), (128 << 20).to_string()).unwrap();
+    fs::write(node.join("size"), (disk_mib << 20).to_string()).unwrap();
     cluster.kill(2);
     fs::write(node.join("log/manifest"), "damaged").unwrap();
     let restart = cluster.command(&["restart", "--node", "2"]);
     succeed(on_small_disks(restart).env("BAD_DISK_MARKERS", &node));
     assert!(cluster.messages(2).contains("set-aside-1"));
-    eventually("it is deleted", || !node.join("log/set-aside-1").exists());
+    drop(on_small_disks);
+    cluster
+}
+
+#[test]
+fn a_rebuild_does_not_wait_for_the_room_that_its_damaged_log_takes() {
+    let cluster = with_a_damaged_log(128);
+    eventually("it is deleted", || !cluster.node_dir(2).join("log/set-aside-1").exists());
     cluster.wait();
+}
+
+#[test]
+fn the_status_names_a_damaged_log_that_a_rebuild_waits_for() {
+    let cluster = with_a_damaged_log(112);
+    let status = || cluster.run(&["status"]);
+    eventually("the rebuild waits", || status().contains("no room to rebuild"));
+    let is_named = || status().lines().any(|it| it.contains("set-aside") && it.contains("node-2"));
+    eventually("the log is named", is_named);
+    fs::rename(cluster.node_dir(2).join("log/set-aside-1"), cluster.dir().join("kept")).unwrap();
+    eventually("it is no longer named", || !is_named());
 }
 
 /// Under load, one node's writes or syncs begin to fail. `meanwhile` ends with a disk that works again.

@@ -96,6 +96,11 @@ impl Txn {
 
 /// The steps of an order, which are polled in turn.
 impl Client {
+    /// Whether this node has announced a planned restart.
+    pub fn is_restarting(&self) -> bool {
+        self.0.state().replication.planned_restart().is_some()
+    }
+
     /// For each partition that this shard leads.
     pub fn settle_for_erasure(&self, order: u64) -> Vec<(PartitionId, ErasureStep)> {
         let led = self.led_partitions();

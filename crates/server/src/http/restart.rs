@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use shardline_replication::Refusal;
 use shardline_replication::timeouts::LONGEST_RESTART;
 
 use crate::node::{Handle, restoring};
@@ -29,6 +30,9 @@ pub struct Lease {
 /// command that is interrupted leaves nothing behind.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub struct Order {
+    /// The command that gives it. A node takes one command's orders at a time, since another may have
+    /// been paused past its lease. `--cancel` names none, and is always obeyed.
+    pub command: Option<u64>,
     pub stage: Stage,
     pub grace: Duration,
 }
@@ -65,13 +69,18 @@ async fn grant(State(node): State<Handle>, Json(lease): Json<Lease>) -> Result<(
 /// Answers with a line for each thing that the node would still cut short by stopping.
 async fn obey(
     State(node): State<Handle>,
-    Json(Order { stage, grace }): Json<Order>,
+    Json(Order { command, stage, grace }): Json<Order>,
 ) -> Result<String, Refused> {
     let program = if stage == Stage::Execute { Some(installed_program().await?) } else { None };
     let grace = grace.min(LONGEST_RESTART);
     let plan = node.ask(move |server| {
         let node = server.shard.node();
-        if node.planned_restart().is_some() == grace.is_zero() {
+        let is_restarting = node.planned_restart().is_some();
+        if is_restarting && command.is_some() && command != server.restarted_by.get() {
+            return Err(Refusal::OtherRestart);
+        }
+        server.restarted_by.set(command);
+        if is_restarting == grace.is_zero() {
             tracing::info!(is_called_off = grace.is_zero(), "an operator's order to restart");
         }
         node.plan_restart(grace)

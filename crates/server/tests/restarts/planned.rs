@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Cluster, PROGRAM, Payments, ask, eventually, fail, shardline, succeed};
 
@@ -24,12 +24,25 @@ fn get(cluster: &Cluster, node: u16, path: &str) -> Result<String, ureq::Error> 
     ureq::get(url).call()?.into_body().read_to_string()
 }
 
-fn rows_copied(cluster: &Cluster, nodes: &[u16]) -> u64 {
-    let counts = nodes.iter().flat_map(|&node| {
+/// A line for each node, and each event of this kind that it has counted.
+fn events(cluster: &Cluster, nodes: &[u16], kind: &str) -> Vec<String> {
+    let lines = nodes.iter().flat_map(|&node| {
         let json = get(cluster, node, "/admin/counts").unwrap();
-        serde_json::from_str::<BTreeMap<String, u64>>(&json).unwrap()
+        let counts = serde_json::from_str::<BTreeMap<String, u64>>(&json).unwrap().into_iter();
+        let counts = counts.filter(|(event, count)| event.starts_with(kind) && *count > 0);
+        counts.map(move |(event, count)| format!("node-{node}: {event} = {count}"))
     });
-    counts.filter(|(event, _)| event.starts_with("rows_copied")).map(|(_, count)| count).sum()
+    lines.collect()
+}
+
+fn rows_copied(cluster: &Cluster, nodes: &[u16]) -> Vec<String> {
+    events(cluster, nodes, "rows_copied")
+}
+
+#[track_caller]
+fn assert_no_rows_copied(cluster: &Cluster, nodes: &[u16]) {
+    let copies = rows_copied(cluster, nodes);
+    assert!(copies.is_empty(), "{copies:#?} after {:#?}", events(cluster, nodes, "failover"));
 }
 
 fn assert_dismissed(client: &mut postgres::Client) {
@@ -62,7 +75,7 @@ fn a_planned_restart_lets_open_transactions_finish_and_moves_no_rows() {
     cluster.wait();
     payments.finish().check_none_failed(&cluster, 1);
     assert_eq!(ask(&mut cluster.connect(1), "SELECT count(*) FROM t"), "100");
-    assert_eq!(rows_copied(&cluster, &others), 0);
+    assert_no_rows_copied(&cluster, &others);
 }
 
 #[test]
@@ -74,7 +87,7 @@ fn a_zone_restarts_by_address_and_moves_no_rows() {
     let words = ["cluster", "restart", "--zone", "a", "--notice", "0", "--address", &address];
     succeed(shardline().args(words));
     payments.finish().check_none_failed(&cluster, 3);
-    assert_eq!(rows_copied(&cluster, &others), 0);
+    assert_no_rows_copied(&cluster, &others);
     assert_eq!(cluster.messages(3).matches("listening").count(), 2);
 }
 
@@ -92,8 +105,8 @@ fn no_rows_are_copied_until_a_node_stops_saying_that_it_replays() {
         datagram[..8].copy_from_slice(b"SL soon!");
         socket.send_to(&datagram, from).unwrap();
     }
-    assert_eq!(rows_copied(&cluster, &others), 0);
-    eventually("the rebuild begins", || rows_copied(&cluster, &others) > 0);
+    assert_no_rows_copied(&cluster, &others);
+    eventually("the rebuild begins", || !rows_copied(&cluster, &others).is_empty());
     payments.finish().check_none_failed(&cluster, 0);
 }
 
@@ -136,6 +149,38 @@ fn a_prepared_node_goes_back_to_work_when_its_restart_is_canceled() {
     cluster.run(&["restart", "--node", "2", "--prepare", "--notice", "0"]);
     cluster.run(&["restart", "--node", "2", "--cancel"]);
     payments.finish().check_none_failed(&cluster, 1);
+}
+
+#[test]
+fn a_command_that_was_paused_does_not_call_off_the_restart_of_another() {
+    let cluster = start(4, &[]);
+    let words = ["restart", "--node", "1", "--prepare", "--notice"];
+    let mut paused = cluster.command(&words).arg("3600").spawn().unwrap();
+    let is_ready = || get(&cluster, 1, "/readyz").is_ok();
+    eventually("the handover begins", || !is_ready());
+    kill_process(Pid::from_child(&paused), Signal::STOP).unwrap();
+    eventually("its order runs out", is_ready);
+    cluster.wait();
+    let other = cluster.command(&words).arg("0").status().unwrap();
+    kill_process(Pid::from_child(&paused), Signal::CONT).unwrap();
+    assert!(!paused.wait().unwrap().success());
+    assert!(other.success());
+    assert!(!is_ready());
+}
+
+#[test]
+fn a_checkpoint_gives_way_to_the_restart_of_its_sessions_node() {
+    let cluster = start(4, &[]);
+    let mut client = cluster.connect(1);
+    // The transaction keeps the session open until the partitions have begun to move.
+    client.batch_execute("BEGIN").unwrap();
+    let words = ["restart", "--node", "1", "--prepare", "--notice", "0"];
+    let mut prepare = cluster.command(&words).spawn().unwrap();
+    eventually("the handover begins", || get(&cluster, 1, "/readyz").is_err());
+    let error = client.batch_execute("CHECKPOINT").unwrap_err();
+    drop(client);
+    assert!(prepare.wait().unwrap().success());
+    assert_eq!(error.code(), Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
 }
 
 #[test]

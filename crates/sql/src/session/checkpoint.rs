@@ -134,6 +134,12 @@ impl Order<'_> {
             match obstacle {
                 None if steps.iter().all(|it| *it == ErasureStep::Done) => return Ok(true),
                 None => unblocked_at = Instant::now(),
+                // The restart waits for this session, and the order for the node's partitions.
+                Some(_) if self.sessions.client.is_restarting() => {
+                    let message = "CHECKPOINT could not finish: this node is about to restart";
+                    let error = error!(ADMIN_SHUTDOWN, "{message}");
+                    return Err(error.with_hint("Send it again after the restart.").into());
+                }
                 Some(why) if unblocked_at.elapsed() > PATIENCE => {
                     bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "CHECKPOINT could not finish: {why}")
                 }

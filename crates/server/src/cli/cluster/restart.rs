@@ -92,7 +92,7 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
 
     let addresses = Vec::from_iter(names.iter().filter_map(|it| survey.address_of(it)).cloned());
     ensure!(!names.is_empty() && addresses.len() == names.len(), "no such node is running");
-    let nodes = Nodes { target: &target, addresses };
+    let nodes = Nodes { target: &target, addresses, command: Some(turn.command) };
     let executes = !args.prepare && target.local.is_none();
     if executes {
         nodes.post(PROGRAM_PATH, &()).context("nothing was restarted")?;
@@ -129,7 +129,7 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
 
 fn cancel(target: &Target, survey: &Survey, names: &[String]) -> Result<()> {
     let addresses = Vec::from_iter(names.iter().filter_map(|it| survey.address_of(it)).cloned());
-    Nodes { target, addresses }.order(Stage::HandOver, Duration::ZERO)?;
+    Nodes { target, addresses, command: None }.order(Stage::HandOver, Duration::ZERO)?;
     if let Some(name) = names.iter().find(|it| survey.address_of(it).is_none()) {
         bail!("{name} does not answer. Start it, or end its grace with `shardline cluster remove`");
     }
@@ -183,12 +183,13 @@ fn is_out_of_use(target: &Target, node: &str) -> Result<bool> {
 struct Nodes<'a> {
     target: &'a Target,
     addresses: Vec<String>,
+    command: Option<u64>,
 }
 
 impl Nodes<'_> {
     /// Returns what stopping them now would cut short.
     fn order(&self, stage: Stage, grace: Duration) -> Result<Vec<String>> {
-        self.post(PATH, &Order { stage, grace })
+        self.post(PATH, &Order { command: self.command, stage, grace })
     }
 
     fn post(&self, path: &str, order: &(impl Serialize + Sync)) -> Result<Vec<String>> {

@@ -31,12 +31,15 @@ pub struct DiskWatch {
     is_short: Cell<bool>,
     /// The size of a damaged log that will be deleted once its partitions have been rebuilt.
     pub reclaimable: Cell<u64>,
+    /// Whether damaged logs, of this start or of earlier ones, take a good part of the disk's room.
+    pub has_large_damaged_log: Cell<bool>,
 }
 
 impl DiskWatch {
     pub fn new(log_directory: &Path) -> io::Result<DiskWatch> {
         let directory = File::open(log_directory)?;
-        Ok(DiskWatch { directory, is_short: Cell::new(false), reclaimable: Cell::new(0) })
+        let (is_short, reclaimable, has_large_damaged_log) = Default::default();
+        Ok(DiskWatch { directory, is_short, reclaimable, has_large_damaged_log })
     }
 
     pub fn is_short(&self) -> bool {

@@ -73,6 +73,8 @@ pub struct Server {
     pub archive: Arc<shardline_archive::Monitor>,
     pub restorer: Arc<Restorer>,
     pub disk_space: DiskWatch,
+    /// The command whose order to restart it last took.
+    pub restarted_by: Cell<Option<u64>>,
     pub credentials: Option<crate::certs::Credentials>,
 }
 
@@ -229,6 +231,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         memory,
         archive,
         restorer,
+        restarted_by: Cell::default(),
         disk_space: DiskWatch::new(&directory.log())?,
     });
     let handle = Handle::start(server.clone(), &remotes);

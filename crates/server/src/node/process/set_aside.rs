@@ -1,7 +1,7 @@
 //! Deletes damaged logs once no partition can need them, if they take a good part of the disk's room.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::OnceLock;
 
@@ -14,21 +14,36 @@ use super::Server;
 /// An earlier one may be all that is left of another cluster, so only an operator deletes it.
 pub static BY_THIS_START: OnceLock<PathBuf> = OnceLock::new();
 
-/// Takes each log with its size.
+/// Takes each log with its size, and watches them until all have gone. An operator may move any away.
 pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)>) {
-    logs.retain(|(path, _)| Some(path) == BY_THIS_START.get());
-    let bytes: u64 = logs.iter().map(|(_, bytes)| bytes).sum();
     let is_in_the_way =
-        || server.common.memory.room().is_some_and(|it| bytes > it.disk.for_log / 8);
-    while bytes > 0 && !(is_in_the_way() && server.shard.node().has_outlived_earlier_logs()) {
-        server.disk_space.reclaimable.set(if is_in_the_way() { bytes } else { 0 });
+        |bytes| server.common.memory.room().is_some_and(|it| bytes > it.disk.for_log / 8);
+    let (disk, mut own) = (&server.disk_space, BY_THIS_START.get());
+    loop {
+        disk.has_large_damaged_log.set(is_in_the_way(logs.iter().map(|(_, bytes)| bytes).sum()));
+        let large = logs.iter().find(|(path, bytes)| Some(path) == own && is_in_the_way(*bytes));
+        disk.reclaimable.set(large.map_or(0, |(_, bytes)| *bytes));
+        if logs.is_empty() {
+            return;
+        }
+        let is_needless = large.is_some() && server.shard.node().has_outlived_earlier_logs();
+        let needless = own.take_if(|_| is_needless);
+        if is_needless {
+            disk.reclaimable.set(0);
+        }
+        let review = move || {
+            needless.into_iter().for_each(|path| delete(path));
+            logs.retain(|(path, _)| path.exists());
+            logs
+        };
+        logs = spawn_blocking(review).await.expect("a panic aborts");
         tokio::time::sleep(FAILOVER).await;
     }
-    server.disk_space.reclaimable.set(0);
-    for (path, _) in logs {
-        spawn_blocking(move || match fs::remove_dir_all(&path) {
-            Ok(()) => info!(?path, "deleted a damaged log, whose partitions have been rebuilt"),
-            Err(error) => warn!(?path, %error, "could not delete a damaged log"),
-        });
+}
+
+fn delete(path: &Path) {
+    match fs::remove_dir_all(path) {
+        Ok(()) => info!(?path, "deleted a damaged log, whose partitions have been rebuilt"),
+        Err(error) => warn!(?path, %error, "could not delete a damaged log"),
     }
 }

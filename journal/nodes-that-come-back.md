@@ -39,7 +39,7 @@ The longer grace ends at the first level of pressure, and not at the second as t
 ## Measured
 
 Debug builds on one overloaded machine, with 32 partitions and two clients a node, half of them in `BEGIN … COMMIT`. Each figure is from one run,
-so trust the counts and not the times. Nothing was measured at 4 GB or 30 GB a node.
+so trust the counts and not the times. Larger nodes are [below](#at-4-gb-a-node).
 
 | Case | Chunks of rows copied | Payments | p99, ms |
 |---|---|---|---|
@@ -74,6 +74,48 @@ A node now runs its installed program with `--version` before the handover. To l
 We took it that `cluster remove` would end the grace of a node that never returns. A test showed that it waited for the whole grace, up to an hour, with one replica. Only an active member now counts as restarting.
 
 The checker has planned restarts as three faults: alone, with kills in the grace, and with an emptied disk in the grace.
+
+## Copies on a crowded host
+
+The test of a zone's restart once saw rows copied, in a full parallel run. Neither 230 repeats nor another 100 at a load of 85 showed it again, so **which cause it was is not known**.
+We ran the restart in the replication crate's test cluster instead, with links that hold their packets at random, and printed why each request for rows was served.
+
+| Why rows were sent | How often | Now |
+|---|---|---|
+| The primary found itself degraded. That takes no other node's judgment, so a stall of a shared disk is enough | 14 seeds of 20, with holds of up to 120 ms | While the absent replica is expected, slowness ends the grace only after 20 s |
+| The new backup took its primary for slow, and asked the restarting node | Not counted apart | The same rule |
+| A request came after its sender had lost its role. Only the arbiter's were ignored | Often a single chunk, with holds of up to 500 ms | For a second after a change of epoch, only a replica or the learner gets rows |
+| A node was failed over from, or taken for dead, during the grace | 72 seeds of 400 still copy, with holds of up to 60 to 550 ms. None of the 100 at 60 ms does | Unchanged: that is a second fault |
+
+We had guessed that a late request would cross the swap that follows a readmission. With every packet repeated 0.9 s later, 20 seeds copied nothing. Nor did the first balancing copy a row in any seed that we looked at.
+
+Waiting out a slow node for the whole grace was rejected, since that may be an hour. A copy that begins after 20 s is still given up when the replica returns.
+
+A node now also takes the orders of only one command at a time. A command that had been paused past its lease used to call off its successor's restart.
+
+## At 4 GB a node
+
+Three nodes of two cores, 16 partitions, and 500 payments a second, with logs in memory. The host had a load of 55 to 90 on 32 cores, and each figure is of one run. So trust the bytes and the CPU seconds. No payment failed.
+
+| | 0.4 GB a node | 4 GB | Release 0.5 at 4 GB |
+|---|---|---|---|
+| Sent while a node crashed and came back | 1 MiB | 7 MiB | 4,299 MiB |
+| Sent during a planned restart | 3 MiB, with logs on disk | 9 MiB; 11 for another node | 5,703 MiB |
+| The median second's p99 then, and before | 42 and 29 ms, on disk | 11 and 12 ms; 15 and 13 | |
+| That restart | 8 s | 29 s; 35 | 76 s |
+| A replay of bulk inserts | About 1 s | 21 to 32 s, and about 40 CPU seconds | |
+| `backup` | 175 MiB a second | 96 MiB a second, and 47 MiB for each of the nodes' CPU seconds | 13 MiB a second |
+| The median second's p99 then, and before | 34 and 6 ms | 51 and 13 ms | |
+| Splits | 30 and 36 MiB a second, on disk | One partition of 374 MiB in 6.3 s, and all 16 within 43 s | 192 s for the first wave |
+
+The replay was the worst miss. It spent 45% of its samples descending trees, since a commit of over 1 KiB did not overlap its rows' cache misses as small ones do. Now it does.
+On a log of 850 MiB, in debug builds, the descents took 3,200 samples for 5,900. User CPU was 5.2, 7.4, 9.4 and 8.5 s, against 8.3, 7.7, 10.7 and 11.6 in the runs just before each.
+
+A log of checkpoints, of 6.4 GiB on a disk, took 25 s and 12 CPU seconds to replay, and 14 and 17 s to read. Logs of inserts at 0.4 GB took 4 to 5 times as long as reading them. **The target of 1.5 times was not met on this host.**
+
+Dealing only the partitions that have rows among the replay's threads was built too. The threads were already even on the log of inserts, so it was dropped.
+
+A backup's profile on the nodes is flat: nothing takes over 7%. Six free cores would give 280 MiB a second, by arithmetic.
 
 ## What is left
 

@@ -980,6 +980,7 @@ impl State {
             if !primary.branches.is_empty() {
                 self.replication.count("prepared_locks_restored");
             }
+            primary.abort_foreign_branches(&mut self.replication);
             primary.judge_pointer(&mut self.replication);
             self.catalogs.may_disagree |= primary.awaits_repair;
             primary.inherit_decisions(&mut self.replication);

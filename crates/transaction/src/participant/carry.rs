@@ -187,6 +187,18 @@ impl Primary {
         }
     }
 
+    /// A restored cluster inherits the branches that its original was carrying, but not their gateways.
+    pub fn abort_foreign_branches(&mut self, node: &mut Replication) {
+        let is_foreign =
+            |it: &Branch| it.sender.is_some_and(|it| !node.has_address_of(it.peer.node));
+        let foreign =
+            self.branches.iter().filter(|(_, it)| it.has_been_carried() && is_foreign(it));
+        for attempt in Vec::from_iter(foreign.map(|(&attempt, _)| attempt)) {
+            node.count("foreign_branch_aborted");
+            self.abort(node, attempt);
+        }
+    }
+
     /// Lets the held branches go on, if the move is over or has been put off.
     #[inline]
     pub fn put_down_carried(&mut self, node: &mut Replication) {

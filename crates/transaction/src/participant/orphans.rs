@@ -74,11 +74,7 @@ impl Primary {
                 }
                 (None, Some(sender)) if is_idle() => {
                     let is_busy = is_only_busy(replication, sender.peer.node, waited);
-                    // A restored cluster inherits the branches that its original was carrying.
-                    let is_foreign = branch.has_been_carried()
-                        && replication.address_of(sender.peer.node).is_none();
-                    if is_foreign
-                        || replication.is_failed(sender.peer, branch.since)
+                    if replication.is_failed(sender.peer, branch.since)
                         || is_contended && replication.is_unreachable(sender.peer.node)
                     {
                         orphans.push(attempt);

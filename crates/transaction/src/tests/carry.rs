@@ -134,16 +134,24 @@ fn a_logged_block_takes_no_work_and_goes_on_if_the_move_is_put_off() {
 
 /// As in a cluster that has been restored to an instant of a move.
 #[test]
-fn a_carried_block_whose_gateway_is_no_member_is_aborted() {
+fn a_carried_block_whose_gateway_is_no_member_is_aborted_as_the_term_begins() {
     let cluster = &mut Cluster::start();
-    let partition = cluster.partition_on(1);
-    let _block = cluster.begin(partition, cluster.putter(b"a", b"never"));
-    cluster.run(millis(100));
-    cluster.carry_in_place(partition);
-    let client = cluster.client(1);
-    for branch in client.0.state().primaries.get_mut(&partition).unwrap().branches.values_mut() {
+    let moving = cluster.partition_on(DRAINED);
+    let _block = cluster.begin(moving, cluster.putter(b"a", b"never"));
+    let client = cluster.client(DRAINED);
+    for branch in client.0.state().primaries.get_mut(&moving).unwrap().branches.values_mut() {
         branch.sender.as_mut().unwrap().peer.node = NodeId(1);
     }
-    cluster.until(millis(5000), |it| it.count("orphan_aborted") == 1);
-    assert_eq!(cluster.transact(partition, cluster.getter(b"a", Mode::Exclusive)), b"");
+    drain(cluster);
+    let is_led_elsewhere = |it: &Cluster| {
+        let leader = it.primary_of(moving);
+        leader != DRAINED && it.client(leader).0.state().primaries.contains_key(&moving)
+    };
+    cluster.until(millis(5000), is_led_elsewhere);
+    assert_eq!(cluster.count("branch_carried"), 1);
+    assert!(
+        cluster.client(cluster.primary_of(moving)).0.state().primaries[&moving].branches.is_empty()
+    );
+    assert_eq!(cluster.transact(moving, cluster.getter(b"a", Mode::Exclusive)), b"");
+    assert_eq!(cluster.logged_blocks(moving), 0);
 }

@@ -7,6 +7,7 @@ SEEDS   ?= 0..2000
 SEED    ?= 1
 FIRST   ?= 0
 COUNT   ?= 200000
+SPREAD  ?= quick
 DEMO    := data/demo
 BINARY  := target/release/shardline
 CHECKER := target/release/shardline-checker
@@ -202,9 +203,10 @@ simulate-faults: packages
 	$(SIMULATOR) seeds $(ARGS)
 
 # Seeds of every range and combination. Give FIRST a number that no run has used, to get new ones.
+# SPREAD=even has more of the costly ones, such as splits and cold rows.
 simulate-seeds: packages
 	cargo run --profile simulation --package shardline-simulator -- \
-	    run --spread --first $(FIRST) --seeds $(COUNT) --max-failures 1000 $(ARGS)
+	    run --spread $(SPREAD) --first $(FIRST) --seeds $(COUNT) --max-failures 1000 $(ARGS)
 
 # A debug build, since that also checks arithmetic for overflow.
 fuzz: packages

@@ -20,3 +20,15 @@ It is always tried first, and not only without room. That needs no size of the r
 ## What is left
 
 A replica that has promised a later epoch, in a recovery that was cut short, cannot take the log. After 2 s without progress the leader asks it for its rows, and takes them without room. So it does after an accepted loss, and before cluster version 6.
+
+## In the model
+
+With `--log-handover`, any copy without rows may offer its log once in a run, and any complete copy may take it a record at a time, however late.
+That held in all 6.8 million states of `--nodes 3 --strays 1 --kinds restart,empty-disk`. `make test` has a smaller bound, and random walks on four nodes.
+
+| Without | Steps | What breaks |
+|---|--:|---|
+| `take-only-later` | 16 | A late offer replaces a saved record of the next epoch |
+| `take-unsettled` | 14 | A disk has a committed record that the next epoch has dropped |
+
+The first removes two guards: that the receiver is behind, and that it has promised no later epoch. Without either alone, 4 million states of random walks showed nothing. Nor did they if the receiver does not note the epoch.

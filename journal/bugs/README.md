@@ -771,7 +771,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Open: `TRUNCATE` and `DISABLE TRIGGER` are accepted beside pending checks](statements-are-accepted-beside-pending-checks.md)
 - [The checker kills whoever has a dead node's process id](the-checker-kills-by-a-stale-id.md)
 - [The checker's PostgreSQL can lose its port](the-checkers-postgresql-loses-its-port.md)
-- [Open: two seeds wait for an operator whom their themes do not expect](two-seeds-wait-for-an-operator.md)
+- [Two seeds waited for an operator whom their themes did not expect](two-seeds-wait-for-an-operator.md)
 
 ## Found in release 0.5
 

@@ -1,4 +1,4 @@
-# Open: two seeds wait for an operator whom their themes do not expect
+# Two seeds waited for an operator whom their themes did not expect
 
 Found by the simulator: seeds 104054000027 (`Catalog`) and 403054000320 (`LastAgent`), of 21,000.
 
@@ -25,9 +25,11 @@ In each, that was the only mark on a current disk. With the same build and no vo
 3000700044 at 02caf798 has the same faults: partition 0's primary has its messages to its arbiter held for 0.9 s, and all power is cut 0.14 s after that. The disk that is emptied is not one of that partition's, yet both its replicas end as `Stalled`.
 Why the backup does not count was not traced. The seed has since shifted, and passes.
 
-## What is left
-The simulator is unchanged, so `shardline-simulator trace SEED` still fails for both. Setting `may_need_operator` in these themes would hide needless waits too.
+## The fix
+Seed 9061000990 showed why the cluster had counted as whole. A backup replica had not heard its arbiter since 0.34 s, and the link healed at 1.03 s.
+The mark was not yet due, so the cluster counted as whole. The replica's connection was still broken, so it marked its disk at 1.11 s. The arbiter's disk was lost at 1.21 s.
 
-In both, the cluster counted as whole by `Status::problems` shortly before the power cut. Whether the mark was due or written by then was not traced.
+A node now counts as behind from the moment that one of its replicas lacks a witness. The test is `a_node_that_is_about_to_mark_its_disk_does_not_count_as_whole`.
+The three older seeds have shifted, so that they had this cause rests on their having the same faults and times.
 
-The known issues name this wait, but [the promises](../../docs/concepts/promises.md) do not: where one disk is lost and other machines stop too, they ask only that those return.
+The wait itself stays, as [a limit](../../docs/concepts/promises.md#beyond-one-backup), if the disk is lost before `cluster wait` has succeeded.

@@ -30,8 +30,8 @@ pub use scenario::{
     FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
     FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED,
     FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS, Race, SHARDED_SEEDS,
-    SPREAD_RANKS, ScaleReport, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves,
-    scale, slow_machine_among_starved, spread,
+    SPREAD_RANKS, ScaleReport, Spread, crowd_at_a_stranded_primary, report_orphaned,
+    reports_during_moves, scale, slow_machine_among_starved,
 };
 pub use waits::Waits;
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 use clap::Parser;
 use shardline_simulator::epochs::Bounds;
 use shardline_simulator::{
-    Campaign, SPREAD_RANKS, Violation, is_timed, run, scale, simulated_time,
+    Campaign, SPREAD_RANKS, Spread, Violation, is_timed, run, scale, simulated_time,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -24,7 +24,7 @@ enum Command {
         first: u64,
         /// Draw each seed's range and combination, and count `--first` from the start of that.
         #[arg(long)]
-        spread: bool,
+        spread: Option<Spread>,
         /// By default, one for each core.
         #[arg(long)]
         threads: Option<NonZero<usize>>,
@@ -84,13 +84,13 @@ fn main() -> ExitCode {
             counts,
         } => {
             let (began, seeds) = (Instant::now(), first..first.saturating_add(seeds));
-            if spread && seeds.end > SPREAD_RANKS {
+            if spread.is_some() && seeds.end > SPREAD_RANKS {
                 eprintln!(
                     "With --spread, --first and --seeds may add up to {SPREAD_RANKS} at most."
                 );
                 return ExitCode::FAILURE;
             }
-            let seeds = seeds.map(|it| if spread { shardline_simulator::spread(it) } else { it });
+            let seeds = seeds.map(|it| spread.map_or(it, |spread| spread.seed(it)));
             let enough = |campaign: &Campaign| match until_wrong {
                 true => campaign.failures.iter().any(|(_, it)| !matches!(it, Violation::Stuck(_))),
                 false => campaign.failures.len() >= max_failures,

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use shardline_simulator::{Campaign, FIRST_RACE_SEED, Race};
+use shardline_simulator::{ARCHIVED_SEEDS, Campaign, FIRST_RACE_SEED, Race};
 use strum::VariantArray;
 
 #[test]
@@ -16,12 +16,21 @@ fn every_race_runs_to_its_end_and_keeps_the_promises() {
     }
 }
 
-/// Some kill the gateway of one of the script's own clients.
+/// Runs the seeds of that race until they have reached a path.
+fn carry_blocks_until(addition: u64, path: &str) {
+    let first = addition + FIRST_RACE_SEED + Race::CarriedBlocks as u64;
+    let seeds = (first..).step_by(Race::VARIANTS.len()).take(200);
+    let campaign = Campaign::run(seeds, 1, |it| it.seeds >= 12 && it.counts.get(path) > 0);
+    assert_eq!(campaign.failures, []);
+    assert!(campaign.counts.get(path) > 0, "never ran: {path}");
+}
+
 #[test]
 fn a_race_of_carried_blocks_ends_though_a_gateway_is_down() {
-    let seeds = (FIRST_RACE_SEED + Race::CarriedBlocks as u64..).step_by(Race::VARIANTS.len());
-    let dropped = |it: &Campaign| it.counts.get("block sent to a gateway that is down");
-    let campaign = Campaign::run(seeds.take(100), 1, |it| it.seeds >= 12 && dropped(it) > 0);
-    assert_eq!(campaign.failures, []);
-    assert!(dropped(&campaign) > 0);
+    carry_blocks_until(0, "block sent to a gateway that is down");
+}
+
+#[test]
+fn a_cluster_is_restored_to_an_instant_at_which_blocks_were_carried() {
+    carry_blocks_until(ARCHIVED_SEEDS, "restored with a carried block");
 }

@@ -129,6 +129,24 @@ fn a_replica_that_returns_soon_catches_up_from_the_log_and_no_rows_are_copied() 
 }
 
 #[test]
+fn a_replica_that_has_just_been_rebuilt_restarts_with_its_rows() {
+    let mut cluster = Cluster::of(&[4; 3]);
+    cluster.put_everywhere(0, 100);
+    cluster.settle();
+    cluster.processes[1].log.clear();
+    cluster.start(1, 4).unwrap();
+    cluster.settle();
+    let complete = |cluster: &Cluster| {
+        let all = (0..4).map(PartitionId);
+        Vec::from_iter(all.filter(|&it| cluster.processes[1].node.rows(it).is_some()))
+    };
+    let rebuilt = complete(&cluster);
+    cluster.start(1, 4).unwrap();
+    assert!(!rebuilt.is_empty());
+    assert_eq!(complete(&cluster), rebuilt);
+}
+
+#[test]
 fn one_that_stays_away_is_replaced_after_the_grace() {
     let mut cluster = Cluster::with_rows(4);
     let [away, _] = cluster.primary_and_backup();

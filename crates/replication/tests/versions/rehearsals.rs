@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, Config, MemberState, PartitionId};
+use shardline_replication::{ClusterVersion, Config, MemberState, PartitionId, Stance, upholds};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, GOSSIP};
@@ -216,6 +216,13 @@ fn checkpoints_keep_the_epoch_that_gives_a_rehearsal_away() {
     cluster.start_from(logs);
     cluster.run(Duration::from_secs(5));
     assert_eq!(cluster.outvoted(), [stray]);
+}
+
+/// They may share one old disk.
+#[test]
+fn two_nodes_of_one_machine_deny_a_disk_only_once() {
+    let is_upheld = |machines: [u8; 2]| upholds(&0, &machines.map(|it| (it, Stance::Denies)));
+    assert_eq!([[1, 1], [1, 2]].map(is_upheld), [true, false]);
 }
 
 #[test]

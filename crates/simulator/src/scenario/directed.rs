@@ -58,8 +58,8 @@ pub(super) struct Cast {
 }
 
 impl Scenario {
-    pub(super) async fn directed_tests(&self) -> Result<(), Violation> {
-        for _ in 0..self.rng.pick(&[0, 1, 2]) {
+    pub(super) async fn directed_tests(&self, count: u32) -> Result<(), Violation> {
+        for _ in 0..count {
             self.recover().await?;
             self.copy_disks();
             let test = self.rng.pick(DirectedTest::VARIANTS);

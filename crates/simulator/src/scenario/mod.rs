@@ -48,7 +48,7 @@ pub use scale::{ScaleReport, scale};
 use shardline_transaction::PartitionId;
 use shardline_transaction::replication::{MemberState, Status};
 pub use slowness::slow_machine_among_starved;
-pub use spread::{SPREAD_RANKS, spread};
+pub use spread::{SPREAD_RANKS, Spread};
 
 use crate::Violation::{self, Stuck};
 use crate::check::EntryId;
@@ -156,7 +156,17 @@ impl Scenario {
             Theme::Shares => self.interrupt(commit_steps::SHARES).await?,
             Theme::Splits => self.interrupt_splits().await?,
             Theme::Zones => self.trouble_zones(plan).await?,
-            Theme::Race(race) => return self.run_race(race).await,
+            Theme::Directed => {
+                self.may_need_operator.set(true);
+                self.directed_tests(6).await?;
+            }
+            Theme::Race(race) => {
+                self.run_race(race).await?;
+                return match archived_from.filter(|_| race != Race::OldDisksDuringCopy) {
+                    Some(first) => self.check_restores(first).await,
+                    None => Ok(()),
+                };
+            }
             Theme::TwoDisks => return self.lose_two_disks().await,
             Theme::ThirdAway => return self.lose_two_disks_unseen().await,
             Theme::Storm | Theme::Churn => {
@@ -166,7 +176,7 @@ impl Scenario {
             }
         }
         if plan.theme == Theme::Churn {
-            self.directed_tests().await?;
+            self.directed_tests(self.rng.pick(&[0, 1, 2])).await?;
         } else if plan.theme == Theme::Storm && plan.machines.iter().all(|&machine| machine == 0) {
             self.mislead_newcomer().await?;
         }

@@ -25,6 +25,8 @@ pub const FIRST_AMENDMENT_SEED: u64 = 3_750_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_THIRD_AWAY_SEED: u64 = 5_500_000_000;
+/// These have nothing but the directed tests with which a churn may end.
+pub const FIRST_DIRECTED_SEED: u64 = 5_800_000_000;
 pub const FIRST_ZONE_SEED: u64 = 5_900_000_000;
 pub const FIRST_CUT_SEED: u64 = 6_000_000_000;
 /// From here on each is like a seed of one of the kinds above, with a change feed.
@@ -75,6 +77,8 @@ pub enum Theme {
     Splits,
     /// One fault at a time, each aimed at a step in the life of a counter's share.
     Shares,
+    /// Chains of faults in one exact order, on a cluster like that of a churn.
+    Directed,
     /// A zone is lost and returns, or two are cut apart.
     Zones,
     /// One scripted order of messages, several times over.
@@ -117,6 +121,8 @@ impl Plan {
         let race = seed.checked_sub(FIRST_RACE_SEED);
         let race = race.map(|rank| Race::VARIANTS[rank as usize % Race::VARIANTS.len()]);
         let seed = if race.is_some() { FIRST_LAST_AGENT_SEED } else { seed };
+        let is_directed = (FIRST_DIRECTED_SEED..FIRST_ZONE_SEED).contains(&seed);
+        let seed = if is_directed { seed - FIRST_DIRECTED_SEED } else { seed };
         let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
         let has_groups = (FIRST_GROUP_SEED..FIRST_CATALOG_SEED).contains(&seed);
         let amends = (FIRST_AMENDMENT_SEED..FIRST_CATALOG_SEED).contains(&seed);
@@ -137,6 +143,7 @@ impl Plan {
         let is_crowded =
             (FIRST_CROWDED_SEED..FIRST_TWO_DISKS_SEED).contains(&seed) || seed >= FIRST_CUT_SEED;
         let theme = match rng.below(10) {
+            _ if is_directed => Theme::Directed,
             _ if splits && seed > FIRST_CROWDED_SEED => Theme::Splits,
             5..=9 if shares => Theme::Shares,
             0..=2 if splits => Theme::Splits,
@@ -155,8 +162,8 @@ impl Plan {
             3..=6 => Theme::Storm,
             _ => Theme::Churn,
         };
-        let stormy = matches!(theme, Theme::Storm | Theme::Churn);
-        let churning = theme == Theme::Churn;
+        let stormy = matches!(theme, Theme::Storm | Theme::Churn | Theme::Directed);
+        let churning = matches!(theme, Theme::Churn | Theme::Directed);
         let count = match theme {
             Theme::OneFault | Theme::TwoDisks | Theme::ThirdAway => rng.pick(&[3, 4, 4, 5, 6]),
             Theme::LastAgent
@@ -168,7 +175,7 @@ impl Plan {
             | Theme::Race(_) => rng.pick(&[3, 4, 4, 5]),
             Theme::Zones => rng.pick(&[6, 6, 7, 9]),
             Theme::Splits => rng.pick(&[2, 3, 3]),
-            Theme::Churn => rng.pick(&[3, 4, 4, 4, 5]),
+            Theme::Churn | Theme::Directed => rng.pick(&[3, 4, 4, 4, 5]),
             Theme::Calm | Theme::Storm => rng.pick(&[1, 2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6]),
         };
         let mut machines: Vec<usize> = (0..count).collect();
@@ -205,6 +212,7 @@ impl Plan {
                 | Theme::ThirdAway
                 | Theme::Splits
                 | Theme::Zones
+                | Theme::Directed
                 | Theme::Shares
                 | Theme::Race(_)
                 | Theme::Cuts => 0,

@@ -79,6 +79,9 @@ impl Scenario {
             if restored.world().all_counts().get("prepared_locks_restored") > 0 {
                 self.count("restored with a transaction in doubt");
             }
+            if restored.world().all_counts().get("foreign_branch_aborted") > 0 {
+                self.count("restored with a carried block");
+            }
             check::check_restore(&history, &audit, clock == last).map_err(Wrong)?;
             self.count("restored");
         }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis};
-use crate::{Abort, Mode, PartitionId};
+use crate::{Abort, Drawer, Mode, PartitionId};
 
 /// A writer of both partitions that are to be read has its coordinator in a third. It gets its votes
 /// when only one of the two is pinned. If it committed then, the other's pin alone would have it.
@@ -138,24 +138,42 @@ fn a_node_that_has_resumed_by_itself_spoils_the_cut() {
 
 #[test]
 fn a_last_agent_that_is_paused_during_its_run_does_not_decide() {
+    assert_eq!(pause_a_second_run(false).count("commit_in_group"), 0);
+}
+
+#[test]
+fn nor_does_it_decide_a_group() {
+    assert_eq!(pause_a_second_run(true).count("commit_in_group"), 1);
+}
+
+/// A job that draws a number after it has used a hot row is run in a group.
+fn pause_a_second_run(draws: bool) -> Cluster {
     let (mut cluster, [early, late, home]) = partitions_apart();
     cluster.hot.push((early, b"a"));
     let (runs, may_end) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
-    let (write, gate) = (cluster.putter(b"a", b"1"), may_end.clone());
+    let (write, counted, gate) = (cluster.putter(b"a", b"1"), runs.clone(), may_end.clone());
     let job = cluster.job(async move |txn| {
         txn.call(early, write.clone()).await?;
-        runs.set(runs.get() + 1);
-        while runs.get() > 1 && !gate.get() {
+        if draws {
+            txn.draw(0, &mut Drawer::default(), 0).await?;
+        }
+        counted.set(counted.get() + usize::from(txn.rerun.is_some()));
+        while txn.rerun.is_some() && !gate.get() {
             txn.sleep(millis(1)).await?;
         }
         Ok(Vec::new())
     });
     write_in_turn(&mut cluster, home, job, late);
-    cluster.until(millis(100), |it| it.count("rerun") > 0);
+    cluster.until(millis(100), |_| runs.get() > 0);
     let report = report_with_one_paused(&mut cluster, [early, late]);
     may_end.set(true);
     cluster.run(millis(12));
     cluster.held.clear();
     assert_eq!(cluster.wait(millis(1000), report), Ok(b"00".into()));
-    cluster.until(millis(100), |it| it.count("commit_by_last_agent") == 1);
+    cluster.run(millis(100));
+    assert_eq!(
+        (runs.get(), cluster.transact(late, cluster.getter(b"a", Mode::Shared))),
+        (1, b"2".into())
+    );
+    cluster
 }

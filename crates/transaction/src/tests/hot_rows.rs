@@ -8,6 +8,7 @@ use shardline_store::Batch;
 
 use super::cluster::{Cluster, Job, NODES, SPACE, add, millis};
 use crate::bookkeeping::decisions::StoredDecisions;
+use crate::message::Op;
 use crate::{Abort, Halt, Mode, PartitionId, SchemaLocks, SchemaPriority, Txn};
 
 #[test]
@@ -378,4 +379,33 @@ fn a_last_agent_that_has_said_abort_does_not_commit_that_attempt() {
         let row = cluster.transact(partition, cluster.getter(key, Mode::Shared));
         assert_eq!(row, [1], "{}", key.escape_ascii());
     }
+}
+
+/// Or after a failover it would be prepared again, and it and its coordinator would wait for each other.
+#[test]
+fn a_prepared_participant_becomes_the_agent_only_once_its_backup_has_the_withdrawal() {
+    let cluster = &mut Cluster::start();
+    let (there, here) = cluster.participant_and_coordinator_at_its_arbiter();
+    let (write, stage) = (cluster.putter(b"row", b""), Rc::new(Cell::new("running")));
+    let seen = stage.clone();
+    let job = cluster.job(async move |txn| {
+        txn.call_last(there, write.clone()).await?;
+        // The agent runs it again.
+        if seen.get() == "running" {
+            seen.set("prepared");
+        }
+        txn.sleep(millis(10)).await?;
+        txn.do_op(there, Op::Register).await?;
+        seen.set("registered");
+        Ok(Vec::new())
+    });
+    cluster.submit(here, job);
+    cluster.until(millis(100), |_| stage.get() == "prepared");
+    cluster.run(millis(5));
+    let [primary, backup, _] = cluster.roles_in(there);
+    cluster.held.push((primary, backup));
+    cluster.run(millis(20));
+    assert_eq!((cluster.count("vote_withdrawn"), stage.get()), (1, "prepared"));
+    cluster.held.clear();
+    cluster.until(millis(100), |_| stage.get() == "registered");
 }

@@ -33,10 +33,13 @@ impl Scenario {
         let block = self.submit_block(gateway, vec![first, vec![at(cast.partition, LOOK)]]);
         self.sleep(4 * self.moment()).await;
         let unaware = [cast.primary, gateway];
-        self.block(&self.hosts_but(&unaware), &[cast.primary], DROPS);
+        self.block(&self.hosts_but(&unaware), &unaware, DROPS);
         self.fail_over(cast).await?;
         let write = vec![at(cast.partition, TOUCH), Step::Sign(cast.partition)];
         self.transact(cast.backup, cast.partition, write, WAIT).await?;
+        // Not before, or the gateway would hear of the failover.
+        self.await_step_on(gateway, "step_attested").await?;
+        self.unblock(&[cast.backup], &[gateway]);
         self.within(WAIT, block).await
     }
 

@@ -103,6 +103,18 @@ impl Scenario {
         Some(())
     }
 
+    /// A transaction only reads, at a deposed primary that is not its coordinator: `readers-confirm`.
+    pub(super) async fn depose_read_partition(&self) -> Option<()> {
+        let [read] = self.casts_apart()?;
+        let home = self.cast_outside_failover(read)?;
+        self.fail_over_unheard_by(read, home).await?;
+        let write = vec![at(read.partition, TOUCH), Step::Sign(read.partition)];
+        self.transact(read.backup, read.partition, write, WAIT).await?;
+        let late = vec![at(read.partition, LOOK)];
+        self.transact(home.primary, home.partition, late, 8 * self.moment()).await;
+        Some(())
+    }
+
     /// Another partition, whose replicas would take no part in this one's failover.
     fn cast_outside_failover(&self, cast: Cast) -> Option<Cast> {
         let all = (0..self.workload.repertoire.partitions).map(PartitionId);

@@ -70,6 +70,7 @@ pub enum Race {
     RunningReader,
     CarriedBlocks,
     EvictedBlocks,
+    DeposedReadPartition,
 }
 
 impl Race {
@@ -149,6 +150,7 @@ impl Scenario {
                 Race::DeposedCoordinator => self.depose_coordinator().await,
                 Race::DeposedParticipant => self.depose_participant().await,
                 Race::DeposedCounter => self.depose_counter().await,
+                Race::DeposedReadPartition => self.depose_read_partition().await,
                 Race::DelayedStamps => self.delay_stamps().await,
                 Race::DeposedAttestation => self.attest_deposed().await,
                 Race::WriteBetweenReads => self.write_between_reads().await,

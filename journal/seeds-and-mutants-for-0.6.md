@@ -15,11 +15,20 @@ The host had 30 to 290 runnable threads on 32 cores, and the higher figures are 
 
 ## What the seeds found
 
+The aim was 200,000. **Only 13,936 were run,** since the campaign got one to three cores.
+
+| Code | Mix | From | Seeds | Failed |
+|---|---|--:|--:|--:|
+| 26b67543, with the race `EvictedBlocks` | `even` | 61,000,000 and 61,100,000 | 8,000 | 7 |
+| With the first two fixes below | `even` | 61,200,000 | 2,036 | 0 |
+| With all three | `even` | 62,000,000 | 1,200 | 0 |
+| The same | `quick` | 63,000,000 | 2,700 | 0 |
+
 | Seeds | What happened | Now |
 |---|---|---|
 | 9061000990 | [The cluster counted as whole just before a replica marked its disk](bugs/two-seeds-wait-for-an-operator.md), so one lost disk stopped two partitions | Fixed |
 | 2005961101954, 2405961003279 | The cluster said that it would survive a machine's loss while a new backup replica lacked files of cold rows. That loss then stalled reads. The first was traced, and the second has the same scenario | Fixed: such a partition counts as exposed |
-| 1300061003615 | A restored cluster wrote to the gateway of a block that its original had been carrying. The earlier fix only stopped the poll for orphans, and its branch was aborted no sooner for it | Fixed: such branches are aborted as the term begins |
+| 1300061003615, and 805800000259 in a hunt for mutants | A restored cluster wrote to the gateway of a block that its original had been carrying. The earlier fix only stopped the poll for orphans, and its branch was aborted no sooner for it | Fixed: such branches are aborted as the term begins. The second seed still restores one, and passes |
 | 1205061100591, 805061102340 | A replica lacked a record after its mark, just after an accepted loss | The check was wrong: it went by the archive from before the loss. It now goes by that since |
 | 2000061000729 | A move had not ended after 60 s, with cold rows, chunks of 40 bytes, a delay of 8 ms and shards that stall for 0.2 s | Not traced |
 
@@ -27,8 +36,26 @@ None lost a commit or gave a client a wrong answer. Archived races now end with 
 
 ## Mutants
 
+430 of the 440 were run on 26b67543, most with at most 300 seeds or 25 CPU-seconds, and then some for 70 more. That took about 7,000 CPU-seconds with the builds.
+419 were caught, and `drain` is excused. `carried-foreign` was rewritten with its fix, and its test fails on the code from before that.
+
+**These nine were not caught** in that time. The runner would give each 20,000 seeds, at 0.2 to 0.4 CPU-seconds a seed.
+
+| Mutant | Seeds | Stalls |
+|---|--:|--:|
+| `handover-one-checkpoint` | 233 | 4 |
+| `handover-keeps-log` | 349 | 2 |
+| `half-as-acknowledgement` | 426 | 0 |
+| `archive-checkpoint-without-rows`, `archive-snapshot-reach` | 369, 357 | 0 |
+| `pipelined-only-if-written` | 363 | 0 |
+| `early-catalog-recorded`, `held-catalog-validated`, `undecided` | 293, 286, 281 | 0 |
+
+Not run: the six that need builds of their own (`lock-ranges`, `escrow-slack-divided`, `lineage-remembered`, `pin-term`, `pending-writers`, `draw-confirmed`), and four that came later.
+
 - `pause-agents`, `pause-timeout` and `group-paused` need one node's clock to be ahead. Otherwise the stray commit is below the cut's timestamp, and the pins take it in. Each now has a directed test that moves a clock.
 - The directed tests ran in 3% of the ordinary seeds each. In their own range, `unchanged` falls in 10 seeds and `keep-notes` in 33, where both had outlasted 300.
 - The race `DeposedBetweenReads` caught `own-reads-current` in 1 seed of 24, since its gateway heard of the failover. Now it does in 6 of 8.
+- `DelayedStamps` no longer caught `deadline-handed-over`, since impatient clients canceled its block. Without them it does in 5 seeds of 9.
+- `pin-confirmed` falls in 3 of 6 seeds of `DeposedReadPartition`.
 - `readers-confirm` has the new race `DeposedReadPartition`, and evictions have `EvictedBlocks`.
 - The runner took a name that matches two tests for a failure, and looked for the test of `one-borrower` in the wrong crate.

@@ -104,14 +104,19 @@ impl Scenario {
     }
 
     /// A transaction only reads, at a deposed primary that is not its coordinator: `readers-confirm`.
+    /// Or it reads a snapshot there: `pin-confirmed`.
     pub(super) async fn depose_read_partition(&self) -> Option<()> {
         let [read] = self.casts_apart()?;
         let home = self.cast_outside_failover(read)?;
         self.fail_over_unheard_by(read, home).await?;
         let write = vec![at(read.partition, TOUCH), Step::Sign(read.partition)];
         self.transact(read.backup, read.partition, write, WAIT).await?;
-        let late = vec![at(read.partition, LOOK)];
-        self.transact(home.primary, home.partition, late, 8 * self.moment()).await;
+        let (mut late, mut patience) = (vec![at(read.partition, LOOK)], 8 * self.moment());
+        if self.rng.chance(0.5) {
+            // The cut is made only after several tries without the nodes that know better.
+            (late, patience) = ([vec![Step::Freeze], late].concat(), WAIT);
+        }
+        self.transact(home.primary, home.partition, late, patience).await;
         Some(())
     }
 

@@ -106,7 +106,7 @@ impl Race {
             // A small write is then one record, and a slice of catching up or rewinding too.
             ForkUnderCatchUp | ForkUnderRewind => parameters.chunk_bytes = 200,
             // Thousands of events would otherwise take as many round trips.
-            DelayedStamps => parameters.chunk_bytes = 64 << 10,
+            DelayedStamps => (parameters.chunk_bytes, repertoire.impatient) = (64 << 10, 0.0),
             BlockAcrossTickets => repertoire.impatient = 0.0,
             ClockPastTicket => repertoire.partitions *= 2,
             // So that a new node is given primaries.

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_replication::runs::{Piece, Work};
@@ -14,14 +15,14 @@ use shardline_replication::{Barrier, Claim, PartitionId, Replication};
 use shardline_store::{Batch, Change, Image, Rows, Run, Space, View, changes, is_valid};
 
 use super::map::PartitionMap;
-use super::window::Window;
+use super::window::{MOST_CHUNKS, Window};
 use crate::cold::reads::layers_of;
 use crate::ids::{AttemptId, CATALOG_NAME, Key};
 use crate::locks::Target;
 use crate::message::Bytes;
 use crate::participant::primary::Primary;
 use crate::state::Shared;
-use crate::timeouts::POLL;
+use crate::timeouts::{POLL, TICK};
 use crate::{Abort, Distribution, FIRST_ENGINE_SPACE, Mode, Txn};
 
 /// The engine's spaces are below this, and each has its shadow so far above it.
@@ -30,6 +31,7 @@ pub(crate) const SHADOWS: u32 = 1 << 31;
 const MOST_ROUNDS: u32 = 8;
 /// Of cold rows, in one read. The halves get about half each.
 const CHUNKS_A_PIECE: usize = 8;
+const CHUNKS_A_STEP: usize = CHUNKS_A_PIECE / 2;
 
 /// The records that a parent has logged, while a split wants them.
 pub(crate) type Tail = RefCell<Vec<u8>>;
@@ -180,27 +182,39 @@ impl Primary {
 }
 
 impl Shared {
-    /// Slows a copy whose spaces outrun their flushes. It never waits long, since the parent may be locked.
-    async fn pace_half(&self, partition: PartitionId, is_of_half: fn(Space) -> bool) {
-        let has_outrun = {
+    /// Waits for the flushes of a half that has outrun them. It never waits long, since the parent may be locked.
+    async fn pace_half(
+        &self,
+        partition: PartitionId,
+        is_of_half: fn(Space) -> bool,
+        most: Duration,
+    ) {
+        let deadline = self.state().now() + most;
+        let must_wait = || {
             let state = self.state();
             let views = state.replication.rows(partition).into_iter().flat_map(Rows::views);
-            state.has_outrun_flushes(
-                views.filter(|it| is_of_half(it.0)).map(|it| it.1.bytes()).sum(),
-            )
+            let bytes = views.filter(|it| is_of_half(it.0)).map(|it| it.1.bytes()).sum();
+            state.has_outrun_flushes(bytes) && state.now() < deadline
         };
-        if has_outrun {
-            self.sleep(POLL).await;
+        while must_wait() {
+            self.sleep(TICK).await;
         }
     }
 
     /// Before a child takes rows, which may be far more than its memory holds.
-    pub(crate) async fn await_room_to_import(&self, child: PartitionId) -> Result<(), Abort> {
-        self.pace_half(child, is_engines).await;
+    pub(crate) fn check_room_to_import(&self, child: PartitionId) -> Result<(), Abort> {
         let state = self.state();
         let is_full = state.is_memory_short_for(child)
             || state.replication.has_cold_rows() && state.memory_room_for(child) == 0;
         if is_full { Err(Abort::Canceled) } else { Ok(()) }
+    }
+
+    /// After a child has taken a step. A wait before that would let later steps overtake it, and be refused.
+    /// A window's steps all wait at once, so each of a piece waits as long as the parent would for them all.
+    pub(crate) async fn pace_child(&self, child: PartitionId, step_bytes: usize) {
+        let is_of_piece = step_bytes > self.state().replication.config().chunk_bytes;
+        let steps = if is_of_piece { MOST_CHUNKS / CHUNKS_A_STEP } else { 1 };
+        self.pace_half(child, is_engines, POLL * steps as u32).await;
     }
 }
 
@@ -215,7 +229,7 @@ impl Txn {
 
     pub(crate) async fn import_here(&self, batch: Option<Bytes>) -> Result<(), Abort> {
         if batch.is_some() {
-            self.shared.await_room_to_import(self.partition()).await?;
+            self.shared.check_room_to_import(self.partition())?;
         }
         self.lock(all_rows(), Mode::Exclusive, None).await?;
         let barrier = self.with_primary(|primary, node| primary.import(node, batch))??;
@@ -277,7 +291,7 @@ impl Split {
 
     /// Larger the more has been logged meanwhile, or it might never catch up.
     fn step_bytes(&self) -> usize {
-        let least = if self.is_in_piece { CHUNKS_A_PIECE / 2 } else { 1 };
+        let least = if self.is_in_piece { CHUNKS_A_STEP } else { 1 };
         (self.tail.borrow().len() / 4).clamp(least * self.chunk_bytes, 32 * self.chunk_bytes)
     }
 
@@ -399,7 +413,7 @@ impl Split {
 
     async fn write(&mut self, kept: Batch, moved: Batch) -> Result<(), Abort> {
         let txn = &self.txn;
-        txn.shared.pace_half(txn.partition(), |space| space.0 >= SHADOWS).await;
+        txn.shared.pace_half(txn.partition(), |space| space.0 >= SHADOWS, POLL).await;
         if txn.memory_is_short() {
             return Err(Abort::Canceled);
         }

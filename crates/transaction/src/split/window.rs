@@ -18,7 +18,7 @@ use crate::{Abort, Failure, Txn};
 /// About 40 MiB a second by default, of which each half's disks get half.
 const CHUNK_INTERVAL: Duration = Duration::from_micros(1500);
 /// This bounds what a commit can wait behind, on a disk that is too slow for that rate.
-const MOST_CHUNKS: usize = 32;
+pub(super) const MOST_CHUNKS: usize = 32;
 
 pub(super) struct Window {
     txn: Txn,

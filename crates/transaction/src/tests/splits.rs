@@ -113,6 +113,30 @@ fn a_split_goes_on_when_its_steps_overtake_one_that_was_lost() {
 
 /// Once it has rows, only its mark makes a move or a checkpoint carry its first records.
 #[test]
+fn a_child_that_waits_for_its_flushes_takes_its_steps_in_order() {
+    let cluster = &mut Cluster::cold();
+    let (parent, child, after) = cluster.client(0).0.state().map().next_split();
+    let keys = (0..=u16::MAX).map(u16::to_be_bytes);
+    let keys =
+        Vec::from_iter(keys.filter(|it| after.partition_of(xxh3_64(it)) == child).take(3000));
+    let job = cluster.job(async move |txn| {
+        for key in &keys {
+            put(txn, key, &[0; 1000]).await?;
+        }
+        Ok(Vec::new())
+    });
+    cluster.holds_builds = true;
+    cluster.transact(parent, job);
+    begin_splits(cluster);
+    let node = cluster.client(cluster.primary_of(parent));
+    let bytes_of_child = || node.0.state().replication.rows(child).map_or(0, Rows::bytes);
+    cluster.until(millis(60_000), |_| bytes_of_child() > 1200 << 10);
+    cluster.holds_builds = false;
+    cluster.until(millis(60_000), |_| node.0.state().map().contains(child));
+    assert_eq!(cluster.count("split_step_sent_again"), 0);
+}
+
+#[test]
 fn a_child_whose_node_knows_of_no_archive_is_marked_before_it_has_rows() {
     let cluster = &mut Cluster::start();
     let (client, map) = (cluster.client(0), cluster.client(0).0.state().map());

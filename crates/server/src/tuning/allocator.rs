@@ -47,6 +47,11 @@ pub fn give_back() {
     mimalloc::collect(true);
 }
 
+/// Lets any thread have the calling one's empty pages. It would otherwise keep a few for each size of block.
+pub fn share_empty_pages() {
+    mimalloc::collect(false);
+}
+
 /// Whether free pages are kept for a few seconds, which is faster, or returned to the system at once.
 pub fn keep_free_pages(keep: bool) {
     let milliseconds = if keep { 1000 } else { 0 };

@@ -24,12 +24,15 @@ use shardline_wal::SEGMENT_BYTES;
 use tokio::runtime::{Builder, Runtime};
 
 use super::disk_space::DiskWatch;
+use crate::tuning::allocator;
 
 /// It is inside the log's directory, so that whatever moves or copies a log takes its files along.
 const COLD: &str = "cold";
 const UNFINISHED: &str = "unfinished";
 /// An fsync of the log can wait for this much: a quarter of a millisecond at 2 GB/s.
 const SLICE_BYTES: usize = 512 << 10;
+/// A lookup reads less. Larger work leaves its thread with megabytes of empty pages, and the pools have many threads.
+const SMALL_WORK_BYTES: u64 = 8 << 10;
 
 /// A start checks so much of the files that changed last, which takes about a second. Those are the ones that a
 /// power cut, or another program, can have damaged. To check all would make restarts as long as the history.
@@ -207,7 +210,10 @@ impl FileWorkers {
                     Recalled::NoAnswer
                 });
             }
-            deliver(work.run(&mut disk))
+            deliver(work.run(&mut disk));
+            if disk.moved_bytes > SMALL_WORK_BYTES {
+                allocator::share_empty_pages();
+            }
         });
     }
 }
@@ -219,12 +225,14 @@ struct PartitionFiles {
     reserve: u64,
     /// What a merge has yet to write. It goes on only while all that fits, so it does not fill the disk in vain.
     to_come: u64,
+    /// What has been read and written through this.
+    moved_bytes: u64,
 }
 
 impl PartitionFiles {
     fn new(shared: Arc<Shared>, partition: PartitionId, reserve: u64) -> PartitionFiles {
         let directory = shared.log.join(COLD).join(partition.to_string());
-        PartitionFiles { shared, directory, reserve, to_come: 0 }
+        PartitionFiles { shared, directory, reserve, to_come: 0, moved_bytes: 0 }
     }
 
     fn path(&self, file: FileId) -> PathBuf {
@@ -273,6 +281,7 @@ impl PartitionFiles {
 
 impl Disk for PartitionFiles {
     fn read(&mut self, file: FileId, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.moved_bytes += bytes.end - bytes.start;
         let mut read = vec![0; (bytes.end - bytes.start) as usize];
         File::open(self.path(file))?.read_exact_at(&mut read, bytes.start)?;
         Ok(read)
@@ -282,6 +291,7 @@ impl Disk for PartitionFiles {
         let (path, length) = (self.path(file), bytes.len() as u64);
         let unfinished = path.with_extension(UNFINISHED);
         self.to_come = self.to_come.saturating_sub(length);
+        self.moved_bytes += length;
         *self.shared.promised.lock() += length;
         let result = self.write(&unfinished, &path, bytes);
         *self.shared.promised.lock() -= length;

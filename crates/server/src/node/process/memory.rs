@@ -285,7 +285,7 @@ impl MemoryWatch {
                 huge_pages::allow(!is_tight);
             }
         }
-        if self.is_short() && resident < LARGE {
+        if is_tight && resident < LARGE {
             self.heap.update(|it| Heap { trims: it.trims.wrapping_add(1), ..it });
         }
     }

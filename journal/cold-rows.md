@@ -18,7 +18,7 @@ It is **off by default**, behind the hidden `--cold-rows real|tiny`, and needs c
 | [`RowCursor`](../crates/transaction/src/txn/cursor.rs) | A range, fixed when it is opened: `next_batch`, `backward_if`, `look_up`, `collect`. A range that meets no cold layer is one batch, and needs no worker |
 | `Glance`, `nth_key` | Hints. They show no cold key |
 | [`cold/`](../crates/transaction/src/cold/mod.rs) | `warm` brings a row in, `keep` holds locked rows back, `jobs` runs flushes and merges, and `policy` chooses flushes |
-| `Abort::Unreadable`, `TooManyColdRows` | 58030 and 53200. Neither is retried |
+| `Abort::Unreadable`, `TooManyColdRows` | 58030 and 53200. Neither is retried. [`FileAway`](lost-files.md#a-holder-that-is-away) is |
 
 ## The rule
 

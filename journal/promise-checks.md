@@ -1272,7 +1272,7 @@ Somebody who had written none of this tried it on one host, whose load was mostl
 | A `cluster restart` that is paused past its lease is refused when it wakes, and calls its restart off. If another command has prepared the same node meanwhile, that is undone too, and its operator is not told | Open. Stopping the node then costs a failover |
 | A block that has only read and released a session's advisory lock can give way. Its `COMMIT` then gets `40001`. Not compared with 0.5 | Open |
 | On 22 nodes, the checker's first cut of the network stops all links for seconds. Its relay then reads `/proc` once for each link, which is the likely cause. Healthy nodes were failed over, a payment waited up to 15 s, and the cluster was whole after 31 and 39 s | Open, not traced |
-| With `--cold-rows tiny`, splits at 1 MB and an archive, the cluster was whole only 96 s after a node was added. That run (seed 108, merged) was stopped after 200 s, with no verdict. Its nodes logged "no node has a sound copy" of 52 files that the archive's task wanted, most before any kill. They had probably been merged away: the archive was whole, and three instants of that time restored with every table readable | Open, not traced |
+| With `--cold-rows tiny`, splits at 1 MB and an archive, the cluster was whole only 96 s after a node was added. That run (seed 108, merged) was stopped after 200 s, with no verdict. Its nodes logged "no node has a sound copy" of 52 files that the archive's task wanted, most before any kill. They had probably been merged away: the archive was whole, and three instants of that time restored with every table readable | [Fixed](lost-files.md#files-that-were-not-lost). They had only been offered |
 
 Every promise held in these runs of `shardline-checker local`, which all had `--read-only`:
 

@@ -137,7 +137,7 @@ while its successor restarted.
 | Many small files | With `tiny`, a node fetched about 50 files a second on a crowded host, and [was not whole in 90 s](promise-checks.md#the-promises-under-faults) | Fetch and fsync small files in batches. Try `real` under the checker |
 | Reads elsewhere | A read waits for its whole file, and fails if the disk has no room for it | Ask for the block alone |
 | Failover | A replica that returns is taken back until the new backup is stocked, but only by the primary that failed over from it | Let the balancer prefer a node that has the files |
-| Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_`, and `shardline_cold_file_bytes` has the bytes on disk | Show those in `cluster status`, with the bytes that have one copy |
+| Status | An epoch that is not stocked shows as changing, so `cluster wait` waits. Counts begin with `file_`, and `cluster status` shows each node's files | Show the bytes that have one copy |
 | Another disk | None | `--cold-dir`. It needs a lock and an owner, or two nodes would delete each other's files |
 
 ## A holder that nobody watches

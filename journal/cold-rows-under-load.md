@@ -50,12 +50,58 @@ Both runs were of the build before the changes above, on a host whose load was 1
 Two things failed.
 
 1. **Memory that is not rows.** A node had 10 to 30 MB of rows and was 220 to 280 MB resident. The program is 47 MB of that, and indexes and filters should be under 30.
-   The rest is not traced. One node without faults had 77 MB of heap for 5 MB of rows, and 85 with an archive, whose pool had about 40 threads.
+   [The rest was traced later](#where-the-memory-goes). One node without faults had 77 MB of heap for 5 MB of rows, and 85 with an archive, whose pool had about 40 threads.
    The suspects are those threads' heaps, and the pages that each shard's stacks of free blocks pin after a flush.
    The room for rows is then small, and a failover uses it up. If the overhead is fixed, it will not matter at real limits, but no run shows that.
 2. **Splits are slow.** Each partition had about 1 GB of rows, and took over a minute to split. So the cluster was not whole within the 300 s that the soak allows.
    [A split logs all its cold rows again](cold-rows.md#splits). At that pace a partition with 16 GiB of files takes hours, and any fault begins it again.
    The halves should share the parent's files, and drop the other half's rows as they merge.
+
+## Where the memory goes
+
+A build sampled the allocations' stacks, and walked mimalloc's pages with `mincore`. This is one node of 320 MiB after some minutes of the soak, without the tracer's own 12 MB.
+
+| | MB |
+|---|--:|
+| The program's text | 47 |
+| Blocks in use: 25 to 30 of rows, 4 of the archive's backlog, 1 of indexes and filters, and up to 8 on the shards' stacks | 50 |
+| Holes among the trees' leaves, which flushes leave and new rows fill | 35 |
+| Pages for blocks of 8 to 80 kB: 200 of them, nearly empty | 47 |
+| Other pages that are partly used | 22 |
+| Free pages that wait to be returned, stacks and the rest | 18 |
+
+So nothing leaks, and two suspects were wrong: the archive had one thread, and the shards' stacks are small. mimalloc keeps up to three empty pages for each size on each thread, and a page for large blocks has 512 kB.
+A scan or a flush grows buffers through all those sizes, on any of a dozen workers. The cost goes with threads and not with rows, so it matters only on small nodes.
+
+Now a worker shares its empty pages after any work but a lookup. Shards of small nodes return theirs from three quarters of the limit, and not only once rows are refused.
+Two minutes into the soak, nodes had 180 to 194 MiB, where the tracer's build had 200 to 207 without its table. That is one run of each, and the two changes were not measured apart.
+
+## The pace of splits
+
+A split's steps must reach the child in order. One that comes early is refused, and sent again when it is the oldest, one round trip at a time.
+A child that had outrun its flushes paused *before* it took a step, so the next overtook it. It now pauses before it answers, and only until the flush ends.
+Four splits of 110 MB each went from 1,688 steps sent again to none, and from about 27 s to 19. That is one run of each, at a load of 100 on 32 cores.
+
+**There is another cause, which is not traced.** In the soak below, some splits sent no step again, and others nearly every one: 9,766 in all.
+The guess was that after one refusal each new step overtakes those that have yet to be sent again, for good. But in the crate's test cluster a split recovers within 16 steps, at any of 480 mixes of delay and loss.
+A window that emptied after each refusal made no difference there, so that change was left out.
+
+A node without `--cold-rows` now reserves room for the cold rows that a split would bring into its memory. Files do not record their rows' sizes, so it goes by the last piece that it has read.
+To flush the halves anyway would let such a split end. But the child would have to be told, and the node has not checked its disk for that.
+
+## The third soak
+
+It had all the changes above, and the soak's defaults. The host's load was 100 to 270 on 32 cores. **It failed after 22 minutes, since the splits took too long.**
+
+| | |
+|---|---|
+| History on each node, as a multiple of the limit | 7.7 |
+| Splits | Only 1 of 8 had copied its rows in the 300 s that the cluster had to become whole. One that sent every step twice copied 3 MB a second, and one that did not copied 7 |
+| Wrong answers | None. The payments' books were not checked, and their refusals not counted, since the run ended early |
+| The restore | The same rows |
+| Memory | At most 283 MiB of 320. No node logged that it was at its limit. One batch of 18,435 got `53200` |
+
+Eight splits of about 600 MB need 16 MB a second between the two that run at once. So on that host it would have failed even with no step sent twice. The halves must share their parent's files.
 
 ## The targets
 
@@ -73,6 +119,6 @@ The test that rolls a loaded cluster from release 0.5 and finalizes it passed on
 
 - **The planner does not know that cold rows cost more through an index.** Kestrel's check of its accounts joins 5,000 of them to the ledger, and chose the index. Over 2.2 million cold rows it ran for minutes, where a scan took 1.3 s.
   `look_up` reads one key at a time.
-- `--cold-dir`, and files in `cluster status`.
-- `CHECKPOINT` leaves a dropped column's values in the rows, in memory and in files alike.
-- A node without `--cold-rows` that splits a partition with files reads all its rows into memory, and has reserved no room for them.
+- `--cold-dir`.
+- `CHECKPOINT` leaves a dropped column's values in the rows, in memory and in files alike. Today's rewrite of a table locks it, and must fit in memory.
+- A partition fetches one file at a time. With `tiny` and a store that is away, a new replica can need many minutes for some thousands of files.

@@ -39,6 +39,7 @@ With tiny files and an archive, nodes logged "no node has a sound copy" of dozen
 In one run of the checker, all 33 were files that a job had *offered* to the archive before it finished. A split's commit or a change of primary cancels such a job, and its files are then rightly deleted.
 
 The shipper holds a run to keep its files. But an offer's run was made apart from the rows, so the node did not know that anything held it, and deleted the files under the upload. Offers are now watched like any other run (`files-offers-pinned`).
+The same run of the checker then logged none, and nor did one with more kinds of fault.
 
 The test for that found something worse. A node with no other file of the partition dropped its record of failed fetches at each tick, so such a read never ended. Sixteen of those would have stopped all that node's uploads. A read that waits now keeps the record.
 

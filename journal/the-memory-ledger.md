@@ -91,7 +91,8 @@ The second row was a wrong guess. The replayed node was smaller, but its first w
 ## Replay
 
 A copy that was given up stayed in a replay's memory to the end, since the log did not say so. Now it does. A replay also took huge pages whatever the limit, and kept free pages unless there was an archive.
-After a `forget`, a node of 240 MiB took 263 as it restarted. With both changes it took 246 and 241. A replay goes through the running node's peak again, with its own buffers besides. Those were then cut to a quarter, which was not measured.
+After a `forget`, a node of 240 MiB took 263 as it restarted. With both changes it took 246 and 241. A replay goes through the running node's peak again, with its own buffers besides. Those were then cut to a quarter.
+At 26b67543 that node stayed within its limit in four runs, and took 225 or 226 MiB in the three that printed it. So its case was deleted.
 
 With 16 threads, the heap at the end of that replay was still 7 to 10 MiB above the running node's, in four runs. A replay now has one thread for each 64 MiB of the limit, and the heap was 1 and 3 MiB above, in two.
 None of those runs passed the limit, since less of the program's own file is resident during a replay.

@@ -756,7 +756,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Open: a node ended without a word](a-node-ended-without-a-word.md)
 - [A deposed holder of an advisory lock unlocked it and committed](a-deposed-holder-unlocks-and-commits.md)
 - [An old node's last greeting stopped an upgraded one](a-last-greeting-stops-an-upgraded-node.md)
-- [Open: a report that is sent whole holds up payments for as long as it runs](a-lone-report-holds-up-payments.md)
+- [A report that was sent whole held up payments for as long as it ran](a-lone-report-holds-up-payments.md)
 - [Rows expired after a lost answer had stranded a copied table](a-lost-answer-strands-a-copied-table.md)
 - [Open: a message with `SHOW` or a cursor is not retried](a-message-with-show-is-not-retried.md)
 - [A renamed publication hid a lost slot](a-renamed-publication-hides-a-lost-slot.md)

@@ -11,6 +11,8 @@ The power cut with a slow clock was refused because the one nearest sample on ea
 Keeping a lone node's readings was rejected: a node that is cut off cannot tell whether the others commit meanwhile.
 
 **What is left.** After a fast clock, a power cut under load is still refused if the last commits before it have no stored samples.
+It does not take a wrong clock. In `everything` with seed 96671 at 26b67543, where no clock was set, 0.2 s of a storm were refused. In the 5 s before, four of six nodes had been killed, a fifth paused, and one disk lost.
+By reading, `has_undated_commit` refuses it, since each witness's samples are far apart. The trial's archive ended with its namespace, so that is not proved.
 
 **Tests.** `a_time_in_doubt_is_restored_if_nothing_was_committed_around_it`, and `a_power_cut_is_placed_though_one_clock_is_slow_but_not_if_one_is_fast`.
 The test of a refused power cut had no commits, so it now has payments. The cost is the reading of those few segments.

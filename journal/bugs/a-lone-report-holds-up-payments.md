@@ -1,4 +1,4 @@
-# Open: a report that is sent whole holds up payments for as long as it runs
+# A report that was sent whole held up payments for as long as it ran
 
 Found by a tester of the core, census-1. 0.4 has it too.
 
@@ -15,8 +15,8 @@ If `BEGIN READ ONLY` is sent by itself first, and no `COMMIT` with the report, t
 By reading: `plan_reads` takes a snapshot at once only for a plan that cannot write and is wide. Any other report takes one only if it meets a writer.
 A writer that comes later waits, since only a block gives way.
 
-## What a fix needs
-None was tried. A whole transaction that has written nothing could give way after a second, as a block's first query does (`note_reading`). That changes the rules of locks.
+## Fix
+In 0.6 [a running reader gives way](../running-readers.md). The tester's five reports then held a payment for 0.01 s each, so their case was deleted.
 
 ## Test
-[`core/a-lone-report-holds-up-payments.py`](../../tests/known-issues/cases/core/a-lone-report-holds-up-payments.py) is expected to fail. It passes with `CONTROL=1`.
+`readers::a_running_report_gives_way_however_it_is_sent`.

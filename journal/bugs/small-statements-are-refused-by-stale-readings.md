@@ -15,5 +15,6 @@ For room-3: near 7/8 of its limit, a node also renews `at_rest` at a check when 
 `statements_that_keep_asking_get_working_memory_after_a_lull`. The tester's case had all 100 reads refused, and passes with the fix.
 
 ## What is left
-Nothing was changed for room-4. Its case, `tests/known-issues/cases/room/a-small-insert-is-refused-after-a-big-one.py`, showed in none of 60 clusters on a busy machine, 24 of them with the code that had it.
+Nothing was changed for room-4. Its case showed in none of 60 clusters on a busy machine, 24 of them with the code that had it.
 It probably needs both inserts within one check. Crediting rows as they are logged might mend it, but that could not be tested.
+The case did not show in six more runs of 0.6 either, and was deleted.

@@ -1,12 +1,16 @@
-"""900 clients each send a costly statement, and resend it after 1.5 s. Each try should be answered or refused in that time."""
+"""900 clients each send a costly statement in a block, and resend it after 1.5 s. Each try should be answered or refused in that time.
+CONTROL=1 sends it with no block."""
 import collections
 import contextlib
+import os
 import resource
 import threading
 import time
 
 from harness import Cluster, verdict
 
+COSTLY = "SELECT count(*) FROM generate_series(1, 1000000) g WHERE g % 7 = 0"
+STEPS = [COSTLY] if os.environ.get("CONTROL") else ["BEGIN", COSTLY, "COMMIT"]
 codes = collections.Counter()
 
 
@@ -14,7 +18,7 @@ def ask():
     while time.time() < end:
         with contextlib.suppress(OSError):
             client = cluster.connect(timeout=1.5)
-            codes[client.run("SELECT count(*) FROM generate_series(1, 1000000) g WHERE g % 7 = 0").code or "ok"] += 1
+            codes[next(filter(None, (client.run(step).code for step in STEPS)), "ok")] += 1
             client.close()
 
 

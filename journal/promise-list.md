@@ -251,3 +251,21 @@ Added at 85d82402. Row 206 extends 108, and 211 qualifies 46.
 | 212 | A long scan gives the same answer on a spare thread as on its shard. | architecture | By hand, against PostgreSQL |
 | 213 | A backup goes on with the same snapshot after a failover. | operations | By hand; (the server's tests) |
 | 214 | A snapshot is of one instant, though commits go on during its cut. | P2, D15 | + reports, `--read-only`, with `--expect-events cut_ticketed` on over 20 nodes |
+
+## With logins' rules, audited outcomes and size limits
+
+Added as release 0.6 closed.
+
+| # | Promise | Source | Check |
+|---|---|---|---|
+| 215 | With `--hba-file`, the first rule that matches decides a login, and a client that none matches gets 28000. | logins | (The server's tests) |
+| 216 | A node does not start with a bad file of rules. At SIGHUP it keeps all the old ones, and no line is ever skipped. | logins | (The server's tests) |
+| 217 | A rule can demand a certificate of the clients' authority, with the role's name. One that is expired, revoked or foreign fails, and the cluster's own authority is refused for this. | logins | (The server's tests) |
+| 218 | Only an address in `--proxy-protocol` can give a client's address, and it must. That address counts in the rules, the views and the logs. | logins | (The server's tests) |
+| 219 | A role that has opted in is locked out on every node after so many wrong passwords, and parallel guesses give no more tries. ▲ A lock ends early if the system partition's primary restarts or moves. | logins | (The server's tests) |
+| 220 | A locked role, a missing role and a wrong password get the same refusal, after 100 ms. ▲ An outage, a slow answer or a `+role` rule can show that a role exists. | logins, P6 | (The server's tests) |
+| 221 | The peer port admits only a certificate with the nodes' name. | certificates | (The server's tests) |
+| 222 | The audit log says how each event ended, and calls nothing committed before it is. ▲ After 08007 or a node's death it does not say. | audit-log | (The server's tests) |
+| 223 | Each operator's order is logged with its caller before it is carried out, or is refused. No token is logged. | audit-log | (The server's tests) |
+| 224 | A named token has only its own right, and stops working on a node once it is withdrawn and that node has reloaded. | certificates | (The server's tests) |
+| 225 | At `shardline.max_size` a database's new rows get 53400. Its reads and deletes go on, and other databases notice nothing. ▲ It can be passed by what is sent in about a second. | size-limit | (The server's tests) |

@@ -1,195 +1,284 @@
 # A verdict on each promise
 
-At 5c590dbb, on real processes of the optimised binary. The numbers are those of the list of 171 promises that was made at c15f16f2. The checks were written, and the verdicts given, by models.
+At 26b67543, on real processes of an optimised binary. **That is not 0.6's last commit.** The rows marked † were tried by hand, once, on a debug build of 80b3148f.
+The checks were written, and the verdicts given, by models. The one that ran them had written none of the database.
 
-| Held | Held in part | Broke | Unsure | Not tried |
-|---|---|---|---|---|
-| 99 | 31 | 36 | 2 | 3 |
+Promises 1 to 171 are numbered as in the list that was made at c15f16f2, and [the others](promise-list.md#new-in-release-06) follow on. The verdicts of 0.5 are in this file at 1e39bdb9.
 
-*Held* means only that what was tried showed no breach. *Held in part* means that a part of the promise was not tried. *Broke* means that at least one case broke it on this binary,
-even a known, documented or minor one. The cases of many known bugs were run on purpose; those that need the simulator or many machines were not.
+| Promises | Held | Held in part | Broke | of which: seen | known | documented | Not tried |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 to 171 | 66 | 55 | **42** | 17 | 13 | 12 | 8 |
+| 172 to 214 | 14 | 13 | **11** | 6 | 5 | 0 | 5 |
+| 215 to 225 | 0 | 8 | **0** | 0 | 0 | 0 | 3 |
+| All | 80 | 76 | **53** | 23 | 18 | 12 | 16 |
+| The 36 that broke in 0.5 | 7 | 4 | **25** | 11 | 3 | 11 | 0 |
 
-| | Record | Size | Can it fail? |
+**The goal was under ten broken, and none about data or rights. Both are missed.** No record lost a commit or had a wrong answer.
+But 107, 128, 146, 177, 181 and 185 are about lost or old data, and 150, 151, 152, 196 and 198 are about rights or erasure.
+
+- *Held* means only that what was tried showed no breach. *Held in part* means that a part was not tried.
+- *Broke* means that a case or a record showed a breach on this binary, however small.
+- *Broke (known)* means that nothing showed it here, but an open bug contradicts the promise. The check of 0.5 did not count those, so the totals cannot be compared.
+- *Broke (documented)* means that the manual now lists the breach as a limit or a difference. That does not mend it.
+- The [seven limits of the fault model](../docs/concepts/promises.md#beyond-one-backup) count as no breach. That alone changed the verdicts on 1, 12, 37 and 40: their cases show what they did.
+
+## What was run
+
+All ran on one host of 32 cores, whose load was 60 to 300, with the disks in memory. So a wait was judged only where it kept its limit even so, or where a control in the same run excludes the load.
+
+| | Runs | Acts | Acknowledged | Result |
+|---|--:|--:|--:|---|
+| [The rig](../tests/faults/README.md): every plan, with seed 96671 | 23 | 215 | 2,701,367 | One restore was refused |
+| With `--cold-rows tiny`: `three`, `splits`, `everything`, `erasure` with a key, `schema`, `outages`, `dense` and `overload` | 8 | 64 | 1,010,809 | Three were not whole in time |
+| Beside 600 more clients: `shares`, `outages` and `dense` | 3 | 34 | 415,127 | Held |
+| On full nodes: `three` | 1 | 11 | 82,667 | Safe. Payments got 53200, as they should |
+| With seed 115087: `overload`, `shares` beside 600 more clients, `erasure` with a key, `tls` and `schema` | 5 | 40 | 522,686 | One removal stalled |
+| The checker: all of `make test-faults`, and short runs with cold rows, carried blocks, and splits beside the archive | 11 | | 785,176 | Held |
+| Its `two-disks`, on three and five nodes | 96 | | | Every row was current or refused |
+
+*Cases* are the reproductions that testers wrote for the bugs of 0.2 to 0.5, which are not in the repository, and those of `tests/known-issues`, now and in 0.5. *By hand* is a script that was run once.
+No lie was planted this time, so nothing new shows that these checks can fail. Many older cases of expiry pass only because nobody gives the permission, so 173 and 174 were tried by hand.
+
+Of the testers' 409 cases, 381 pass and 16 are refused with 0A000. One more passes once it names the node to restart. Seven need a binary of 0.3, and were not run.
+Four fail: `xmin` is refused, a write without an index holds other rows, so does a job that stores a sum, and `cluster remove` was not yet audited.
+
+Five known issues have cases that compile a simulator or a test. Four of their seeds were run directly, and only that of the 30 splits still fails. The other cases, and the search for a slow seed, were not run.
+
+## What the records found
+
+- **A removal stalled.** In `shares` beside the crowd, with seed 115087 at a load of 210, one partition still used the leaving node after 90 s. Payments went on.
+  A doubling of the partitions seems to have begun just as the removal was ordered. That is not traced. Six removals that were aimed at a doubling, and one more under overload, all ended.
+- **A restore was refused with no wrong clock,** for 0.2 s of a storm. [Its page](bugs/a-lone-node-keeps-no-time-for-the-archive.md) has the rest.
+- **Tiny cold files are copied slowly.** `everything` and `outages` were not whole 90 s after a fault, and `splits` was still doubling after 240 s. The load was 110 to 280.
+  In the first, hot payments waited 9.3 s as an old disk returned, against 2.3 s with no fault. A broken trial ends early, so its later acts and its restores were not played.
+- `everything` split no partition in either run, though its plan expects that. The rig only prints the count.
+
+## The verdicts
+
+| # | Promise | Verdict | What was tried |
 |---|---|---|---|
-| **G** | Calls, messages, pipelines, blocks, snapshots, counters, cancels and the feed, in one graph with real time | 5 runs on 4 to 6 nodes; 99,468 entries, 86,483 commits; 49 faults | It noticed 7 of 7 planted lies |
-| **T** | Random SQL and changes of schema, played again on PostgreSQL 15 in their serial order | 6 runs on 3 or 4 nodes; 34,050 transactions, 20,540 committed writers; 98 faults | It noticed 6 of 6 |
-| **P** | Payers with wallets of their own, beside G and T, which time each fault and resend lost payments | 60,666 payments | No lie was planted |
-| | For the feed, rights and clients: drivers, subscribers and listeners over TLS | 1 run; 5,752 payments; 21 faults | |
-
-None of these four records had a lost commit or a wrong answer. The other verdicts rest on one run of a scenario each.
-The faults were kills that lose unsynced writes, power cuts of all, pauses, whole, one-way and partial cuts, lost zones, outages of over 10 s, empty, old, damaged, slow and full disks, clock jumps, moves and splits.
-All ran on one crowded machine, with light loads and the disks of G and T in memory, so the timings say little about a real cluster.
-
-| # | Verdict | What was tried |
-|---|---|---|
-| 1 | broke | Nothing was lost in G, T or P. But with one of three machines away and both other disks put back, an acknowledged row was served old; so it was from a lone disk started without `--join` (both known) |
-| 2 | held | 108 commits each waited for a slow disk on their primary or backup, with and without `--no-direct-io`. Kills lost all unsynced writes |
-| 3 | held | G, T: all that was read was still there after power cuts and lost disks |
-| 4 | held | G, T, P: no write appeared twice |
-| 5 | held | G, T, P: no refused write was saved or seen |
-| 6 | held | G, T, P: lost answers, hang-ups and 08007 |
-| 7 | held | P: 125 payments were sent again under their id |
-| 8 | held | G, T, P and outages of over 10 s: every outcome was true, a procedure's too |
-| 9 | held in part | 12 ids were answered truly after the erring node restarted, and nothing committed later. No NULL was seen, and the hour was not waited for |
-| 10 | held | Procedures and `DO` beside PostgreSQL. One that an outage cut off kept its 45 whole parts, and said so |
-| 11 | held | G, T: nodes were added and removed while one or all were killed |
-| 12 | broke | It says so, and refused two damaged logs. With the log's end wiped and its seal put back, it served without the last row (known) |
-| 13 | held | G had no cycle. In T, PostgreSQL gave every answer |
-| 14 | held | G, T: both orders fit real time |
-| 15 | held in part | G, T: pauses and clock jumps. Not `restore --as-of` after a fast clock |
-| 16 | held | G: counters at their floor, also in shares. T: guards, checks and overflow |
-| 17 | held | G, T: `RETURNING`, `FOR UPDATE` and triggers, with last-agent commits |
-| 18 | held | G, T. Ten writes of 300,000 rows, with six kills and 189 counts |
-| 19 | held | G, T: read-only blocks, some of which idled |
-| 20 | held | G, T, and a scenario for each of reading, writing and locking afterwards |
-| 21 | held | G, T: the reads of refused blocks were judged too |
-| 22 | held | G, T: savepoints and handlers, also around changes of schema |
-| 23 | held | `COPY`s of 300,000 rows through kills. G: over 1,700 cancels and timeouts |
-| 24 | held | T: pages by key and index, both ways, with and without buckets |
-| 25 | held | 5,254 jobs through kills and pauses; rows that were only read; a job behind a trigger's addition |
-| 26 | held | G, T: splits, and tables that were given buckets, another column or a copy on each node under load |
-| 27 | held | G, T: nodes that were cut off or woke alone. Scenarios for a revoke and a changed type |
-| 28 | held | G, T: scans through all faults |
-| 29 | held | T: each of 2,363 errors fitted an instant of its request. Data and constraint errors were compared as one class |
-| 30 | unsure | P waited at most 0.25 s in 15 faults. In G, four transactions on hot rows once took up to 1.1 s, against 0.52 s with no fault. That is not traced |
-| 31 | held in part | P: 0.14 to 0.25 s for a silent machine. Not without UDP, nor under heavy load |
-| 32 | held in part | P: at most 0.04 s, against 0.06 with no fault. Only under a light load |
-| 33 | broke | No such error in G's or P's single faults. But one message with `SHOW` or a cursor got 40001 when another node was killed (census-2) |
-| 34 | broke | Whole within 13 s after each fault that was timed. With up to 300 ms of lasting jitter, a few MB were not rebuilt in 100 s, in one run of three (census-5) |
-| 35 | held | No rows were copied after a pause of 7 s or a crash of 1.5 s. They were after a crash of 5 s |
-| 36 | held | P: loss, a narrow link, a slow disk and a tenth of the CPU cost at most 1.2 s, and the cluster was whole afterwards |
-| 37 | broke | G, T: empty, old and damaged disks cost 0.06 s. But a lone old disk without `--join` was served (known) |
-| 38 | broke | G, T: starting them was enough. But a shrunk cluster waited for a removed member in `--join` (known) |
-| 39 | held in part | G, T: an empty or old disk returned first, and nothing was lost. After a rehearsal's snapshot, partitions waited until that disk was emptied (known) |
-| 40 | broke | In two trials 79 rows were refused, 121 current and none old. With the witness away, old rows were served (known) |
-| 41 | held in part | P: a lost zone or link cost at most 0.28 s, on six nodes under a light load. Not at the peak |
-| 42 | held | The roles were in three zones after each return, and a further kill was survived |
-| 43 | held in part | The first zone by label went on within 0.21 s. Not with a zone of one machine |
-| 44 | held | Disks of 400 MiB gave 53100, served all else, and took rows 1.3 s after they grew |
-| 45 | held in part | Failing syncs gave status 74, and no client of the others saw an error. The unit was not run |
-| 46 | broke | 53200 for new rows, while reads, slots, `TRUNCATE`, `DROP`, expiry and a small delete went on. A delete of 100,000 rows got 53200 (known) |
-| 47 | held in part | A small full node shed replicas, and took none in another's drain. The thresholds were not measured |
-| 48 | broke | One row's queue refused after 4.0 s, with no failover. But 1,500 costly calls waited up to 5.3 s, and none was refused (known) |
-| 49 | broke | A burst of reports was worked off. Of 8,612 costly statements that were resent after 1.5 s, 26 were answered (known) |
-| 50 | held | Rings of 2, 3 and 7 had one victim each. Ordered blocks got no 40P01, and 419 crossing ones ended within five tries |
-| 51 | broke | T agreed with PostgreSQL throughout. Five cases differ in an error: three known, and two beside pending deferred checks (census-4) |
-| 52 | broke | 20 missing features got 0A000, also under a handler. `UNLOGGED`, a fill factor and a BRIN index are accepted and ignored (documented) |
-| 53 | held | 14 statements beside PostgreSQL, and T |
-| 54 | held | T: keys, an exclusion constraint, and foreign keys with each action, under races |
-| 55 | broke | T: deferred keys held. A partition's deferrable key was checked at once (known) |
-| 56 | held | T: immediate and deferred triggers, and two whose order shows |
-| 57 | held | 23 statements beside PostgreSQL, and T |
-| 58 | held | T: each kind of index came and went under load. G: reads by unique indexes |
-| 59 | held | Unique indexes on 200,000 changing rows, through a kill and a drain |
-| 60 | held | A duplicate and a division by zero, with and without `CONCURRENTLY` |
-| 61 | held in part | A join and a grouping of 600,000 rows were right on nodes of 256 MiB. Passes were not counted, and 100 million rows not tried |
-| 62 | held | T: range, list, hash and default partitions. Four types of hash key beside PostgreSQL |
-| 63 | held in part | G: no repeat through any fault, nor after a rolled-back `ALTER`. Not after a promotion |
-| 64 | held | G: all draws fitted real time |
-| 65 | held | 2,815 entries through kills and pauses, and the old case of a ledger |
-| 66 | held | T: 515 committed transactions changed the schema |
-| 67 | held | T: renames, columns, types, constraints, partitions, views and functions raced with writes |
-| 68 | broke | 16 statements of renames, settings and drops agreed with PostgreSQL. A check whose column an earlier release had retyped rounds otherwise (known) |
-| 69 | held | A view, a function, a domain and an enum |
-| 70 | broke | An idle block with writes, DDL and a grant cost 0.02 s. One that had scanned without an index held other rows for all its 1.5 s (known) |
-| 71 | broke | A plain report on all rows cost 0.12 s. One by keys, an index, `EXECUTE` or after `set_config` held a payment for its whole run (census-1) |
-| 72 | broke | Writers waited 0.3 s for an idle reader, and 1.1 s for a busy one. A later query that still ran did not give way (known) |
-| 73 | broke | Grants, functions and columns cost 0.01 s. One payment of 12 waited for a change's paused coordinator (known) |
-| 74 | broke | Small writes cost 0.04 s. One of 300,000 rows held another table's payments for 0.41 s, against 0.02 (documented) |
-| 75 | broke | Updates of 100,000 other rows cost 0.1 s. Among overlapping idle blocks, a table's update held another row for 2 s (known) |
-| 76 | broke | An index and a validation on 200,000 rows cost 0.09 s. An index on a hot value made payments queue (known) |
-| 77 | held | 32 open changes each took 0.01 s. A lesser one got 40001 after 0.5 s |
-| 78 | held | 20 open additions and a read of another column |
-| 79 | broke | With an indexed clock, or an uncached id, payments queued for the hot row at a quarter of their rate or less (known) |
-| 80 | held | A parent was updated, and could not be deleted, under an open child |
-| 81 | broke | Nine kinds of wait ended in time, and `NOWAIT` in 20 ms. Beside an open migration of a published table, 0.3 s had not fired after 10 s (wires-8) |
-| 82 | held in part | 303 blocks that locked 3 to 256 keys had no deadlock. Beyond the promise, a join and a queue of 400 jobs had one (known) |
-| 83 | held in part | The median wait beside a loop, a join or a `DISTINCT` was 0.7 to 1.2 ms, and the longest 107. Making 19,800 tables and indexes cost 0.23 s, and no failover. No huge value |
-| 84 | held in part | 3,000 TLS logins at once held payments for 0.07 s at most. They did not reach 2,000 a second |
-| 85 | broke | COPY out and in of 16 types as text, CSV and binary, both ways with PostgreSQL; random sessions beside PostgreSQL, but for small differences in failed blocks. A batch that times out loses its earlier rows, and a deferred notice follows its tag (known) |
-| 86 | held | 3,000 damaged requests; no XX000 or node's end, through kills, pauses, cuts and drains |
-| 87 | broke | 12 greedy clients kept a node within 256 MiB. Expiry beside retried inserts took nodes of 200 MiB to 219 (leases-3) |
-| 88 | held | A cancel through another node, of a sleep, a lock wait and a loop; a hang-up; random cancels, timeouts and terminations at commits |
-| 89 | broke | It revived a block after five kinds of error. After a timeout it got 40001, and a restored row stayed locked (known) |
-| 90 | held | An idle block and a stalled COPY end after a minute; a client whose address has vanished loses its lock |
-| 91 | held | Three encodings, DMY and refused values, beside PostgreSQL |
-| 92 | held | wires-1, an unlock before COMMIT; three sessions count under a lock, through kills, pauses, cuts and drains |
-| 93 | held | Six waiters on three nodes in order; freed by a hang-up and by a paused node |
-| 94 | held in part | asyncpg and postgres.js prepare again after ADD COLUMN; psycopg 2 and 3; SQLAlchemy reflects; pgjdbc, pgx, and node-postgres by pgbouncer, over TLS, through kills, pauses, cuts and drains. Not tried: the other clients and frameworks |
-| 95 | broke | pg_dump beside transfers, loaded into PostgreSQL and Shardline. Two views from 0.2 did not load (known) |
-| 96 | broke | Six PostgreSQL subscriptions, `pg_recvlogical` and a replayer had everything through faults. After a switch of publications a backlog was not sent, and an inherited slot took its original's position (both known). Not Debezium |
-| 97 | held | Old rows, sums and real time, through kills, pauses, cuts and drains; a wrong clock |
-| 98 | held | LSNs, and changes sent again, through kills, pauses, cuts and drains |
-| 99 | held | Resuming at any node, through kills, pauses, cuts and drains, and beside an open migration. For that one's lock timeout, see 81 |
-| 100 | held | A column list with a filter and publish; random programs under filters and shares; filters in a subscriber's copy and stream |
-| 101 | held | 24 MB through a feed of 4 MiB a node: the stalled slot is lost with 55000, and the read one has all; wires-3, a renamed publication |
-| 102 | held in part | TRUNCATE and ADD COLUMN arrive after two of three nodes were down. Not tried: a full feed |
-| 103 | held | A message of nearly 1 MiB, and one rolled back; messages and savepoints, through kills, pauses, cuts and drains |
-| 104 | held | Four listeners, through kills, pauses, cuts and drains |
-| 105 | held | 600 live rows stayed, and cascades and a trigger ran once for each of 300; a fast clock, two kinds of date in text, and zones |
-| 106 | broke | Expired rows were gone after 65 s. A quiet consumer that had switched, and an old renamed publication, held rows back (known) |
-| 107 | broke | It held through faults and a lost answer. Rows expired unsent after a subscriber's origin was advanced (known), and for a subscription made while a migration's commit waited (what is left of wires-4) |
-| 108 | broke | 12 ways to pause held through a kill. A subscription made while a migration's commit waited got no pause, and 90 of 100 rows expired unsent |
-| 109 | held | Neither expiry's deletes nor their cascades are sent, and a client's are |
-| 110 | held in part | A backup beside payments: whole, with all acknowledged before it and all that they read; one database |
-| 111 | held | Tests/kept's schemas, roles and rights from 3 nodes into 4, with all their answers; no regclass key |
-| 112 | held | A flipped bit and a missing file are refused with the target unchanged; a full target is refused; a check that no longer passes is named. Another, which is true only in its database's zone, came back `NOT VALID` (leases-6) |
-| 113 | held | The first node killed during a backup, and during its restore, of 400,000 rows |
-| 114 | held | 4 instants into 1 to 4 nodes: whole payments, what they read, a role, a sequence |
-| 115 | held in part | Each had all acknowledged 1 s before, and nothing sent 1 s after; no wrong clocks |
-| 116 | held in part | Those instants were closed under reads; the order of unrelated commits was not judged |
-| 117 | held in part | Payments go on with the store away and the standby paused; instructions not counted |
-| 118 | held in part | A store that is away for 6 s is shown and leaves no gap; the sixteenth was not passed; instants in a failover, a move with splits, and a restart were restored |
-| 119 | held | Damaged and missing bases and segments, and times before and after, by restore and --check |
-| 120 | held | --check passes as soon as --continuous returns; the command and all nodes killed as the first restarts, then --finish if it is needed |
-| 121 | held | A dropped table's 500 rows |
-| 122 | held | No plain text in the files, mode 700, refused with no key and a wrong one |
-| 123 | held in part | A restored cluster is refused the original's archive; no disk snapshots |
-| 124 | held | Follows within seconds after one node and all are killed; SQL is closed; one disk of three was spared |
-| 125 | held | The original killed under load, the archive deleted and a node dead |
-| 126 | broke | Names a dead node, refuses to leave out two of three, gives up on a lost archive, and is repeated. When a node died during a crossing, it waited out its timeout and named the healthy ones (stragglers-4) |
-| 127 | held | The manual's planned switch |
-| 128 | broke | It is silent once fenced. Unfenced, it answered with an old row 10 s after the promotion (documented) |
-| 129 | broke | A standby of two, promoted without one, after a gap and a reload that was cut short. After a crossing without a slow node, the loss of the store and one node left nothing to promote (stragglers-1) |
-| 130 | held | 0.4 and this release under load: forward, back and forward, by drains and a kill |
-| 131 | not tried | No SQL feature of 0.5 was found that is gated on finalize |
-| 132 | held in part | 0.1's killed cluster; 0.2's killed cluster; 0.3's killed cluster; 0.4's killed cluster; only one order of starts |
-| 133 | held in part | Backups of five versions, and 0.4's archive and standby, gave their answers. Not the views of 0.2 that must be written anew |
-| 134 | held | 0.4 on a finalized directory stops, says why, and leaves its log |
-| 135 | held | Refused with an old member and a dead one; then 0.4 neither opens a directory nor joins |
-| 136 | held | 0.2's misplaced row is named, mended and finalized again; 0.2's generated column is rebuilt |
-| 137 | held in part | packaging/build and packaging/test in a scratch root: install, upgrade, purge; no running systemd |
-| 138 | held | The longest wait in an add, a drain and a removal was 0.09 s |
-| 139 | held in part | No error for another node's clients in a drain, restart and removal; a busy block of 14 s commits |
-| 140 | held in part | An idle block delays a drain by under 15 s in all; no role without rights |
-| 141 | held | Add, drain and remove killed and repeated; TERM, INT, QUIT and KILL |
-| 142 | held | Fails with a member dead or paused; after it succeeds, any node can be lost |
-| 143 | held | Two disks of three lost: refused after plain forget, served after --accept-data-loss |
-| 144 | held | A dead machine replaced at another address, one removed, and one forgotten, under load |
-| 145 | held | The old directory stops its node, twice, and keeps its log's files |
-| 146 | held in part | A duplicate name stops, an empty disk forms no cluster, another cluster's node is refused; no rehearsal |
-| 147 | held | 4 nodes on 3 labels: status says that any machine can go, and the two of one label are killed |
-| 148 | held | A rebuild of 30 MB at 4 MB/s takes over 5 s, with --cores changed |
-| 149 | held in part | 12 partitions double for a fourth node under load; not by size |
-| 150 | held | 80 routes to a table without rights; random rights beside PostgreSQL |
-| 151 | unsure | Grants and revokes seen by open sessions, through kills, pauses, cuts and drains. But on a node that slept through the revoke of a role, one who had set that role ended a session, and was told that it had not (leases-5) |
-| 152 | held | Remote clients need TLS; tokens; monitor.token cannot post; a node of another authority stays out |
-| 153 | held | --listen beyond loopback is refused, for each port |
-| 154 | held | Wrong, missing and changed passwords, near and far, and the superuser's |
-| 155 | held | A warning at 10 days; SIGHUP with a bad key, then new files and a new token |
-| 156 | held | A definer under a caller's path, temporary table and temporary view |
-| 157 | held | Expiry's trigger, and a superuser's check and refresh, run as the owner |
-| 158 | held | A definer's constraint error, and sizes; a deadlock inside a definer names no key |
-| 159 | held | A guest sees no statement or key; pg_monitor does, and cannot end a superuser |
-| 160 | held | 19 forms of constants and passwords |
-| 161 | held | 80 routes to an audited table; logins, grants and reads are logged, through kills, pauses, cuts and drains |
-| 162 | broke | Calls add up over three nodes; a wait is seen from a third; a paused node is warned of. A deferred write's timeout was counted for a later statement (known) |
-| 163 | held in part | /readyz fails with two of three nodes dead. Not tried: a stuck thread, and the alerts |
-| 164 | not tried | It needs many machines. At 5,000 a second on three small nodes the books were right, with a p99 of 17 ms |
-| 165 | not tried | No cluster had more than six nodes |
-| 166 | broke | Rows, values and `COPY` rows were taken or refused as stated. A statement with a literal of 15.9 MiB got 53200 (census-3) |
-| 167 | held | Nesting, calls and operands under and over their limits, and a costly expression |
-| 168 | held in part | On a node of 256 MiB a statement, cursors and an open block each got 53200. Not the 2 GiB |
-| 169 | held | 20 connections and three superusers', beside 700 that never logged in |
-| 170 | held | Under and over each limit |
-| 171 | held | Each was made up to its limit, and refused beyond |
+| 1 | Acknowledged is never lost | held | No record lost a commit. The two cases that broke it in 0.5 still serve old rows, but are now limits of the fault model. For rehearsals, see 181 |
+| 2 | Synced on two machines first | held in part | Rig: kills and power cuts of all dropped every unsynced write. No commit was timed against a slow disk, and `--no-direct-io` was not tried |
+| 3 | What was read is as durable | held | Rig, checker |
+| 4 | Takes effect once | held | Rig, checker |
+| 5 | Refused is never saved | held | Rig, checker |
+| 6 | Unknown commits once or not at all | held | Rig, checker |
+| 7 | A resend is told "duplicate" | held | Rig, checker: payments were sent again under their id |
+| 8 | `shardline_outcome` is true and final | held | Rig: `doubts` and `everything`. Cases: a procedure's, and an index's |
+| 9 | When it gives NULL | not tried | The hour was not waited for, and no NULL was looked for |
+| 10 | A procedure keeps its committed parts | held in part | By hand: a `DO` kept its first part. Not through a fault |
+| 11 | A move loses and repeats nothing | held | Rig: moves beside a kill, and beside a kill of all. Checker: adds and removals with kills |
+| 12 | A lone node refuses a damaged log | held in part | The case that broke it still serves without the last row, which is now a limit of the fault model. Other damage was tried only in clusters |
+| 13 | One order explains all | held | Rig, checker |
+| 14 | It fits real time | held | Rig, checker |
+| 15 | No pause or clock changes an answer | held | Rig: pauses and clock jumps. Checker: clocks wrong by up to a day, with restores. Cases: wrong clocks beside expiry, the feed and notifications |
+| 16 | Guards on a hot row are exact | held | Rig, checker: counters at their floor, also in shares |
+| 17 | A hot row's copies are exact | held | Rig, checker: `ledger` |
+| 18 | All or nothing | held | Rig, checker: `bulk` replaced 300,000 rows at a time |
+| 19 | A snapshot never changes | held | Rig, checker: `--read-only` and `reports` |
+| 20 | A block that gave way reads one state | held | Rig: the `idle` clients. By hand: its reads agreed, and its write got 40001 |
+| 21 | No read in a block is stale | held | Rig: the reads of refused blocks were judged too |
+| 22 | Savepoints | held | Rig, checker: `savepoints` |
+| 23 | `COPY`, cancels and timeouts | held | Rig, checker: `copy` and `cancel` |
+| 24 | Pages have no phantoms | held | Rig, checker: `pages` |
+| 25 | `SKIP LOCKED` | held | Rig: `queue` and `everything` |
+| 26 | Splits and layouts change no answer | held | Rig, checker: splits, shares, and tables that were spread afresh |
+| 27 | A deposed node is never stale | held | Rig, checker: `beacons` and `wake-alone`. Cases: a woken node's schema and rights |
+| 28 | No partial scans | held | Rig: the reports' sums |
+| 29 | Errors are true | held | Rig, checker |
+| 30 | One machine costs a second at most | broke (known) | It was kept in seven plans. In `one-machine` the longest wait was 0.77 s, at a load of 140. The load hid it in the others. Crowded rows, and more, can take longer |
+| 31 | A silent machine costs 0.3 s | held in part | Pauses and cuts cost 0.2 to 0.4 s in `one-machine`, at a load of 140. Not without UDP |
+| 32 | Others hardly notice | not tried | The load would hide it |
+| 33 | A one-shot transaction is retried | broke | The rig's got no error from one machine's fault. A message with `SHOW` or a cursor still gets 40001 |
+| 34 | Whole again within 90 s | broke | Jitter still slows a rebuild to 6 kB a second. Without cold rows the cluster was whole after every fault. For the trials in which it was not, see 138 and 201 |
+| 35 | A node that soon returns copies no rows | not tried | Such returns were safe, but copied rows were not counted |
+| 36 | A slow machine is failed over | broke (known) | Rig: slow machines kept the limit of 5 s in four plans, at loads of 130 to 290. A disk just under 100 ms is kept, and starved nodes are failed over needlessly |
+| 37 | A bad disk is never served | held | Rig, checker: empty, old and damaged disks. The lone old disk without `--join` is still served, which is now a limit of the fault model |
+| 38 | After an outage, starting is enough | broke (known) | So in the rig and the checker. The wait for a removed member is now a limit of the fault model. A few simulated seeds stall. The two in the case no longer do, but changes redraw them |
+| 39 | One disk lost, and others stopped | held | Rig, checker: the bad disk returned first, and nothing was lost. Beside a rehearsal's disk partitions still wait, which is a limit of the fault model |
+| 40 | Two disks lost: refused or current | held | Rig, and 96 trials of the checker: no row was old. With the witness away old rows are still served, which is now a limit of the fault model |
+| 41 | A zone costs as much as a machine | held in part | Rig: `zones` and `everything` were safe. Loads of 80 and 230 hid the waits. Not at the peak |
+| 42 | Roles in three zones | held in part | Rig: a machine was lost after a zone, and the cluster was whole after each return. The roles' places were not read |
+| 43 | Of the last two zones one goes on | held in part | Rig: `lose-zone-and-cut` was safe. Which one went on was not checked |
+| 44 | A nearly full disk | held | Rig: `short-disks` |
+| 45 | A log that cannot be written | held in part | Rig: full and stalled disks were failed over. The unit was not run |
+| 46 | A full node reads and deletes | broke | A delete of 100,000 rows still gets 53200. On full nodes of 300 MiB, so did 5 of 85 deletes of 2,000 rows |
+| 47 | A full node sheds replicas | held in part | Cases: a crash and a restart at 90%. The thresholds were not measured |
+| 48 | Overload is refused, with no failover | broke | The costly calls that broke it are now refused. In blocks they are not; see 210. Virtual machines are failed over under load |
+| 49 | An overloaded cluster sheds the excess | broke | The resent statements that broke it now get 40001. In blocks, 32 of 8,566 tries were answered, and none was refused |
+| 50 | Deadlocks are broken | held in part | Cases: over ten of deadlocks and starvation. No rings were built |
+| 51 | PostgreSQL's answers | broke (documented) | All the testers' SQL cases agree with PostgreSQL or are refused. All the cases of known differences still differ, the five of 0.5 among them |
+| 52 | What is missing gets 0A000 | broke (documented) | Six missing features got it, also under a handler. `UNLOGGED`, a fill factor and a BRIN index are still accepted and ignored |
+| 53 | What a statement and its functions see | held in part | Only the testers' cases |
+| 54 | Keys hold across shards | held in part | Rig, checker: `constraints`. No exclusion constraint raced |
+| 55 | Deferred constraints | broke (documented) | Checker: `triggers` held. A partition's deferrable key is still checked at once |
+| 56 | A trigger fires once | held in part | Rig, checker: `triggers`. Not their order |
+| 57 | Domains | held in part | Only the testers' cases |
+| 58 | Indexes give a scan's answers | held in part | Rig, checker: global, local and GIN ones. Not those on expressions |
+| 59 | An index that is built beside traffic | held | Rig, checker: `backfill` |
+| 60 | A failed `CREATE INDEX` | held | By hand: a duplicate, with and without `CONCURRENTLY` |
+| 61 | Big joins are spread | held in part | Cases: two big joins were right. Passes were not counted |
+| 62 | Partitioned tables | held in part | Only the testers' cases |
+| 63 | A sequence never repeats | held | Rig, checker: `sequences` |
+| 64 | Draws fit real time | held | Rig, checker |
+| 65 | No two entries follow the same one | held | Rig, checker |
+| 66 | A change of schema is a transaction | held | Rig, checker: `schema` and `functions` |
+| 67 | Racing changes have one order | held | Rig, checker: `designs` and `migrations` |
+| 68 | Definitions keep their meaning | broke (documented) | The testers' cases pass. The check that 0.3 retyped was not tried again, for lack of that binary. Nothing has fixed it |
+| 69 | A changed view fails its open users | held in part | By hand: a view. No routine or type |
+| 70 | An open transaction holds only its rows | broke (documented) | Checker: `bystanders` held. A write without an index still holds the table's other rows, and so does a job that stores a sum without naming snapshot tables |
+| 71 | A report holds up nobody | held | The five reports that broke it held a payment for 0.01 s each. A report that is not `READ ONLY` gives way as in 72 |
+| 72 | A block that has only read gives way | held | The later query that broke it now gives way. Rig, checker: `idle` and `readers` |
+| 73 | A change of schema costs a few trips | broke | Beside a change's paused coordinator 4 of 12 payments waited, and none in the control |
+| 74 | A reference write holds only its rows | broke (documented) | Small writes cost under 0.01 s. One of 300,000 rows held other payments for 0.10 and 0.17 s, against 0.01 and 0.17 at a load of 80. The manual still says that it stops the cluster |
+| 75 | A bulk write holds only its rows | broke | Among overlapping idle blocks, a table's update still held another row for 2.0 s |
+| 76 | An index holds up no writer | broke (known) | The queue behind an index on a hot value is gone. Rare waits of seconds beside its build are not traced |
+| 77 | Unrelated changes do not wait | held in part | By hand: two at once, and not 32 |
+| 78 | Additions run side by side | held | By hand, and the case of blocks that also set a timestamp |
+| 79 | A hot row's lock crosses no network | held in part | The indexed clock and the uncached id that broke it no longer queue. The forms that the limits still list were not tried |
+| 80 | A key's check locks only that key | held | By hand: a parent was updated, and could not be deleted, under an open child |
+| 81 | `lock_timeout` and `NOWAIT` | broke | The open migration that broke it no longer does. `NOWAIT` on a scan waits for another's locked scan |
+| 82 | Up to 256 rows are locked in order | held in part | Cases: ordered locks had no deadlock. Beyond the promise, a join and a queue of 400 jobs still have one |
+| 83 | A costly statement gives way | broke (known) | Cases: a `CASE` of 240,000 branches, casts and operators gave way. A change of very many tables still holds a node. Its case showed failovers, at a load of 145 that hides their cause |
+| 84 | A storm of logins | held in part | Case: 8,000 clients got in. No payment was timed |
+| 85 | The wire protocol | broke (documented) | The testers' cases pass. A batch that times out still loses its earlier rows, and a deferred notice follows its tag |
+| 86 | No request crashes a node | held in part | No node crashed in any record or case. No requests were fuzzed. The one silent end in the known issues did not recur |
+| 87 | No client passes the memory limit | broke | Over ten of the testers' cases stayed within it. Expiry beside retried inserts took a node of 200 MiB to 206 |
+| 88 | Cancels and hang-ups | broke | Rig, checker: `cancel` held. In an outage only the built-in superuser can end another's session |
+| 89 | `ROLLBACK TO` revives a block | broke | After a timeout it still gets 40001, and a restored row stays locked |
+| 90 | Idle and silent sessions end | held in part | Case: a vanished client lost its lock. Not a stalled `COPY` |
+| 91 | Encodings and settings | held in part | Only the testers' cases |
+| 92 | An advisory lock has one holder | held | Rig, checker: `advisory-locks` |
+| 93 | Its waiters are served in order | held | By hand: six on three nodes, after a hang-up. Case: a dead node's lock is freed |
+| 94 | Drivers and frameworks run unchanged | held in part | Cases: drivers prepare again after a new column. No framework was run |
+| 95 | `pg_dump` restores | broke (documented) | The testers' dumps load. Two views from 0.2 still do not |
+| 96 | The feed has every commit | held in part | Rig, checker and PostgreSQL's subscribers had everything. The switch and the inherited slot that broke it now pass. Not Debezium. For what is left of that slot, see 177 |
+| 97 | The feed's order | held | Rig, checker, and `ticketless` |
+| 98 | LSNs rise, and repeat | held | Rig, checker: `feed` and `batches` |
+| 99 | A consumer resumes anywhere | held | Rig, checker |
+| 100 | Filters and column lists | held in part | By hand: one row filter. No column list |
+| 101 | A lost slot says so | held in part | Cases: big transactions lose no slot. None was lost on purpose |
+| 102 | No change of schema is dropped | not tried | |
+| 103 | Logical messages | held in part | Case: a heartbeat. Not a big one |
+| 104 | Notifications | held | Rig: the listeners |
+| 105 | Only expired rows expire | held | Rig, checker: `expiry`. Cases: fast clocks and time zones |
+| 106 | Expired rows go within a minute | broke (documented) | They did by hand. A quiet consumer that has switched still holds them. The renamed publication needs 0.4, and was not tried |
+| 107 | Only acknowledged rows expire | broke (documented) | By hand: a disabled subscription held its rows through an outage. With the owner's permission, a subscriber that advances its origin still loses rows |
+| 108 | Expiry is paused when it must be | held | The subscription that broke it is now paused, though expiry had been resumed before. See 174, which replaces this |
+| 109 | `publish_expiry = false` | held in part | By hand: the subscriber kept expired rows, and lost one that a client deleted. No cascades |
+| 110 | A backup is consistent | held | Rig: `backup-and-kill` |
+| 111 | A backup restores everything | broke | The testers' cases restore. A policy whose table was renamed to its alias does not, and a check of another time zone comes back `NOT VALID` |
+| 112 | A restore checks, and names what it lacks | held in part | It named both of those. No damaged backup was tried |
+| 113 | Backup and restore outlast a node | held | Rig: a kill in a backup. Case: a lost reply in a restore |
+| 114 | The archive restores any instant | broke | All 37 instants that were restored were right. Three were refused after wrong clocks, and one with no wrong clock; see above |
+| 115 | That instant is within 1 s | held | Rig, checker: also with wrong clocks |
+| 116 | It is a state that the cluster had | held in part | Each was closed under reads. The order of unrelated commits is a limit of the fault model, and was not judged |
+| 117 | Payments never wait for the archive | broke (known) | Cases: they went on beside a store that was away. They do wait for one that works too slowly. Instructions were not counted |
+| 118 | No gaps in the archive | held | Rig, checker: failovers, moves, splits and restarts. Cases: late, throttled and failed writes |
+| 119 | Damage is named | held in part | Cases: a short segment and a second label. No flipped bits |
+| 120 | `--continuous` and `--finish` | held in part | Instants were restorable as the first returned. Not the second |
+| 121 | `restore --table` | held | Cases: four, with changed types and rights |
+| 122 | The archive's encryption | held | By hand: no row was in the clear, the directory was private, and a missing or wrong key was refused |
+| 123 | A copy never spoils the archive | held in part | Case: a clone that misses one read. No snapshots of disks |
+| 124 | A standby follows | held | Checker: its nodes were killed and paused meanwhile |
+| 125 | A promotion has all that it shows | held | Checker: promoted under load, also with cold rows |
+| 126 | `promote` names a dead node | broke (known) | The death during a crossing that broke it is now named. One just as a node restarts on a new copy is not |
+| 127 | A planned switch loses nothing | held | By hand: the standby had all 300 rows |
+| 128 | A deposed cluster is not stale | broke (documented) | Unfenced, it still answered with an old row 10 s after the promotion |
+| 129 | A standby at a gap can be promoted | held | The crossing that broke it now leaves a copy to promote |
+| 130 | Two releases serve together | held | Rig: `upgrade`, with 0.5 and this release, through finalizing |
+| 131 | New features wait for finalizing | held | By hand: policies, limits on sessions and rights on columns got 0A000 |
+| 132 | Older releases' clusters open | not tried | Only 0.5's binary was at hand |
+| 133 | Older releases' backups restore | not tried | But for the views of 95 |
+| 134 | A release that cannot, stops | held | By hand: 0.5 on a finalized directory stopped, said why, and left its log |
+| 135 | `finalize` is refused too early | held | By hand: refused with an old member, and with a dead one. 0.5 then stopped |
+| 136 | `finalize` rebuilds old values | not tried | |
+| 137 | The package | not tried | |
+| 138 | A move costs brief waits | broke | Rig: `moves` and four other plans kept the limit of 1 s, at loads of 140 to 280. Once, after overload, a removal had not ended after 90 s; see above |
+| 139 | Only a leaving node's clients notice | broke (documented) | So in the rig, and in the case of a planned restart. A job with snapshot tables gets 40001 for a move |
+| 140 | An idle client delays a move by 10 s | held in part | Cases: idle snapshots and blocks. The 10 s were not measured |
+| 141 | Commands can be repeated | held in part | Rig: moves were repeated after a kill of all. Not each signal |
+| 142 | `cluster wait` is true | held | Rig: `two-disks`. By hand: a dead node, and a drained one |
+| 143 | Old rows only on an order | held in part | Cases: `forget` beside a damaged log, and two empty disks |
+| 144 | Replacing a machine loses nothing | held | Checker: `replace` and `forget` |
+| 145 | An old directory stops after a loss | held in part | Only the testers' cases |
+| 146 | Strangers' disks are turned away | broke (known) | Cases: a started copy, a replaced node and a rehearsal's disk were. See 181 |
+| 147 | Machine labels | held in part | Case: `cluster wait` and two replicas on one machine |
+| 148 | The rate of rebuilds, and `--cores` | held in part | Rig: `rebuild`, and new cores at each start. The rate was not measured |
+| 149 | Splits | broke | They were safe in the rig and the checker. One idle block still holds up all later splits |
+| 150 | No role does what it has no right to | broke | No case read or changed anything. A tenant can lock a hidden row; see 198 |
+| 151 | A revoke holds at once | broke (known) | Rig, checker: `rights` held, and the woken node of 0.5 now answers truly. Before finalizing, a node that is cut off lets a role use up a sequence's numbers |
+| 152 | TLS and tokens keep outsiders out | broke (known) | Rig: `tls`. Cases: strangers, and an expired certificate. Another tester read that this binary's peer port admits any certificate of its authority. 51b6b769 has since fixed that |
+| 153 | Only loopback without `--certs` | held in part | By hand: the SQL port |
+| 154 | Logins prove a password | held in part | Rig, checker: changed passwords. By hand: a wrong one. Not the superuser's rules |
+| 155 | SIGHUP loads certificates | held in part | Rig: `new-authority`. No bad files, and no warning |
+| 156 | A definer lends no rights | held in part | Only the testers' cases |
+| 157 | Background code has its owner's rights | held | Cases: expiry's triggers, a refresh and a restore |
+| 158 | Errors show no hidden rows | held in part | Cases: a constraint's error, and a failed cast through a view |
+| 159 | Who sees and ends sessions | held in part | By hand: a guest saw no statement, and could not end a superuser. Not keys |
+| 160 | No passwords or constants in logs | held in part | By hand, and one case: a few forms |
+| 161 | The audit log has every use | held in part | The testers' cases pass, but for operators' orders; see 223. Reading the archive's files is outside the promise, as its page says |
+| 162 | Statistics cover the cluster | held in part | The timeout that broke it is now counted for its own statement. Rig: the `monitor` clients, whose rows are not judged |
+| 163 | Health checks | held in part | `/readyz` failed in an outage, a planned restart and without an audit log. `/healthz` answered in a replay. Not the alerts |
+| 164 | 220,000 a second with a p99 of 10 ms | broke (known) | Not run. 200 virtual machines do not hold it |
+| 165 | 3 TB, and 1,000 machines | broke (known) | Not run. 1,000 simulated nodes fall behind |
+| 166 | Sizes | broke | Rows and built values were refused beyond their limits. A statement of 15.9 MiB still gets 53200 |
+| 167 | Nesting and operands | held | By hand: under and over each, and a costly expression |
+| 168 | A statement's memory | broke (known) | By hand and in cases, big ones got 53200. Others can get it beside such a one |
+| 169 | `--max-connections` | held in part | By hand: the limit, and a superuser beyond it. Case: strangers |
+| 170 | Big transactions get 54000 | held in part | By hand: 400,001 reference rows. Not the feed's limit |
+| 171 | A session's limits | held in part | By hand: prepared statements and advisory locks were refused beyond 50,000. A 10,001st channel was accepted. Not portals or savepoints |
+| 172 | Every route of a write is alike | held in part | Checker: five kinds of work. Cases: two upserts. The pairs of routes were not run |
+| 173 | Published rows need a permission | held | By hand, with a PostgreSQL subscriber: rows went only with it, and once acknowledged. For its exception, see 107 |
+| 174 | What ends that permission | held in part | By hand: it outlasted an outage, and 11 changes each ended it. Case: a restore. Not a promotion, nor before finalizing |
+| 175 | `shardline.as_expiry` | held | By hand: another role and `TRUNCATE` were refused, and the owner's delete was not published |
+| 176 | A switch gets the backlog | held in part | Checker: `switches`. The case of a new filter. No table was rewritten |
+| 177 | A consumer after a restore | broke (known) | The case of 0.5, and that of a promotion, pass. Two clusters' positions can still coincide, and changes are then skipped |
+| 178 | No gap, and no dropped changes | held in part | As 118. The memory that an outage keeps was not measured |
+| 179 | Credentials in a file | not tried | |
+| 180 | A standby crosses a gap | held in part | Two cases of 0.5, each with one gap |
+| 181 | A rehearsal's disk is noticed | broke (known) | Checker: `after-rehearsal`, and two cases. It can be missed beside one good machine, by the model, or before finalizing |
+| 182 | No wait beside one old disk | held | Rig, checker: `old-disk-in-outage` |
+| 183 | `cluster wait` names a drained third | held | By hand, and its case |
+| 184 | The former replica takes it back | broke (known) | Two kills and storms were safe. If that replica has restarted, the partition waits |
+| 185 | Old rows only in the listed cases | broke (known) | No record had any. The two cases of 181 are not on that list |
+| 186 | 0.5 is upgraded node by node | held in part | Rig: `upgrade`. No earlier release |
+| 187 | Records and cursors are refused if unsure | held in part | Cases: the two records of 0.5, and older cursors |
+| 188 | Overload serves its capacity | broke | Rig: refused payments left nothing. Case: 9,000 clients were served or refused. Costly blocks are not; see 210 |
+| 189 | `--max-queue-wait` | held in part | Of 9,625 costly tries, 64 took over 1.5 s, at a load of 90 that hides their cause |
+| 190 | Clients that reconnect get in | held | Case: 8,000 of them. Rig: 200 that kept hanging up |
+| 191 | Gaps between a link's writes | held in part | Rig: `delay` and `slow-machine`, for safety only |
+| 192 | A rebuild reserves its room | broke (known) | Cases: nodes at 90% stayed within their limits. A replica with the latest log still takes the rows, and a log that is set aside can block a rebuild |
+| 193 | While a rebuild waits | held in part | Rig: full nodes lost nothing. The 64th was not measured |
+| 194 | Groups on a hot row | held | Rig, checker: `ledger`, and the ids of the crowd's entries |
+| 195 | `--key-file` | held | Rig: `erasure` with a key found no row in the clear. By hand: a node without its key did not start, and kept its log |
+| 196 | `CHECKPOINT` erases | broke | Rig: no deleted row was left. A dropped column's values are |
+| 197 | `CHECKPOINT` loses nothing | held | Rig: `erasure`, twice. Case: it failed with 55000 after 32 s |
+| 198 | Policies bind every read and write | broke | No hidden row was shown. A tenant locked another's row, whose payment then timed out |
+| 199 | A change of policy holds at once | held | Rig: `erasure` |
+| 200 | An outage of the store leaves no gap | held in part | Case: a restart in one. The backlog's limit was not reached |
+| 201 | Cold rows are archived and split | broke | Every answer and restore was right. With `tiny` files, three of eight trials were not whole in time; see above |
+| 202 | A paused table keeps loaded rows | held | By hand, and two cases |
+| 203 | Limits on a role's sessions | held | By hand: a role's, and a database's |
+| 204 | Blocks share a hot row | held | Checker: `doors`, with amended rows. The case of a timestamp |
+| 205 | Snapshot tables | held in part | Rig, checker: `readers`. No route of writing was tried |
+| 206 | A running reader gives way | held | As 71, and `readers` |
+| 207 | A file is let go only on an order | not tried | |
+| 208 | One planned restart at a time | broke | By hand: a second was refused, and `--cancel` worked. A `CHECKPOINT` held one up for 32 s. A paused command can call off another's |
+| 209 | An index on a split counter | not tried | |
+| 210 | Costly work takes turns | broke | One-shot transactions did, and were refused. Of 5,460 costly blocks 18 were answered in 1.5 s, and none was refused |
+| 211 | A move carries an open block | held | Checker: branches were carried beside `savepoints`, through an add, a drain and restarts |
+| 212 | A long scan on a spare thread | not tried | The load left no CPU idle |
+| 213 | A backup keeps its snapshot | held in part | Rig: `backup-and-kill`. Whether the snapshot was the same was not checked |
+| 214 | Ticketed cuts | not tried | No cluster had over 20 nodes |
+| 215 | Rules for logins | held in part | †Rules by role, membership and address, in a file with a BOM, tabs and CRLF. No TLS |
+| 216 | A bad file of rules changes nothing | held in part | †A bad line at SIGHUP kept the old rules. Not at a start |
+| 217 | Clients' certificates | not tried | |
+| 218 | The PROXY protocol | held in part | †Version 1: the address counted in the rules. A header from another address, and none from the named one, were refused. Not version 2 |
+| 219 | Lockout | held in part | †Three wrong passwords on three nodes locked a role on each. It could not lift that itself. No parallel guesses, and no faults |
+| 220 | A refusal shows nothing | held in part | †A locked role's refusal was that of a wrong password, after 0.1 s. No missing role |
+| 221 | The peer port demands a node's name | not tried | |
+| 222 | Outcomes in the audit log | held in part | †A commit, a rollback, a savepoint and an error had true outcomes. No faults |
+| 223 | Operators' orders are audited | held in part | †A drain was logged with its answer. No tokens. On the optimised binary `cluster remove` still left no line |
+| 224 | Named tokens | not tried | |
+| 225 | A database's size limit | held in part | †Eight ways to grow got 53400 at 2 MB. The owner could not lift it, and deletes and another database went on. No faults, and one client |

@@ -38,3 +38,23 @@ With no fault we could not bring the machines' refusals on. 24 nodes at Kestrel'
 
 So slow round trips alone are not the cause. The machines also began 75 epochs a second, and a row's last agent is learned again after each. No cure was tried, for lack of a case to try it on.
 The log [now names the table](../docs/using/overload.md#which-rows-refuse-work) whose rows refuse.
+
+## 1,000 nodes
+
+    run -w kestrel-households -D households=250 --zones 3 --variant production --nodes 1000 --riders 1000000 --clients 100 \
+        --timeout-ms 1500 --seconds 6 --ramp 1 --warmup 2 --fault kill@3-6:zone-2 --seed 1 --progress
+
+The goal was 10 s before the loss. A simulated second takes about 6 CPU-minutes and 3 GB, so this run has 3. It was stopped after 55 minutes and 28 GB, while it drained.
+So **its books are unchecked, and it has no latencies.** The figures are from its progress lines. The build had stacks of 4 MiB, or it would not have fitted under `ulimit -v`.
+
+The commits are those with events, which are 95% of the load, or 1,045 thousand a second.
+
+| Seconds | Thousands of commits a second | Run in shares | Deadlock probes | Clocks that passed their tickets |
+|---|--:|--:|--:|--:|
+| 2.0 to 2.6, catching up | 1,119 | 118 | 276 | Under 77 |
+| 2.6 to 3.6; the zone is lost at 3.0 | 748 | 66 | 415 | At most 110 |
+| 3.6 to 4.6 | 737 | 64 | 661 | 557 |
+| 4.6 to 5.6 | 750 | Under 66 | 543 | 98 |
+
+**It held the load until the loss, and then served 71% of it.** [The last run](noisy-hosts.md#what-is-missed) served 434,000 there. The hot account is now in shares, so it no longer gives way first.
+**What does was not traced.** Tickets were late for one second, but the rate stayed the same when they recovered. The 100,000 connections allow only 750,000 a second at a mean of 133 ms, so the run may have had too few.

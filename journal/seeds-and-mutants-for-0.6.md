@@ -15,7 +15,7 @@ The host had 30 to 290 runnable threads on 32 cores, and the higher figures are 
 
 ## What the seeds found
 
-The aim was 200,000. **Only 13,936 were run,** since the campaign got one to three cores.
+The aim was 200,000. **Only 17,536 were run,** since the campaign got one to three cores.
 
 | Code | Mix | From | Seeds | Failed |
 |---|---|--:|--:|--:|
@@ -23,6 +23,8 @@ The aim was 200,000. **Only 13,936 were run,** since the campaign got one to thr
 | With the first two fixes below | `even` | 61,200,000 | 2,036 | 0 |
 | With all three | `even` | 62,000,000 | 1,200 | 0 |
 | The same | `quick` | 63,000,000 | 2,700 | 0 |
+| 133c3f9a | `quick` | 64,000,000 | 3,000 | 0 |
+| 133c3f9a | `even` | 65,000,000 | 600 | 1 |
 
 | Seeds | What happened | Now |
 |---|---|---|
@@ -31,8 +33,9 @@ The aim was 200,000. **Only 13,936 were run,** since the campaign got one to thr
 | 1300061003615, and 805800000259 in a hunt for mutants | A restored cluster wrote to the gateway of a block that its original had been carrying. The earlier fix only stopped the poll for orphans, and its branch was aborted no sooner for it | Fixed: such branches are aborted as the term begins. The second seed still restores one, and passes |
 | 1205061100591, 805061102340 | A replica lacked a record after its mark, just after an accepted loss | The check was wrong: it went by the archive from before the loss. It now goes by that since |
 | 2000061000729 | A move had not ended after 60 s, with cold rows, chunks of 40 bytes, a delay of 8 ms and shards that stall for 0.2 s | Not traced |
+| 1709065000200, at 133c3f9a | A node still had a file of cold rows 90 s after the tables were dropped | Not traced |
 
-None lost a commit or gave a client a wrong answer. Archived races now end with restores too, and one `CarriedBlocks` seed in twelve restores a carried block.
+None lost a commit or gave a client a wrong answer. Archived races now end with restores too, and 2 of 53 seeds of `CarriedBlocks` restored a carried block.
 
 ## Mutants
 

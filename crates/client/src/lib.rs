@@ -5,6 +5,7 @@
 
 mod failure;
 pub mod feed;
+mod pem;
 mod retrying;
 pub mod wire;
 
@@ -16,7 +17,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{Either, select};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config};
@@ -24,6 +24,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::TlsConnector;
 
 pub use failure::Failure;
+pub use pem::{read_file, read_pem};
 pub use retrying::RetryingConnection;
 use wire::Wire;
 
@@ -45,6 +46,12 @@ pub struct Target {
     /// Require TLS, and trust the certificates signed by this authority
     #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// With --ca: a client certificate, for a node whose rules ask for one
+    #[arg(long, env = "PGSSLCERT", value_name = "FILE")]
+    ssl_cert: Option<PathBuf>,
+    /// That certificate's private key, if it is in another file
+    #[arg(long, env = "PGSSLKEY", value_name = "FILE")]
+    ssl_key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -85,18 +92,21 @@ impl Cluster {
         let mut roots = rustls::RootCertStore::empty();
         if let Some(path) = &target.ca {
             login.ssl_mode(SslMode::Require);
-            let certificates = CertificateDer::pem_file_iter(path)
-                .with_context(|| format!("could not read {}", path.display()))?;
-            for certificate in certificates {
-                roots.add(certificate?)?;
-            }
+            read_pem(path)?.into_iter().try_for_each(|it| roots.add(it))?;
         }
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = rustls::crypto::ring::default_provider().into();
         let tls = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+            .with_root_certificates(roots);
+        let tls = match target.ssl_cert.as_ref().filter(|_| target.ca.is_some()) {
+            Some(path) => {
+                let key = read_pem(target.ssl_key.as_ref().unwrap_or(path))?.remove(0);
+                tls.with_client_auth_cert(read_pem(path)?, key)
+                    .with_context(|| format!("could not use {} with its key", path.display()))?
+            }
+            None => tls.with_no_client_auth(),
+        };
 
         let addresses = target.endpoints.iter().flat_map(|Endpoints { host, ports }| {
             ports.clone().map(move |port| match host.contains(':') {

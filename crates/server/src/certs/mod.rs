@@ -11,7 +11,6 @@ mod peer_verifier;
 mod reload;
 mod tokens;
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -23,12 +22,12 @@ use parking_lot::Mutex;
 use peer_verifier::PeerVerifier;
 pub use reload::Credentials;
 use rustls::client::Resumption;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use shardline_client::{read_file, read_pem};
 use shardline_postgres::Tls;
 use shardline_sql::SqlEngine;
 pub use tokens::{Right, Tokens, add_token, withdraw_token};
@@ -51,20 +50,6 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 
 fn read(dir: &Path, name: &str) -> Result<String> {
     read_file(&dir.join(name))
-}
-
-fn read_file(path: &Path) -> Result<String> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("could not read {}", path.display()))?;
-    Ok(text.replace('\u{FEFF}', ""))
-}
-
-/// At least one.
-fn read_pem<T: PemObject>(path: &Path) -> Result<Vec<T>> {
-    let all: Result<Vec<T>, _> = T::pem_slice_iter(read_file(path)?.as_bytes()).collect();
-    // The parser's own message may quote the file, which may be a key.
-    (all.ok().filter(|all| !all.is_empty()))
-        .with_context(|| format!("{} is not in PEM form", path.display()))
 }
 
 fn read_certificates(dir: &Path, name: &str) -> Result<Vec<CertificateDer<'static>>> {
@@ -226,6 +211,8 @@ impl NodeCredentials {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use tokio_rustls::{TlsAcceptor, TlsConnector};
 
     use super::*;

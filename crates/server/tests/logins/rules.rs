@@ -11,7 +11,7 @@ use rcgen::{
 use shardline_oracle::Reference;
 
 use super::Files;
-use crate::harness::{Cluster, ask, eventually, fail, shardline};
+use crate::harness::{Cluster, ask, eventually, fail, shardline, succeed};
 use crate::wire::{Wire, with_length};
 
 const SETUP: [&str; 9] = [
@@ -156,6 +156,27 @@ fn second_node(files: &Files, cluster: &Cluster) -> Command {
     node.current_dir(&files.0).args(["node", "--certs", ".", "--hba-file", "hba.conf"]);
     node.args(["--port", &cluster.sql_port(1).to_string()]);
     node
+}
+
+#[test]
+fn a_backup_and_a_restore_present_a_client_certificate() {
+    let files = Files::new();
+    files.certify("admin", &files.authority("clients"), |it| {
+        it.distinguished_name.push(DnType::CommonName, "shardline");
+    });
+    let [source, target] = [(); 2].map(|()| files.start(&[("--ssl-ca-file", "clients.pem")], &[]));
+    source.connect(0).batch_execute("CREATE TABLE t AS SELECT 7").unwrap();
+    let mut restored = target.connect(0);
+    let pem = fs::read_to_string(files.path("admin.pem")).unwrap();
+    files.write("admin.pem", &format!("\u{FEFF}{}", pem.trim().replace('\n', "\r\n")));
+    for (verb, cluster, flag) in [("backup", &source, "--to"), ("restore", &target, "--from")] {
+        files.reload(cluster, "hostssl all all all cert");
+        let mut tool = shardline();
+        tool.current_dir(&files.0).args([verb, &cluster.sql_address(0), flag, "saved"]);
+        assert!(fail(tool.env("PGSSLROOTCERT", "ca.pem")).contains("valid client certificate"));
+        succeed(tool.env("PGSSLCERT", "admin.pem").env("PGSSLKEY", "admin.key"));
+    }
+    assert_eq!(ask(&mut restored, "TABLE t"), "7");
 }
 
 #[test]

@@ -130,6 +130,30 @@ fn a_lock_ends_by_itself_and_holds_again_after_each_node_has_failed() {
 }
 
 #[test]
+fn a_lock_and_the_failures_before_it_outlast_a_restart_of_each_node_in_turn() {
+    let cluster = Cluster::start(3);
+    cluster.connect(0).batch_execute(SETUP).unwrap();
+    let restart_in_turn = |check: &dyn Fn(u16)| {
+        for dead in 0..3 {
+            let other = (dead + 1) % 3;
+            cluster.kill(dead);
+            eventually("the cluster serves", || log_in(&cluster, other, "gate", "secret").is_ok());
+            check(other);
+            cluster.restart(dead);
+            cluster.wait();
+            check(dead);
+        }
+    };
+    guess(&cluster, &[0, 1]);
+    restart_in_turn(&|node| eventually("the role gets in", || is_let_in(&cluster, node)));
+    guess(&cluster, &[2]);
+    assert!(!is_let_in(&cluster, 0));
+    restart_in_turn(&|node| assert!(!is_let_in(&cluster, node), "on node {node}"));
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT shardline_unlock_role('ann')"), "t");
+    restart_in_turn(&|node| eventually("the role gets in", || is_let_in(&cluster, node)));
+}
+
+#[test]
 fn the_settings_are_checked_and_survive_a_dump_and_a_backup() {
     let [source, dumped, restored] = [(); 3].map(|()| Cluster::start(1));
     let mut admin = source.connect(0);

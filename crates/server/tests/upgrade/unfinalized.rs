@@ -65,6 +65,9 @@ fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
         "ALTER TABLE t FORCE ROW LEVEL SECURITY",
         "ALTER ROLE tenant BYPASSRLS",
         "ALTER ROLE tenant CONNECTION LIMIT 1",
+        "ALTER ROLE tenant SET shardline.failed_login_attempts = 3",
+        "ALTER ROLE tenant SET shardline.password_lock_time = '1h'",
+        "ALTER DATABASE shardline SET shardline.max_size = '1GB'",
         "GRANT SELECT (id) ON t TO tenant",
         "CREATE VIEW v WITH (security_barrier) AS TABLE t",
     ] {
@@ -78,4 +81,27 @@ fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
         assert_eq!(ask(client, &format!("BEGIN; INSERT INTO t VALUES (-{id})")), "42501");
         client.batch_execute("ROLLBACK").unwrap();
     }
+}
+
+/// The previous release stores any setting with a dot in its name, and could not count a password.
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_lockout_that_the_previous_release_has_stored_begins_with_finalizing() {
+    let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
+    let setup =
+        "CREATE USER ann PASSWORD 'x'; ALTER ROLE ann SET shardline.failed_login_attempts = 1";
+    cluster.connect(0).batch_execute(setup).unwrap();
+    let is_let_in = |node, password: &str| {
+        let mut config = postgres::Config::new();
+        config.host("127.0.0.1").port(cluster.sql_port(node)).dbname("shardline");
+        config.user("ann").password(password).connect(postgres::NoTls).is_ok()
+    };
+    for node in [1, 2, 0] {
+        cluster.kill(node);
+        restart(&cluster, node, Path::new(PROGRAM));
+        cluster.wait();
+        assert_eq!(["guess", "x"].map(|it| is_let_in(node, it)), [false, true]);
+    }
+    cluster.run(&["finalize"]);
+    assert_eq!(["x", "guess", "x"].map(|it| is_let_in(1, it)), [true, false, false]);
 }

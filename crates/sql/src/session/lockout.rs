@@ -2,7 +2,8 @@
 //!
 //! Only the primary of the system partition counts, so to guess on many nodes gains nothing. It is asked
 //! after a proof has been checked and before the client is answered, so neither does guessing in
-//! parallel. The counts are in memory: a failed login writes nothing, and a new primary starts afresh.
+//! parallel. The counts are in memory, so a failed login writes nothing. Any shard may be the next primary,
+//! so each is told of every failure that counts, and one that starts asks the other nodes for theirs.
 //!
 //! A right password resets no count. Otherwise each login of an application would buy more guesses.
 
@@ -10,7 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
+use shardline_transaction::Client;
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
@@ -18,13 +22,17 @@ use super::rows::Operation;
 use super::{Request, Sessions};
 use crate::access::Role;
 use crate::catalog::Oid;
-use crate::error;
+use crate::{SqlEngine, error};
 
 /// For so long a shard takes a role for locked without asking again, however many logins it gets.
 const REFUSAL_SPAN: Duration = Duration::from_secs(1);
+/// A shard that starts asks so many nodes, and again at longer and longer pauses until most have answered.
+const NODES_ASKED: usize = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Since cluster version 6.
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Copy, Deserialize, Serialize)]
 pub struct PasswordAttempt {
     /// A job may be run twice.
     id: u64,
@@ -43,12 +51,22 @@ pub enum Lockout {
     Locked,
 }
 
+/// A wrong password, as another shard remembers it. Since cluster version 6.
+#[derive(Deserialize, Serialize)]
+pub(super) struct PastFailure {
+    role: Oid,
+    id: u64,
+    age: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Lockouts {
     /// Each role's latest failures, the oldest first.
     failures: BTreeMap<Oid, VecDeque<(u64, Instant)>>,
     /// When this shard last learned that a role is locked.
     refusals: BTreeMap<Oid, Instant>,
+    /// When each role's lock was last lifted.
+    lifts: BTreeMap<Oid, Instant>,
 }
 
 impl Lockouts {
@@ -57,6 +75,10 @@ impl Lockouts {
         let failures = self.failures.entry(role).or_default();
         let is_recent = |(_, time): &(u64, Instant)| now - *time < lock_time;
         let is_full = |failures: &VecDeque<_>| failures.len() >= most_failures as usize;
+        // Those that were recalled may include some that the primary had dropped as too old.
+        if let Some(&(_, last)) = failures.back() {
+            failures.retain(|(_, time)| last - *time < lock_time);
+        }
         if is_full(failures) && failures.back().is_some_and(is_recent) {
             return Lockout::Locked;
         }
@@ -70,6 +92,51 @@ impl Lockouts {
     pub fn lift(&mut self, role: Oid) {
         self.failures.remove(&role);
         self.refusals.remove(&role);
+        self.lifts.insert(role, Instant::now());
+    }
+
+    pub fn past_failures(&self) -> Vec<PastFailure> {
+        let all = self.failures.iter().flat_map(|(&role, failures)| {
+            failures.iter().map(move |&(id, time)| PastFailure { role, id, age: time.elapsed() })
+        });
+        all.collect()
+    }
+
+    fn recall(&mut self, PastFailure { role, id, age }: PastFailure, asked_at: Instant) {
+        let is_lifted = |time| self.lifts.get(&role).is_some_and(|&lift| time <= lift);
+        let Some(time) = asked_at.checked_sub(age).filter(|&it| !is_lifted(it)) else { return };
+        let failures = self.failures.entry(role).or_default();
+        if failures.iter().all(|it| it.0 != id) {
+            failures.insert(failures.partition_point(|it| it.1 <= time), (id, time));
+        }
+    }
+}
+
+/// Run it on every shard that starts.
+pub async fn recall_lockouts(engine: SqlEngine, client: Client) {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        client.sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause + pause / 4);
+        let is_known = client.cluster_version() >= ClusterVersion::RELEASE_0_6;
+        let Some(sessions) = engine.sessions().filter(|_| is_known) else { continue };
+        let mut others = client.nodes();
+        others.retain(|&it| it != client.node());
+        let asked =
+            others.choose_multiple(&mut rand::rng(), NODES_ASKED).copied().collect::<Vec<_>>();
+        // Each answer counts as it comes, since this shard may be the primary before a silent node is given up.
+        let ask = async |node| {
+            let asked_at = Instant::now();
+            let failures: Vec<PastFailure> =
+                sessions.ask_node(node, &Request::PastFailures).await?;
+            failures.into_iter().for_each(|it| sessions.lockouts.borrow_mut().recall(it, asked_at));
+            Some(())
+        };
+        let answers = join_all(asked.into_iter().map(ask)).await;
+        let is_alone = client.nodes() == [client.node()];
+        if is_alone || answers.iter().flatten().count() * 2 > answers.len() {
+            return;
+        }
     }
 }
 
@@ -95,6 +162,14 @@ impl Sessions {
         })?;
         if lockout != Lockout::Open {
             self.lockouts.borrow_mut().refusals.insert(role, asked_at);
+        }
+        if !is_right && lockout != Lockout::Locked {
+            // The client's answer does not wait for this, or its time would show that the role exists.
+            let sessions = self.clone();
+            self.spawn(async move {
+                let request = Request::CountPassword(attempt);
+                sessions.ask_all::<()>(sessions.nodes_for(None), &request).await;
+            });
         }
         Ok(lockout)
     }

@@ -34,7 +34,7 @@ pub use cursors::{Cursor, Cursors};
 pub use database_counts::DatabaseCounts;
 pub use local::{LocalReply, LocalRequest};
 pub use lock_queues::LockQueue;
-pub use lockout::Lockout;
+pub use lockout::{Lockout, recall_lockouts};
 pub use notify::{Commit, Notification};
 pub(crate) use queue::{KeyKind, Lock, LockKey};
 pub(crate) use registry::Request;

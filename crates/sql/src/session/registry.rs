@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use rustc_hash::FxHashMap;
@@ -121,6 +121,10 @@ pub(crate) enum Request {
     MeasureDatabases(BTreeMap<Oid, Vec<shardline_store::Space>>),
     /// The sums of those, each with its limit. Since cluster version 6.
     DatabaseSizes(BTreeMap<Oid, (u64, u64)>),
+    /// A wrong one that the primary has counted. Since cluster version 6.
+    CountPassword(super::lockout::PasswordAttempt),
+    /// Answered by the wrong passwords that still count. Since cluster version 6.
+    PastFailures,
 }
 
 impl Sessions {
@@ -282,9 +286,7 @@ impl Sessions {
 
     /// The time of day on each of these nodes that answers.
     pub(crate) async fn clocks(&self, nodes: BTreeSet<NodeId>) -> Vec<(NodeId, i64)> {
-        let ask = async |node| {
-            Some((node, self.ask((node, ShardId::FIRST), &Request::Time, RESPONSE_TIMEOUT).await?))
-        };
+        let ask = async |node| Some((node, self.ask_node(node, &Request::Time).await?));
         join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
@@ -310,6 +312,15 @@ impl Sessions {
             .ok()
     }
 
+    /// For what any of its shards can answer.
+    pub(super) async fn ask_node<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: &Request,
+    ) -> Option<T> {
+        self.ask((node, ShardId::FIRST), request, RESPONSE_TIMEOUT).await
+    }
+
     pub(super) async fn ask_all<T: DeserializeOwned>(
         &self,
         nodes: Vec<NodeId>,
@@ -324,9 +335,7 @@ impl Sessions {
         node: NodeId,
         request: &Request,
     ) -> Option<Vec<T>> {
-        let count_shards = async || {
-            self.ask((node, ShardId::FIRST), &Request::CountShards, RESPONSE_TIMEOUT).await
-        };
+        let count_shards = async || self.ask_node(node, &Request::CountShards).await;
         let count: u16 = count_shards().await?;
         let ask = |shard| self.ask((node, ShardId(shard)), request, RESPONSE_TIMEOUT);
         let answers = join_all((0..count).map(ask)).await.into_iter().collect::<Option<_>>()?;
@@ -398,6 +407,11 @@ impl Sessions {
                 self.lockouts.borrow_mut().lift(role);
                 None
             }
+            Request::CountPassword(attempt) => {
+                self.lockouts.borrow_mut().count(attempt, Instant::now());
+                None
+            }
+            Request::PastFailures => return job::encode(&self.lockouts.borrow().past_failures()),
             Request::Time => return job::encode(&now()),
             Request::Fetch(lease) => return job::encode(&self.fetch_for(lease)),
             Request::Signal { pid, terminates: true } => {

@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options, the measuremen
 and are not rewritten when the code changes. Their figures are those of the commits that they name.
 
 [Bugs](bugs/README.md) has a page for each one that was found in releases 0.2 and 0.3, and what the fixes cost. [The list of promises](promise-list.md) has
-been [checked again](promise-checks.md) since.
+been [checked again](promise-checks.md) since, and so have [the rules, policies and limits](security-check.md) that keep tenants apart.
 
 ## Entries that describe the code
 

@@ -42,7 +42,7 @@ Only the last of these was built. N is the role's limit.
 | In rows of the system partition | N, through failovers too | A stored format, and a synced write for each guess |
 | In the memory of that partition's primary | N for each process that is primary in that time | One request for each login of a role that opts in |
 
-An outsider cannot cause a failover, so the weaker bound was accepted. Rows are the way on if an auditor wants a lock to outlive a restart.
+An outsider cannot cause a failover, so the weaker bound was accepted at first. [Copies on every shard](security-check.md#a-lockout-through-restarts) came later. Rows are the way on if a lock must outlive an outage of all nodes.
 
 Four things would each have undone it:
 

@@ -9,7 +9,7 @@ In the rig's `schema`, a payment with a `NOTIFY` waited 1.1 to 1.4 s as a paused
 Its steps were timed in a release build, with `--acts pause`, at a load of about 80 on 32 cores. In the slowest that no failover explains, most of the time passed on the payment's own node:
 in finding its coordinator, and in runs of its step that awaited no partition for long.
 
-A node decodes each new schema as it is first needed (`stamped_database`, in `sql/src/engine.rs`). That yields, and each session that comes meanwhile begins a load of its own. One paused job goes on in each turn,
+A node decodes each new schema as it is first needed (`stamped_database`, in `sql/src/engine/schemas.rs`). That yields, and each session that comes meanwhile begins a load of its own. One paused job goes on in each turn,
 so they all end late. Of 39,858 loads, 28,984 were thrown away. Those took 75 ms on average, and up to 1.5 s; the others took 9 ms.
 
 A message with a `NOTIFY` runs as a block, so it can meet a new schema three times or more: as it is planned, in its step, and in that step's second run. It also waits, at each of its two steps,

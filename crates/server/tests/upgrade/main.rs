@@ -3,6 +3,7 @@
 
 mod archives;
 mod expiry;
+mod guards;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod subscribing;

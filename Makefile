@@ -10,6 +10,7 @@ COUNT   ?= 200000
 SPREAD  ?= quick
 DEMO    := data/demo
 BINARY  := target/release/shardline
+DEMO_BINARY := target/demo/shardline
 CHECKER := target/release/shardline-checker
 SIMULATOR := cargo run --profile simulation --package shardline-scale-simulator --
 CORES   := $(shell nproc)
@@ -17,7 +18,7 @@ CORES   := $(shell nproc)
 TESTS   := --workspace --locked
 SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
-.PHONY: build build-quick package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
+.PHONY: build build-quick build-demo package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
     test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-training test-faults test-promises \
     soak soak-cold simulate simulate-scale simulate-faults simulate-seeds fuzz build-checker build-bill count test-count lint packages
 
@@ -25,9 +26,13 @@ SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 build: packages
 	scripts/build
 
-# One optimised build, for the demo and the tests.
+# One optimised build, for the tests.
 build-quick: packages
 	cargo build --release --locked
+
+# The same without link-time optimisation, which takes half of that build's time.
+build-demo: packages
+	cargo build --profile demo --locked
 
 # A Debian package in dist/, which is then tried in a scratch root.
 package: build
@@ -40,18 +45,18 @@ image: build
 	packaging/image $(BINARY) dist
 
 # Starts a fresh cluster, runs Kestrel's payments on it, and leaves it running to be explored.
-demo: build-quick stop
+demo: build-demo stop
 	rm -rf $(DEMO)
-	$(BINARY) cluster start --dir $(DEMO) --nodes $(NODES) --base-port $(PORT)
-	$(BINARY) bench 127.0.0.1:$(PORT)-$$(($(PORT) + $(NODES) - 1)) --riders $(RIDERS) --seconds 10
+	$(DEMO_BINARY) cluster start --dir $(DEMO) --nodes $(NODES) --base-port $(PORT)
+	$(DEMO_BINARY) bench 127.0.0.1:$(PORT)-$$(($(PORT) + $(NODES) - 1)) --riders $(RIDERS) --seconds 10
 	@echo
 	@echo "The cluster is still running."
 	@echo "  SQL:      psql -h 127.0.0.1 -p $(PORT) -U shardline shardline"
 	@echo "  Console:  http://127.0.0.1:$$(($(PORT) + 4000))/"
 	@echo "  Stop it:  make stop"
 
-stop: build-quick
-	@if [ -d $(DEMO) ]; then $(BINARY) cluster stop --dir $(DEMO); fi
+stop: build-demo
+	@if [ -d $(DEMO) ]; then $(DEMO_BINARY) cluster stop --dir $(DEMO); fi
 
 test: timed-prepare-tests
 	scripts/nextest run $(TESTS) $(ARGS)

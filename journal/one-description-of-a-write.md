@@ -92,3 +92,39 @@ The guess of 500 lines saved was wrong. The copies were short because each ignor
 - Of the four files that write rows, `access.rs` and `edits.rs` serve the two forms in which edits travel. The index build writes its hidden columns by itself.
 - The update in place and the upsert are still each written twice, compiled and not. They share their checks and effects, but not the order of their locks.
 - An upsert works out the expressions of all its arbiters before it searches any. PostgreSQL stops at the first that has a conflict.
+
+## The review's counts at the end of 0.6
+
+| Count | At `1e39bdb9` | Now | Its goal |
+|---|--:|--:|--:|
+| Lines in `crates/*/src` | 215,724 | 247,016 | About 235,000 |
+| Uses of `RELEASE_0_3`, `_4` and `_5` | 90 | 9 | 10 |
+| Files in `sql` that call `put`, `delete` or `claim_row` | 6 | 4 | 1 |
+| Calls of `check_row`, `publish_put` and `put_event` | 12 | 8 | 3 |
+| Results that are a whole `Tree` | 8 | 0 | 0 |
+| Uses of `is_shadow()` in `transaction` | 14 | 13 | 3 |
+| Files outside `txn/` with an `impl Txn` | 44 | 57 | No more |
+| Files with an `impl Run` | 61 | 68 | No more |
+| Lines of the README and `docs` that link to `journal/bugs` | 103 | 0 | 0 |
+| Lines there of over 240 characters | 129 | 15 | 0 |
+
+Each is a `grep` or a `wc`. Three goals of ten were met. The code grew by 12,000 lines more than planned, and new features still added methods to `Txn` and `Run`.
+The review also counted 73 of 235 imports in `transaction` that point upward. That was not counted again.
+
+## One wire client where there were four: not done
+
+The review hoped to save 300 lines. Read side by side, the four have little in common.
+
+| File | Lines | What it is |
+|---|--:|---|
+| `client/src/wire.rs` | 195 | The asynchronous client, with TLS and logins |
+| `bench/src/link.rs` | 137 | No client of its own. It sends a workload's statements through that `Wire` |
+| `bill/src/client.rs` | 210 | Polled by the thread that also runs the cluster, between its rounds, and allocates nothing once it is warm. About 25 lines read and write the socket |
+| `checker/src/wire.rs` | 272 | Blocking, and apart on purpose, so that it judges the database with other code than the database's tools use |
+
+All four leave the encoding of what they send to `postgres-protocol`. Putting the bill on `Wire` would save about those 25 lines, and add Tokio's polling to every count. So nothing was merged.
+
+## The demo's build
+
+The review timed `cargo build --release` at 287 s, of which 139 went to the last crate and its link-time optimisation. `make demo` now has a profile without that, or debug information, and with 64 units of code for each crate.
+The checker and the bug cases stay on `release`. CI needs that build for `make test-count`, so a second profile would only add to its time.

@@ -22,6 +22,20 @@ before its rebuild, and written to until their logs held nothing older.
 
 Unpacked files are copies, so the nodes go on under a new cluster id. Files that stay in place are covered only by `make test-upgrade` and the simulator.
 
+## Version 6: what cannot be compressed
+Its files were made at `65db2037`, once the formats were frozen and before the release. They add an encrypted log and backup, cold files, and the archive's backlog. None of those can be compressed.
+
+| Archive | First try | Kept | What changed |
+|---|--:|--:|---|
+| `version-6` | 2,501 kB | 356 kB | One node of three is encrypted, and only just before the kill, after a `CHECKPOINT` |
+| `continuous-6` | 1,275 kB | 396 kB | The standby gets its key at a restart, so its log has both kinds of write |
+| `outage-6` | 1,419 kB | 24 kB | The node is killed at its first spill. With tiny files, 12 s of outage had made 544 |
+
+A copy of a cluster does not archive, so the backlog needed a node of its own. The test rewrites its `place` file, so that it goes on as the same cluster. With the backlog's files deleted by hand, the archive got a gap over the test's instant.
+Its archive is at `/proc/self/cwd/archive`, since a cluster remembers an absolute path. That node had been restored with a slot, so it also keeps a jump in its LSNs.
+
+A wrong guess: that a permission to expire would hold in the unpacked cluster of three. Its digest covers the cluster's id, and a copy has a new one. So only the lone node can show that a permission lasts.
+
 ## Log format 2 is not opened
 Its frames are today's: `wal` changed only in names and the format's number. But 246 commits lie between it and cluster version 1, with no rule about formats, and they changed what is inside.
 

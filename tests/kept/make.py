@@ -20,6 +20,12 @@ PORT = 11590
 CLIENTS = 24
 PAYMENTS = 600
 STANDBY_LAG_SECONDS = 5
+FLUSH_SECONDS = 5
+KEY = "5eed" * 16
+# The first cluster version that has encrypted logs and backups, and files beside the log.
+FIRST_WITH_FILES = 6
+# The nodes' settings go by the environment, which a cluster does not remember.
+COLD = {"SHARDLINE_COLD_ROWS": "tiny"}
 
 
 def releases() -> dict[str, str]:
@@ -44,11 +50,14 @@ def build(version: int) -> Path:
 
 
 @contextmanager
-def running(binary: Path, directory: Path, flags: str, offset: int = 0) -> Iterator[None]:
+def running(
+    binary: Path, directory: Path, flags: str, offset: int = 0, settings: dict[str, str] | None = None
+) -> Iterator[None]:
     """`cluster stop` freezes every node and then kills it, so nothing is finished first."""
     try:
         start = ["cluster", "start", "--dir", str(directory), "--base-port", str(PORT + offset), *flags.split()]
-        subprocess.run([binary, *start, "--", "--checkpoint-bytes", "64KiB"], check=True)
+        command = [binary, *start, "--", "--checkpoint-bytes", "64KiB"]
+        subprocess.run(command, cwd=directory.parent, env=os.environ | (settings or {}), check=True)
         yield
     finally:
         subprocess.run([binary, "cluster", "stop", "--dir", directory], check=True)
@@ -94,17 +103,44 @@ def start_paying(client: int, requests: range, record: Path) -> subprocess.Popen
         return subprocess.Popen(psql(client % 3), stdin=script, stdout=output, stderr=subprocess.DEVNULL)
 
 
+def write_key(file: Path) -> dict[str, str]:
+    """Returns the setting that has a node encrypt its log."""
+    file.write_text(KEY)
+    return {"SHARDLINE_KEY_FILE": str(file)}
+
+
+def store_cold(binary: Path, version: int, cluster: Path) -> None:
+    """Leaves a stopped cluster whose rows are in files, if the release has those."""
+    with running(binary, cluster, "--nodes 3 --partitions 6"):
+        store_all(version)
+    if version >= FIRST_WITH_FILES:
+        with running(binary, cluster, "", settings=COLD):
+            wait_until("rows are cold", lambda: any(cluster.glob("*/log/cold/*/*")))
+            time.sleep(FLUSH_SECONDS)
+
+
+def encrypt(binary: Path, out: Path) -> None:
+    """A second backup, and one node's log. The others stay in the clear, which is kept too, and can be compressed."""
+    restart = [binary, "cluster", "restart", "--dir", out / "cluster", "--node", "0"]
+    subprocess.run(restart, env=os.environ | write_key(out / "key"), check=True)
+    place = ["--to", out / "encrypted-backup", "--key-file", out / "key"]
+    subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", *place], check=True)
+    store("CHECKPOINT")
+
+
 def make_release(version: int, out: Path) -> None:
     """A backup, and then three nodes that have taken checkpoints and are killed under load."""
     binary, cluster, record = build(version), out / "cluster", out / "cluster.paid"
-    with running(binary, cluster, "--nodes 3 --partitions 6"):
-        store_all(version)
+    store_cold(binary, version, cluster)
+    with running(binary, cluster, ""):
         for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
             payer.wait()
         subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--to", out / "backup"], check=True)
+        if version >= FIRST_WITH_FILES:
+            encrypt(binary, out)
         shutil.copy(record, out / "backup.paid")
         payers = [start_paying(it, range(PAYMENTS, 100_000), record) for it in range(CLIENTS)]
-        wait_until("more is paid", lambda: len(record.read_text().split()) > 2 * PAYMENTS)
+        wait_until("more is paid", lambda: len(record.read_text().split()) > PAYMENTS + 2 * CLIENTS)
         wait_until("each log is trimmed", lambda: not any(cluster.glob("*/log/segment-0000000001")))
     for payer in payers:
         payer.wait()
@@ -114,22 +150,67 @@ def make_continuous(version: int, out: Path) -> None:
     """An encrypted archive that ends under load, and a standby that has followed it."""
     binary, record, key = build(version), out / "cluster/paid", out / "continuous/key"
     key.parent.mkdir()
-    key.write_text("5eed" * 16)
+    encrypted = write_key(key)
     place = [str(out / "continuous/archive"), "--key-file", str(key)]
-    with (
-        running(binary, out / "cluster", "--nodes 3 --partitions 6"),
-        running(binary, out / "standby", "--nodes 1", offset=3),
-    ):
-        store_all(version)
-        subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--continuous", "--to", *place], check=True)
-        subprocess.run([binary, "standby", f"127.0.0.1:{PORT + 3}", "--from", *place], check=True)
-        for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
-            payer.wait()
-        shutil.copy(record, out / "paid")
-        payer = start_paying(0, range(PAYMENTS, 1_000_000), record)
-        time.sleep(STANDBY_LAG_SECONDS)
+    store_cold(binary, version, out / "cluster")
+    with running(binary, out / "cluster", ""):
+        with running(binary, out / "standby", "--nodes 1", offset=3):
+            subprocess.run([binary, "backup", f"127.0.0.1:{PORT}", "--continuous", "--to", *place], check=True)
+            subprocess.run([binary, "standby", f"127.0.0.1:{PORT + 3}", "--from", *place], check=True)
+            for payer in [start_paying(it, range(1, PAYMENTS), record) for it in range(CLIENTS)]:
+                payer.wait()
+            shutil.copy(record, out / "paid")
+            time.sleep(STANDBY_LAG_SECONDS)
+        # Only the end of its log is encrypted, so that the rest can be compressed.
+        with running(binary, out / "standby", "", offset=3, settings=encrypted):
+            payer = start_paying(0, range(PAYMENTS, 1_000_000), record)
+            time.sleep(STANDBY_LAG_SECONDS / 2)
     payer.wait()
     shutil.rmtree(out / "cluster")
+
+
+def metric(name: str) -> float:
+    with closing(HTTPConnection("localhost", PORT + 4000)) as node:
+        node.request("GET", "/metrics")
+        found = re.search(rf"^{name} (.*)$", node.getresponse().read().decode(), re.MULTILINE)
+    return float(found[1]) if found else 0
+
+
+def make_outage(version: int, out: Path) -> None:
+    """An encrypted node that was restored with a slot, and is killed with a backlog in files for its own archive."""
+    binary, cluster, address = build(version), out / "cluster", f"127.0.0.1:{PORT}"
+    with running(binary, out / "original", "--nodes 1 --partitions 2"):
+        store("""
+            CREATE TABLE rounds (round int PRIMARY KEY, words text);
+            SELECT pg_create_logical_replication_slot('inherited', 'pgoutput');
+        """)
+        subprocess.run([binary, "backup", address, "--continuous", "--to", out / "original/archive"], check=True)
+    with running(binary, cluster, "--nodes 1 --partitions 2", settings=COLD | write_key(out / "key")):
+        subprocess.run([binary, "restore", address, "--from", out / "original/archive"], check=True)
+        store("""
+            CREATE DATABASE yard;
+            \\connect yard
+            CREATE TABLE allowed (until timestamptz PRIMARY KEY) WITH (ttl_expiration_expression = 'until');
+            CREATE PUBLICATION lasting FOR TABLE allowed;
+            SELECT pg_create_logical_replication_slot('passing', 'pgoutput');
+            SELECT pg_drop_replication_slot('passing');
+            SELECT shardline_resume_expiry('allowed');
+        """)
+        # The cluster remembers the place, and this one follows it to wherever it is unpacked and started.
+        archive = [binary, "backup", address, "--continuous", "--to", "/proc/self/cwd/archive"]
+        subprocess.run(archive, cwd=out, check=True)
+        (out / "archive").rename(out / "away")
+        store("INSERT INTO rounds VALUES (1, repeat('x', 3000))")
+        time.sleep(1)
+        instant = "SELECT round, lsn, shardline_lsn_time(lsn) FROM rounds, pg_current_wal_lsn() lsn"
+        (out / "instant").write_bytes(subprocess.check_output([*psql(), "-c", instant]))
+        time.sleep(1)
+        store("UPDATE rounds SET round = 2")
+        wait_until("the backlog is in files", lambda: metric("shardline_archive_backlog_disk_bytes") > 0)
+    shutil.rmtree(cluster / "node-0/log-before-restore-1")
+    shutil.rmtree(out / "original")
+    shutil.rmtree(out / "archive", ignore_errors=True)
+    (out / "away").rename(out / "archive")
 
 
 def half_finalize(cluster: Path) -> None:
@@ -160,7 +241,7 @@ def make_flaws(version: int, out: Path) -> None:
 
 
 def main() -> None:
-    makers = {"version": make_release, "continuous": make_continuous, "flaws-of": make_flaws}
+    makers = {"version": make_release, "continuous": make_continuous, "outage": make_outage, "flaws-of": make_flaws}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=makers)
     parser.add_argument("version", type=int, help="a cluster version; one that `releases` lacks is target/debug's")

@@ -1,5 +1,6 @@
 //! A backup from each release, and a cluster of three that it was running when it was killed under load.
 //! Since cluster version 4, also a continuous archive and its standby.
+//! Since 6, a backup and some logs are encrypted, and most rows are in cold files.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,8 +9,8 @@ use postgres::error::SqlState;
 use shardline_client::feed::{Consumer, Event};
 use shardline_replication::ClusterVersion;
 
-use super::{answer, kept, restore, tar, unpack};
-use crate::harness::{Cluster, ask, eventually, shardline, succeed};
+use super::{FIRST_WITH_FILES, answer, kept, last_version, restore, tar, unpack, write_key};
+use crate::harness::{Cluster, ask, eventually, fail, shardline, succeed};
 
 /// The first cluster version that has continuous archives.
 const FIRST_WITH_ARCHIVE: u16 = 4;
@@ -28,6 +29,16 @@ fn numbers(text: &str) -> BTreeSet<i32> {
     text.split_whitespace().map(|it| it.parse().unwrap()).collect()
 }
 
+/// Has the cluster remember the key that its logs may need.
+fn start(cluster: &Cluster, version: u16, (kind, key): (&str, &str)) {
+    let mut start = cluster.start_command();
+    if version >= FIRST_WITH_FILES {
+        let file = write_key(cluster, &format!("{kind}-{version}"), key);
+        start.args(["--", "--checkpoint-bytes", "64KiB", "--key-file"]).arg(file);
+    }
+    succeed(&mut start);
+}
+
 impl Kept {
     fn new(cluster: Cluster, version: u16, kind: &str, record: &str) -> Kept {
         let paid = succeed(tar(&format!("{kind}-{version}")).args(["--to-stdout", record]));
@@ -38,7 +49,7 @@ impl Kept {
     fn open(version: u16) -> Kept {
         let cluster = Cluster::unstarted();
         unpack(&format!("version-{version}"), "cluster", cluster.dir());
-        succeed(&mut cluster.start_command());
+        start(&cluster, version, ("version", "key"));
         Kept::new(cluster, version, "version", "cluster.paid")
     }
 
@@ -47,6 +58,17 @@ impl Kept {
         let backup = cluster.dir().join("backup");
         unpack(&format!("version-{version}"), "backup", &backup);
         restore(&cluster, &backup);
+        Kept { is_restored: true, ..Kept::new(cluster, version, "version", "backup.paid") }
+    }
+
+    fn restore_encrypted(version: u16) -> Kept {
+        let cluster = Cluster::start_with(3, &["--partitions", "5"]);
+        let (name, backup) = (format!("version-{version}"), cluster.dir().join("backup"));
+        unpack(&name, "encrypted-backup", &backup);
+        let mut restore = shardline();
+        restore.args(["restore", &cluster.sql_address(0), "--from"]).arg(backup);
+        assert!(fail(&mut restore).contains("--key-file"));
+        succeed(restore.arg("--key-file").arg(write_key(&cluster, &name, "key")));
         Kept { is_restored: true, ..Kept::new(cluster, version, "version", "backup.paid") }
     }
 
@@ -63,7 +85,7 @@ impl Kept {
     fn promote(version: u16) -> Kept {
         let cluster = Cluster::unstarted();
         unpack(&format!("continuous-{version}"), "standby", cluster.dir());
-        succeed(&mut cluster.start_command());
+        start(&cluster, version, ("continuous", "continuous/key"));
         for command in ["promote", "add", "add"] {
             cluster.run(&[command]);
         }
@@ -116,6 +138,48 @@ impl Kept {
         self.check_books();
     }
 
+    /// A restore pauses every table. A promotion or a copy of the files makes a new cluster, which pauses the
+    /// published ones. `outages` has a permission that lasts.
+    fn check_permissions_to_expire(&self) {
+        let yard = &mut self.log_in("user=shardline dbname=yard").unwrap();
+        for (table, expires) in [
+            ("allowed", false),
+            ("never_allowed", false),
+            ("no_longer_allowed", false),
+            ("resumed_beneath", !self.is_restored),
+            ("paused_beneath", false),
+        ] {
+            let year = if table == "paused_beneath" { 2002 } else { 2000 };
+            assert_eq!(ask(yard, &format!("INSERT INTO {table} VALUES ('{year}-01-01')")), "");
+            let why =
+                format!("SELECT max(error) FROM shardline_expiry WHERE table_name = '{table}'");
+            let count = format!("SELECT count(*) FROM {table}");
+            eventually(&format!("{table} is swept, or not"), || match expires {
+                true => ask(yard, &count) == "0",
+                false => ask(yard, &why).contains("is paused") && ask(yard, &count) == "1",
+            });
+        }
+    }
+
+    fn check_limits(&self) {
+        let yard = &mut self.log_in("user=shardline dbname=yard").unwrap();
+        let fill = "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 500)";
+        eventually("the database is full", || ask(yard, fill) == "53400");
+
+        let log_in = |password| {
+            let client = self.log_in(&format!("user=reporter dbname=yard password='{password}'"));
+            client.map_err(|error| error.code().cloned())
+        };
+        let mut only = log_in("a new secret").unwrap();
+        assert_eq!(ask(&mut only, "SHOW shardline.priority"), "low");
+        assert_eq!(log_in("a new secret").err(), Some(Some(SqlState::TOO_MANY_CONNECTIONS)));
+        // The count starts again if the system partition moves.
+        eventually("the role is locked out", || {
+            let refusals = ["a guess", "another", "a new secret"].map(|it| log_in(it).err());
+            refusals.iter().all(|it| *it == Some(Some(SqlState::INVALID_PASSWORD)))
+        });
+    }
+
     /// A payment that was in doubt may have gone either way, but whole.
     fn check_books(&self) {
         assert_eq!(&self.paid - &self.ledger(), BTreeSet::new(), "payments are lost");
@@ -164,6 +228,10 @@ impl Kept {
             let why = "SELECT max(error) FROM shardline_expiry WHERE table_name = 'held'";
             eventually("the pause is kept", || answer(&self.cluster, why).contains("is paused"));
         }
+        if self.version >= 6 {
+            self.check_permissions_to_expire();
+            self.check_limits();
+        }
     }
 
     /// The slot is older than any payment and has never been read, so it must give each one once.
@@ -190,13 +258,6 @@ impl Kept {
     }
 }
 
-/// That of the last release. Raising the cluster version makes this ask for the one before.
-fn last_version() -> u16 {
-    let releases = fs::read_to_string(kept("releases")).unwrap();
-    let versions = releases.lines().map(|it| it.split_once(' ').unwrap().0.parse().unwrap());
-    versions.fold(ClusterVersion::LATEST.0 - 1, u16::max)
-}
-
 fn for_each_release(oldest: u16, test: fn(u16)) {
     std::thread::scope(|scope| {
         for version in oldest..=last_version() {
@@ -209,6 +270,22 @@ fn for_each_release(oldest: u16, test: fn(u16)) {
 #[test]
 fn each_releases_backup_is_restored() {
     for_each_release(0, |version| Kept::restore(version).check_through_an_upgrade());
+}
+
+#[test]
+fn each_releases_encrypted_backup_is_restored() {
+    for_each_release(FIRST_WITH_FILES, |it| Kept::restore_encrypted(it).check_through_an_upgrade());
+}
+
+#[test]
+fn each_releases_cluster_has_cold_files_and_needs_its_key() {
+    for_each_release(FIRST_WITH_FILES, |version| {
+        let cluster = Cluster::unstarted();
+        unpack(&format!("version-{version}"), "cluster", cluster.dir());
+        assert!(cluster.node_dir(0).join("log/cold").read_dir().unwrap().next().is_some());
+        let refusal = fail(&mut cluster.start_command());
+        assert!(refusal.contains("--key-file"), "{refusal}");
+    });
 }
 
 #[test]

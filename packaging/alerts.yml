@@ -53,7 +53,7 @@ groups:
         expr: shardline_problem{name="memory_full"} > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is refusing new rows."
+          summary: "{{ $labels.instance }} has refused new rows in the last minute."
           description: "Delete rows, drop a slot that is not read, or add nodes."
       - alert: ShardlineDiskFull
         expr: shardline_problem{name="disk_full"} > 0

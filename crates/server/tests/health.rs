@@ -83,4 +83,9 @@ fn a_node_that_refuses_rows_for_its_memory_says_so() {
     let vitals = &view(&cluster, 0)["nodes"][0]["vitals"];
     assert_eq!(vitals["memory_limit"], 256 << 20);
     assert!(vitals["disk_free_bytes"].is_u64());
+
+    // At the edge a node has room for moments, which must not pass for health.
+    eventually("it is emptied", || ask(&mut client, "TRUNCATE t").is_empty());
+    eventually("it has room", || cluster.metrics(0).contains("shardline_memory_limit_reached 0"));
+    assert!(cluster.metrics(0).contains(r#"shardline_problem{name="memory_full"} 1"#));
 }

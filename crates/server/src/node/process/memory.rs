@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::thread;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use shardline_replication::WriteNumber;
@@ -59,6 +60,7 @@ pub struct MemoryWatch {
     rows: Cell<u64>,
     backlog: Cell<u64>,
     is_tight: Cell<Option<bool>>,
+    short_at: Cell<Option<Instant>>,
     heap: Cell<Heap>,
     last: Cell<Sighting>,
 }
@@ -186,6 +188,7 @@ impl MemoryWatch {
             rows: Cell::new(0),
             backlog: Cell::new(0),
             is_tight: Cell::new(None),
+            short_at: Cell::new(None),
             heap: Cell::default(),
             affords_huge_pages: affords_huge_pages(limit, shards),
             last: Cell::default(),
@@ -236,6 +239,9 @@ impl MemoryWatch {
         self.capacity.update(|it| it.next(rows + log, resident, full, is_exhausted));
         let row_capacity = self.capacity.get().bytes.saturating_sub(log);
         let short = resident > full && rows >= row_capacity;
+        if short {
+            self.short_at.set(Some(Instant::now()));
+        }
         if self.gauge.is_short.swap(short, Relaxed) != short {
             if short {
                 warn!(resident, limit, "at the memory limit; refusing writes that add data");
@@ -292,6 +298,11 @@ impl MemoryWatch {
 
     pub fn is_short(&self) -> bool {
         self.gauge.is_short.load(Relaxed)
+    }
+
+    /// When the node last refused new rows.
+    pub fn short_at(&self) -> Option<Instant> {
+        self.short_at.get()
     }
 
     pub fn resident(&self) -> Option<u64> {

@@ -72,18 +72,29 @@ fn rules_bind_a_node_at_once_and_lockouts_and_limits_wait_for_finalizing() {
             assert_eq!(log_in(&cluster, node, "ann", "guess").err().unwrap(), "28P01");
         }
     };
-    for others in [&[][..], &[0, 2]] {
-        switch(&cluster, others, Path::new(PROGRAM));
-        for sql in settings.into_iter().chain(["SELECT shardline_unlock_role('ann')"]) {
-            assert_eq!(answer(admin, sql), "0A000", "{sql}");
-        }
+    let check_nothing_binds = |admin: &mut Client| {
+        assert_eq!(answer(admin, "SELECT shardline_unlock_role('ann')"), "0A000");
         guess_everywhere();
         assert!((0..3).all(|node| log_in(&cluster, node, "ann", "secret").is_ok()));
-        assert_eq!(answer(admin, BULK), "");
+        (0..3).for_each(|_| assert_eq!(answer(admin, BULK), ""));
+    };
+    // Whichever node leads the system partition runs these, and an old one takes them for the user's own.
+    for sql in settings {
+        assert!(["", "0A000"].contains(&&*answer(admin, sql)), "{sql}");
     }
+    check_nothing_binds(admin);
+    switch(&cluster, &[1], &previous_release());
+    let admin = &mut cluster.connect(0);
+    settings.into_iter().for_each(|sql| assert_eq!(answer(admin, sql), "", "{sql}"));
+    switch(&cluster, &[1], Path::new(PROGRAM));
+    check_nothing_binds(&mut cluster.connect(1));
+
+    switch(&cluster, &[0, 2], Path::new(PROGRAM));
+    let admin = &mut cluster.connect(1);
+    settings.into_iter().for_each(|sql| assert_eq!(answer(admin, sql), "0A000", "{sql}"));
+    check_nothing_binds(admin);
 
     cluster.run(&["finalize"]);
-    settings.into_iter().for_each(|sql| assert_eq!(answer(admin, sql), "", "{sql}"));
     guess_everywhere();
     assert_eq!(log_in(&cluster, 0, "ann", "secret").err().unwrap(), "28P01");
     eventually("the database is full", || ask(admin, BULK) == "53400");

@@ -763,7 +763,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [A small backup's room was misjudged, in both directions](a-restarted-backups-room-is-misjudged.md)
 - [A restore marked a check as valid that its rows broke](a-restore-validates-a-broken-check.md)
 - [A root's publication hid what another published](a-roots-publication-hides-anothers-changes.md)
-- [Open: a statement under 16 MiB gets `53200`](a-statement-under-its-limit-is-refused.md)
+- [A statement under 16 MiB got `53200`](a-statement-under-its-limit-is-refused.md)
 - [A subscription that was made during a migration missed its pause](a-subscription-inside-a-migration-misses-its-pause.md)
 - [An old resume exempted a table from a new archive's pause](an-old-resume-exempts-a-new-archive.md)
 - [An open migration kept a subscriber from resuming](an-open-migration-locks-the-pauses.md)

@@ -21,6 +21,9 @@ const MOST_REREAD_BYTES: usize = 1 << 20;
 const SHORT_BYTES: usize = 8 << 10;
 /// About how much bigger than its text a tree is.
 const TREE_BYTES_PER_BYTE: usize = 32;
+/// A long literal is only copied a few times, so a long text of few tokens takes these at most.
+const COPIES_OF_TEXT: usize = 8;
+const TREE_BYTES_PER_TOKEN: usize = 512;
 
 /// One parsed statement.
 pub struct Tree(Owned<StmtList>, #[expect(dead_code, reason = "kept to be dropped")] Charge);
@@ -36,9 +39,11 @@ impl Drop for Charge {
 
 impl Tree {
     pub fn parse(text: &str) -> Result<Tree> {
-        if text.len() > MOST_BYTES
-            || (text.len() > MOST_TOKENS && Lexer::new(text).nth(MOST_TOKENS).is_some())
-        {
+        let tokens = match (MOST_TOKENS + 1..=MOST_BYTES).contains(&text.len()) {
+            true => Lexer::new(text).take(MOST_TOKENS + 1).count(),
+            false => text.len(),
+        };
+        if text.len() > MOST_BYTES || tokens > MOST_TOKENS {
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "statement is too long")
                 .with_detail(format!("The limits are {MOST_BYTES} bytes and {MOST_TOKENS} tokens."))
                 .with_hint("Send rows with COPY, and long values as parameters."));
@@ -52,7 +57,8 @@ impl Tree {
             );
         }
         let parse = |text: &str| pg_raw_parse::parse(text).map(ParseResult::into_inner);
-        let charge = Charge(TREE_BYTES_PER_BYTE * text.len());
+        let by_tokens = COPIES_OF_TEXT * text.len() + TREE_BYTES_PER_TOKEN * tokens;
+        let charge = Charge(by_tokens.min(TREE_BYTES_PER_BYTE * text.len()));
         fiber::adopt(charge.0);
         let parsed = if text.len() <= SHORT_BYTES {
             fiber::step(charge.0);

@@ -515,3 +515,11 @@ fn a_stalled_consumer_loses_its_slot_before_its_events_fill_the_disk() {
         ask(client, "SELECT wal_status FROM pg_replication_slots") == "lost"
     });
 }
+
+#[test]
+fn a_statement_just_under_its_limit_is_answered() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--memory-limit", "8GiB"]);
+    let length = (16 << 20) - 100;
+    let statement = format!("SELECT length('{}')", "x".repeat(length));
+    assert_eq!(ask(&mut cluster.connect(0), &statement), length.to_string());
+}

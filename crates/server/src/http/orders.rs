@@ -13,7 +13,8 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use shardline_value::Value;
 
-use super::archive::{PLAN_BYTES, blocking};
+use super::access::REQUEST_BYTES;
+use super::archive::{PLAN_BYTES, RESTORE, blocking};
 use crate::certs::Credentials;
 
 /// A restore's plan goes on to list every member.
@@ -63,7 +64,8 @@ pub async fn audit(request: Request, next: Next) -> Response {
     }
     let mut fields = describe(&request);
     let (head, body) = request.into_parts();
-    let Ok(body) = to_bytes(body, PLAN_BYTES).await else {
+    let limit = if head.uri.path() == RESTORE { PLAN_BYTES } else { REQUEST_BYTES };
+    let Ok(body) = to_bytes(body, limit).await else {
         let request = Request::from_parts(head, Body::empty());
         return deny(request, StatusCode::PAYLOAD_TOO_LARGE.into_response()).await;
     };

@@ -106,7 +106,31 @@ Only jobs that wait for a slice count, so a blocked one needs no lease. A job st
 
 - **Patient clients.** An earlier attempt stopped because any useful limit would fail a batch that succeeds today. So a queue of up to 64 refuses nobody. If it stands, it is served from both ends.
 - **A wrong guess:** that all waiters should be treated alike. The rig's own `CREATE FUNCTION` was then refused beside the crowd. Now only statements that are usual in the queue are refused early.
-- Blocks and pieces that run at a participant cannot start again, so they are not bounded here.
+- A block's later statements, and pieces that run at a participant, cannot start again, so they are not bounded here.
+
+### A block's first statement
+
+**The problem.** Blocks were left out whole, on the ground that they cannot start again. But until its client has a result a block can, as it does after a deadlock. So its first step now takes the same turns, at its gateway's shard.
+A session that holds an advisory lock takes none: it would wait with that lock, and a step that has released one cannot run again.
+
+900 clients reconnect and resend a count of `generate_series` for 15 s, with 1.5 s of patience, on one core of a host with four times as many runnable threads as cores. Each figure is one run.
+The old build was optimised and the new one a debug build, so their answers do not compare.
+
+| Rows counted | Sent | Answered | Refused | Neither |
+|--:|---|--:|--:|--:|
+| 100,000 | In a block, before | 376 | 0 | 8,423 |
+| | In a block, now | 524; 492 | 8,963; 10,473 | 12; 12 |
+| | One-shot, now | 500; 510 | 11,857; 13,684 | 12; 10 |
+| 1,000,000 | In a block, before | 26 | 0 | 7,946 |
+| | In a block, now | **0** | 10,436 | 156 |
+| | One-shot, now | **0** | 12,558 | 152 |
+| | As a block's second statement, now | 11 | **0** | 7,845 |
+
+Blocks now fare as one-shot transactions do. With a million rows neither was answered in time, presumably since the wait and a share of the thread with the others that run took that build over 1.5 s.
+
+**Later statements are still not bounded.** Counting them in the crowd alone would be worse than leaving them out: five clients that never queue could then keep the queue shut.
+A design that was not built charges a later step's slices to the kind of its block's first statement, so that the next such block waits before it has a lock.
+It needs an answer for first statements that cheap and costly blocks share, such as `SELECT 1`, and for a turn that lapses while the client thinks.
 
 ## Blocks
 

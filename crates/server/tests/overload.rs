@@ -185,6 +185,42 @@ fn a_crowd_of_costly_payments_is_served_in_part_and_the_rest_leave_no_trace() {
 }
 
 #[test]
+fn a_crowd_of_costly_blocks_is_served_in_part_and_the_rest_leave_no_trace() {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "100ms"]);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let costly = "SELECT count(*) FROM generate_series(1, 100000) g WHERE g % 7 = 0";
+    let mut crowd = Vec::from_iter((0..300).map(|_| Wire::log_in(cluster.sql_port(0))));
+    let (mut holder, mut id, mut served) = (cluster.connect(0), 0, 0);
+    eventually("the queue for turns refuses some", || {
+        holder.batch_execute("SELECT pg_advisory_lock(1)").unwrap();
+        for wire in &mut crowd {
+            id += 1;
+            wire.send(&encode(&format!("Query BEGIN; INSERT INTO t VALUES ({id}); {costly}")));
+        }
+        // It could not start again once it has unlocked.
+        let unlock = format!("SELECT pg_advisory_unlock(1); {costly}");
+        while let Err(error) = holder.batch_execute(&unlock) {
+            assert!(
+                error.as_db_error().unwrap().message().contains("node is overloaded"),
+                "{error:?}"
+            );
+        }
+        for wire in &mut crowd {
+            let answers = wire.receive_until_ready();
+            let is_served = answers.last().unwrap() == "Ready T";
+            assert!(answers.concat().contains(if is_served { "14285" } else { "40001" }));
+            served += usize::from(is_served);
+            wire.send(&encode("Query COMMIT"));
+            wire.receive_until_ready();
+        }
+        cluster.metrics(0).contains("refused_for_long_turn")
+    });
+    assert!(served > 0);
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), served.to_string());
+}
+
+#[test]
 fn the_log_names_the_table_whose_row_refuses_transactions() {
     let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "100ms"]);
     let table =

@@ -301,6 +301,7 @@ async fn run_step(
 ) -> Result<()> {
     let block =
         session.transaction.open_block(&session.frontend.client, &mut session.inherited_age)?;
+    block.takes_no_long_turn = session.backend.holds_locks();
     let began = clock::instant();
     let result = watch.over(pin!(block.step(job))).await;
     let (took, locked) = (clock::instant() - began, block.take_lock_wait());

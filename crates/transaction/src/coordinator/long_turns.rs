@@ -1,4 +1,5 @@
-//! Whole transactions that compute for long take turns at their coordinator's thread.
+//! Whole transactions that compute for long take turns at their coordinator's thread, and a block's
+//! first step at its gateway's. A later step holds locks and cannot start again, so it has no part.
 //!
 //! Long jobs share a thread by slices, so they cause no queueing delay, and a gateway takes them for
 //! blocked. Hundreds at once would each hold their locks hundreds of times as long, and most would end
@@ -62,6 +63,8 @@ pub(crate) struct LongTurns {
 pub(crate) struct Slices {
     count: u32,
     standing: Standing,
+    /// Set while a block runs the step that gives its client a first result.
+    pub is_first_step: bool,
 }
 
 #[derive(Default)]
@@ -249,17 +252,22 @@ impl Txn {
             == Ok(true)
     }
 
+    /// From here on, a block cannot start again.
+    pub(crate) fn end_first_step(&self) {
+        _ = self.with_attempt(|it, _| it.make_rare().slices.is_first_step = false);
+    }
+
     /// At the end of a slice. A job that counts must keep the result until its next slice.
     pub(crate) fn end_slice(&self) -> Result<Option<Rc<()>>, Abort> {
         let state = &mut *self.shared.state();
         let attempt = state.attempts.get_mut(&self.attempt).filter(|it| {
-            // A block cannot be run again, and reports on snapshots have a queue of their own.
-            self.task.is_none() && self.rerun.is_none() && it.tries.is_some() && !it.is_snapshot()
+            let may_start_again =
+                it.tries.is_some() || it.rare().is_some_and(|it| it.slices.is_first_step);
+            // Reports on snapshots have a queue of their own.
+            self.task.is_none() && self.rerun.is_none() && may_start_again && !it.is_snapshot()
         });
-        let Some((Some(here), attempt)) = attempt.map(|it| (it.coordinator, it)) else {
-            return Ok(None);
-        };
-        let (Slices { count, standing }, turns) =
+        let Some(attempt) = attempt else { return Ok(None) };
+        let (Slices { count, standing, .. }, turns) =
             (&mut attempt.make_rare().slices, &mut state.long_turns);
         *count = count.saturating_add(1);
         match *standing {
@@ -269,7 +277,7 @@ impl Txn {
             Standing::Unproven if !turns.is_crowded() => *standing = Standing::Admitted(0),
             Standing::Unproven | Standing::SentToQueue => {
                 *standing = Standing::SentToQueue;
-                return Err(Abort::Overloaded(here));
+                return Err(Abort::Overloaded(self.here().unwrap_or_else(|| state.nearby())));
             }
         }
         Ok((*count <= COUNTED_SLICES).then(|| turns.runnable.clone()))

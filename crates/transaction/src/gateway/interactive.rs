@@ -11,6 +11,7 @@ use shardline_replication::PartitionId;
 
 use super::confirmations::Confirmations;
 use crate::coordinator::attempt::{Attempt, Phase};
+use crate::coordinator::long_turns::LongTurn;
 use crate::coordinator::participants::Participant;
 use crate::coordinator::retry::{HOLD_AFTER, REPAIR_AFTER, Retries};
 use crate::ids::{Age, AttemptId};
@@ -39,6 +40,8 @@ pub struct Interactive {
     is_published: bool,
     /// Its attempt, from when that is handed to its coordinator until it is known to have committed.
     handed_off: Option<Box<Attempt>>,
+    /// For a client that holds locks of its own, and so must not wait for a turn; see `long_turns`.
+    pub takes_no_long_turn: bool,
     /// After a step has failed with [`Abort::Deadlock`].
     pub deadlock: Option<crate::DeadlockRows>,
 }
@@ -67,6 +70,7 @@ impl Interactive {
             is_locked_for_commit: false,
             is_published: false,
             handed_off: None,
+            takes_no_long_turn: false,
             deadlock: None,
         }
     }
@@ -109,7 +113,17 @@ impl Interactive {
         }
         // Until the client has seen a result, an attempt that fails can be made again unseen.
         let (first, mut retries) = (!self.has_shown, Retries::new(self.age));
+        let first_job = job.as_deref().filter(|_| first && !self.takes_no_long_turn);
+        let mut long_turn = first_job
+            .filter(|_| self.shared.state().long_turns.is_crowded())
+            .map(|job| LongTurn::new(&self.shared, job, self.age));
+        let mut must_queue = long_turn.as_ref().is_some_and(|it| it.is_known_costly());
         loop {
+            if let Some(turn) = long_turn.as_ref().filter(|_| std::mem::take(&mut must_queue))
+                && !Box::pin(turn.wait(None, || true)).await
+            {
+                return Err(Failure::Aborted(Abort::Overloaded(self.shared.state().nearby())));
+            }
             if first {
                 self.age = self.shared.state().date(self.age);
             }
@@ -119,12 +133,14 @@ impl Interactive {
                 Box::pin(txn.follow_to_snapshot()).await;
             }
             self.txn = Some(txn.clone());
+            long_turn.iter().for_each(|it| it.pass_on(&txn));
             let had_snapshot = txn.reads_snapshot();
             let guard = Guard(&self.shared, txn.attempt);
             let step = async {
                 txn.with_attempt(|attempt, _| {
                     (attempt.phase, attempt.policy.is_read_only) = (Phase::Running, false);
                     attempt.snapshot.allow(first && retries.may_snapshot);
+                    attempt.make_rare().slices.is_first_step = first_job.is_some();
                 })?;
                 if let Some(scope) = &retries.snapshot {
                     Box::pin(txn.begin_snapshot(scope)).await?;
@@ -143,9 +159,19 @@ impl Interactive {
             match result {
                 Ok(result) => {
                     std::mem::forget(guard);
+                    if first {
+                        long_turn.iter().for_each(|it| it.note_cost(txn.has_run_long()));
+                        txn.end_first_step();
+                    }
                     self.note_activity();
                     (self.stepping, self.has_shown) = (false, !first || job.is_some());
                     return result.map_err(Failure::Error);
+                }
+                Err(Abort::Overloaded(_)) if self.shared.has_sent_to_queue(txn.attempt) => {
+                    let job = first_job.expect("no later step is sent to the queue");
+                    let new = || LongTurn::new(&self.shared, job, self.age);
+                    long_turn.get_or_insert_with(new).note_cost(true);
+                    (must_queue, retries.count) = (true, retries.count + 1);
                 }
                 // A block has no window to wait for, so this is a refusal.
                 Err(why @ Abort::Overloaded(_)) => return Err(Failure::Aborted(why)),

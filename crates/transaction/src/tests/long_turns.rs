@@ -1,4 +1,4 @@
-//! Whole transactions that compute for long take turns at their coordinator's thread.
+//! Whole transactions and blocks' first steps that compute for long take turns at their thread.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -90,4 +90,44 @@ fn long_jobs_that_are_blocked_or_endless_keep_nobody_out() {
     cluster.run(millis(1000));
     let all = rush(cluster, 3, &costly(cluster, 20).0);
     assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+fn rush_blocks(cluster: &mut Cluster, count: usize, job: &Job) -> Vec<Pending<Reply>> {
+    let begin = |_| {
+        let (mut block, job) = (cluster.client(HOME).begin(None), job.clone());
+        cluster.spawn(async move { block.step(job).await })
+    };
+    Vec::from_iter((0..count).map(begin))
+}
+
+#[test]
+fn a_patient_batch_of_blocks_runs_a_few_at_a_time_and_none_is_refused() {
+    let cluster = &mut Cluster::start();
+    let (job, most) = costly(cluster, 50);
+    let all = rush_blocks(cluster, 60, &job);
+    assert!(replies(cluster, all).iter().all(|it| *it == Ok(vec![1])));
+    assert!(most.get() <= 5, "{most:?}");
+}
+
+#[test]
+fn a_crowd_of_blocks_is_refused_but_neither_a_short_one_nor_one_that_has_begun_waits() {
+    let cluster = &mut Cluster::start();
+    let (job, _) = costly(cluster, 50);
+    let (mut begun, putter) = (cluster.client(HOME).begin(None), cluster.putter(b"row", b""));
+    let put = cluster.calls(&[(cluster.partition_on(HOME), putter)]);
+    let first = cluster.spawn(async move { begun.step(put).await.map(|_| begun) });
+    let mut begun = cluster.wait(millis(1000), first).unwrap();
+    let all = rush_blocks(cluster, 400, &job);
+    cluster.until(millis(5000), |it| it.count("waited_for_long_turn") >= 300);
+    cluster.run(millis(500));
+    let waited = cluster.count("waited_for_long_turn");
+    let short = rush_blocks(cluster, 1, &costly(cluster, 0).0);
+    let later = cluster.spawn(async move { begun.step(job).await.and(begun.commit().await) });
+    assert_eq!(replies(cluster, short), [Ok(Vec::new())]);
+    assert_eq!(cluster.wait(millis(60_000), later), Ok(()));
+    assert_eq!(cluster.count("waited_for_long_turn"), waited);
+    let (served, refused): (Vec<_>, Vec<_>) =
+        replies(cluster, all).into_iter().partition(Result::is_ok);
+    assert!(refused.iter().all(|it| matches!(it, Err(Failure::Aborted(Abort::Overloaded(_))))));
+    assert!(served.len() >= 64 && refused.len() >= 200, "{} were served", served.len());
 }

@@ -1,5 +1,5 @@
-"""900 clients each send a costly statement in a block, and resend it after 1.5 s. Each try should be answered or refused in that time.
-CONTROL=1 sends it with no block."""
+"""900 clients each send a costly second statement in a block, and resend it after 1.5 s. Each try should be answered or refused in that time.
+CONTROL=1 sends it as the block's first."""
 import collections
 import contextlib
 import os
@@ -10,7 +10,7 @@ import time
 from harness import Cluster, verdict
 
 COSTLY = "SELECT count(*) FROM generate_series(1, 1000000) g WHERE g % 7 = 0"
-STEPS = [COSTLY] if os.environ.get("CONTROL") else ["BEGIN", COSTLY, "COMMIT"]
+STEPS = ["BEGIN", *([] if os.environ.get("CONTROL") else ["SELECT now()"]), COSTLY, "COMMIT"]
 codes = collections.Counter()
 
 

@@ -127,3 +127,12 @@ They now end after 50 ms. After 4.5 minutes that node had 95 MiB and 8 to 14 thr
 - A `DELETE` on a full node may hold 16 MiB, or a 64th of the limit if that is more. One of any size would have to delete by ranges.
 - A damaged log counts as room for the rebuild that will free it, but only while the rows fit twice beside it. Otherwise the rebuild waits until someone moves that log away.
 - A node is about 4% larger after a replay than it was before. That is not traced.
+
+## A quick load on huge pages
+
+A node of 400 MiB refused an insert of 1 MB with `53200` at about 310 MiB, with under 100 MB of rows. A test met that on a crowded host.
+Huge pages and their prefaulted lead had grown the node by more than the three times that new rows account for. The rest counted as statements' growth, which may not pass what is left.
+
+A script filled one node to 82.5% as fast as it could. With two shards and 400 MiB, 14 of 32 loads were refused, and with one shard 1 of 8. With 512 MiB for one shard, or 768 and 1,024 for two, none of 8 was.
+So a node now takes huge pages only with 512 MiB for each shard, which the default number of shards always has above that size. None of 32 loads was then refused.
+The growth is still charged to statements, so a larger node may meet this under a quicker load. Counting prefaulted bytes as settled would be exact, but the kernel does not say how many were new.

@@ -31,8 +31,8 @@ const CALM_CHECKS: u32 = 5;
 const CALM_AGAIN: u32 = 25;
 /// One that has been busy waits longer, since its next burst would pay for every page again.
 const CALM_ONCE_GROWN: u32 = 50;
-/// For each shard but the first, or for a lone one.
-const LIMIT_FOR_HUGE_PAGES: u64 = 384 << 20;
+/// For each shard. With less, a quick load grows the node so far beyond its rows that statements are refused.
+const LIMIT_FOR_HUGE_PAGES: u64 = 512 << 20;
 const LARGE: u64 = 512 << 20;
 /// What statements may share even on a node that is full of rows, so that those can be read and
 /// deleted. One that takes more is big.
@@ -165,7 +165,7 @@ pub fn replay_tuner(limit: u64, threads: usize) -> impl Fn() {
 }
 
 fn affords_huge_pages(limit: u64, threads: usize) -> bool {
-    limit >= (threads as u64 - 1).max(1) * LIMIT_FOR_HUGE_PAGES
+    limit >= threads as u64 * LIMIT_FOR_HUGE_PAGES
 }
 
 fn is_tight(resident: u64, limit: u64) -> bool {
@@ -474,6 +474,8 @@ mod tests {
     #[test]
     fn a_small_node_takes_no_huge_pages_even_with_one_shard() {
         assert!(!MemoryWatch::new(128 << 20, 1).affords_huge_pages);
+        assert!(!MemoryWatch::new(400 << 20, 2).affords_huge_pages);
+        assert!(MemoryWatch::new(1 << 30, 2).affords_huge_pages);
         assert!(MemoryWatch::new(1 << 30, 1).affords_huge_pages);
     }
 

@@ -10,6 +10,8 @@ mod backlogs;
 mod clocks;
 #[path = "versions/direct.rs"]
 mod direct;
+#[path = "versions/drains.rs"]
+mod drains;
 #[path = "versions/echoes.rs"]
 mod echoes;
 #[path = "versions/files.rs"]
@@ -53,7 +55,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shardline_replication::{
-    ClusterVersion, Config, CopyState, Incarnation, Malformed, MemberState, NodeId, Packet,
+    ClusterVersion, Config, CopyState, Event, Incarnation, Malformed, MemberState, NodeId, Packet,
     PartitionId, Peer, Profile, Refusal, Release, Replay, Status, Time, Unsupported, WriteNumber,
 };
 
@@ -86,6 +88,8 @@ struct Cluster {
     slow_disks: BTreeMap<NodeId, Option<WriteNumber>>,
     /// The kinds of message that never arrive, by their positions in `Message`.
     lost: &'static [u8],
+    /// The partitions whose primaries cannot move, as if each had a long transaction.
+    busy: Vec<PartitionId>,
 }
 
 /// `Message::Ancestors`, which releases before 0.5 did not send.
@@ -174,7 +178,14 @@ impl Cluster {
             let me = process.node.me();
             process.node.set_time(self.now);
             process.node.turn();
-            while process.node.poll_event().is_some() {}
+            while let Some(event) = process.node.poll_event() {
+                if let Event::Quiescing(partition) = event
+                    && self.busy.contains(&partition)
+                {
+                    let owner = process.node.owner(partition);
+                    process.node.shards[owner].replication.postpone_switchover(partition);
+                }
+            }
             while let Some(write) = process.node.poll_write() {
                 process.log.push(write.bytes);
                 let kept = write.keep.map_or(process.log.len(), |keep| keep as usize);

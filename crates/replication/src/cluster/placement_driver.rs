@@ -14,7 +14,8 @@ use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
 use crate::timeouts::{ABSENCE, REFRESH};
 use crate::{
-    Epoch, EpochNumber, Host, NodeId, PartitionId, Peer, Placement, Shard, Time, plan, roles_needed,
+    Epoch, EpochNumber, Host, MemberState, NodeId, PartitionId, Peer, Placement, Shard, Time, plan,
+    roles_needed,
 };
 
 /// How many moves a node takes part in at once.
@@ -423,14 +424,24 @@ impl PlacementDriver {
             && !self.waits_for_room(cx, partition)
     }
 
+    /// The placement driver moves last. Its successor plans afresh, and could undo half-made moves.
+    /// But a node that is leaving does not wait for the balancing of the others, which may never end.
+    fn waits_for_others(&self, cx: &Context, due: &[PartitionId]) -> bool {
+        let system = PartitionId::SYSTEM;
+        let frees_node = |id| {
+            cx.route(id).nodes().any(|node| cx.directory.state_of(node) != MemberState::Active)
+        };
+        self.wanted[system.index()].primary != cx.me.node
+            && !self.moving.contains_key(&system)
+            && due.iter().any(|&id| id != system && (frees_node(id) || !frees_node(system)))
+    }
+
     fn start_moves(&mut self, cx: &Context) {
         let roles = roles_needed(cx.directory.members().values());
         let possible = |partition: &PartitionId| self.may_move(cx, *partition, roles);
         let mut due: Vec<PartitionId> = self.misplaced(cx).filter(possible).collect();
-        // The placement driver leaves last. Its successor plans afresh, and could undo half-made
-        // moves.
-        if due.len() > 1 && self.wanted[PartitionId::SYSTEM.index()].primary != cx.me.node {
-            due.retain(|&id| id != PartitionId::SYSTEM || self.moving.contains_key(&id));
+        if self.waits_for_others(cx, &due) {
+            due.retain(|&id| id != PartitionId::SYSTEM);
         }
         due.sort_by_key(|id| (!self.moving.contains_key(id), !self.detours.contains_key(id)));
 

@@ -284,6 +284,8 @@ impl Shared {
                 drop(attempt);
                 // The partition serves, so it must not be called unavailable.
                 self.wait_for(partition, retries).await.map_err(|_| Failure::Aborted(why))?;
+                // Nor has the file come back. The next try may miss another partition's first.
+                retries.regained = None;
             }
             Abort::StaleCatalog => {
                 retries.stale += 1;

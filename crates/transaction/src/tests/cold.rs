@@ -1,5 +1,6 @@
 //! Rows in files are read, locked and added to as those in memory are.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use shardline_store::View;
@@ -161,6 +162,19 @@ fn a_holder_that_stays_away_gives_an_error_that_can_be_retried() {
     let (cluster, here) = &mut without_files_at_hand();
     let read = cluster.submit(*here, cluster.getter(&[1], Mode::Shared));
     assert_eq!(cluster.wait(millis(20_000), read), Err(Failure::Aborted(Abort::FileAway(*here))));
+}
+
+/// A node holds files of many partitions, and any of them may be the first to fail a scan.
+#[test]
+fn the_wait_for_files_ends_though_each_try_misses_another_partitions() {
+    let cluster = &mut Cluster::cold();
+    let (partitions, tries) = ([0, 1].map(|rank| cluster.partition_on(rank)), Cell::new(0));
+    let scan = cluster.job(async move |_| {
+        Err(Abort::FileAway(partitions[tries.replace(tries.get() + 1) % 2]).into())
+    });
+    let scan = cluster.submit(partitions[0], scan);
+    let outcome = cluster.wait(millis(20_000), scan);
+    assert!(matches!(outcome, Err(Failure::Aborted(Abort::FileAway(_)))), "{outcome:?}");
 }
 
 /// More rows than one turn keeps. The one that is read has no lock but the range's.

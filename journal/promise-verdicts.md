@@ -48,6 +48,7 @@ Five known issues have cases that compile a simulator or a test. Four of their s
 
 - **A removal stalled.** In `shares` beside the crowd, with seed 115087 at a load of 210, one partition still used the leaving node after 90 s. Payments went on.
   A doubling of the partitions seems to have begun just as the removal was ordered. That is not traced. Three more runs of that seed, made to trace it, did not stall, which clears nothing. Nor did seven other removals beside a doubling.
+  [A review](a-review-before-0.6.md) has since found a cause that fits, and why `everything` split nothing.
 - **A restore was refused with no wrong clock,** for 0.2 s of a storm. [Its page](bugs/a-lone-node-keeps-no-time-for-the-archive.md) has the rest.
 - **Tiny cold files are copied slowly.** `everything` and `outages` were not whole 90 s after a fault, and `splits` was still doubling after 240 s. The load was 110 to 280.
   In the first, hot payments waited 9.3 s as an old disk returned, against 2.3 s with no fault. A broken trial ends early, so its later acts and its restores were not played.

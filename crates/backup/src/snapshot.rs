@@ -169,10 +169,15 @@ impl Session<'_> {
     /// Keeps the snapshot while the sessions that read it fail, perhaps all at once. It ends only if it
     /// has lost that itself.
     pub async fn keep(&mut self) {
-        let ping = async |connection: &Connection| Ok(connection.batch_execute("SELECT").await?);
-        while self.ask(false, ping).await.is_ok() {
+        while self.ping().await.is_ok() {
             tokio::time::sleep(PAUSE).await;
         }
+    }
+
+    /// Returns once it has the snapshot.
+    pub async fn ping(&mut self) -> Result<()> {
+        let ping = async |connection: &Connection| Ok(connection.batch_execute("SELECT").await?);
+        self.ask(false, ping).await.map(drop)
     }
 
     pub async fn commit(mut self) -> Result<()> {

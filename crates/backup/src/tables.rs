@@ -94,7 +94,9 @@ pub async fn save(
         let workers = (0..count).map(|_| async { work(&mut snapshot.another_session()).await });
         let mut second = snapshot.another_session();
         // Until another node has a session, the first one's loss would end the snapshot.
-        second.ping().await?;
+        if !tables.is_empty() {
+            second.ping().await?;
+        }
         match select(pin!(join(first.keep(), second.keep())), try_join_all(workers)).await {
             Either::Left((_, workers)) => workers.await?,
             Either::Right((saved, _)) => saved?,

@@ -40,7 +40,8 @@ Failures were counted only in the memory of the system partition's primary. In t
 | Tell all shards of each failure, and no more | A node that restarts gets its partitions back, with no counts. |
 | A new primary asks the others | After a rolling restart, only those that had been primary would know. |
 
-So the shard that took a wrong password tells all others, and a shard that starts asks up to eight nodes. A locked role sends nothing, so a role causes at most `failed_login_attempts` rounds in one lock time.
+So the shard that took a wrong password tells all others, and a shard that starts asks its 16 neighbours in the ring of nodes.
+It first asked eight at random, which linked nearly every pair of 48 nodes, and a test caught that. A locked role sends nothing, so a role causes at most `failed_login_attempts` rounds in one lock time.
 Neither step is awaited by a login, whose time would otherwise show that the role exists. So a node that missed a round, or leads before it has been answered, counts too few.
 
 ## The tests that were changed since 0.5

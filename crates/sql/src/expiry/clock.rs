@@ -56,7 +56,7 @@ fn all_nodes(client: &Client) -> BTreeSet<NodeId> {
 
 /// This node and the nearest in the ring of ids. Those are hashes, so the sample has no bias towards a
 /// machine or a rack. It is symmetric, so two neighbours share one connection.
-pub(super) fn neighbourhood(client: &Client) -> BTreeSet<NodeId> {
+pub(crate) fn neighbourhood(client: &Client) -> BTreeSet<NodeId> {
     let (ring, own) = (all_nodes(client), client.node());
     let around = ring.range(own..).chain(ring.range(..own)).copied();
     let before = around.clone().rev().take(NEIGHBOURS_EACH_SIDE);

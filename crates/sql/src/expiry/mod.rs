@@ -20,6 +20,7 @@ mod sweeper;
 use std::cell::RefCell;
 
 pub use clock::compare_clocks_for_ever;
+pub(crate) use clock::neighbourhood;
 pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};
 pub use permission::check_as_expiry;
 pub(crate) use permission::{

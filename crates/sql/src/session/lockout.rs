@@ -12,7 +12,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Client;
 use shardline_transaction::replication::ClusterVersion;
@@ -22,12 +21,12 @@ use super::rows::Operation;
 use super::{Request, Sessions};
 use crate::access::Role;
 use crate::catalog::Oid;
+use crate::expiry::neighbourhood;
 use crate::{SqlEngine, error};
 
 /// For so long a shard takes a role for locked without asking again, however many logins it gets.
 const REFUSAL_SPAN: Duration = Duration::from_secs(1);
-/// A shard that starts asks so many nodes, and again at longer and longer pauses until most have answered.
-const NODES_ASKED: usize = 8;
+/// A shard that starts asks its neighbours, and again at longer and longer pauses until most have answered.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -120,10 +119,9 @@ pub async fn recall_lockouts(engine: SqlEngine, client: Client) {
         pause = LONGEST_PAUSE.min(pause + pause / 4);
         let is_known = client.cluster_version() >= ClusterVersion::RELEASE_0_6;
         let Some(sessions) = engine.sessions().filter(|_| is_known) else { continue };
-        let mut others = client.nodes();
-        others.retain(|&it| it != client.node());
-        let asked =
-            others.choose_multiple(&mut rand::rng(), NODES_ASKED).copied().collect::<Vec<_>>();
+        // It has links to those in any case, to compare clocks.
+        let mut asked = neighbourhood(&client);
+        asked.remove(&client.node());
         // Each answer counts as it comes, since this shard may be the primary before a silent node is given up.
         let ask = async |node| {
             let asked_at = Instant::now();

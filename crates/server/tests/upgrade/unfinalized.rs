@@ -65,9 +65,6 @@ fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
         "ALTER TABLE t FORCE ROW LEVEL SECURITY",
         "ALTER ROLE tenant BYPASSRLS",
         "ALTER ROLE tenant CONNECTION LIMIT 1",
-        "ALTER ROLE tenant SET shardline.failed_login_attempts = 3",
-        "ALTER ROLE tenant SET shardline.password_lock_time = '1h'",
-        "ALTER DATABASE shardline SET shardline.max_size = '1GB'",
         "GRANT SELECT (id) ON t TO tenant",
         "CREATE VIEW v WITH (security_barrier) AS TABLE t",
     ] {

@@ -49,7 +49,7 @@ On a virtual machine with 32 cores, four nodes of five, in tx/s. "Stolen" is how
 
 ## On a quiet host
 
-Under 0.1 CPU was stolen in these. [The benchmarks](../docs/reference/benchmarks.md#beside-postgresql) have the same with a profile-guided build.
+Under 0.1 CPU was stolen in these. [Later runs](release-0.6-measured.md#beside-postgresql) have the same with a profile-guided build.
 
 | `4e19f9b6`, a plain release build | Shardline | PostgreSQL |
 |---|---|---|

@@ -52,3 +52,28 @@ And a new primary aborts a carried block if it has not yet heard of the block's 
 | Two races aimed again, and the dead gateway | Stricter. The last must reach its path, which three fixed seeds did not have to |
 | The tests of the spare thread | They went with it. Long scans' answers are still compared, under locks and on a snapshot |
 | The case of costly statements | It shows what the known issue still claims. The form without a block now runs only with `CONTROL=1` |
+
+## A last reading
+
+Somebody else, who had written none of it, read the commits that the review above had not covered. **Nothing was compiled or run.**
+They were a1290363, 0da1bec7, e23abd67, 5b231d50, cb4d8b0a, 8a3b0d53, 5b47b4a2, 1172debe, 301d285f, 6f97843e and b0de5a0b. No loss, wrong answer, repeated effect or endless wait was found.
+
+A block's first statement starts again by the path that a deadlock or a stale catalog already took. That undoes its notifications and advisory locks, and it waits with no lock. A cancel or a timeout takes it out of the queue.
+A sequence's numbers are drawn again, as the manual says. `COPY`, notices and pipelines were not traced beyond that shared path, and no test sends them or a cursor through the queue.
+
+These were found, and left:
+
+- **A long scan of cold rows can be given up too soon** (cb4d8b0a). Once a file has been away, the next wait no longer starts its 10 s afresh, even if the file came back at once.
+  So a try that then runs for over 10 s, and meets a move of another partition, fails at once as unavailable. Before, it waited for that move. The error is safe to retry, and cold rows are off by default.
+- **A lifted lockout can keep a failure** (5b47b4a2). A wrong password is sent to every shard in the background, and `CountPassword` does not look at when the lock was lifted, as a recall does.
+  One that arrives just after the lift counts again. With a limit of one try, that locks the role again. It lets nobody in.
+- 6f97843e and b0de5a0b added no test.
+
+| Test that was changed | Verdict |
+|---|---|
+| The rig's `everything` splits at 512 kB | Stricter: it adds splits, and no limit changed. It mends neither of the unclean runs above. The rig still only prints the count, so a run with no split passes |
+| A size limit or a lockout in a mixed cluster need not get `0A000` | Sound, since 0.5 cannot be made to refuse them. It now demands that nothing binds before finalizing, `0A000` once all nodes are new, and that both bind afterwards |
+| The same three statements in `row_security_hides_rows_beside_the_previous_release_and_gets_no_policy` | **Not changed, and it makes the same false assumption.** It should fail whenever a node of 0.5 leads the system partition |
+| A backup refuses a `shardline.…` setting that 0.5 stored | As strict as the changelog: the refusal names the setting, and all works after a reset. It records a step that users must take, and not the hoped-for restore |
+| The permission to expire is checked in `outage-6` | Sound, since a copy of the files is a new cluster and must pause. **But it checks only `allowed`.** No kept cluster that is still itself shows that `never_allowed` and `no_longer_allowed` stay paused |
+| The crowd of blocks waits until 300 have queued | As strict. That only sets the scene, and fails if it is not reached. A later arrival would fail the test, which demands an unchanged count, 64 served and 200 refused |

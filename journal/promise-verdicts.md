@@ -22,6 +22,19 @@ But 107, 128, 146, 177, 181 and 185 are about lost or old data, and 150, 151, 15
 - *Broke (documented)* means that the manual now lists the breach as a limit or a difference. That does not mend it.
 - The [seven limits of the fault model](../docs/concepts/promises.md#beyond-one-backup) count as no breach. That alone changed the verdicts on 1, 12, 37 and 40: their cases show what they did.
 
+## Since then
+
+Later commits fixed the stated breach of these promises, in whole or in part. **This is by reading** the commits and their tests, up to b0de5a0b. No check was run again, so the verdicts and totals stand.
+
+| # | Fixed | Commit | The project's test | What is left |
+|---|---|---|---|---|
+| 152 | Whole | 51b6b769 | `a_certificate_that_the_authority_gave_to_another_makes_no_node` | |
+| 166 | Whole | 0da1bec7 | `a_statement_just_under_its_limit_is_answered` | Only one long literal is tested, on a node of 8 GiB |
+| 208 | Whole | ea682b40 | `a_command_that_was_paused_does_not_call_off_the_restart_of_another`, `a_checkpoint_gives_way_to_the_restart_of_its_sessions_node` | |
+| 49, 188, 210 | In part | a1290363 | `a_crowd_of_costly_blocks_is_served_in_part_and_the_rest_leave_no_trace` | Only a block's first statement takes turns, and not if its session holds an advisory lock. [Of the costliest, none was answered in time](admission.md#a-blocks-first-statement) |
+| 48 | In part | a1290363 | The same | The same, and virtual machines are still failed over under load |
+| 138 | Perhaps | 5b231d50 | `the_placement_driver_leaves_though_the_balancing_of_other_nodes_is_held_up` | The cause fits the stalled removal, but is not proved to be its cause |
+
 ## What was run
 
 All ran on one host of 32 cores, whose load was 60 to 300, with the disks in memory. So a wait was judged only where it kept its limit even so, or where a control in the same run excludes the load.

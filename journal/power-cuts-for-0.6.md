@@ -24,3 +24,13 @@ Three things were not as they should be.
 - **Our mistake:** the start script took a node that had not yet been reaped for a running one. So two machines missed one start each, and stayed off until the next.
 
 It is one run, with no TLS or direct I/O, and these cuts tear no block. Waits were not judged. It took 8.6 core-hours.
+
+## With the default settings
+
+The trial was repeated at `b0de5a0b`, with LTO and without cold rows. The log and the archive were still encrypted. There were 48 partitions, and the checker ran 20 kinds of work for 215 s.
+The 11 cuts were the same, and MinIO was frozen for 75 s. Every node was started after each cut, and all six lost the control file or its contents.
+
+**Every promise held, and no node panicked or logged an error.** The main load had 50,461 acknowledged transactions. Of 1,692 with an unknown outcome, 6 had committed. The feed gave 118,000 commits.
+The cluster was whole when first asked, and the archive had no gap. A restore took 6 s, and all 41 tables had the same rows.
+
+No backlog file was left at the end, and nobody looked whether the outage had written any. It is one run, and took 2.9 core-hours.

@@ -128,3 +128,5 @@ All four leave the encoding of what they send to `postgres-protocol`. Putting th
 
 The review timed `cargo build --release` at 287 s, of which 139 went to the last crate and its link-time optimisation. `make demo` now has a profile without that, or debug information, and with 64 units of code for each crate.
 The checker and the bug cases stay on `release`. CI needs that build for `make test-count`, so a second profile would only add to its time.
+
+The demo's build took 230 s and 37 CPU-minutes, once, on a host whose load was 40 to 85. So the aim of two minutes on a quiet one is not shown.

@@ -35,6 +35,22 @@ Later commits fixed the stated breach of these promises, in whole or in part. **
 | 48 | In part | a1290363 | The same | The same, and virtual machines are still failed over under load |
 | 138 | Perhaps | 5b231d50 | `the_placement_driver_leaves_though_the_balancing_of_other_nodes_is_held_up` | The cause fits the stalled removal, but is not proved to be its cause |
 
+## The repeat after the last fixes
+
+Seventeen runs were repeated at b0de5a0b, with seed 113143. One later change of the server, to whom a starting node asks for lockouts, was not in that binary.
+The host's load was 45 to 260, so it again hid many waits. **No record lost a commit or had a wrong answer.** The verdicts were not given again.
+
+| Runs | Result |
+|---|---|
+| The rig's `one-machine`, `neighbours`, `zones`, `moves`, `upgrade`, `outages`, `dense`, `erasure`, `tls` and `schema` | Held |
+| `overload`, and `shares` under overload | Held |
+| The checker's `two-disks`, and its run with cold rows, restores and a standby | Held |
+| `three` with cold rows | **A wait broke:** a payment took 6.4 s as a node returned, against 1.8 s in the control |
+| `splits` with cold rows | **Broke:** the cluster was not whole in time, as before |
+| `everything` | **Did not finish.** The checker's history held, with 78,411 acknowledged transactions. The rig's limit of 720 s ended it during the restores, so its own verdicts are missing |
+
+[Six machines](power-cuts-for-0.6.md#with-the-default-settings) ran the same binary through real power cuts, and every promise that was checked there held.
+
 ## What was run
 
 All ran on one host of 32 cores, whose load was 60 to 300, with the disks in memory. So a wait was judged only where it kept its limit even so, or where a control in the same run excludes the load.

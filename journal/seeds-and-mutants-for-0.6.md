@@ -62,3 +62,24 @@ Not run: the six that need builds of their own (`lock-ranges`, `escrow-slack-div
 - `pin-confirmed` falls in 3 of 6 seeds of `DeposedReadPartition`.
 - `readers-confirm` has the new race `DeposedReadPartition`, and evictions have `EvictedBlocks`.
 - The runner took a name that matches two tests for a failure, and looked for the test of `one-borrower` in the wrong crate.
+
+## A second run
+
+Nearly all of these seeds were of the quick mix. On a quiet host, 32 cores ran about 200 a second.
+
+| Code | First seed | Seeds | Failed |
+|---|--:|--:|--:|
+| About 133c3f9a | 70,000,000 | 28,000 | 0 |
+| 1172debe | 71,000,000 | 42,000 | 2 |
+| b0de5a0b, whose two protocol crates are the release's | 72,000,000 | 41,000 | 1 |
+
+None of the three is fixed. The first two fail at b0de5a0b too.
+
+| Seed | What happened | Cause, by its trace |
+|---|---|---|
+| 5571083032 | Two disks from a rehearsal were let in, beside an original that had never committed | The two good nodes shared a machine, and one machine's denial does not stand. That is a limit of the fault model. The scenario is wrong to count good nodes, and not machines |
+| 1603071072619 | With cold rows, one transaction got `Unreadable` after a disk was damaged | No node had the file, but the partition became whole without it, and every row was read at the end. So a merge had probably replaced it, and the read had an older view |
+| 408072033329 | 12 moves were left after 60 s | The partitions were still doubling, to 32, on stalling shards |
+
+At b0de5a0b the nine mutants that had not been caught ran for up to 4,000 seeds, and eight fell. **`early-catalog-recorded` survived.** It once took 10,040 seeds.
+`carried-foreign` and the four later mutants were each caught by a test. The six that need builds of their own were still not run.

@@ -81,5 +81,14 @@ None of the three is fixed. The first two fail at b0de5a0b too.
 | 1603071072619 | With cold rows, one transaction got `Unreadable` after a disk was damaged | No node had the file, but the partition became whole without it, and every row was read at the end. So a merge had probably replaced it, and the read had an older view |
 | 408072033329 | 12 moves were left after 60 s | The partitions were still doubling, to 32, on stalling shards |
 
+Another 74,000 seeds then ran at b0de5a0b, from 73,000,000. Five failed, and none is traced or fixed.
+
+| Seed | What happened |
+|---|---|
+| 5573161798 | **Old rows were served.** Three of six machines were off, the arbiter among them, and then both replicas lost their disks |
+| 805573072309 | A rehearsal's disk was let in. Two of its four nodes share a machine, as in the seed above |
+| 103573080505, 805973152508 | One partition was not whole after 60 s |
+| 400073180203 | A client waited 520 ms for a move, where 500 are allowed |
+
 At b0de5a0b the nine mutants that had not been caught ran for up to 4,000 seeds, and eight fell. **`early-catalog-recorded` survived.** It once took 10,040 seeds.
 `carried-foreign` and the four later mutants were each caught by a test. The six that need builds of their own were still not run.

@@ -74,7 +74,7 @@ items:
                 emptyDir: {}
             containers:
               - name: node
-                image: shardline:0.6.0
+                image: shardline:0.7.0
                 args:
                   - node
                   - --dir=/var/lib/shardline/node

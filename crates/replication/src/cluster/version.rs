@@ -31,8 +31,10 @@ impl ClusterVersion {
     pub const RELEASE_0_5: ClusterVersion = ClusterVersion(5);
     /// Every format that release 0.6 added. Each says so in its own comment.
     pub const RELEASE_0_6: ClusterVersion = ClusterVersion(6);
+    /// Every format that release 0.7 added. Each says so in its own comment.
+    pub const RELEASE_0_7: ClusterVersion = ClusterVersion(7);
     /// That of this release. `docs/internals/formats.md` says when and how to add one.
-    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_6;
+    pub const LATEST: ClusterVersion = ClusterVersion::RELEASE_0_7;
 }
 
 impl fmt::Display for ClusterVersion {

@@ -82,7 +82,7 @@ impl Schema {
         found.find(|&id| !self.is_untrusted(id))
     }
 
-    fn has_row_type(&self, id: Oid) -> bool {
+    pub fn has_row_type(&self, id: Oid) -> bool {
         self.tables.contains_key(&id) || self.views.contains_key(&id)
     }
 

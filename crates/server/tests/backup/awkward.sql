@@ -329,3 +329,19 @@ CREATE TABLE day (at date CHECK (extract(day FROM at) < 20 AND day IS NOT NULL))
 CREATE TABLE zone (at timestamptz CHECK (at AT TIME ZONE 'UTC' > '2020-01-01')); ALTER TABLE zone RENAME TO zones
 ?INSERT INTO month VALUES ('2027-01-25') -- 23514
 ?INSERT INTO zones VALUES ('2019-01-25') -- 23514
+
+-- Types with the names of a key, an index and an identity's sequence.
+CREATE TABLE cards (id int GENERATED ALWAYS AS IDENTITY CONSTRAINT card_id PRIMARY KEY, n int CONSTRAINT once UNIQUE)
+CREATE INDEX status ON cards (n); CREATE SEQUENCE numbers; INSERT INTO cards (n) VALUES (7)
+CREATE DOMAIN card_id AS int; CREATE DOMAIN once AS int; CREATE DOMAIN cards_id_seq AS int; CREATE DOMAIN numbers AS int
+CREATE TYPE status AS ENUM (); CREATE TYPE later AS ENUM (); ALTER INDEX status RENAME TO later
+?SELECT n FROM cards -- 7
+
+-- Calls that a later overload would make ambiguous, with a default on either side.
+CREATE FUNCTION zone(int) RETURNS int IMMUTABLE RETURN $1 / 10; CREATE FUNCTION fare(int, int DEFAULT 2) RETURNS int IMMUTABLE RETURN $1 * $2
+CREATE TABLE taps (stop int DEFAULT zone(700) CHECK (fare(stop) <> 2), due int GENERATED ALWAYS AS (fare(stop)) STORED)
+CREATE INDEX ON taps (zone(stop)); CREATE VIEW v AS SELECT zone(stop) + fare(stop) FROM taps; CREATE POLICY p ON taps USING (zone(stop) = 1)
+CREATE FUNCTION zone(int, int DEFAULT 0) RETURNS int IMMUTABLE RETURN 0; CREATE FUNCTION fare(int) RETURNS int IMMUTABLE RETURN 0
+?INSERT INTO taps DEFAULT VALUES RETURNING due -- 140
+?TABLE v -- 147
+?INSERT INTO taps VALUES (1) -- 23514

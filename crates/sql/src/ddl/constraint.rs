@@ -209,7 +209,7 @@ impl Editor<'_> {
         } else if deferral != Deferral::Never {
             refuse!("a deferrable constraint with USING INDEX");
         } else if new_name != name {
-            self.is_free(table.namespace, new_name, false)?;
+            self.is_free_of_relations(table.namespace, new_name, false)?;
         }
         check_no_constraint(table, new_name)?;
         let (kind, consequence) = match constraint.contype {
@@ -265,7 +265,7 @@ impl Editor<'_> {
                 | IndexKind::Inverted => self.name_for(table, &columns, "idx"),
             }
         });
-        self.is_free(self.schema.tables[&table].namespace, &name, false)?;
+        self.is_free_of_relations(self.schema.tables[&table].namespace, &name, false)?;
         let (id, space) = (self.schema.new_oid(), Some(self.schema.new_space()));
         let (options, method) = (Vec::new(), "btree".into());
         self.table(table).indexes.push(Index {

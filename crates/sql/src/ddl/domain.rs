@@ -13,7 +13,7 @@ use crate::catalog::{Check, Domain, Oid, TypeBody};
 use crate::execute::Flow;
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};
-use crate::plan::Expr;
+use crate::plan::{Expr, Op};
 use crate::{bail, error};
 
 impl Editor<'_> {
@@ -142,17 +142,17 @@ impl Editor<'_> {
                 domain.checks.retain(|check| other == id && is_new(&check.name));
             }
         }
-        let (database, frame) = (Database::draft(&required), self.run.frame(Vec::new()));
+        let database = Database::draft(&required);
         for (table, column, ty) in self.columns_made_of(id) {
             let mut binder = Binder::new(&database, Vec::new());
             let checked = binder.constrain_fields(Expr::Column(column), ty)?;
             let checked = binder.constrain(checked, ty)?;
             let table = database.schema.table(table)?;
             self.row_locks.set(Some(self.row_locks_of([table].into_iter())));
+            // It raises an error or is false, so no row need be brought here.
+            let never = Expr::Apply(Op::IsNull, vec![Expr::Apply(Op::Array, vec![checked])]);
             for share in self.run.shares(table) {
-                for row in self.read_share(table, &share).await?.iter() {
-                    frame.eval(&checked, row)?;
-                }
+                self.read_share_where(table, &share, vec![never.clone()]).await?;
             }
         }
         Ok(())

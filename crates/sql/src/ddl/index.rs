@@ -45,7 +45,7 @@ impl Editor<'_> {
             storage_options(parameters)?;
         }
         if let Some(name) = create.idxname()
-            && !self.is_free(namespace, name, create.if_not_exists)?
+            && !self.is_free_of_relations(namespace, name, create.if_not_exists)?
         {
             return Ok(());
         }

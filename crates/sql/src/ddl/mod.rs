@@ -455,11 +455,18 @@ impl<'a> Editor<'a> {
             .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))
     }
 
-    /// Whether a new relation can have this name.
+    /// Whether a new table or view can have this name, which its row type will have too.
     fn is_free(&self, namespace: Oid, name: &str, is_excused: bool) -> Result<bool> {
-        let Some(existing) = self.schema.relation_in(namespace, name) else {
-            return self.check_type_name(namespace, name).map(|()| true);
-        };
+        let is_free = self.is_free_of_relations(namespace, name, is_excused)?;
+        if is_free {
+            self.check_type_name(namespace, name)?;
+        }
+        Ok(is_free)
+    }
+
+    /// The same for an index or a sequence. They have no row type, so a type may share their name.
+    fn is_free_of_relations(&self, namespace: Oid, name: &str, is_excused: bool) -> Result<bool> {
+        let Some(existing) = self.schema.relation_in(namespace, name) else { return Ok(true) };
         // A definer would go on to take its caller's table for its own.
         if self.run.database().schema.is_untrusted(existing) {
             bail!(INSUFFICIENT_PRIVILEGE, "temporary relation \"{name}\" belongs to another role");

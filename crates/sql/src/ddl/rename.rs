@@ -121,7 +121,10 @@ impl Editor<'_> {
             return Ok(());
         }
         let name = name.or(schema.relation_name(id)).unwrap_or_default().to_owned();
-        self.is_free(namespace, &name, false)?;
+        match schema.has_row_type(id) {
+            true => self.is_free(namespace, &name, false)?,
+            false => self.is_free_of_relations(namespace, &name, false)?,
+        };
         if let Some((table, index)) = schema.index(id)
             && index.is_constraint()
             && index.name != name

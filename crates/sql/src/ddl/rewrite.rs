@@ -349,6 +349,16 @@ impl Editor<'_> {
     }
 
     pub(super) async fn read_share(&self, table: &Table, share: &[PartitionId]) -> Flow<Buffer> {
+        self.read_share_where(table, share, Vec::new()).await
+    }
+
+    /// The conditions are tested where the rows are.
+    pub(super) async fn read_share_where(
+        &self,
+        table: &Table,
+        share: &[PartitionId],
+        conditions: Vec<Expr>,
+    ) -> Flow<Buffer> {
         if let Some(RowLocks { awaited, mode, read, excluded }) = self.row_locks.take() {
             self.run.txn.wait_for_users(&awaited, mode).await?;
             match excluded.is_empty() {
@@ -360,7 +370,8 @@ impl Editor<'_> {
         if !self.run.is_private(&self.schema, table.id) {
             self.run.txn.alter_spaces(table.spaces())?;
         }
-        let (frame, scan) = (self.run.frame(Vec::new()), Scan::whole(table, Mode::Shared));
+        let (frame, scan) =
+            (self.run.frame(Vec::new()), Scan::whole(table, Mode::Shared).filter(conditions));
         if table.is_reference() {
             return self.run.collect(&frame, &scan).await;
         }

@@ -51,7 +51,7 @@ impl Editor<'_> {
         let name = tree::relation_name(create.sequence())?;
         let (namespace, options) =
             (self.place(name)?, Vec::from_iter(tree::options(create.options())));
-        if self.is_free(namespace, name.name, create.if_not_exists)? {
+        if self.is_free_of_relations(namespace, name.name, create.if_not_exists)? {
             self.new_sequence(namespace, name.name, Type::INT8, None, &options)?;
         }
         Ok(())

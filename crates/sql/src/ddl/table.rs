@@ -248,7 +248,7 @@ impl Editor<'_> {
         let chosen = chosen.and_then(|option| tree::members(option.arg()).pop()?.as_str());
         let name = chosen.map_or(name, String::from);
         let namespace = table.namespace;
-        self.is_free(namespace, &name, false)?;
+        self.is_free_of_relations(namespace, &name, false)?;
         let sequence = self.new_sequence(namespace, &name, ty, Some((id, position)), &options)?;
         self.table(id).columns[position].not_null = true;
         self.set_default(id, position, Some(&format!("nextval('{}'::regclass)", sequence.0)))

@@ -202,21 +202,23 @@ fn links(schema: &Schema) -> BTreeSet<Vec<String>> {
     defaults.chain(owners.chain(types).map(|sql| vec![sql])).collect()
 }
 
-/// The overloads that could win a definition's calls of polymorphic routines, which no cast can prevent.
+/// The overloads that could win a definition's calls, or tie with them, whatever is cast: if the
+/// routine that is called is polymorphic, or if one of them has a default.
 pub fn rivals<'a, 'd>(
     schema: &'a Schema,
     definitions: impl IntoIterator<Item = &'d Definition>,
 ) -> Vec<&'a Routine> {
     let used = definitions.into_iter().flat_map(|it| &it.dependencies);
     let used = BTreeSet::from_iter(used.map(|it| it.oid()));
-    let called = used.iter().filter_map(|id| schema.routines.get(id));
-    let called = called.filter(|it| it.is_polymorphic());
-    let names = BTreeSet::from_iter(called.map(|it| (it.namespace, &it.name)));
-    if names.is_empty() {
-        return Vec::new();
-    }
-    let others = schema.routines.values().filter(|it| !used.contains(&it.id));
-    others.filter(|it| names.contains(&(it.namespace, &it.name))).collect()
+    let called = Vec::from_iter(used.iter().filter_map(|id| schema.routines.get(id)));
+    let has_default = |it: &Routine| it.parameters.iter().any(|it| it.default.is_some());
+    let is_rival = |other: &&Routine| {
+        let mut namesakes =
+            called.iter().filter(|it| (it.namespace, &it.name) == (other.namespace, &other.name));
+        !used.contains(&other.id)
+            && namesakes.any(|it| it.is_polymorphic() || has_default(it) || has_default(other))
+    };
+    if called.is_empty() { Vec::new() } else { schema.routines.values().filter(is_rival).collect() }
 }
 
 fn definitions_of(routine: &Routine) -> impl Iterator<Item = &Definition> {

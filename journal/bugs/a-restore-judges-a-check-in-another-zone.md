@@ -1,4 +1,4 @@
-# Open: a restore gives back as NOT VALID a check that holds in its database's zone
+# A restore gave back as NOT VALID a check that holds in its database's zone
 
 Found by a tester of the fixes, leases-6. [A fix](a-restore-validates-a-broken-check.md) caused it.
 
@@ -6,10 +6,10 @@ Found by a tester of the fixes, leases-6. [A fix](a-restore-validates-a-broken-c
 In a database whose stored zone was Asia/Tokyo, `CHECK (at::date = d)` held for every row. The restore loaded them all, but left the check `NOT VALID`, and named it.
 
 ## Cause
-Probably the validation does not use the database's zone.
+The restore validates in UTC, and gives a database its settings only afterwards.
 
-## What was tried
-Nothing. The fix stays, since a broken check that passes for valid, unnamed, is worse.
+## Fix
+A check that some row breaks in UTC is tried again in the zone that its database has stored.
 
 ## Test
-`tests/known-issues/cases/remainders/a-restore-judges-a-check-in-another-zone.py`.
+`a_check_is_validated_with_its_owners_policies_and_in_its_databases_zone`, in `backup`.

@@ -4,8 +4,12 @@
 //! was cut short never looks whole. `sha256sum --check` reads it too. The manifest holds password
 //! verifiers, so only the owner may enter the directory. With a key, all but `SHA256SUMS` are
 //! [encrypted](crate::encryption), and the sums are of the ciphertext.
+//!
+//! Each other database is a backup of its own, in a directory within the first. The first one's
+//! `SHA256SUMS` lists its files too, and the manifest has the digest of its `SHA256SUMS`. So no file of
+//! another backup can stand in for one of this, and a key vouches for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::{self, DirBuilder, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -17,8 +21,11 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use shardline_keys::Keyring;
+use shardline_value::{Type, Value, quote_identifier};
 
 use crate::encryption::{Encrypting, Secret, read_heading};
+use crate::order::Ending;
+use crate::statement::{items, made_role, split_at_database, unquoted};
 
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
@@ -37,9 +44,16 @@ pub struct Manifest {
     /// The cluster's other databases. Each has a backup of its own, in a directory within this one.
     #[serde(default)]
     pub databases: Vec<String>,
+    /// The digest of each one's `SHA256SUMS`. Release 0.6 wrote none.
+    #[serde(default)]
+    pub database_sums: Vec<String>,
     /// The database, if only that one was asked for.
     #[serde(default)]
     pub only: Option<String>,
+    /// The database's own owner, privileges and settings, as what stands around `DATABASE name` in
+    /// each statement. In the files of a whole cluster, the first manifest has those statements instead.
+    #[serde(default)]
+    pub about: Vec<(String, String)>,
     /// The roles, quoted for SQL, unless this is the first database, whose statements make them.
     #[serde(default)]
     pub roles: Vec<String>,
@@ -52,6 +66,12 @@ pub struct Manifest {
     /// The sums of the other databases' own manifests.
     #[serde(skip)]
     pub in_others: Totals,
+    /// What has been [taken out](crate::order) of `before` and `after`.
+    #[serde(skip)]
+    pub ending: Ending,
+    /// The statements that the rehearsal could not run.
+    #[serde(skip)]
+    pub left_out: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,14 +93,36 @@ pub struct Table {
     /// Whether the rehearsal could not make it.
     #[serde(skip)]
     pub is_left_out: bool,
+    /// The positions of the file's fields that it has no column for.
+    #[serde(skip)]
+    pub missing_fields: Vec<usize>,
 }
 
 impl Table {
     pub fn copy_statement(&self) -> String {
-        match &*self.columns {
-            "" => format!("COPY {} FROM STDIN", self.name),
-            columns => format!("COPY {} ({columns}) FROM STDIN", self.name),
+        match &self.kept(items(&self.columns))[..] {
+            [] => format!("COPY {} FROM STDIN", self.name),
+            columns => format!("COPY {} ({}) FROM STDIN", self.name, columns.join(", ")),
         }
+    }
+
+    /// What that statement takes of some lines of the file.
+    pub fn taken_of(&self, lines: &[&[u8]]) -> Vec<u8> {
+        if self.missing_fields.is_empty() {
+            return lines.concat();
+        }
+        let mut taken = Vec::new();
+        for line in lines {
+            let fields = line.strip_suffix(b"\n").unwrap_or(line).split(|&byte| byte == b'\t');
+            taken.extend(self.kept(fields).join(&b'\t'));
+            taken.push(b'\n');
+        }
+        taken
+    }
+
+    fn kept<T>(&self, fields: impl IntoIterator<Item = T>) -> Vec<T> {
+        let fields = fields.into_iter().enumerate();
+        fields.filter(|it| !self.missing_fields.contains(&it.0)).map(|it| it.1).collect()
     }
 }
 
@@ -91,7 +133,29 @@ impl Manifest {
 
     /// Whether it has the roles and the other databases. It then ends with the superuser's password.
     pub fn is_of_cluster(&self) -> bool {
-        self.after.last().is_some_and(|sql| sql.starts_with("ALTER ROLE "))
+        let last = self.ending.password.as_ref().or(self.after.last());
+        last.is_some_and(|sql| sql.starts_with("ALTER ROLE "))
+    }
+
+    /// What its statements say about a database, in the form of `about`.
+    fn statements_about(&self, database: &str) -> Vec<(String, String)> {
+        let (all, name) = (self.before.iter().chain(&self.after), quote_identifier(database));
+        let about = all.filter_map(|sql| split_at_database(sql, &name));
+        about.map(|(head, tail)| (head.into(), tail.into())).collect()
+    }
+
+    /// The literal for the time zone that the database has stored.
+    pub fn time_zone(&self) -> Option<&str> {
+        let mut settings =
+            self.about.iter().filter_map(|it| it.1.strip_prefix("SET ")?.split_once(" TO "));
+        settings.find(|it| unquoted(it.0).eq_ignore_ascii_case("timezone")).map(|it| it.1)
+    }
+
+    fn instant(&self) -> Option<i64> {
+        match Value::from_text(&self.taken_at, Type::TIMESTAMPTZ, &Default::default()) {
+            Ok(Value::TimestampTz(instant)) => Some(instant),
+            _ => None,
+        }
     }
 
     /// Whether it is from a release that had neither schemas nor owners. Only those wrote this.
@@ -140,7 +204,15 @@ fn rows_file(table: usize) -> String {
 }
 
 pub fn database_dir(dir: &Path, database: usize) -> PathBuf {
-    dir.join(format!("database-{database}"))
+    dir.join(database_dir_name(database))
+}
+
+fn database_dir_name(database: usize) -> String {
+    format!("database-{database}")
+}
+
+fn digest_of(text: &str) -> String {
+    hex::encode(digest::digest(&SHA256, text.as_bytes()))
 }
 
 /// A backup that is being written.
@@ -210,6 +282,17 @@ impl Draft {
         Ok(())
     }
 
+    /// Takes in the backup of the next other database, which has been finished.
+    pub fn add_database(&mut self, manifest: &mut Manifest, name: String) -> Result<()> {
+        let dir = database_dir_name(manifest.databases.len());
+        let sums = fs::read_to_string(self.dir.join(&dir).join(SUMS))?;
+        self.sums += &sums.replace("  ", &format!("  {dir}/"));
+        self.sums += &format!("{}  {dir}/{SUMS}\n", digest_of(&sums));
+        manifest.database_sums.push(digest_of(&sums));
+        manifest.databases.push(name);
+        Ok(())
+    }
+
     pub fn finish(mut self, manifest: &Manifest) -> Result<()> {
         self.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?;
         self.write(SUMS, self.sums.clone().as_bytes())?;
@@ -237,31 +320,81 @@ struct Files {
 }
 
 impl Archive {
-    pub fn open(dir: &Path, keys: Option<&Keyring>) -> Result<Archive> {
-        let broken = || format!("{} is not a whole backup, so nothing was changed", dir.display());
-        let sums = Sums::read(dir).with_context(broken)?;
-        sums.check(MANIFEST).with_context(broken)?;
+    /// Of a whole cluster's backup it takes `only` that database, if one is named.
+    pub fn open(dir: &Path, keys: Option<&Keyring>, only: Option<&str>) -> Result<Archive> {
+        let (sums, first) = Archive::open_manifest(dir, keys, None)?;
+        let manifest = &first.manifest;
+        let open_other = |at: usize| {
+            let digest = manifest.database_sums.get(at);
+            let (sums, other) = Archive::open_manifest(&database_dir(dir, at), keys, digest)?;
+            sums.check_rows(&other.manifest).map(|()| other)
+        };
+        let Some(only) = only.filter(|_| manifest.is_of_cluster()) else {
+            sums.check_rows(manifest)?;
+            let others = (0..manifest.databases.len()).map(open_other).collect::<Result<_>>()?;
+            return Ok(first.with_others(others));
+        };
+        let at = manifest.databases.iter().position(|it| it == only);
+        let at = at.with_context(|| {
+            format!("the backup has no database {only}, so nothing was changed")
+        })?;
+        let mut other = open_other(at)?;
+        first.introduce(at, &mut other.manifest);
+        other.manifest.only = Some(only.into());
+        // An earlier release has not listed them for each database.
+        let roles = manifest.before.iter().filter_map(|sql| made_role(sql)).map(String::from);
+        let roles = BTreeSet::from_iter(roles.chain(std::mem::take(&mut other.manifest.roles)));
+        other.manifest.roles = Vec::from_iter(roles);
+        Ok(other)
+    }
+
+    /// Checks no rows yet. `digest` is what its `SHA256SUMS` must have.
+    fn open_manifest(
+        dir: &Path,
+        keys: Option<&Keyring>,
+        digest: Option<&String>,
+    ) -> Result<(Sums, Archive)> {
+        let sums = Sums::read(dir, digest).and_then(|it| it.check(MANIFEST).map(|()| it));
+        let sums = sums.with_context(|| not_whole(dir))?;
         let (files, manifest) = Files::open(dir, keys)?;
-        sums.progress.set_length(manifest.bytes());
-        let mut tables = 0..manifest.tables.len();
-        tables.try_for_each(|table| sums.check(&rows_file(table))).with_context(broken)?;
-        drop(sums);
-        Archive::with_others((files, manifest), |dir| Archive::open(dir, keys))
+        Ok((sums, Archive { files, manifest, others: Vec::new() }))
     }
 
     /// For a backup that has just been written, whose bytes need no check.
     pub fn open_unchecked(dir: &Path, keys: Option<&Keyring>) -> Result<Archive> {
-        Archive::with_others(Files::open(dir, keys)?, |dir| Archive::open_unchecked(dir, keys))
+        let (files, manifest) = Files::open(dir, keys)?;
+        let others = 0..manifest.databases.len();
+        let others = others.map(|at| Archive::open_unchecked(&database_dir(dir, at), keys));
+        let others = others.collect::<Result<_>>()?;
+        Ok(Archive { files, manifest, others: Vec::new() }.with_others(others))
     }
 
-    fn with_others(
-        (files, manifest): (Files, Manifest),
-        open: impl Fn(&Path) -> Result<Archive>,
-    ) -> Result<Archive> {
-        let others = (0..manifest.databases.len()).map(|it| open(&database_dir(&files.dir, it)));
-        let (others, mut manifest) = (others.collect::<Result<Vec<Archive>>>()?, manifest);
-        others.iter().for_each(|it| manifest.count_other(&it.manifest));
-        Ok(Archive { others, files, manifest })
+    fn with_others(mut self, mut others: Vec<Archive>) -> Archive {
+        for (at, other) in others.iter_mut().enumerate() {
+            self.introduce(at, &mut other.manifest);
+            self.manifest.count_other(&other.manifest);
+        }
+        if self.manifest.is_of_cluster() {
+            self.manifest.about = self.manifest.statements_about(crate::FIRST_DATABASE);
+        }
+        Archive { others, ..self }
+    }
+
+    /// Gives another database's manifest what only the first one knows about it.
+    fn introduce(&self, at: usize, other: &mut Manifest) {
+        let (first, name) = (&self.manifest, &self.manifest.databases[at]);
+        // Without digests, only its time can show that it is left over from an earlier backup.
+        // A wrong clock could look the same, so the rest is still restored.
+        if first.database_sums.is_empty() && other.instant() < first.instant() {
+            let (dir, taken_at) = (database_dir(&self.files.dir, at), &other.taken_at);
+            let doubt = format!(
+                "The database {name} is left empty. {} is as of {taken_at}, before this backup began, \
+                 so it may belong to another. If it is the right one, restore it with --from and --database.",
+                dir.display()
+            );
+            *other = Manifest { unread: vec![doubt], ..Manifest::new(first.taken_at.clone()) };
+        }
+        other.about = first.statements_about(name);
     }
 
     pub fn rows(&self, table: usize) -> Result<Box<dyn BufRead>> {
@@ -300,22 +433,34 @@ fn read(dir: &Path, name: &str) -> Result<BufReader<File>> {
     Ok(BufReader::with_capacity(BUFFER_BYTES, file))
 }
 
-struct Sums<'a> {
-    dir: &'a Path,
+fn not_whole(dir: &Path) -> String {
+    format!("{} is not a whole backup, so nothing was changed", dir.display())
+}
+
+struct Sums {
+    dir: PathBuf,
     by_name: BTreeMap<String, String>,
     progress: ProgressBar,
 }
 
-impl Sums<'_> {
-    fn read(dir: &Path) -> Result<Sums<'_>> {
+impl Sums {
+    fn read(dir: &Path, digest: Option<&String>) -> Result<Sums> {
         let text = fs::read_to_string(dir.join(SUMS)).context("could not read SHA256SUMS")?;
+        let is_own = digest.is_none_or(|it| *it == digest_of(&text));
+        ensure!(is_own, "its SHA256SUMS is damaged, or belongs to another backup");
         let lines = text.lines().filter_map(|line| line.split_once("  "));
         let by_name = lines.map(|(sum, name)| (name.into(), sum.into())).collect();
-        Ok(Sums { dir, by_name, progress: crate::progress("checking", 0) })
+        Ok(Sums { dir: dir.into(), by_name, progress: crate::progress("checking", 0) })
+    }
+
+    fn check_rows(self, manifest: &Manifest) -> Result<()> {
+        self.progress.set_length(manifest.bytes());
+        let checked = (0..manifest.tables.len()).try_for_each(|it| self.check(&rows_file(it)));
+        checked.with_context(|| not_whole(&self.dir))
     }
 
     fn check(&self, name: &str) -> Result<()> {
-        let mut file = self.progress.wrap_read(read(self.dir, name)?);
+        let mut file = self.progress.wrap_read(read(&self.dir, name)?);
         let mut digest = digest::Context::new(&SHA256);
         while let bytes @ [_, ..] = file.fill_buf()? {
             let count = bytes.len();
@@ -340,7 +485,7 @@ mod tests {
         let mut rows = draft.open_rows(0).unwrap();
         rows.write(b"1\tone\n2\ttwo\n").unwrap();
         draft.close(rows).unwrap();
-        assert!(Archive::open(&dir, None).is_err(), "it is not finished");
+        assert!(Archive::open(&dir, None, None).is_err(), "it is not finished");
         draft
             .finish(&Manifest { tables: vec![Table::default()], ..Manifest::new("now".into()) })
             .unwrap();
@@ -352,13 +497,13 @@ mod tests {
                 let mut bad = good.clone();
                 bad[position] ^= 1;
                 fs::write(&path, bad).unwrap();
-                assert!(Archive::open(&dir, None).is_err(), "byte {position} of {name}");
+                assert!(Archive::open(&dir, None, None).is_err(), "byte {position} of {name}");
             }
             fs::remove_file(&path).unwrap();
-            assert!(Archive::open(&dir, None).is_err(), "without {name}");
+            assert!(Archive::open(&dir, None, None).is_err(), "without {name}");
             fs::write(&path, good).unwrap();
         }
-        assert!(Archive::open(&dir, None).is_ok());
+        assert!(Archive::open(&dir, None, None).is_ok());
         assert!(Draft::create(&dir, None).is_err(), "a backup is never overwritten");
     }
 }

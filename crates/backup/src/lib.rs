@@ -13,22 +13,30 @@
 mod archive;
 mod encryption;
 mod first_release;
+mod guards;
 mod instant;
+mod loading;
+mod order;
 mod rehearsal;
 mod rescue;
 mod restore;
 mod save;
 mod snapshot;
+mod statement;
 mod strays;
 mod tables;
+mod validation;
 mod writer;
 
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use indicatif::{ProgressBar, ProgressStyle};
 use shardline_client::{Cluster, RetryingConnection, Target};
 use shardline_keys::Keyring;
+use shardline_planner::access::SUPERUSER;
 
 use crate::archive::Archive;
 pub use crate::instant::Instant;
@@ -91,8 +99,8 @@ fn only_if_asked(database: clap::Arg) -> clap::Arg {
 }
 
 pub fn backup(args: BackupArgs, keys: Option<&Keyring>) -> Result<()> {
-    let cluster = connect(&args.target, "")?;
-    let only = Some(cluster.database().to_owned()).filter(|it| it != FIRST_DATABASE);
+    let cluster = connect(&args.target)?;
+    let only = only_database(&args.target).map(String::from);
     let manifest = block_on(save::save(&cluster, (&args.to, keys), only))?;
     println!("Saved {manifest} in {}.", args.to.display());
     let flaws =
@@ -101,14 +109,16 @@ pub fn backup(args: BackupArgs, keys: Option<&Keyring>) -> Result<()> {
 }
 
 pub fn restore(args: RestoreArgs, keys: Option<&Keyring>) -> Result<()> {
-    let mut archive = Archive::open(&args.from, keys)?;
+    let mut archive = Archive::open(&args.from, keys, only_database(&args.target))?;
     let extent = if args.check { Extent::SchemaAndRows } else { Extent::Schema };
     let mut flaws = rehearsal::rehearse(&mut archive, extent)?;
     if args.check {
         report(&flaws, "the backup will restore only the rest")?;
         println!("The backup is whole: {}.", archive.manifest);
     } else {
-        let cluster = connect(&args.target, archive.manifest.search_path())?;
+        // A dump names no owner for what the built-in superuser had.
+        let cluster =
+            acting_as(Cluster::new(&args.target)?, SUPERUSER, archive.manifest.search_path());
         flaws.extend(block_on(restore::restore(&cluster, &archive))?);
         report(&flaws, "only the rest has been restored")?;
         println!("Restored {}.", archive.manifest);
@@ -116,9 +126,13 @@ pub fn restore(args: RestoreArgs, keys: Option<&Keyring>) -> Result<()> {
     Ok(())
 }
 
+fn only_database(target: &Target) -> Option<&str> {
+    Some(target.database()).filter(|it| *it != FIRST_DATABASE)
+}
+
 /// Where the cluster's members take an operator's orders.
 pub fn http_addresses(target: &Target) -> Result<Vec<String>> {
-    let cluster = connect(target, "")?;
+    let cluster = connect(target)?;
     ensure!(cluster.database() == FIRST_DATABASE, "an archive is of all a cluster's databases");
     block_on(async {
         let mut server = RetryingConnection::connect(&cluster, 0).await?;
@@ -129,25 +143,25 @@ pub fn http_addresses(target: &Target) -> Result<Vec<String>> {
 
 /// Fails unless the whole cluster is as a new one.
 pub fn require_empty(target: &Target) -> Result<()> {
-    let cluster = connect(target, "")?;
+    let cluster = connect(target)?;
     block_on(restore::check_empty(&cluster.with_database(FIRST_DATABASE), true))
 }
 
-fn connect(target: &Target, search_path: &str) -> Result<Cluster> {
+fn connect(target: &Target) -> Result<Cluster> {
     let cluster = Cluster::new(target)?;
-    let own = [("session_authorization", cluster.user()), ("search_path", search_path)];
-    Ok(cluster.with_settings(&[&own, SETTINGS].concat()))
+    let user = cluster.user().to_owned();
+    Ok(acting_as(cluster, &user, ""))
+}
+
+fn acting_as(cluster: Cluster, role: &str, search_path: &str) -> Cluster {
+    let own = [("session_authorization", role), ("search_path", search_path)];
+    cluster.with_settings(&[&own, SETTINGS].concat())
 }
 
 fn report(flaws: &[String], consequence: &str) -> Result<()> {
     flaws.iter().for_each(|flaw| eprintln!("{flaw}"));
     ensure!(flaws.is_empty(), "{} part(s) cannot be restored; {consequence}", flaws.len());
     Ok(())
-}
-
-/// A `DO` runs a role's code, and forgives its failure.
-fn is_attempt(statement: &str) -> bool {
-    statement.trim_start_matches(OLD_PATH).starts_with("DO ")
 }
 
 /// Names a statement that has failed. A role's may hold its password verifier.
@@ -158,6 +172,11 @@ fn flaw(database: &str, statement: &str, error: impl std::fmt::Display) -> Strin
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// Runs them all at once. Unlike `try_join_all` of many, it stops as soon as any has failed.
+async fn until_failure(work: impl Iterator<Item: Future<Output = Result<()>>>) -> Result<()> {
+    FuturesUnordered::from_iter(work).try_collect().await
 }
 
 /// Shown only on a terminal, and cleared when dropped.

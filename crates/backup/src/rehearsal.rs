@@ -4,30 +4,35 @@
 //! in any cluster, and nobody can connect to it. No role's code is run. Rows are loaded a batch at a
 //! time and rolled back, so they need no room.
 
+mod repairs;
+
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::io::BufRead;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{self, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail};
 use shardline_sql::{
-    Control, CopyPiece, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement,
+    Control, CopyPiece, Prepared, Reply, Script, Session, Sessions, Settings, SqlEngine, Statement,
 };
 use shardline_transaction::replication::{
     Config, Incarnation, Member, MemberState, MemoryFiles, Profile, Replay, Status, Time,
 };
 use shardline_transaction::{Client, Failure, Interactive, Node};
-use shardline_value::copy::Decoder;
+use shardline_value::copy::{Decoder, Options};
 use shardline_value::{Context, Value, quote_literal};
 
 use crate::archive::{Archive, Manifest, Table};
-use crate::restore::next_batch;
-use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, first_release, flaw, is_attempt};
+use crate::loading::next_batch;
+use crate::statement::is_attempt;
+use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, first_release, flaw, order};
 
 const LONGEST_SLEEP: Duration = Duration::from_micros(200);
+
+/// An exclusion constraint compares each row with all the others that are tried with it.
+const ROWS_TRIED_AT_ONCE: usize = 128;
 
 /// Any value of these can be read back, whatever the schema. Most big tables have no others.
 const PLAIN_TYPES: &str =
@@ -45,7 +50,8 @@ pub enum Extent {
 pub fn rehearse(archive: &mut Archive, extent: Extent) -> Result<Vec<String>> {
     let (stage, mut flaws) = (Stage::new(Default::default(), extent)?, Vec::new());
     let manifest = &archive.manifest;
-    let has_roles = manifest.is_of_cluster() || manifest.only.is_some();
+    let has_roles =
+        manifest.is_of_cluster() || manifest.only.is_some() || !manifest.roles.is_empty();
     for role in &manifest.roles {
         stage.run(&Settings::default(), &[&format!("CREATE ROLE {role}")])?;
     }
@@ -117,6 +123,7 @@ impl Stage {
         let (manifest, mut settings) = (&mut archive.manifest, self.enter(database)?);
         flaws.extend(manifest.unread.iter().cloned());
         upgrade(manifest);
+        order::arrange(manifest);
         if !has_roles {
             // An earlier release has saved one database, and not said which roles that needs.
             return Ok(());
@@ -137,18 +144,7 @@ impl Stage {
             }
         }
         if self.run(&local, &statements).is_err() {
-            // A comment may be on a database that has come or gone during the backup.
-            let failed = statements.into_iter().filter(|sql| {
-                match sql.starts_with("COMMENT ON DATABASE ") {
-                    true => self.run(&local, &[sql]).is_err(),
-                    false => !passes(flaws, &local, sql),
-                }
-            });
-            let failed = BTreeSet::from_iter(failed.map(String::from));
-            manifest.before.retain(|sql| !failed.contains(sql));
-            if !manifest.predates_schemas() {
-                self.check_owners(&settings, &manifest.before)?;
-            }
+            self.leave_out_failures(database, (&settings, &local), manifest, flaws)?;
         }
         if manifest.predates_schemas() {
             for sql in &mut manifest.before {
@@ -161,6 +157,7 @@ impl Stage {
         }
         for table in &mut manifest.tables {
             table.is_left_out = !passes(flaws, &settings, &format!("SELECT FROM {}", table.name));
+            table.missing_fields = self.missing_fields(&settings, table);
         }
         for (index, table) in archive.manifest.tables.iter().enumerate() {
             if self.extent == Extent::SchemaAndRows && !table.is_left_out && table.rows > 0 {
@@ -169,9 +166,61 @@ impl Stage {
             }
         }
         let manifest = &mut archive.manifest;
-        manifest.after.retain(|sql| is_attempt(sql) || passes(flaws, &settings, sql));
+        let Manifest { after, ending, left_out, .. } = manifest;
+        let mut fails = |sql: &mut String| !(is_attempt(sql) || passes(flaws, &settings, sql));
+        left_out.extend(after.extract_if(.., &mut fails));
+        left_out.extend(ending.rest.extract_if(.., &mut fails));
+        ending.password.iter_mut().for_each(|sql| _ = fails(sql));
+        let grants = Vec::from_iter(ending.grants.iter().map(|it| it.sql()));
+        if self.run(&settings, &Vec::from_iter(grants.iter().map(String::as_str))).is_err() {
+            for grant in &mut ending.grants {
+                let all = grant.clone();
+                if self.run(&settings, &[&all.sql()]).is_err() {
+                    grant.roles.retain(|role| passes(flaws, &settings, &all.sql_for(role)));
+                }
+            }
+            ending.grants.retain(|it| !it.roles.is_empty());
+        }
         for (name, other) in manifest.databases.iter().zip(&mut archive.others) {
             self.rehearse(name, other, has_roles, flaws)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the schema a statement at a time, by the `local` settings that those statements give.
+    fn leave_out_failures(
+        &self,
+        database: &str,
+        (settings, local): (&Settings, &Settings),
+        manifest: &mut Manifest,
+        flaws: &mut Vec<String>,
+    ) -> Result<()> {
+        let mut kept = Vec::new();
+        for sql in std::mem::take(&mut manifest.before) {
+            let outcome = if sql.starts_with("SET LOCAL ") {
+                Ok(())
+            } else {
+                self.run(local, &[&sql]).map(drop)
+            };
+            let Err(error) = outcome else {
+                kept.push(sql);
+                continue;
+            };
+            // A comment may be on a database that has come or gone during the backup.
+            if !sql.starts_with("COMMENT ON DATABASE ") {
+                flaws.push(flaw(database, &sql, error));
+            }
+            if let Some(substitute) = self.substitute(local, &sql, &manifest.tables) {
+                flaws.push(flaw(database, &substitute, "this is made in its place, for the rows"));
+                kept.push(substitute);
+            }
+            manifest.left_out.push(sql);
+        }
+        manifest.before = kept;
+        if !manifest.predates_schemas() {
+            let why = "it would lose its owner, so it is left out or goes to a role without rights";
+            let objects = self.disown(settings, &mut manifest.before)?;
+            flaws.extend(objects.iter().map(|it| flaw(database, it, why)));
         }
         Ok(())
     }
@@ -190,25 +239,16 @@ impl Stage {
         Some(format!("{head} SET DEFAULT '{word}'::text::{cast}"))
     }
 
-    /// A routine that was made, but not given to its owner, would run as the superuser.
-    fn check_owners(&self, settings: &Settings, kept: &[String]) -> Result<()> {
-        // Each object has one of these statements, and it names the owner.
-        // The stage has databases of its own.
-        let made = "SELECT sql FROM shardline_dump
-            WHERE sql LIKE 'REVOKE ALL ON %' AND sql NOT LIKE 'REVOKE ALL ON DATABASE %'";
-        for row in self.run(settings, &[made])?.outcomes.iter().flat_map(|it| &it.rows) {
-            let sql = row[0].as_str().unwrap_or_default();
-            ensure!(kept.iter().any(|it| it == sql), "an object would lose its owner: {sql}");
-        }
-        Ok(())
-    }
-
-    fn try_rows(&self, settings: &Settings, table: &Table, mut file: impl BufRead) -> Result<()> {
+    fn prepare_copy(&self, settings: &Settings, table: &Table) -> Result<(Prepared, Options)> {
         let [Statement::Copy(copy)] = &self.engine.parse(&table.copy_statement())?[..] else {
             bail!("it is not one statement")
         };
-        let insert =
-            self.engine.prepare(&self.node.client().catalog(), settings, &copy.query, &[])?;
+        let catalog = self.node.client().catalog();
+        Ok((self.engine.prepare(&catalog, settings, &copy.query, &[])?, copy.options.clone()))
+    }
+
+    fn try_rows(&self, settings: &Settings, table: &Table, mut file: impl BufRead) -> Result<()> {
+        let (insert, options) = self.prepare_copy(settings, table)?;
         let doubtful = format!(
             "SELECT FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0
             AND (atttypid <> ALL ('{PLAIN_TYPES}'::regtype[]::oid[]) OR attgenerated <> '')",
@@ -217,24 +257,43 @@ impl Stage {
         if self.run(settings, &[&doubtful])?.outcomes.iter().all(|it| it.rows.is_empty()) {
             return Ok(());
         }
-        let (mut decoder, context) = (Decoder::new(copy.options.clone()), Context::default());
+        let (mut decoder, context) = (Decoder::new(options), Context::default());
         while let Some(batch) = next_batch(&mut file)? {
-            let (mut script, mut rows) = (new_script(settings), Vec::new());
-            decoder.feed(&batch);
-            while let Some(fields) = decoder.next_row()? {
-                let values = fields.iter().zip(insert.parameters()).map(|(field, &ty)| {
-                    field.as_ref().map_or(Ok(Value::Null), |it| Value::from_text(it, ty, &context))
-                });
-                rows.push(values.collect::<Result<_, _>>()?);
+            let lines = Vec::from_iter(batch.split_inclusive(|&byte| byte == b'\n'));
+            for lines in lines.chunks(ROWS_TRIED_AT_ONCE) {
+                let (mut script, mut rows) = (new_script(settings), Vec::new());
+                decoder.feed(&table.taken_of(lines));
+                while let Some(fields) = decoder.next_row()? {
+                    let values = fields.iter().zip(insert.parameters()).map(|(field, &ty)| {
+                        field
+                            .as_ref()
+                            .map_or(Ok(Value::Null), |it| Value::from_text(it, ty, &context))
+                    });
+                    rows.push(values.collect::<Result<_, _>>()?);
+                }
+                script.push_rows(&insert, rows, CopyPiece::Last);
+                self.step(&mut self.node.client().begin(None), script.encode())?;
             }
-            script.push_rows(&insert, rows, CopyPiece::Last);
-            self.step(&mut self.node.client().begin(None), script.encode())?;
         }
         Ok(())
     }
 
     /// As one transaction.
     pub fn run(&self, settings: &Settings, statements: &[&str]) -> Result<Reply> {
+        let mut block = self.node.client().begin(None);
+        let reply =
+            self.step(&mut block, self.script(settings, statements)?.encode_as_only_step())?;
+        self.wait(block.commit()).map_err(|it| anyhow!("{it:?}")).context("could not commit")?;
+        Ok(reply)
+    }
+
+    /// It changes nothing.
+    fn would_run(&self, settings: &Settings, sql: &str) -> bool {
+        let step = |it: Script| self.step(&mut self.node.client().begin(None), it.encode());
+        self.script(settings, &[sql]).and_then(step).is_ok()
+    }
+
+    fn script(&self, settings: &Settings, statements: &[&str]) -> Result<Script> {
         let mut script = new_script(settings);
         for sql in statements {
             // Each holds text that some role has written, and must not run into the one after it.
@@ -243,10 +302,7 @@ impl Stage {
                 _ => bail!("it is not one statement"),
             }
         }
-        let mut block = self.node.client().begin(None);
-        let reply = self.step(&mut block, script.encode_as_only_step())?;
-        self.wait(block.commit()).map_err(|it| anyhow!("{it:?}")).context("could not commit")?;
-        Ok(reply)
+        Ok(script)
     }
 
     fn step(&self, block: &mut Interactive, script: Vec<u8>) -> Result<Reply> {

@@ -19,8 +19,9 @@ use shardline_transaction::{PartitionId, thin_out};
 use shardline_value::{Context, Value, copy, quote_literal};
 
 use crate::Instant;
+use crate::loading::BATCH_BYTES;
 use crate::rehearsal::Stage;
-use crate::restore::{BATCH_BYTES, Steps};
+use crate::restore::Steps;
 
 const PAGE_ROWS: usize = 100_000;
 
@@ -31,7 +32,7 @@ pub fn rescue(
     (table, into): (&str, &str),
     memory_limit: u64,
 ) -> Result<(String, usize)> {
-    let cluster = crate::connect(target, "")?;
+    let cluster = crate::connect(target)?;
     // Before the long read, in case the address or the password is wrong.
     crate::block_on(async { RetryingConnection::connect(&cluster, 0).await.map(drop) })?;
     // Which spaces hold the table may itself depend on a transaction that was in doubt.

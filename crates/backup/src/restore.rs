@@ -1,25 +1,23 @@
-//! Loading a checked backup into an empty cluster, with many `COPY`s at once.
+//! Loading a checked backup into an empty cluster.
 //!
 //! It is many transactions, since one would have to hold every row's lock. So the cluster is not
 //! fit for use until it ends, and it ends by counting the rows of every table.
 //! Each of them commits exactly once, though its reply may be lost.
 
-use std::cell::{Cell, RefCell};
-use std::io::BufRead;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
 use shardline_client::{Cluster, Failure, RetryingConnection};
 use shardline_planner::catalog::scratch_namespace;
+use shardline_value::quote_identifier;
 
-use crate::archive::{Archive, Table};
-use crate::strays::Strays;
-use crate::{FIRST_DATABASE, flaw};
+use crate::archive::{Archive, Manifest, Table};
+use crate::guards::{Closed, Families};
+use crate::order::is_refresh;
+use crate::{FIRST_DATABASE, flaw, loading, validation};
 
-pub const BATCH_BYTES: usize = 512 << 10;
-/// How many of a table's rows may be refused one by one, before whole batches are given up.
-const MOST_REFUSALS: usize = 100;
 /// A role's check may run for this long, and for ten times as long as all the rows took to load.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -56,9 +54,23 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<Vec<String>
     let cluster =
         &cluster.with_database(if is_whole { FIRST_DATABASE } else { cluster.database() });
     check_empty(cluster, is_whole).await?;
+    if !is_whole {
+        check_grantees(cluster, &archive.manifest).await?;
+    }
     let mut flaws = Vec::new();
-    restore_database(cluster, archive, &mut flaws).await?;
+    restore_database(cluster, archive, !is_whole, &mut flaws).await?;
     Ok(flaws)
+}
+
+/// One database comes without its roles, and its privileges would fail only after all its rows.
+async fn check_grantees(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
+    let roles = "SELECT quote_ident(rolname) FROM pg_roles UNION ALL SELECT 'PUBLIC'";
+    let roles = RetryingConnection::connect(cluster, 0).await?.query(roles).await?.concat();
+    let grantees = BTreeSet::from_iter(manifest.ending.grants.iter().flat_map(|it| &it.roles));
+    let missing = grantees.into_iter().filter(|it| !roles.contains(it)).map(String::as_str);
+    let missing = Vec::from_iter(missing).join(", ");
+    ensure!(missing.is_empty(), "the cluster lacks the role(s) {missing}, so nothing was changed");
+    Ok(())
 }
 
 /// A new cluster has nothing that a dump would create, but perhaps a role for the operator.
@@ -74,12 +86,11 @@ pub async fn check_empty(cluster: &Cluster, is_whole: bool) -> Result<()> {
     );
     let is_shared =
         |sql: &str| sql.starts_with("CREATE ROLE ") || sql.starts_with("CREATE DATABASE ");
-    let own_role =
-        server.query("SELECT 'CREATE ROLE ' || quote_ident(current_user) || ' '").await?;
+    let own_role = format!("CREATE ROLE {} ", quote_identifier(cluster.user()));
     let is_in_the_way = |sql: &&str| {
-        sql.starts_with("CREATE ")
-            && !sql.starts_with(&own_role[0][0])
-            && (is_whole || !is_shared(sql))
+        sql.starts_with("CREATE ") && !sql.starts_with(&own_role) && (is_whole || !is_shared(sql))
+            // They would add to the privileges of all that is restored.
+            || sql.starts_with("ALTER DEFAULT PRIVILEGES ")
     };
     if let Some(sql) = steps("before").find(is_in_the_way) {
         bail!("{}", flaw(database, sql, "the cluster is not empty, so nothing was changed"));
@@ -90,17 +101,18 @@ pub async fn check_empty(cluster: &Cluster, is_whole: bool) -> Result<()> {
     Ok(())
 }
 
+/// If it `is_alone`, no other database's statements give it its owner, privileges and settings.
 async fn restore_database(
     cluster: &Cluster,
     archive: &Archive,
+    is_alone: bool,
     flaws: &mut Vec<String>,
 ) -> Result<()> {
     let mut server = RetryingConnection::connect(cluster, 0).await?;
     let steps = Steps::create(&mut server).await?;
     // The backup may have the role that restores it. That is altered last, with its password.
     // One that the backup gives fewer rights still clashes, or its code would run with more.
-    let own_role = "SELECT 'CREATE ROLE ' || quote_ident(current_user) || ' SUPERUSER LOGIN'";
-    let own_role = server.query(own_role).await?.concat().concat();
+    let own_role = format!("CREATE ROLE {} SUPERUSER LOGIN", quote_identifier(cluster.user()));
     let (own, schema): (Vec<_>, Vec<_>) = archive
         .manifest
         .before
@@ -114,134 +126,125 @@ async fn restore_database(
         _ = server.query(&steps.removal()).await;
         return Err(error.context("could not create the schema"));
     }
-    let filled = fill(cluster, archive, &mut server, &steps, &own_role, flaws).await;
+    let mut restoring = Restoring { cluster, archive, server, steps, flaws };
+    let filled = restoring.fill(is_alone, &own_role).await;
     filled.context("the restore stopped part of the way; begin again with an empty cluster")
 }
 
 /// What the cluster refuses for good does not stop the rest, which may be other roles'.
-fn forgive(result: Result<()>, note: impl FnOnce(&Failure)) -> Result<()> {
-    match result.as_ref().err().and_then(|error| error.downcast_ref::<Failure>()) {
-        Some(failure) if failure.is_final() => note(failure),
-        _ => return result,
+pub fn forgive(result: Result<()>, note: impl FnOnce(Failure)) -> Result<()> {
+    match result.map_err(anyhow::Error::downcast::<Failure>) {
+        Ok(()) => {}
+        Err(Ok(failure)) if failure.is_final() => note(failure),
+        Err(error) => return Err(error.map_or_else(|it| it, Into::into)),
     }
     Ok(())
 }
 
-async fn fill(
-    cluster: &Cluster,
-    archive: &Archive,
-    server: &mut RetryingConnection,
-    steps: &Steps,
-    own_role: &str,
-    flaws: &mut Vec<String>,
-) -> Result<()> {
-    let (manifest, database) = (&archive.manifest, cluster.database());
-    for (name, other) in manifest.databases.iter().zip(&archive.others) {
-        let restored = Box::pin(restore_database(&cluster.with_database(name), other, flaws)).await;
-        restored.with_context(|| format!("could not restore the database {name}"))?;
-    }
-    let progress = crate::progress("restoring", manifest.bytes());
-    let loader_count = (2 * cluster.node_count()).clamp(8, 64);
-    let connecting = (0..loader_count).map(|node| RetryingConnection::connect(cluster, node));
-    let mut loaders = try_join_all(connecting).await?;
+/// A database that has its schema.
+struct Restoring<'a> {
+    cluster: &'a Cluster,
+    archive: &'a Archive,
+    server: RetryingConnection,
+    steps: Steps,
+    flaws: &'a mut Vec<String>,
+}
 
-    let tables = || manifest.tables.iter().enumerate().filter(|(_, table)| !table.is_left_out);
-    let began = Instant::now();
-    for (index, table) in tables() {
-        progress.set_message(table.name.clone());
-        let statement = table.copy_statement();
-        let (file, refusals) = (RefCell::new(archive.rows(index)?), RefCell::new(Vec::new()));
-        let strays = Strays::new(steps, index, table);
-        let next = || next_batch(&mut *file.borrow_mut());
-        let load = async |loader: &mut RetryingConnection| {
-            while let Some(batch) = next()? {
-                let unfit = load_batch(loader, steps, &statement, &batch, &refusals).await?;
-                forgive(strays.add(loader, &unfit).await, |failure| {
-                    refusals.borrow_mut().push(failure.to_string())
-                })?;
-                progress.inc(batch.len() as u64);
+impl Restoring<'_> {
+    async fn fill(&mut self, is_alone: bool, own_role: &str) -> Result<()> {
+        let (cluster, archive) = (self.cluster, self.archive);
+        let (manifest, ending) = (&archive.manifest, &archive.manifest.ending);
+        for (name, other) in manifest.databases.iter().zip(&archive.others) {
+            let cluster = cluster.with_database(name);
+            let restored = Box::pin(restore_database(&cluster, other, false, self.flaws)).await;
+            restored.with_context(|| format!("could not restore the database {name}"))?;
+        }
+        let began = Instant::now();
+        loading::load_all(cluster, archive, &self.steps, self.flaws).await?;
+        let limit_ms = (LEAST_PATIENCE + 10 * began.elapsed()).as_millis().min(i32::MAX as u128);
+        self.count_rows().await?;
+
+        let mut failed = Vec::from_iter(manifest.left_out.iter().map(String::as_str));
+        for statement in &manifest.after {
+            if !self.run(statement).await? {
+                failed.push(statement);
             }
-            anyhow::Ok(())
-        };
-        try_join_all(loaders.iter_mut().map(load)).await?;
-        flaws.extend(refusals.take().first().map(|failure| flaw(database, &statement, failure)));
-        flaws.extend(strays.keep(server).await?.map(|it| flaw(database, &table.name, it)));
-    }
-    let patience = (LEAST_PATIENCE + 10 * began.elapsed()).as_millis().min(i32::MAX as u128);
+        }
+        let families = Families::read(&mut self.server).await?;
+        let closed = Closed::new(&failed, &families);
+        closed.report(cluster.database(), &ending.grants);
+        self.run_together(&closed.allowed(&ending.grants)).await?;
 
-    for (_, Table { name, rows, .. }) in tables() {
-        let count = server.query(&format!("SELECT count(*) FROM {name}")).await?.concat().concat();
-        if count != rows.to_string() {
-            flaws.push(flaw(
-                database,
-                name,
-                format!("it has {count} rows, but the backup has {rows}"),
-            ));
+        let (constraints, zone) = ((&ending.validations[..], &families), manifest.time_zone());
+        validation::validate_all(cluster, constraints, (limit_ms, zone), self.flaws).await?;
+        for statement in &ending.rest {
+            if is_refresh(statement) {
+                // What this leaves undone is named below.
+                let limit = format!("SET LOCAL statement_timeout = {limit_ms}");
+                let marker = format!("{}; {limit}", self.steps.next_marker());
+                forgive(self.server.commit_once(&marker, statement, None).await, drop)?;
+            } else {
+                self.run(statement).await?;
+            }
+        }
+        for (head, tail) in manifest.about.iter().filter(|_| is_alone) {
+            self.run(&format!("{head} DATABASE {} {tail}", quote_identifier(cluster.database())))
+                .await?;
+        }
+        self.report_differences().await?;
+
+        // This may be sent twice. If the old password then fails, the first try has committed.
+        let password = ending.password.as_deref().unwrap_or_default();
+        match self.server.query(&format!("{}; {own_role}; {password}", self.steps.removal())).await
+        {
+            Err(error) if !error.to_string().ends_with("(SQLSTATE 28P01)") => Err(error),
+            _ => Ok(()),
         }
     }
-    let (after, password) =
-        manifest.after.split_at(manifest.after.len() - usize::from(manifest.is_of_cluster()));
-    for statement in after {
-        // These run a role's code, which need not end. What they leave undone is named below.
-        let is_optional = crate::is_attempt(statement) && statement.ends_with("OTHERS THEN END'");
-        let limit = if is_optional { patience } else { 0 };
-        let marker = format!("{}; SET LOCAL statement_timeout = {limit}", steps.next_marker());
-        forgive(server.commit_once(&marker, statement, None).await, |failure| {
-            flaws.extend((!is_optional).then(|| flaw(database, statement, failure)))
-        })?;
-    }
-    let invalid =
-        "SELECT conname, coalesce(nullif(conrelid, 0)::regclass::text, contypid::regtype::text)
-        FROM pg_constraint WHERE NOT convalidated";
-    for row in server.query(invalid).await? {
-        let row = Vec::from_iter(row.iter().map(|name| name.trim_start_matches("public.")));
-        eprintln!("The constraint {} is NOT VALID: old rows may break it.", row.join(" on "));
-    }
-    let empty = "SELECT schemaname, matviewname FROM pg_matviews WHERE NOT ispopulated";
-    for row in server.query(empty).await? {
-        eprintln!("The materialized view {} is not populated.", row.join("."));
-    }
-    let strays = "SELECT oid::regclass FROM pg_class WHERE relname ~ '^shardline_strays_[0-9]+$'";
-    for row in server.query(strays).await? {
-        eprintln!("The partition {} has rows that, with their new OIDs, fit no other.", row[0]);
-    }
-    // This may be sent twice. If the old password then fails, the first try has committed.
-    match server.query(&format!("{}; {own_role}; {}", steps.removal(), password.concat())).await {
-        Err(error) if !error.to_string().ends_with("(SQLSTATE 28P01)") => Err(error),
-        _ => Ok(()),
-    }
-}
 
-/// A row that the cluster refuses does not take the rest of its batch with it. Returns the lines
-/// that fit no partition.
-async fn load_batch<'a>(
-    loader: &mut RetryingConnection,
-    steps: &Steps,
-    statement: &str,
-    batch: &'a [u8],
-    refusals: &RefCell<Vec<String>>,
-) -> Result<Vec<&'a [u8]>> {
-    let lines = Vec::from_iter(batch.split_inclusive(|&byte| byte == b'\n'));
-    let (mut parts, mut unfit) = (vec![&lines[..]], Vec::new());
-    while let Some(part) = parts.pop() {
-        let rows = Some(part.concat().into());
-        forgive(loader.commit_once(&steps.next_marker(), statement, rows).await, |failure| {
-            let has_strays = Strays::are_cause_of(failure);
-            if part.len() > 1 && (has_strays || refusals.borrow().len() < MOST_REFUSALS) {
-                parts.extend(part.chunks(part.len().div_ceil(2)));
-            } else if has_strays {
-                unfit.extend(part);
-            } else {
-                refusals.borrow_mut().push(failure.to_string());
+    /// Returns whether it has committed. If not, it has been named.
+    async fn run(&mut self, statement: &str) -> Result<bool> {
+        let before = self.flaws.len();
+        let outcome = self.server.commit_once(&self.steps.next_marker(), statement, None).await;
+        forgive(outcome, |it| self.flaws.push(flaw(self.cluster.database(), statement, it)))?;
+        Ok(self.flaws.len() == before)
+    }
+
+    /// In one transaction, which is quicker, or else one by one.
+    async fn run_together(&mut self, statements: &[String]) -> Result<()> {
+        let (all, mut is_refused) = (statements.join("\n;"), false);
+        let outcome = self.server.commit_once(&self.steps.next_marker(), &all, None).await;
+        forgive(outcome, |_| is_refused = true)?;
+        for statement in statements.iter().filter(|_| is_refused) {
+            self.run(statement).await?;
+        }
+        Ok(())
+    }
+
+    async fn count_rows(&mut self) -> Result<()> {
+        for Table { name, rows, .. } in
+            self.archive.manifest.tables.iter().filter(|it| !it.is_left_out)
+        {
+            let count = self.server.query(&format!("SELECT count(*) FROM {name}")).await?;
+            let count = count.concat().concat();
+            if count != rows.to_string() {
+                let shortfall = format!("it has {count} rows, but the backup has {rows}");
+                self.flaws.push(flaw(self.cluster.database(), name, shortfall));
             }
-        })?;
+        }
+        Ok(())
     }
-    Ok(unfit)
-}
 
-/// Whole lines. `COPY` text escapes the line breaks inside values.
-pub fn next_batch(file: &mut impl BufRead) -> Result<Option<Vec<u8>>> {
-    let mut batch = Vec::new();
-    while batch.len() < BATCH_BYTES && file.read_until(b'\n', &mut batch)? > 0 {}
-    Ok(Some(batch).filter(|batch| !batch.is_empty()))
+    async fn report_differences(&mut self) -> Result<()> {
+        let empty = "SELECT schemaname, matviewname FROM pg_matviews WHERE NOT ispopulated";
+        for row in self.server.query(empty).await? {
+            eprintln!("The materialized view {} is not populated.", row.join("."));
+        }
+        let strays =
+            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^shardline_strays_[0-9]+$'";
+        for row in self.server.query(strays).await? {
+            eprintln!("The partition {} has rows that, with their new OIDs, fit no other.", row[0]);
+        }
+        Ok(())
+    }
 }

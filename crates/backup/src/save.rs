@@ -10,10 +10,12 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use shardline_client::{Cluster, Connection, Failure};
 use shardline_keys::Keyring;
+use shardline_value::quote_identifier;
 
 use crate::archive::{Draft, Manifest, Table, database_dir};
 use crate::snapshot::{BEGIN, Snapshot, as_failure};
-use crate::{PAUSE, TRIES, tables};
+use crate::statement::split_at_database;
+use crate::{FIRST_DATABASE, PAUSE, TRIES, tables};
 
 /// A database that the backup lists, and that went before its turn came.
 #[derive(Debug)]
@@ -78,7 +80,7 @@ async fn describe(
     let taken_at = connection.query_one("SELECT now()::text", &[]).await?.try_get(0)?;
     let mut manifest = Manifest::new(taken_at);
     let roles = BTreeSet::from_iter(role_names(connection).await?);
-    if cluster.database() != crate::FIRST_DATABASE {
+    if cluster.database() != FIRST_DATABASE {
         manifest.roles = Vec::from_iter(roles.clone());
     }
     manifest.only = only;
@@ -163,7 +165,7 @@ async fn try_to_save(
             let roles = describe_successor(cluster, &mut manifest, &name, saved.source).await?;
             saved.roles.extend(roles);
         }
-        manifest.databases.push(name);
+        draft.add_database(&mut manifest, name)?;
         manifest.count_other(&saved);
         // A role that is newer than the first instant may own something at this one.
         for role in saved.roles.into_iter().filter(|role| roles.insert(role.clone())) {
@@ -171,6 +173,16 @@ async fn try_to_save(
             // After the settings, and before anything that may name it.
             let at = manifest.before.iter().take_while(|it| it.starts_with("SET LOCAL ")).count();
             manifest.before.insert(at, format!("CREATE ROLE {role}"));
+        }
+    }
+    if let Some(name) = &manifest.only {
+        match about_database(&cluster.with_database(FIRST_DATABASE), manifest.source).await {
+            Ok((_, about)) => {
+                manifest.about = about.into_iter().flatten().map(|it| (it.head, it.tail)).collect()
+            }
+            Err(error) => manifest.unread.push(format!(
+                "The owner, privileges and settings of the database {name} could not be read: {error}"
+            )),
         }
     }
     draft.finish(&manifest).context("could not finish the backup")?;
@@ -217,6 +229,42 @@ async fn save_other(
     Ok(None)
 }
 
+/// A statement of the first database's dump, as what stands around `DATABASE name`.
+struct About {
+    is_before: bool,
+    head: String,
+    tail: String,
+}
+
+/// The roles as they are now, and a database's owner, privileges and settings unless it has been dropped.
+async fn about_database(
+    first: &Cluster,
+    id: Option<i64>,
+) -> Result<(Vec<String>, Option<Vec<About>>)> {
+    let read = async |connection: &Connection| {
+        connection.batch_execute(BEGIN).await?;
+        let roles = role_names(connection).await?;
+        let name = "SELECT quote_ident(datname) FROM pg_database WHERE oid::int8 = $1::int8";
+        let name = connection.query_opt(name, &[&id]).await?;
+        let dump = "SELECT step, sql FROM shardline_dump
+            WHERE step IN ('before', 'after') AND sql LIKE '% DATABASE %'";
+        let dump = connection.query(dump, &[]).await?;
+        connection.batch_execute("COMMIT").await?;
+        Ok((roles, name, dump))
+    };
+    let (roles, name, dump) = ask(first, read).await?;
+    let Some(name) = name else { return Ok((roles, None)) };
+    let about = dump.iter().filter_map(|row| {
+        let (head, tail) = split_at_database(row.get(1), name.get(0))?;
+        Some(About {
+            is_before: row.get::<_, &str>(0) == "before",
+            head: head.into(),
+            tail: tail.into(),
+        })
+    });
+    Ok((roles, Some(about.collect())))
+}
+
 /// Gives a database that has replaced a listed one its own owner, privileges and settings. One that
 /// has been dropped in its turn is left to the superuser. Returns the roles that these may name.
 async fn describe_successor(
@@ -225,48 +273,21 @@ async fn describe_successor(
     listed_as: &str,
     id: Option<i64>,
 ) -> Result<Vec<String>> {
-    let read = async |connection: &Connection| {
-        connection.batch_execute(BEGIN).await?;
-        let roles = role_names(connection).await?;
-        let names = "SELECT quote_ident($1::text),
-        (SELECT quote_ident(datname) FROM pg_database WHERE oid::int8 = $2::int8)";
-        let names = connection.query_one(names, &[&listed_as, &id]).await?;
-        let dump = "SELECT step, sql FROM shardline_dump WHERE step IN ('before', 'after')";
-        let dump = connection.query(dump, &[]).await?;
-        connection.batch_execute("COMMIT").await?;
-        Ok((roles, names, dump))
-    };
-    let (roles, names, dump) = ask(cluster, read).await?;
-    let (listed, now): (&str, Option<&str>) = (names.try_get(0)?, names.try_get(1)?);
-
-    let Manifest { before, after, .. } = manifest;
+    let (roles, about) = about_database(cluster, id).await?;
+    let (Manifest { before, after, .. }, listed) = (manifest, &*quote_identifier(listed_as));
     before.retain(|sql| split_at_database(sql, listed).is_none());
     after.retain(|sql| split_at_database(sql, listed).is_none());
-    if now.is_none() {
+    if about.is_none() {
         before.push(format!("REVOKE ALL ON DATABASE {listed} FROM PUBLIC"));
     }
-    for row in &dump {
-        let Some((head, tail)) = now.and_then(|now| split_at_database(row.get(1), now)) else {
-            continue;
-        };
+    for About { is_before, head, tail } in about.into_iter().flatten() {
         let sql = format!("{head} DATABASE {listed} {tail}");
-        match row.get(0) {
-            "before" => before.push(sql),
-            _ => after.insert(after.len() - 1, sql),
+        match is_before {
+            true => before.push(sql),
+            false => after.insert(after.len() - 1, sql),
         }
     }
     Ok(roles)
-}
-
-/// What stands around `DATABASE name`, in a statement of a dump that says something about that one.
-fn split_at_database<'a>(sql: &'a str, quoted: &str) -> Option<(&'a str, &'a str)> {
-    let (head, tail) = sql.split_once(&format!(" DATABASE {quoted} "))?;
-    // Otherwise the words are within some role's name, text or code.
-    let words = Vec::from_iter(head.split(' '));
-    let is_keyword = |word: &&str| word.bytes().all(|it| it.is_ascii_uppercase());
-    let is_about =
-        matches!(words[..], ["ALTER"] | ["COMMENT", "ON"] | ["GRANT" | "REVOKE", _, "ON"]);
-    (is_about && words.iter().all(is_keyword)).then_some((head, tail))
 }
 
 /// Quoted for SQL, and without those that every cluster has.

@@ -6,9 +6,8 @@
 use std::cell::{Cell, RefCell};
 
 use anyhow::Result;
-use shardline_client::{Cluster, Connection, Failure};
+use shardline_client::{Cluster, Connection, Failure, Patience};
 use shardline_value::quote_literal;
-use tokio::sync::RwLock;
 use tokio_postgres::error::SqlState;
 
 use crate::{PAUSE, TRIES};
@@ -21,8 +20,6 @@ pub struct Snapshot<'a> {
     /// One for each open session, oldest first.
     names: RefCell<Vec<String>>,
     next_node: Cell<usize>,
-    /// Each request shares it, but for one that needs all of a node's memory for statements.
-    turns: RwLock<()>,
 }
 
 pub struct Session<'a> {
@@ -48,8 +45,7 @@ impl Drop for Open<'_> {
 impl<'a> Snapshot<'a> {
     /// `node` has the first session.
     pub fn new(cluster: &'a Cluster, node: usize) -> Snapshot<'a> {
-        let (names, turns) = Default::default();
-        Snapshot { cluster, names, next_node: Cell::new(node + 1), turns }
+        Snapshot { cluster, names: RefCell::default(), next_node: Cell::new(node + 1) }
     }
 
     /// Takes the connection whose transaction has made the snapshot.
@@ -112,7 +108,7 @@ pub fn as_failure(error: anyhow::Error) -> Result<Failure> {
 
 impl Session<'_> {
     /// Sends a request until a node answers it, so it must go on from where it was. With `is_alone`,
-    /// no other session has one under way.
+    /// no other session has one under way, and it waits for a node that has no room.
     pub async fn ask<T>(
         &mut self,
         is_alone: bool,
@@ -141,27 +137,28 @@ impl Session<'_> {
         is_alone: bool,
         request: &impl AsyncFn(&Connection) -> Result<T>,
     ) -> Answer<T> {
-        let Snapshot { cluster, turns, .. } = self.snapshot;
+        let cluster = self.snapshot.cluster;
         let Open { connection, .. } = match &mut self.open {
             Some(open) => open,
             none => none.insert(self.snapshot.join(tries).await?),
         };
-        let _turn = match is_alone {
-            true => (Some(turns.write().await), None),
-            false => (None, Some(turns.read().await)),
-        };
+        let (_turn, mut patience) = (cluster.turn(is_alone).await, Patience::default());
         let answer = async {
-            let error = match request(connection).await {
-                Ok(answer) => return Ok(Ok(answer)),
-                Err(error) => error.downcast::<tokio_postgres::Error>()?,
-            };
-            // That fails if the transaction has ended, and then the first error says why.
-            if !Failure::from(&error).is_final()
-                || connection.batch_execute("ROLLBACK TO readable").await.is_err()
-            {
-                return Err(error.into());
+            loop {
+                let error = match request(connection).await {
+                    Ok(answer) => return Ok(Ok(answer)),
+                    Err(error) => error.downcast::<tokio_postgres::Error>()?,
+                };
+                let failure = Failure::from(&error);
+                // That fails if the transaction has ended, and then the first error says why.
+                if !(failure.is_final() || matches!(failure, Failure::NoRoom(_)))
+                    || connection.batch_execute("ROLLBACK TO readable").await.is_err()
+                {
+                    return Err(error.into());
+                } else if !is_alone || patience.wait_out(failure).await.is_err() {
+                    return Ok(Err(error));
+                }
             }
-            Ok(Err(error))
         };
         cluster.while_alive(connection.address(), answer).await?
     }

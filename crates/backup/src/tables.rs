@@ -8,7 +8,7 @@ use std::pin::pin;
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
-use futures_util::future::{Either, join, select, try_join_all};
+use futures_util::future::{Either, join, select};
 use shardline_client::{Cluster, Connection, Failure};
 use tokio_postgres::error::SqlState;
 
@@ -24,7 +24,10 @@ const LARGE_PAGE_BYTES: u64 = 8 << 20;
 const PAGE_BYTES: u64 = 2 << 20;
 /// About what a row takes in a result, beyond its text.
 const ROW_OVERHEAD: u64 = 200;
-const FIRST_PAGE_ROWS: u64 = 1024;
+/// Nothing is known yet of the rows' size, and every session of a node may ask at once.
+const FIRST_PAGE_ROWS: u64 = 4;
+/// How many times as many rows a page may have as the one before it.
+const PAGE_GROWTH: u64 = 8;
 const KEY: &str = "shardline_key.first";
 /// Under this alias a table also has the hidden columns that its dump lists.
 const ALIAS: &str = "shardline_stored";
@@ -97,7 +100,9 @@ pub async fn save(
         if !tables.is_empty() {
             second.ping().await?;
         }
-        match select(pin!(join(first.keep(), second.keep())), try_join_all(workers)).await {
+        match select(pin!(join(first.keep(), second.keep())), pin!(crate::until_failure(workers)))
+            .await
+        {
             Either::Left((_, workers)) => workers.await?,
             Either::Right((saved, _)) => saved?,
         };
@@ -118,8 +123,8 @@ struct Reader<'a, 'b, 'c> {
 }
 
 fn is_too_big(error: &tokio_postgres::Error) -> bool {
-    [Some(&SqlState::OUT_OF_MEMORY), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED)]
-        .contains(&error.code())
+    matches!(Failure::from(error), Failure::NoRoom(_))
+        || error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED)
 }
 
 impl Reader<'_, '_, '_> {
@@ -206,6 +211,7 @@ impl Reader<'_, '_, '_> {
     }
 
     /// Asks for a page, then for all the rest, and if a node has no room for that, for more pages.
+    /// The last resort is to wait until it has room for one row.
     /// A snapshot gives rows in the same order each time.
     async fn copy_all(&mut self, query: &str) -> Answer<()> {
         let Saving { page_rows, page_bytes, .. } = self.saving;
@@ -218,17 +224,18 @@ impl Reader<'_, '_, '_> {
                     let rows = self.rows.get() - before;
                     let taken = bytes.get() + ROW_OVERHEAD * rows;
                     if let Some(fitting) = (rows * page_bytes.get()).checked_div(taken) {
-                        page_rows.set(fitting.clamp(1, 2 * page_rows.get().max(rows)));
+                        page_rows.set(fitting.clamp(1, PAGE_GROWTH * page_rows.get().max(rows)));
                     }
                     if limit.is_none_or(|it| rows < it) {
                         return Ok(Ok(()));
                     }
                     limit = (!std::mem::take(&mut may_take_rest)).then(|| page_rows.get());
+                    is_alone = false;
                 }
-                Err(error) if is_too_big(&error) && !(is_alone && limit == Some(1)) => {
+                Err(error) if is_too_big(&error) && !is_alone => {
                     page_bytes.set(PAGE_BYTES);
                     page_rows.set(limit.map_or(page_rows.get(), |it| it.div_ceil(2)));
-                    (is_alone, may_take_rest) = (is_alone || limit == Some(1), false);
+                    (is_alone, may_take_rest) = (limit == Some(1), false);
                     limit = Some(page_rows.get());
                 }
                 Err(error) => return Ok(Err(error)),

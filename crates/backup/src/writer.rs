@@ -3,7 +3,7 @@
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::archive::Output;
 
@@ -43,5 +43,5 @@ impl Writer {
 }
 
 fn join(thread: Option<JoinHandle<Result<Output>>>) -> Result<Output> {
-    thread.expect("nothing follows an error").join().expect("a panic aborts")
+    thread.context("an earlier write has failed")?.join().expect("a panic aborts")
 }

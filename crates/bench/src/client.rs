@@ -124,7 +124,9 @@ impl Client {
                 reconnects += u32::from(this.borrowed || self.leave_node());
             }
             let give_up = Duration::from_millis(self.limits.give_up_ms);
-            if failure.is_final() || began.elapsed() > give_up {
+            // A customer does not wait for a full node.
+            let is_refused = failure.is_final() || matches!(failure, Failure::NoRoom(_));
+            if is_refused || began.elapsed() > give_up {
                 break if in_doubt { Outcome::Unknown(failure) } else { Outcome::Refused(failure) };
             }
             retries += 1;

@@ -11,6 +11,9 @@ use crate::wire::ServerError;
 pub enum Failure {
     /// The request was refused for a passing reason. It did not commit, and may be sent again.
     Transient(String),
+    /// A node lacks the memory or the disk space for it. That may pass, as other requests end or a
+    /// rebuild does, and a smaller request may fit. It says nothing against the request's rows.
+    NoRoom(String),
     /// No verdict came. If the request asked to commit, it may have. Try another node.
     Lost(String),
     /// A key is already there. After `Lost`, that is the proof that the first try committed.
@@ -24,9 +27,25 @@ impl Failure {
         matches!(self, Self::Duplicate(_) | Self::Rejected(_))
     }
 
+    /// The SQLSTATE, or nothing if no server has answered.
+    pub fn code(&self) -> &str {
+        let code = self.text().strip_suffix(')').and_then(|it| it.rsplit_once("(SQLSTATE "));
+        code.map_or("", |it| it.1)
+    }
+
+    fn text(&self) -> &str {
+        let (Self::Transient(text)
+        | Self::NoRoom(text)
+        | Self::Lost(text)
+        | Self::Duplicate(text)
+        | Self::Rejected(text)) = self;
+        text
+    }
+
     /// Says what was being done, ahead of the message.
     pub fn during(mut self, doing: &str) -> Self {
         let (Self::Transient(text)
+        | Self::NoRoom(text)
         | Self::Lost(text)
         | Self::Duplicate(text)
         | Self::Rejected(text)) = &mut self;
@@ -43,6 +62,7 @@ impl Failure {
             | SqlState::LOCK_NOT_AVAILABLE
             | SqlState::INSUFFICIENT_RESOURCES
             | SqlState::TOO_MANY_CONNECTIONS => Self::Transient(text),
+            SqlState::OUT_OF_MEMORY | SqlState::DISK_FULL => Self::NoRoom(text),
             SqlState::PROTOCOL_VIOLATION => Self::Rejected(text),
             // Connection exceptions, 08007 among them, and a server that is stopping or starting.
             _ if ["08", "57P"].iter().any(|class| code.code().starts_with(class)) => {
@@ -86,11 +106,7 @@ impl From<anyhow::Error> for Failure {
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self::Transient(text)
-        | Self::Lost(text)
-        | Self::Duplicate(text)
-        | Self::Rejected(text)) = self;
-        f.write_str(text)
+        f.write_str(self.text())
     }
 }
 

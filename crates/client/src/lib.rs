@@ -5,6 +5,7 @@
 
 mod failure;
 pub mod feed;
+mod patience;
 mod pem;
 mod retrying;
 pub mod wire;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{Either, select};
+use tokio::sync::RwLock;
 use tokio::task::AbortHandle;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config};
@@ -24,6 +26,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::TlsConnector;
 
 pub use failure::Failure;
+pub use patience::Patience;
 pub use pem::{read_file, read_pem};
 pub use retrying::RetryingConnection;
 use wire::Wire;
@@ -54,6 +57,12 @@ pub struct Target {
     ssl_key: Option<PathBuf>,
 }
 
+impl Target {
+    pub fn database(&self) -> &str {
+        &self.database
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Endpoints {
     host: String,
@@ -78,6 +87,8 @@ pub struct Cluster {
     addresses: Vec<String>,
     login: Config,
     tls: Arc<rustls::ClientConfig>,
+    /// Each request shares it, but for one that has found no room beside the others.
+    turns: Arc<RwLock<()>>,
 }
 
 impl Cluster {
@@ -114,7 +125,12 @@ impl Cluster {
                 false => format!("{host}:{port}"),
             })
         });
-        Ok(Self { addresses: addresses.collect(), login, tls: Arc::new(tls) })
+        Ok(Self {
+            addresses: addresses.collect(),
+            login,
+            tls: Arc::new(tls),
+            turns: Arc::default(),
+        })
     }
 
     /// The same nodes and login, for another database.
@@ -211,6 +227,14 @@ impl Cluster {
         match select(pin!(work), pin!(watch)).await {
             Either::Left((output, _)) => Ok(output),
             Either::Right((lost, _)) => Err(lost),
+        }
+    }
+
+    /// To be held during a request. With `is_alone`, this tool has no other under way.
+    pub async fn turn(&self, is_alone: bool) -> impl Sized + use<> {
+        match is_alone {
+            true => (Some(self.turns.clone().write_owned().await), None),
+            false => (None, Some(self.turns.clone().read_owned().await)),
         }
     }
 

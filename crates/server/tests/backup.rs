@@ -1,6 +1,9 @@
 //! `shardline backup` and `shardline restore`, between real clusters.
 
+mod faulty_definitions;
 mod restorable;
+mod room;
+mod several_databases;
 
 use std::fs;
 use std::path::Path;

@@ -12,11 +12,11 @@ use ring::digest::{SHA256, digest};
 use super::{ask, backup, restore};
 use crate::harness::{self, Cluster, fail, shardline, succeed};
 
-fn small() -> Cluster {
+pub(super) fn small() -> Cluster {
     Cluster::start_with(1, &["--partitions", "4"])
 }
 
-fn connect(cluster: &Cluster, database: &str) -> postgres::Client {
+pub(super) fn connect(cluster: &Cluster, database: &str) -> postgres::Client {
     let url = format!("postgresql://shardline@{}/{database}", cluster.sql_address(0));
     postgres::Client::connect(&url, postgres::NoTls).unwrap()
 }
@@ -145,7 +145,7 @@ fn the_rest_of_a_single_database_is_restored_too() {
 }
 
 /// Changes a file of a backup, and its checksum with it.
-fn forge(dir: &Path, file: &str, old: &str, new: &str) {
+pub(super) fn forge(dir: &Path, file: &str, old: &str, new: &str) {
     let sum = |text: &str| {
         let sum = digest(&SHA256, text.as_bytes());
         String::from_iter(sum.as_ref().iter().map(|byte| format!("{byte:02x}")))

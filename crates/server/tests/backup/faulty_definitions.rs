@@ -1,0 +1,159 @@
+//! A definition that cannot be restored costs no row, and opens no table.
+
+use std::path::Path;
+
+use super::restorable::{forge, small};
+use super::{ask, backup, restore};
+use crate::harness::{self, Cluster, fail, succeed};
+
+/// Restores a backup in whose manifest some texts have been replaced. Returns what the command said.
+fn restore_spoiled(setup: &str, changes: &[(&str, &str)]) -> (Cluster, String) {
+    let (source, target) = (small(), small());
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    changes.iter().for_each(|(old, new)| spoil(&dir, old, new));
+    let report = fail(&mut restore(&target, &dir));
+    (target, report)
+}
+
+fn spoil(dir: &Path, old: &str, new: &str) {
+    assert!(std::fs::read_to_string(dir.join("manifest.json")).unwrap().contains(old), "{old}");
+    forge(dir, "manifest.json", old, new);
+}
+
+fn ask_as(cluster: &Cluster, role: &str, sql: &str) -> String {
+    harness::ask(&mut cluster.connect(0), &format!("SET ROLE {role}; {sql}"))
+}
+
+const TAPS: &str = "CREATE ROLE app;  CREATE TYPE mode AS ENUM ('bus');
+    CREATE FUNCTION zone(int) RETURNS int IMMUTABLE RETURN $1 / 10;
+    CREATE TABLE taps (id int PRIMARY KEY, stop int NOT NULL, mode mode,
+        zone int GENERATED ALWAYS AS (zone(stop)) STORED, twice int GENERATED ALWAYS AS (2 * id) STORED);
+    INSERT INTO taps SELECT n, n, 'bus' FROM generate_series(1, 100) n;
+    CREATE INDEX first ON taps (zone(id));  CREATE INDEX second ON taps (zone(stop + 10));
+    GRANT SELECT ON taps TO app";
+
+#[test]
+fn an_index_that_is_lost_takes_no_rows_with_it() {
+    let (target, report) =
+        restore_spoiled(TAPS, &[("CREATE INDEX first ON", "CREATE INDEX first ON no_")]);
+    assert!(report.contains("1 part(s)"), "{report}");
+    assert_eq!(ask_as(&target, "app", "SELECT count(*) FROM taps"), "100");
+    assert_eq!(
+        ask(&target, "SELECT min(id), count(*) FROM taps WHERE zone(stop + 10) = 3"),
+        "20|10"
+    );
+}
+
+#[test]
+fn a_table_that_cannot_be_made_gets_a_substitute_with_its_rows() {
+    let changes = [
+        ("FUNCTION public.zone(", "FUNCTION no.zone("),
+        ("TYPE public.mode AS", "TYPE no.mode AS"),
+    ];
+    let (target, report) = restore_spoiled(TAPS, &changes);
+    assert_eq!(
+        ask(&target, "SELECT count(*), sum(zone), sum(twice), min(mode) FROM taps"),
+        "100|460|10100|bus"
+    );
+    assert_eq!(harness::ask(&mut target.connect(0), "INSERT INTO taps VALUES (1, 1)"), "23505");
+    assert_eq!(ask_as(&target, "app", "TABLE taps"), "42501", "{report}");
+}
+
+#[test]
+fn rows_that_no_table_takes_are_kept_as_text() {
+    let no_table = ("CREATE TABLE public.taps", "CREATE TABLE no.taps");
+    let too_strict = ("INDEX first ON", "UNIQUE INDEX first ON");
+    for (change, kept) in [(no_table, "100"), (too_strict, "89")] {
+        let (target, report) = restore_spoiled(TAPS, &[change]);
+        let (_, strays) = report.split_once("and are in ").expect(&report);
+        let count = format!("SELECT count(DISTINCT id) FROM {}", strays.lines().next().unwrap());
+        assert_eq!(ask(&target, &count), kept);
+        assert_eq!(ask_as(&target, "app", &count), "42501");
+    }
+}
+
+#[test]
+fn an_owner_that_does_not_exist_costs_no_rows_and_gains_no_rights() {
+    let setup = "CREATE ROLE gone;  CREATE ROLE app;  CREATE TABLE secret AS SELECT 1 n;
+        CREATE TABLE t AS SELECT 7 n;  CREATE VIEW v AS TABLE secret;  GRANT SELECT ON t, v TO app;
+        ALTER TABLE t OWNER TO gone;  ALTER VIEW v OWNER TO gone";
+    let (target, _) = restore_spoiled(setup, &[("CREATE ROLE gone", "CREATE ROLE other")]);
+    assert_eq!(ask_as(&target, "app", "TABLE t"), "7");
+    assert_eq!(ask_as(&target, "app", "TABLE v"), "42501");
+}
+
+#[test]
+fn a_call_that_an_overload_has_made_ambiguous_is_restored_from_an_older_backup() {
+    let (source, target) = (small(), small());
+    ask(&source, TAPS);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    let overload =
+        "CREATE FUNCTION public.zone(int, width int DEFAULT 1) RETURNS int IMMUTABLE RETURN 0";
+    spoil(&dir, "CREATE INDEX first", &format!("{overload}\", \"CREATE INDEX first"));
+    succeed(&mut restore(&target, &dir));
+    let called = "SELECT pronargs FROM pg_depend JOIN pg_proc p ON p.oid = refobjid WHERE objid = 'first'::regclass";
+    assert_eq!(ask(&target, called), "1");
+}
+
+#[test]
+fn a_table_that_lacks_a_guard_stays_closed() {
+    let setup = "CREATE ROLE app;
+        CREATE TABLE cards AS SELECT 1 id;  ALTER TABLE cards ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY open ON cards USING (true);  CREATE POLICY shut ON cards AS RESTRICTIVE USING (id = 2);
+        CREATE TABLE entries (n int) PARTITION BY LIST (n);  CREATE TABLE leaf PARTITION OF entries DEFAULT;
+        CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END';
+        CREATE TRIGGER kept BEFORE DELETE ON leaf FOR EACH ROW EXECUTE FUNCTION refuse();
+        CREATE TABLE stops AS SELECT 3 id;  GRANT ALL ON cards, entries, stops TO app";
+    let changes = [
+        ("(id = 2)", "(missing = 2)"),
+        ("EXECUTE FUNCTION public.refuse", "EXECUTE FUNCTION missing"),
+    ];
+    let (target, report) = restore_spoiled(setup, &changes);
+    assert_eq!(ask_as(&target, "app", "TABLE cards"), "42501");
+    assert_eq!(ask_as(&target, "app", "DELETE FROM entries"), "42501");
+    assert_eq!(ask_as(&target, "app", "TABLE stops"), "3");
+    for (_, opening) in report.lines().filter_map(|line| line.split_once("again, run: ")) {
+        ask(&target, opening);
+    }
+    assert_eq!(ask_as(&target, "app", "DELETE FROM entries; TABLE cards"), "1");
+}
+
+#[test]
+fn a_check_is_validated_with_its_owners_policies_and_in_its_databases_zone() {
+    let (source, target) = (small(), small());
+    let setup =
+        "CREATE ROLE app;  CREATE TABLE zones AS SELECT 1 id;  GRANT SELECT ON zones TO app;
+        CREATE POLICY every ON zones USING (true);  ALTER TABLE zones ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION is_zone(int) RETURNS bool LANGUAGE plpgsql STABLE
+            AS 'BEGIN RETURN EXISTS (SELECT FROM zones WHERE id = $1); END';
+        CREATE TABLE fares (zone int CHECK (is_zone(zone)));  ALTER TABLE fares OWNER TO app;
+        INSERT INTO fares VALUES (1);
+        SET timezone = 'Asia/Tokyo';  ALTER DATABASE shardline SET timezone = 'Asia/Tokyo';
+        CREATE TABLE days (at timestamptz, day date, CHECK (at::date = day));
+        INSERT INTO days VALUES ('2026-01-02 01:00', '2026-01-02')";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    assert_eq!(ask(&target, "SELECT conname FROM pg_constraint WHERE NOT convalidated"), "");
+}
+
+#[test]
+fn what_the_built_in_superuser_had_does_not_go_to_whoever_restores() {
+    let (source, target) = (small(), small());
+    let setup =
+        "CREATE DATABASE lyon;  CREATE SCHEMA pay;  CREATE EXTENSION citext;  CREATE ROLE app;
+        GRANT CREATE ON DATABASE shardline TO app;  GRANT CREATE ON SCHEMA public TO app;
+        SET ROLE app;  CREATE EXTENSION pgcrypto;  RESET ROLE;
+        CREATE TABLE pay.wallets AS SELECT 1 id;  CREATE TYPE mode AS ENUM ();
+        CREATE FUNCTION who() RETURNS text SECURITY DEFINER RETURN current_user";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    ask(&target, "CREATE USER ann SUPERUSER PASSWORD 'secret'");
+    succeed(restore(&target, &dir).args(["--user", "ann"]).env("PGPASSWORD", "secret"));
+    assert_eq!(ask(&target, "DROP ROLE ann; SELECT who() FROM pay.wallets"), "shardline");
+}

@@ -98,7 +98,7 @@ check-delay:
 check-ledger:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 --read-only \
 	    --beside ledger,doors,readers,migrations,advisory-locks --faults kill,add,kill-unheard,wake-alone \
-	    --expect-events commit_by_last_agent,loan_shared,commit_in_group,row_amended
+	    --expect-events commit_by_last_agent,loan_shared,commit_in_group
 check-feed:
 	$(CHECKER) local --dir target/tmp/$@ --seconds 25 --rate 500 \
 	    --beside functions,pages,triggers,designs,expiry,backfill,feed \

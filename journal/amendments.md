@@ -29,3 +29,24 @@ A refused claim gives the shared lock back before it asks for an exclusive one. 
 ## Tests
 
 Seeds from 3,750,000,000, and the race `OvertakenAmendment`. The mutants are `turn-prepared`, `turn-decided` and `amend-alone`. The checker has `--beside doors`.
+
+## Taken out in 0.7
+
+Testers found [four bugs](bugs/blocks-that-share-updated-at.md) in this, with four causes. One gave a wrong answer.
+
+| Option | Verdict |
+|---|---|
+| Mend each: log the readers, learn from upgrades, lower a raised lock, amend in one partition only | Four rules, and the first blocks of each new shape still deadlock. Whether sharing is safe depends on what a block does later, which nobody knows when it locks |
+| Let a block amend only in its last statement | That is not known either |
+| **Take it out** | Chosen. The queue is slower, and right |
+
+**The cost.** By the figures above, a block that sets a hot row's `updated_at` is back at 15 steps a commit, from 0.15. That was not measured again, and the bill's case `ledger-touch` is gone with its fast path.
+Sent as one call, the same payment still commits in a group. Without the timestamp it still shares an escrow lock.
+
+**What stays,** for logs and nodes of 0.6:
+
+- `LockMode::Amend` and `Change::Amend`, so that a prepared amendment is taken up and applied.
+- `Job::AmendingPiece` is run as any piece, under an exclusive lock. So `Op::TakeTurns` has nothing to do.
+- A coordinator that passes that op on to a node of 0.6 has its readers log.
+
+The simulator keeps its seeds and its race, whose blocks now queue. The three mutants are gone with their code.

@@ -2,9 +2,11 @@
 """Has a release store the SQL in sql/, and packs its files into archives/. See docs/internals/formats.md."""
 
 import argparse
+import itertools
 import os
 import re
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -12,6 +14,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
+from typing import IO, cast
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -213,6 +216,53 @@ def make_outage(version: int, out: Path) -> None:
     (out / "away").rename(out / "archive")
 
 
+def kill_among_rollbacks(cluster: Path, first_id: int, record: Path) -> None:
+    """Kills the nodes as blocks commit that have undone an insert into the ledger of a split counter."""
+    payers = [start_paying(it, range(first_id, first_id + 100_000), record) for it in range(CLIENTS // 4)]
+    inserts = [f"INSERT INTO entries VALUES (-{first_id} - 100 * :block - {it}, 1);" for it in range(4)]
+    commands = [[*psql(it % 3), "-v", f"block={it}"] for it in range(12)]
+    blocks = [subprocess.Popen(it, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for it in commands]
+    time.sleep(1.5)
+    for text in f"BEGIN; {' '.join(inserts[:3])} SAVEPOINT a; {inserts[3]}", "ROLLBACK TO a; COMMIT;":
+        time.sleep(0.1)
+        for block in blocks:
+            print(text, "SELECT 1;", file=block.stdin, flush=True)
+        for block in blocks[: 1 if "COMMIT" in text else None]:
+            cast(IO[str], block.stdout).readline()
+    for node in [int(it.read_text()) for it in cluster.glob("node-*/pid")]:
+        os.kill(node, signal.SIGKILL)
+    for client in *payers, *blocks:
+        client.kill()
+        client.wait()
+
+
+def make_conflict(version: int, out: Path) -> None:
+    """A cluster that the release cannot start, since two of its logged branches have conflicting locks."""
+    binary, cluster = build(version), out / "cluster"
+    place = ["--dir", str(cluster), "--base-port", str(PORT), "--timeout", "20"]
+    start = [binary, "cluster", "start", *place, "--nodes", "3", "--partitions", "6"]
+    start += ["--", "--cores", "1", "--share-threshold", "4", "--checkpoint-bytes", "64KiB"]
+    try:
+        subprocess.run(start, check=True)
+        store("""
+            CREATE TABLE accounts (id int PRIMARY KEY, balance bigint);
+            INSERT INTO accounts VALUES (1, 0);
+            CREATE TABLE entries (id bigint PRIMARY KEY, account int);
+            CREATE INDEX ON entries (account);
+            CREATE FUNCTION pay(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+                INSERT INTO entries VALUES (n, 1); UPDATE accounts SET balance = balance + 1 WHERE id = 1; RETURN n;
+            END $$;
+        """)
+        for first_id in itertools.count(1, 100_000):
+            kill_among_rollbacks(cluster, first_id, out / "paid")
+            subprocess.run([binary, "cluster", "start", *place], check=False)
+            if any("never conflict" in log.read_text() for log in cluster.glob("logs/*")):
+                break
+    finally:
+        subprocess.run([binary, "cluster", "stop", "--dir", cluster], check=True)
+    shutil.rmtree(cluster / "logs")
+
+
 def half_finalize(cluster: Path) -> None:
     """Raises the version, and writes until the log holds nothing from before that."""
     headers = {"Content-Type": "application/json"}
@@ -241,7 +291,13 @@ def make_flaws(version: int, out: Path) -> None:
 
 
 def main() -> None:
-    makers = {"version": make_release, "continuous": make_continuous, "outage": make_outage, "flaws-of": make_flaws}
+    makers = {
+        "version": make_release,
+        "continuous": make_continuous,
+        "outage": make_outage,
+        "flaws-of": make_flaws,
+        "conflict": make_conflict,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=makers)
     parser.add_argument("version", type=int, help="a cluster version; one that `releases` lacks is target/debug's")

@@ -50,24 +50,17 @@ impl LockTable {
         holder.is_some_and(|holder| holder.has_overlapped)
     }
 
-    pub fn forget_overlap(&mut self, attempt: AttemptId, key: &Key) {
+    pub fn set_overlapped(&mut self, attempt: AttemptId, key: &Key, has_overlapped: bool) {
         let queue = self.keys.get_mut(key);
         if let Some(holder) = queue.and_then(|queue| queue.holders.get_mut(attempt)) {
-            holder.has_overlapped = false;
-        }
-    }
-
-    /// Puts back claims that an earlier primary admitted, once their lock is back.
-    pub fn restore_claims(&mut self, attempt: AttemptId, key: &Key, claims: &[Claim]) {
-        if let Some(queue) = self.keys.get_mut(key) {
-            queue.add_claims(attempt, claims);
+            holder.has_overlapped = has_overlapped;
         }
     }
 }
 
 impl Queue {
     /// Returns how many the owner had before, or None if it does not hold the key.
-    fn add_claims(&mut self, attempt: AttemptId, claims: &[Claim]) -> Option<usize> {
+    pub(super) fn add_claims(&mut self, attempt: AttemptId, claims: &[Claim]) -> Option<usize> {
         let own = &mut self.holders.get_mut(attempt)?.claims;
         match own.capacity() {
             0 => *own = claims.to_vec(),

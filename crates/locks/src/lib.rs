@@ -20,6 +20,7 @@ mod keys;
 mod packed;
 mod ranges;
 mod release;
+mod restore;
 mod runs;
 mod slab;
 pub mod table;
@@ -63,8 +64,8 @@ pub enum LockMode {
     Update,
     /// Is to `Update` as `Lent` is to `Exclusive`, and shares its loan. Since cluster version 4.
     LentToUpdate(Borrower),
-    /// As `Escrow`, for one that also assigns to these columns. It is shared only with those that assign to
-    /// the same ones, since any other may have read them. Since cluster version 6.
+    /// As `Escrow`, for one that also assigns to these columns, and shared only with those that assign to
+    /// the same ones. Only release 0.6 has logged it. Since cluster version 6.
     Amend(u64),
     /// As `Exclusive`, but it goes with `Entries`. Since cluster version 6.
     Entry,

@@ -70,14 +70,19 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
-    /// Makes some of an owner's exclusive locks shared. It must have no write under them.
+    /// Makes some of an owner's exclusive locks shared. It must have no write under them. An `Entry`
+    /// lock stays, since it goes with holders that a shared one would conflict with.
     pub fn share_keys(&mut self, attempt: AttemptId, keys: &[Key]) -> Vec<AttemptId> {
         let mut hopeful = Vec::new();
         for key in keys {
-            let queue = self.keys.get_mut(key).expect("it holds the key");
-            let held = queue.holders.get_mut(attempt).expect("it holds the key");
-            held.request.mode = LockMode::Shared;
-            hopeful.extend(queue.waiters.iter().map(|it| it.owner));
+            if let Some(queue) = self.keys.get_mut(key)
+                && let Some(Request { mode, .. }) =
+                    queue.holders.get_mut(attempt).map(|it| &mut it.request)
+                && mode.join(LockMode::Shared) == *mode
+            {
+                *mode = LockMode::Shared;
+                hopeful.extend(queue.waiters.iter().map(|it| it.owner));
+            }
         }
         self.grant_all(hopeful)
     }

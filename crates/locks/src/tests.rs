@@ -1,6 +1,7 @@
 //! Runs the scripts in `testdata/locks`. Each is a series of commands, `---`, and what they print.
 //!
 //!     acquire t1 apple shared      owners are as old as their numbers; `a..c` is a range
+//!     restore t1 apple shared      the same for a lock that was logged
 //!     claim t1 apple 10 -4 0..20   on a counter that is now 10: add -4, and stay within 0..=20
 //!     blockers t1                  the holders that t1 waits for
 //!     yield t1                     let others pass t1
@@ -28,7 +29,7 @@ fn key(text: &str) -> Key {
 
 fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Result {
     match command.split_whitespace().collect::<Vec<_>>()[..] {
-        ["acquire", who, what, mode] => {
+        [verb @ ("acquire" | "restore"), who, what, mode] => {
             let range = what.split_once("..").map(|(from, to)| Target::range(key(from), key(to)));
             let mode = match mode {
                 "exists" => LockMode::Exists,
@@ -39,6 +40,10 @@ fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Resu
                 _ => LockMode::Exclusive,
             };
             let target = range.unwrap_or(Target::Key(key(what)));
+            if verb == "restore" {
+                let conflicts = table.restore(owner(who), &target, mode, &[]);
+                return writeln!(out, "{who} holds {what}{}", if conflicts { " too" } else { "" });
+            }
             let waits = table.acquire(owner(who), target, mode) == Grant::Queued;
             writeln!(out, "{who} {} {what}", if waits { "waits for" } else { "holds" })
         }

@@ -4,11 +4,11 @@
 use std::num::NonZero;
 
 use shardline_simulator::{
-    ARCHIVED_SEEDS, COLD_SEEDS, Campaign, FIRST_AMENDMENT_SEED, FIRST_CATALOG_SEED,
-    FIRST_CROWDED_SEED, FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED,
-    FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED,
-    FIRST_THIRD_AWAY_SEED, FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS,
-    SHARDED_SEEDS, crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
+    ARCHIVED_SEEDS, COLD_SEEDS, Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
+    FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED,
+    FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_STAMP_SEED, FIRST_THIRD_AWAY_SEED,
+    FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS, SHARDED_SEEDS,
+    crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
     slow_machine_among_starved,
 };
 
@@ -134,8 +134,8 @@ fn a_group_survives_a_fault_at_every_step() {
 }
 
 #[test]
-fn blocks_that_amend_a_row_commit_in_one_order() {
-    run_theme(FIRST_AMENDMENT_SEED, 40, &["step interrupted", "row_amended"]);
+fn blocks_that_stamp_a_row_commit_in_one_order() {
+    run_theme(FIRST_STAMP_SEED, 40, &["step interrupted", "lock_wait"]);
 }
 
 #[test]

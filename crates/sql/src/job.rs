@@ -86,8 +86,7 @@ pub enum Job<'a> {
         values: SmallVec<[Value; 4]>,
         must_find_one: bool,
     },
-    /// A block's `Piece` that may share its row's lock, though it assigns to the row. See
-    /// [`crate::plan::Amendment`]. Since cluster version 6.
+    /// Only release 0.6 sends it, and it is run as a `Piece`. Since cluster version 6.
     AmendingPiece {
         #[serde(with = "serde_bytes")]
         piece: &'a [u8],

@@ -86,7 +86,7 @@ pub trait Engine {
     /// Adds to a column for which `counter` gave a value.
     fn add_to_counter(&self, row: &[u8], column: u16, delta: i128) -> Vec<u8>;
 
-    /// Applies a patch that was given to [`Txn::amend_row`].
+    /// Applies assignments that release 0.6 has logged beside an addition.
     fn amend(&self, _row: &[u8], _patch: &[u8]) -> Vec<u8> {
         unreachable!("this engine amends no rows")
     }

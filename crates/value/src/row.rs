@@ -393,19 +393,8 @@ pub fn counter(row: &[u8], column: u16) -> Option<i128> {
     }
 }
 
-/// The columns of `new` at the places that have their bits set, for [`amend`]. None if `old` ends before one.
-pub fn patch_from(old: &[u8], new: &[u8], places: u64) -> Option<Vec<u8>> {
-    let (mut old, mut new, mut patch) = (Reader(old), Reader(new), places.to_le_bytes().to_vec());
-    for place in 0..u64::BITS - places.leading_zeros() {
-        let column = old.next_raw().and(new.next_raw())?;
-        if places >> place & 1 == 1 {
-            patch.extend_from_slice(column);
-        }
-    }
-    Some(patch)
-}
-
-/// The row with a patch's columns in place of its own.
+/// The row with a patch's columns in place of its own. A patch, which only release 0.6 has logged, has a
+/// bit for each of their places, and then the columns.
 pub fn amend(row: &[u8], patch: &[u8]) -> Vec<u8> {
     let (places, columns) = patch.split_first_chunk().expect("a patch begins with its places");
     let (places, mut old, mut new) = (u64::from_le_bytes(*places), Reader(row), Reader(columns));

@@ -6,8 +6,8 @@ use shardline_value::Result;
 
 use super::repartition::{may_gain, plan_large};
 use super::{
-    Action, Aggregation, Amendment, Escrow, Expr, Gather, Generator, Join, JoinKind, Obstacle,
-    Operator, Order, Plan, Repartition, Route, Scan, Slots, SortKey, Stage, Write, only_draws,
+    Action, Aggregation, Escrow, Expr, Gather, Generator, Join, JoinKind, Obstacle, Operator,
+    Order, Plan, Repartition, Route, Scan, Slots, SortKey, Stage, Write, only_draws,
 };
 use crate::cache::Database;
 use crate::catalog::{BucketWidth, Table};
@@ -348,9 +348,6 @@ fn place_write(database: &Database, mut write: Write, mut input: Placed) -> Resu
         scan.wanted = (0..table.columns.len()).map(|column| read.contains(&column)).collect();
         write.set_escrow(Escrow::recognize(&plan, &write, &scan.conditions));
         write.action = Action::UpdateInPlace;
-        write.is_amendable = write.escrow.is_none()
-            && scan.is_point(table)
-            && Amendment::recognize(&plan, &write, &scan.conditions).is_some();
     }
     let mut stays = plan.stays_beside_row(&write);
     if write.inserts() {

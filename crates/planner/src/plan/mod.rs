@@ -11,7 +11,6 @@
 //! There are no statistics. A plan is judged only by how much of each key it names.
 
 mod access_path;
-mod amendment;
 mod barrier;
 mod command;
 mod conditions;
@@ -50,7 +49,6 @@ mod write;
 
 use std::cmp::Ordering;
 
-pub use amendment::Amendment;
 pub use command::{
     calls_change_rows, calls_watch_writes, may_run_early, only_draws, only_reads,
     stable_calls_may_read, tables_changed, tables_used,

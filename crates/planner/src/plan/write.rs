@@ -49,9 +49,6 @@ pub struct Write {
     /// Why it does not, for `EXPLAIN`.
     #[serde(skip)]
     pub obstacle: Option<Obstacle>,
-    /// Whether it has no escrow lock, but is an [`Amendment`](super::Amendment) of one row.
-    #[serde(skip)]
-    pub is_amendable: bool,
     #[serde(skip)]
     pub credit: Credit,
     /// More indexes in which an upsert looks for a clash, in turn. Such a write is never sent to a partition.
@@ -109,7 +106,6 @@ impl Write {
             triggers: RowTriggers::default(),
             escrow: None,
             obstacle: None,
-            is_amendable: false,
             credit,
             later_arbiters: Vec::new(),
         }

@@ -1,6 +1,7 @@
 //! What each release has stored opens whole in this one. The files are in `tests/kept`, with the
 //! SQL that made them and the answers that they must give.
 
+mod conflicts;
 mod flaws;
 mod outages;
 mod refusals;

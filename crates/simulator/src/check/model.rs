@@ -151,8 +151,6 @@ impl Run<'_> {
                 let old = Report::last_row(&self.seen);
                 self.steps(here, &Step::entries(self.id, old, partitions, is_index))?;
             }
-            &Step::Amend((there, slot), delta) => self.write(there, slot, Write::Stamp(delta))?,
-            &Step::AmendHere(slot, delta) => self.write(here, slot, Write::Stamp(delta))?,
             &Step::Unlist(slot) => self.model.set(Key::Row(Table::Lists, here, slot), None),
             &Step::Alter { truncate } => {
                 self.alter(truncate);

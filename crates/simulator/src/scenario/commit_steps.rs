@@ -43,7 +43,7 @@ pub const GROUPS: &[&str] = &[
     "last_agents_writes_applied",
 ];
 
-pub const AMENDMENTS: &[&str] = &["row_amended", "turn_taken", "commit_across_partitions"];
+pub const STAMPS: &[&str] = &["lock_wait", "commit_across_partitions"];
 
 pub const CATALOG: &[&str] = &[
     "catalog_commit_begun",

@@ -37,9 +37,9 @@ use futures::future::{join, join_all};
 pub use outage::crowd_at_a_stranded_primary;
 use plan::Theme;
 pub use plan::{
-    ARCHIVED_SEEDS, COLD_SEEDS, FIRST_AMENDMENT_SEED, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED,
-    FIRST_CUT_SEED, FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED,
-    FIRST_RACE_SEED, FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_THIRD_AWAY_SEED,
+    ARCHIVED_SEEDS, COLD_SEEDS, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
+    FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED,
+    FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_STAMP_SEED, FIRST_THIRD_AWAY_SEED,
     FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, Plan, RAISED_SEEDS, SHARDED_SEEDS,
 };
 pub use races::Race;
@@ -150,7 +150,7 @@ impl Scenario {
                 }
             }
             Theme::Groups => self.interrupt(commit_steps::GROUPS).await?,
-            Theme::Amendments => self.interrupt(commit_steps::AMENDMENTS).await?,
+            Theme::Stamps => self.interrupt(commit_steps::STAMPS).await?,
             Theme::Catalog => self.interrupt(commit_steps::CATALOG).await?,
             Theme::Cuts => self.interrupt_cuts().await?,
             Theme::Shares => self.interrupt(commit_steps::SHARES).await?,

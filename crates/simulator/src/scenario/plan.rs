@@ -20,8 +20,8 @@ pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 /// Those of groups at a last agent. Some have a feed, and some split their partitions instead.
 pub const FIRST_GROUP_SEED: u64 = 3_500_000_000;
-/// The same, with blocks that amend a hot row, and no feed.
-pub const FIRST_AMENDMENT_SEED: u64 = 3_750_000_000;
+/// The same, with blocks that add to a hot row and stamp it, and no feed.
+pub const FIRST_STAMP_SEED: u64 = 3_750_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
 pub const FIRST_THIRD_AWAY_SEED: u64 = 5_500_000_000;
@@ -63,8 +63,8 @@ pub enum Theme {
     LastAgent,
     /// The same, for the steps of a last agent's group.
     Groups,
-    /// The same, for blocks that share a row which they amend.
-    Amendments,
+    /// The same, for blocks that queue for a row which they stamp.
+    Stamps,
     /// The same, for the commit of a change to the catalog.
     Catalog,
     /// Two of a partition's three nodes lose their disks at once.
@@ -125,11 +125,11 @@ impl Plan {
         let seed = if is_directed { seed - FIRST_DIRECTED_SEED } else { seed };
         let (is_derived, shares) = (seed >= FIRST_FEED_SEED, seed >= FIRST_SHARE_SEED);
         let has_groups = (FIRST_GROUP_SEED..FIRST_CATALOG_SEED).contains(&seed);
-        let amends = (FIRST_AMENDMENT_SEED..FIRST_CATALOG_SEED).contains(&seed);
+        let has_stamps = (FIRST_STAMP_SEED..FIRST_CATALOG_SEED).contains(&seed);
         let splits =
             (FIRST_SPLIT_SEED..FIRST_SHARE_SEED).contains(&seed) || has_groups && seed % 8 == 7;
         let has_feed = is_derived && (seed < FIRST_SPLIT_SEED || rng.chance(0.5))
-            || has_groups && !amends && rng.chance(0.4);
+            || has_groups && !has_stamps && rng.chance(0.4);
         let kinds =
             [0, 0, FIRST_HOT_SEED, FIRST_CROWDED_SEED, FIRST_LAST_AGENT_SEED, FIRST_CUT_SEED];
         let seed = if shares {
@@ -153,7 +153,7 @@ impl Plan {
             _ if seed >= FIRST_TWO_DISKS_SEED => Theme::TwoDisks,
             _ if seed >= FIRST_CATALOG_SEED => Theme::Catalog,
             7.. if has_groups => Theme::Storm,
-            _ if amends => Theme::Amendments,
+            _ if has_stamps => Theme::Stamps,
             _ if has_groups => Theme::Groups,
             _ if seed >= FIRST_LAST_AGENT_SEED => Theme::LastAgent,
             3 if splits => Theme::Calm,
@@ -168,7 +168,7 @@ impl Plan {
             Theme::OneFault | Theme::TwoDisks | Theme::ThirdAway => rng.pick(&[3, 4, 4, 5, 6]),
             Theme::LastAgent
             | Theme::Groups
-            | Theme::Amendments
+            | Theme::Stamps
             | Theme::Catalog
             | Theme::Cuts
             | Theme::Shares
@@ -206,7 +206,7 @@ impl Plan {
                 Theme::OneFault
                 | Theme::LastAgent
                 | Theme::Groups
-                | Theme::Amendments
+                | Theme::Stamps
                 | Theme::Catalog
                 | Theme::TwoDisks
                 | Theme::ThirdAway
@@ -262,7 +262,7 @@ impl Plan {
             deferred: 0.4,
             payments: 0.0,
             ledgers: 0.0,
-            amendments: 0.0,
+            stamps: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
             own_reads: 0.0,
@@ -286,8 +286,8 @@ impl Plan {
         if has_groups {
             (repertoire, parameters.crowd) = (keep_books(repertoire, &rng), 1);
         }
-        if amends {
-            (repertoire.ledgers, repertoire.amendments, repertoire.blocks) = (0.0, 0.8, 0.9);
+        if has_stamps {
+            (repertoire.ledgers, repertoire.stamps, repertoire.blocks) = (0.0, 0.8, 0.9);
             repertoire.motifs.extend([Motif::ReadBalances, Motif::ReadOneBalance]);
         }
         if seed == FIRST_CUT_SEED && splits || theme == Theme::Cuts {

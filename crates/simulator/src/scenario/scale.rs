@@ -64,7 +64,7 @@ impl Scenario {
             deferred: 0.4,
             payments: 0.0,
             ledgers: 0.0,
-            amendments: 0.0,
+            stamps: 0.0,
             catalog_work: 0.0,
             pipelined: 0.0,
             own_reads: 0.0,

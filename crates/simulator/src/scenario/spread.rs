@@ -23,7 +23,7 @@ const RANGES: [(u64, [usize; 2]); 16] = [
     (FIRST_CROWDED_SEED, [1, 1]),
     (FIRST_LAST_AGENT_SEED, [1, 1]),
     (FIRST_GROUP_SEED, [1, 1]),
-    (FIRST_AMENDMENT_SEED, [1, 1]),
+    (FIRST_STAMP_SEED, [1, 1]),
     (FIRST_CATALOG_SEED, [1, 1]),
     (FIRST_TWO_DISKS_SEED, [2, 18]),
     (FIRST_THIRD_AWAY_SEED, [2, 22]),

@@ -53,7 +53,7 @@ pub struct Repertoire {
     /// The share that lock one hot row, and then draw a number or go on to keys that its value chooses.
     pub ledgers: f64,
     /// The share that move money to or from a hot account, and stamp it.
-    pub amendments: f64,
+    pub stamps: f64,
     /// The share that change the schema or a reference row, or read one.
     pub catalog_work: f64,
     /// The share of the steps of blocks whose results the client does not look at yet.
@@ -106,8 +106,8 @@ impl Repertoire {
         if self.ledgers > 0.0 && rng.chance(self.ledgers) {
             return author.ledger();
         }
-        if self.amendments > 0.0 && rng.chance(self.amendments) {
-            return author.amendment();
+        if self.stamps > 0.0 && rng.chance(self.stamps) {
+            return author.stamp();
         }
         if self.payments > 0.0 && rng.chance(self.payments) {
             return author.payment();
@@ -199,16 +199,16 @@ impl Author<'_> {
         Draft { parts, home: Some(home), frozen: false }
     }
 
-    /// The other account may be hot too, and then its partition must prepare with an amendment.
-    fn amendment(mut self) -> Draft {
+    /// The other account may be hot too.
+    fn stamp(mut self) -> Draft {
         let (hot, other) = ((PartitionId(1), 0), self.account());
         let amount = self.rng.pick(&[-2, -1, 1, 2]);
         let mut steps = match self.rng.below(3) {
-            0 => vec![Step::Amend(hot, 0)],
-            1 => vec![Step::Amend(other, -amount), Step::Amend(hot, amount)],
+            0 => vec![Step::stamp(hot, 0)],
+            1 => vec![Step::stamp(other, -amount), Step::stamp(hot, amount)],
             _ => {
                 let debit = Step::Visit(vec![(other.0, vec![Step::Claim(other.1, -amount)])]);
-                vec![debit, Step::Amend(hot, amount)]
+                vec![debit, Step::stamp(hot, amount)]
             }
         };
         // This shows in which order they have committed.

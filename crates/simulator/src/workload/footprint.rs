@@ -40,7 +40,6 @@ impl Footprint {
                 Step::Write(_, write) => self.write(here, write.table()),
                 Step::Purge(_) => self.write(here, Table::Lists),
                 Step::Claim(..) => self.write(here, Table::Accounts),
-                Step::Amend((there, _), _) => self.write(*there, Table::Accounts),
                 Step::Sweep { from, to } => {
                     [from.0, to.0].into_iter().for_each(|it| self.write(it, Table::Accounts));
                 }

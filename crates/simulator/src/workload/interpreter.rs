@@ -75,10 +75,6 @@ impl Engine for Interpreter {
         *if column == 0 { &mut row.0 } else { &mut row.1 } += delta as i64;
         encode(&row)
     }
-
-    fn amend(&self, row: &[u8], patch: &[u8]) -> Vec<u8> {
-        encode(&Row(decode::<Row>(row).0, decode::<TxnId>(patch).0.into()))
-    }
 }
 
 pub fn settings(catalog: &Catalog) -> Row {
@@ -202,16 +198,6 @@ impl Run {
                 let old = Report::last_row(&self.report.seen);
                 self.steps(&Step::entries(self.id, old, partitions, is_index)).await?;
             }
-            &Step::Amend((there, slot), delta) => {
-                let partition = self.txn.partition_map().partition_of(there.0.into());
-                let step =
-                    match !self.workload.repertoire.feed && self.txn.allow_amendment(partition) {
-                        true => Step::AmendHere(slot, delta),
-                        false => Step::Write(slot, Write::Stamp(delta)),
-                    };
-                self.visit(&[(there, vec![step])]).await?;
-            }
-            &Step::AmendHere(slot, delta) => self.amend(slot, delta).await?,
             &Step::Unlist(slot) => {
                 let (space, key) = (self.space(Table::Lists), self.key(&[slot]));
                 let row = self.txn.lock_row(space, &key, Mode::Exclusive).await?;
@@ -362,17 +348,6 @@ impl Run {
         }
         self.publish_write(write.table(), slot, old, new);
         Ok(())
-    }
-
-    async fn amend(&mut self, slot: Slot, delta: i64) -> Result<(), Stop> {
-        let claim = Claim { column: 0, delta: delta.into(), min: 0, max: MAX_BALANCE.into() };
-        if let Some(row) = self.txn.lock_row_to_amend(ACCOUNTS, &self.key(&[slot]), 1 << 1).await? {
-            if self.txn.amend_row(&row, &[claim], &encode(&self.id)) {
-                return Ok(());
-            }
-            self.txn.give_up_amendment(row);
-        }
-        self.write(slot, Write::Stamp(delta)).await
     }
 
     async fn claim(&mut self, slot: Slot, delta: i64) -> Result<(), Stop> {

@@ -179,14 +179,13 @@ pub enum Step {
     },
     /// Deletes a list. It reads that only to publish it.
     Unlist(Slot),
-
-    /// Does a `Write::Stamp` in a partition. In a block it shares the lock, if the account is hot.
-    Amend((PartitionId, Slot), i64),
-    /// The same, once the block's gateway has allowed that.
-    AmendHere(Slot, i64),
 }
 
 impl Step {
+    pub fn stamp((there, slot): (PartitionId, Slot), delta: i64) -> Step {
+        Step::Visit(vec![(there, vec![Step::Write(slot, Write::Stamp(delta))])])
+    }
+
     /// What a `Journal` goes on with, once it has appended to a list that had this row.
     pub fn entries(by: TxnId, old: Option<Row>, partitions: u32, is_index: bool) -> Vec<Step> {
         let at = |row: Option<Row>, step: fn(Slot) -> Step| {

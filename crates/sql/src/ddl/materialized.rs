@@ -95,7 +95,7 @@ impl Editor<'_> {
         }
         let frame = self.run.frame(Vec::new());
         self.run.wait_before_scans(&frame, &plan).await?;
-        self.run.perform(&frame, &plan, true).await.map(Some)
+        self.run.perform_unannounced(&frame, &plan).await.map(Some)
     }
 
     /// Nothing may rely on a materialized view's being written row by row.

@@ -101,7 +101,7 @@ impl Editor<'_> {
             });
             let frame = self.run.frame(values.collect());
             self.run.wait_before_scans(&frame, &plan).await?;
-            tag = Tag::Select(self.run.perform(&frame, &plan, true).await?);
+            tag = Tag::Select(self.run.perform_unannounced(&frame, &plan).await?);
             self.reload();
         }
         self.table(id).name = name.name.into();

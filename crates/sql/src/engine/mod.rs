@@ -19,7 +19,7 @@ use schemas::SharedLoad;
 
 use crate::cache::{Cache, Database};
 use crate::catalog::{KeyHashes, Stamp};
-use crate::execute::{Amendments, Pool, SequenceBlocks, TermCounts, Turns, Upgrades, UsedObjects};
+use crate::execute::{Pool, SequenceBlocks, TermCounts, Turns, Upgrades, UsedObjects};
 use crate::statistics::Statistics;
 use crate::{FeedMetrics, Query, Sessions, Settings, Statement, Sweeps, job};
 
@@ -49,7 +49,6 @@ struct Caches {
     pieces: Cache<Rc<[u8]>>,
     pool: Pool,
     upgrades: Upgrades,
-    amendments: Amendments,
     used_objects: Cache<Rc<UsedObjects>>,
     term_counts: TermCounts,
     turns: Turns,
@@ -139,10 +138,6 @@ impl SqlEngine {
 
     pub(crate) fn used_objects(&self) -> &Cache<Rc<UsedObjects>> {
         &self.0.used_objects
-    }
-
-    pub(crate) fn amendments(&self) -> &Amendments {
-        &self.0.amendments
     }
 
     pub(crate) fn upgrades(&self) -> &Upgrades {

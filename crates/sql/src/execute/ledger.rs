@@ -1,11 +1,19 @@
 //! Tells a transaction of the additions, draws and searches that make it a ledger, which escrow locks
 //! would not keep in order. See [`shardline_transaction::Txn::validate_searches`].
 
-use super::Run;
+use super::{Flow, Frame, Run};
 use crate::catalog::{Oid, Sequence, Table};
 use crate::plan::{Footprint, Gather, Plan, Scan};
 
 impl Run {
+    /// Performs a plan that is no statement's own, and so has no footprint yet. Returns the count of rows.
+    pub async fn perform_unannounced(&self, frame: &Frame<'_>, plan: &Plan) -> Flow<u64> {
+        let mut footprint = Footprint::default();
+        footprint.add_plan(&self.database(), plan);
+        self.plan_statements_draws(&footprint);
+        self.perform(frame, plan, true).await
+    }
+
     /// Before a statement runs.
     pub fn plan_statements_draws(&self, footprint: &Footprint) {
         self.plan_draws(footprint);
@@ -43,7 +51,9 @@ impl Run {
         }
     }
 
+    /// A call from an expression that no statement has announced, as in a change of the schema, may add too.
     pub(super) fn note_sent_work(&self, footprint: &Footprint) {
+        self.plan_draws(footprint);
         if self.txn.has_drawn_in_escrow() {
             footprint.ledger_use.searched().for_each(|table| self.note_search(table));
         }

@@ -49,7 +49,6 @@ use shardline_transaction::{Abort, PartitionId, PartitionMap, Savepoint, Txn};
 use shardline_value::{Result, SqlError, Value, key};
 pub use turns::Turns;
 pub use validate::objects::UsedObjects;
-pub use write::amend::Amendments;
 pub use write::{Change, WriteMode};
 
 use crate::cache::Database;

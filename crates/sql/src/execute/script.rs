@@ -42,8 +42,6 @@ pub struct ScriptState {
     only_reads: Cell<bool>,
     /// See [`crate::job::Header::open_statement`].
     open_statement: Cell<Option<u32>>,
-    /// Whether it is a [`crate::job::Job::AmendingPiece`] that has yet to update its row.
-    may_amend: Cell<bool>,
     notices: RefCell<Vec<Notice>>,
 }
 
@@ -51,14 +49,6 @@ impl ScriptState {
     #[inline]
     pub(super) fn new(open_statement: Option<u32>) -> ScriptState {
         ScriptState { open_statement: Cell::new(open_statement), ..ScriptState::default() }
-    }
-
-    pub(super) fn give_right_to_amend(&self) {
-        self.may_amend.set(true);
-    }
-
-    pub(super) fn take_right_to_amend(&self) -> bool {
-        self.may_amend.take()
     }
 
     /// Only the first to ask can be alone in its transaction.
@@ -469,7 +459,6 @@ impl Run {
             self.outdate_reads_ahead(planned.plan.as_ref());
         }
         if self.here.is_none() {
-            self.watch_amendments(planned);
             self.txn.set_shows(match &planned.plan {
                 _ if planned.tag.is_write() && planned.columns.is_none() => Shows::Acknowledgement,
                 Some(_) if !planned.footprint.scatters => Shows::OwnReads,

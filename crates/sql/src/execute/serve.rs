@@ -87,16 +87,11 @@ impl Run {
             Box::pin(self.follow_rights()).await?;
         }
         let (mut reply, mut has_events) = (Vec::new(), true);
-        if let Some(&kind @ (job::PIECE | job::NAMED_PIECE | job::AMENDING_PIECE)) = job.0.first() {
+        if let Some(&(job::PIECE | job::NAMED_PIECE | job::AMENDING_PIECE)) = job.0.first() {
             self.check_room_to_hold(self.txn.bytes_held_by_big_transactions())?;
             let compiled = self.find_piece(&mut job)?;
             let (piece, code) = &*compiled;
-            let mut code = code.as_ref();
-            if kind == job::AMENDING_PIECE && self.txn.has_hot_rows() {
-                // Only the general write can.
-                code = None;
-                self.script.give_right_to_amend();
-            }
+            let code = code.as_ref();
             let settled = self.admit(code, &piece.needs)?;
             let mut variables = match code {
                 Some(code) => self.engine.pool().registers_for(code),

@@ -293,5 +293,5 @@ async fn delete(run: &Run, relation: &Relation, rows: Vec<(&ByteBuf, Value)>) ->
     }
     run.audit_uses(&[(relation.table.id, crate::access::Privilege::Delete)])?;
     let plan = bind::delete_rows(&run.database(), &relation.table)?;
-    run.perform(&run.frame(vec![Value::Array(rows.into())]), &plan, true).await
+    run.perform_unannounced(&run.frame(vec![Value::Array(rows.into())]), &plan).await
 }

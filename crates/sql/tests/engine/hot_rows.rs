@@ -42,6 +42,8 @@ const LEDGER: &str = "
     CREATE FUNCTION slow_time(n bigint) RETURNS timestamptz LANGUAGE plpgsql AS $$
     DECLARE t timestamptz := clock_timestamp();
     BEGIN FOR i IN 1..n % 3 * 4 LOOP PERFORM FROM people WHERE id = -i; END LOOP; RETURN t; END $$;
+    CREATE TABLE tallies (id int PRIMARY KEY, total bigint);
+    INSERT INTO tallies SELECT generate_series(1, 1001), 0;
     INSERT INTO gates SELECT generate_series(1, 999);
     INSERT INTO tills VALUES (1, 0);
     INSERT INTO pots SELECT generate_series(1, 8), 1000000, 0;
@@ -344,6 +346,17 @@ fn a_group_of_hot_rows_that_are_used_in_pairs_settles_on_one_agent() {
     let any_pair = "v := post(1 + me % 5, 2 * n, 5); v := post(1 + (me / 5) % 5, 2 * n + 1, -5)";
     for body in [ring, any_pair] {
         let rate = commits_a_round_trip(body);
+        assert!(rate > 5.0, "{rate} for {body}");
+    }
+}
+
+#[test]
+fn additions_that_are_followed_by_a_serial_id_commit_in_groups() {
+    let credit = "UPDATE tallies SET total = total + 1 WHERE id = 1";
+    let debit = "UPDATE tallies SET total = total - 1 WHERE id = 2 + me";
+    for body in [credit.to_string(), format!("{debit}; {credit}")] {
+        let rate = commits_a_round_trip(&format!("{body}; INSERT INTO drawn DEFAULT VALUES"));
+        eprintln!("RATE {rate} {body}");
         assert!(rate > 5.0, "{rate} for {body}");
     }
 }

@@ -5,7 +5,6 @@
 //! is sent and deferred; and step by step in transaction blocks, where all of it is sent and none
 //! deferred. Set `REWRITE=1` to write the expected output afresh, then review the diff.
 
-mod amendments;
 mod catalog_changes;
 mod clients;
 mod concurrent_ddl;
@@ -13,6 +12,7 @@ mod escrow;
 mod feed;
 mod hot_rows;
 mod key_locks;
+mod ledger_order;
 mod limits;
 mod local_indexes;
 mod locks;
@@ -32,6 +32,7 @@ mod repartition;
 mod round_trips;
 mod sequences;
 mod splits;
+mod timestamps;
 mod triggered_ledger;
 mod waiting_changes;
 

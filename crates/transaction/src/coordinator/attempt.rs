@@ -81,7 +81,6 @@ pub(crate) struct Rare {
     pub slices: super::long_turns::Slices,
     pub giving_way: GivingWay,
     pub inputs: Option<crate::snapshot::inputs::Inputs>,
-    pub amended: crate::participant::amendments::Amended,
 }
 
 impl Attempt {

@@ -170,7 +170,7 @@ impl Txn {
         let ticket = self.with_attempt(|attempt, replication| {
             let queued = || attempt.participants.values().flat_map(|it| &it.unsent);
             let may_lock_more = attempt.participants.unanswered() > 0
-                || queued().any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_)));
+                || queued().any(|op| matches!(op, Op::Assumed(_) | Op::InShare(_) | Op::TakeTurns));
             let early = is_speculative || may_lock_more;
             if attempt.tries.is_none() || !early && attempt.participants.values().next().is_some() {
                 let has_every_lock = !early && queued().next().is_none();
@@ -202,7 +202,6 @@ impl Txn {
         self.with_context(|Attempt { participants: others, .. }, own, replication| {
             !(is_paused
                 || own.publishes()
-                || own.rare().is_some_and(|it| it.amending.has_amended)
                 || own.writes.are_bulky(replication.config())
                 || others.have_published
                 || others.values().any(|it| it.is_bulky || it.is_unlogged))
@@ -220,9 +219,6 @@ impl Txn {
                 attempt.send_to(replication, prepare, |_, it| is_late(it));
             })?;
             self.all_answered().await?;
-        }
-        if self.with_branch(|own| own.rare().is_some_and(|it| it.amending.has_amended))? {
-            Box::pin(self.take_turns()).await?;
         }
         self.save_slices().await?;
         let (others_publish, can_retry) = self.with_attempt(|attempt, _| {

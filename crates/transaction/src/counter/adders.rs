@@ -95,7 +95,6 @@ impl Ids {
 #[derive(Default)]
 pub(super) struct Exclusion {
     may_add: Cell<bool>,
-    amending_statement: Cell<Option<u32>>,
     is_foreseen: Cell<bool>,
     written: Ids,
     /// The sequences that it has drawn from under locks that it has yet to upgrade.
@@ -113,16 +112,6 @@ impl Txn {
     /// Says that the job may take escrow locks, here or in a job that it sends on.
     pub fn expect_additions(&self) {
         self.progress.exclusion.may_add.set(true);
-    }
-
-    /// Keeps the engine's name for a block's latest statement that could share a row's lock by amending it.
-    pub fn note_amending_statement(&self, statement: u32) {
-        self.progress.exclusion.amending_statement.set(Some(statement));
-    }
-
-    #[inline]
-    pub fn amending_statement(&self) -> Option<u32> {
-        self.progress.exclusion.amending_statement.get()
     }
 
     /// Says that the job may store a number in this table.
@@ -274,7 +263,7 @@ impl Txn {
             self.lock(Target::Key(key.clone()), Mode::Update, timeout).await?;
             // An addition that was already queued may have been let in meanwhile.
             require_alone(key)?;
-            self.with_primary(|primary, _| primary.locks.forget_overlap(self.attempt, key))?;
+            self.with_primary(|primary, _| primary.locks.set_overlapped(self.attempt, key, false))?;
         }
         self.with_primary(|primary, _| {
             let has_many = primary.locks.targets_of(self.attempt).len() > FEW_LOCKS;

@@ -15,8 +15,7 @@ impl Attempt {
         // One that has been split off since cannot tell what has been redefined.
         let known = self.schema.kept_since().map(|version| PartitionMap::of(replication, version));
         let is_new = |id: &PartitionId| known.is_some_and(|map| id.0 >= map.count());
-        // A row that is amended elsewhere is held from the prepare to the outcome.
-        let rank = |id: &PartitionId| (is_new(id), !self.may_have_amended(*id), is_remote(id));
+        let rank = |id: &PartitionId| (is_new(id), is_remote(id));
         written.map(|(&id, _)| id).min_by_key(rank)
     }
 
@@ -28,7 +27,6 @@ impl Attempt {
         if let Some(deadline) = self.catalog.deadline().filter(|_| self.catalog.is_changed()) {
             self.queue(coordinator, Op::CommitBy(deadline));
         }
-        self.queue_turns(coordinator);
         let all = self.participants.iter_mut();
         let participants =
             all.map(|(&id, p)| (id, p.steps, std::mem::take(&mut p.unsent))).collect();

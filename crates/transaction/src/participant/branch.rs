@@ -64,7 +64,7 @@ pub(crate) struct Branch {
     pub since: Time,
     pub watch: Watch,
     pub row_locks: Option<Box<RowLocks>>,
-    rare: Option<Box<Rare>>,
+    pub(super) rare: Option<Box<Rare>>,
 }
 
 /// The state of the features that a plain payment does not use.
@@ -79,7 +79,6 @@ pub(crate) struct Rare {
     pub asking: Asking,
     pub carriage: super::carry::Carriage,
     pub inputs: Option<crate::snapshot::inputs::PinnedInputs>,
-    pub amending: super::amendments::Amending,
     /// The keys that it has locked since its escrow locks were last upgraded, if it lists them; see
     /// `counter::adders`.
     pub locked_since_upgrade: Option<Vec<crate::ids::Key>>,

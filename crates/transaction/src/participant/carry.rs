@@ -13,16 +13,16 @@ use shardline_replication::{Address, Barrier, ClusterVersion, Replication};
 use shardline_store::Batch;
 
 use super::branch::{Branch, BranchState, Rare};
-use super::primary::{HeldLock, Primary};
+use super::primary::{HeldLock, Primary, restore_lock};
 use super::row_locks::RowLocks;
 use super::work::Inbox;
 use super::writes::{Tallies, Writes};
-use crate::FIRST_ENGINE_SPACE;
 use crate::catalog::reliance::PlannedFor;
-use crate::ids::{Age, AttemptId, CATALOG_NAME};
-use crate::locks::{Grant, Owner, Target};
+use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
+use crate::locks::{Owner, Target};
 use crate::message::{Policy, encode};
 use crate::timeouts::POLL;
+use crate::{FIRST_ENGINE_SPACE, Mode};
 
 /// What the keys of the rows begin with. Since cluster version 6.
 const CARRIED: &[u8] = b"carried";
@@ -55,6 +55,13 @@ struct Carried<W, T, R> {
     row_locks: Option<R>,
 }
 
+/// Follows a [`Carried`] in its row, where release 0.6 does not look. Since cluster version 7.
+#[derive(Deserialize, Serialize)]
+struct Overlaps {
+    /// The keys whose escrow locks the branch has shared; see `counter::adders`.
+    keys: Vec<Key>,
+}
+
 fn key_of(attempt: AttemptId) -> Vec<u8> {
     [CARRIED, &attempt.key()].concat()
 }
@@ -82,7 +89,6 @@ impl Rare {
     fn is_dispensable(&self) -> bool {
         let Rare {
             change,
-            amending,
             inputs,
             locked_since_upgrade,
             // Only whole transactions have these.
@@ -95,10 +101,7 @@ impl Rare {
             asking: _,
             carriage: _,
         } = self;
-        change.is_unused()
-            && !amending.has_amended
-            && inputs.is_none()
-            && locked_since_upgrade.is_none()
+        change.is_unused() && inputs.is_none() && locked_since_upgrade.is_none()
     }
 }
 
@@ -137,21 +140,47 @@ impl Primary {
 
     /// Also for a held branch that has been changed from outside.
     pub(super) fn log_carried(&self, attempt: AttemptId, batch: &mut Batch) {
-        let branch = &self.branches[&attempt];
-        let (Carriage::Logged, Some(sender)) = (branch.carriage(), branch.sender) else { return };
-        let carried = Carried {
-            age: branch.age,
+        let branch = &*self.branches[&attempt];
+        let Branch {
+            age,
+            policy,
+            plan,
+            writes,
             sender,
-            policy: branch.policy,
-            plan: branch.plan.clone(),
-            steps: branch.inbox.steps(),
-            marks: branch.inbox.write_marks(),
-            writes: &branch.writes,
-            tallies: branch.writes.tallies(),
+            inbox,
+            row_locks,
+            // `can_carry` has found it active and between steps, so these have nothing.
+            state: _,
+            slot: _,
+            task: _,
+            wait: _,
+            waker: _,
+            rare: _,
+            // The next term begins after all that it has read, and with a later clock.
+            seen: _,
+            floor: _,
+            // These only say when to act.
+            lock_weight: _,
+            began_at: _,
+            since: _,
+            watch: _,
+        } = branch;
+        let (Carriage::Logged, &Some(sender)) = (branch.carriage(), sender) else { return };
+        let carried = Carried {
+            age: *age,
+            sender,
+            policy: *policy,
+            plan: plan.clone(),
+            steps: inbox.steps(),
+            marks: inbox.write_marks(),
+            writes,
+            tallies: writes.tallies(),
             locks: self.held_locks(attempt),
-            row_locks: branch.row_locks.as_deref(),
+            row_locks: row_locks.as_deref(),
         };
-        batch.put(CATALOG_NAME, &key_of(attempt), &encode(&carried));
+        let keys = self.locks.targets_of(attempt).map(Target::start);
+        let keys = keys.filter(|it| self.locks.has_overlapped(attempt, it)).cloned().collect();
+        batch.put(CATALOG_NAME, &key_of(attempt), &encode(&(carried, Overlaps { keys })));
     }
 
     /// As a term begins.
@@ -159,8 +188,8 @@ impl Primary {
         let rows = self.rows(node).tree(CATALOG_NAME).range(CARRIED, None);
         for (attempt, row) in rows.map_while(|(key, row)| Some((key.strip_prefix(CARRIED)?, row))) {
             let attempt = AttemptId::from_key(attempt);
-            let carried: Carried<Writes, Target, Box<RowLocks>> =
-                postcard::from_bytes(row).expect("a carried branch is as it was written");
+            let (carried, rest): (Carried<Writes, Target, Box<RowLocks>>, _) =
+                postcard::take_from_bytes(row).expect("a carried branch is as it was written");
             let Carried {
                 age,
                 sender,
@@ -178,12 +207,16 @@ impl Primary {
             (branch.inbox, branch.row_locks) = (Inbox::resumed(steps, marks), row_locks);
             branch.writes = writes.with_tallies(tallies);
             (branch.make_rare().carriage, self.has_carried) = (Carriage::Logged, true);
+            // Release 0.6 does not say, so it may have shared any row that it has added to.
+            let Overlaps { keys } = postcard::from_bytes(rest).unwrap_or_else(|_| {
+                let added = locks.iter().filter(|it| !it.1.access().is_read() && !it.2.is_empty());
+                let shared = locks.iter().filter(|it| it.1.access() == Mode::Escrow);
+                Overlaps { keys: added.chain(shared).map(|it| it.0.start().clone()).collect() }
+            });
             for (target, mode, claims) in locks {
-                let key = target.start().clone();
-                let grant = self.locks.acquire(Owner { attempt, age }, target, mode);
-                assert_ne!(grant, Grant::Queued, "logged branches never conflict");
-                self.locks.restore_claims(attempt, &key, &claims);
+                restore_lock(&mut self.locks, Owner { attempt, age }, (target, mode, claims));
             }
+            keys.iter().for_each(|key| self.locks.set_overlapped(attempt, key, true));
         }
     }
 

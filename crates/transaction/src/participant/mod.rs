@@ -1,7 +1,6 @@
 //! A partition's side of transactions: the branches that lock, read and write its rows.
 
 pub mod activity;
-pub mod amendments;
 pub mod big_replies;
 pub mod branch;
 pub mod bulk;

@@ -45,7 +45,7 @@ use crate::last_agent::group::Groups;
 use crate::last_agent::group::late::Deletions;
 use crate::last_agent::hot_keys::HotKeys;
 use crate::last_agent::loans::Borrowed;
-use crate::locks::{Grant, LockMode, LockTable, Owner, Target};
+use crate::locks::{LockMode, LockTable, Owner, Target};
 use crate::message::{HotRows, Message};
 use crate::pool::Pool;
 use crate::share::holder::Shares;
@@ -132,6 +132,13 @@ pub(crate) enum Then {
 /// A lock as it is logged, or sent to a last agent.
 pub(crate) type HeldLock<T> = (T, LockMode, Vec<Claim>);
 
+pub(super) fn restore_lock(locks: &mut LockTable, owner: Owner, lock: HeldLock<Target>) {
+    let (target, mode, claims) = lock;
+    if locks.restore(owner, &target, mode, &claims) {
+        tracing::warn!(?mode, "two logged transactions have conflicting locks; both are kept");
+    }
+}
+
 impl Primary {
     /// Takes up a partition, with the locks of its prepared branches back in place.
     pub fn new(
@@ -150,13 +157,10 @@ impl Primary {
             branch.floor.set(floor);
             branch.slot = slot;
             for (target, mode, claims) in held {
-                let key = target.start().clone();
-                let grant = locks.acquire(Owner { attempt, age }, target, mode);
-                assert_ne!(grant, Grant::Queued, "prepared branches never conflict");
-                locks.restore_claims(attempt, &key, &claims);
                 if mode.is_loan() {
-                    branch.restore_loan(key);
+                    branch.restore_loan(target.start().clone());
                 }
+                restore_lock(&mut locks, Owner { attempt, age }, (target, mode, claims));
             }
             branches.insert(attempt, Box::new(branch));
         }

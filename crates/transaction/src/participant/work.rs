@@ -363,7 +363,7 @@ impl Txn {
             }
             Op::LockLate(keys) => return Ok(Box::pin(self.lock_late_keys(*keys)).await?),
             Op::ReadInputs(spaces) => self.read_inputs(*spaces)?,
-            Op::TakeTurns => Box::pin(self.take_turns()).await?,
+            Op::TakeTurns => {}
             Op::RollBack(ops) => self.with_branch(|branch| {
                 if let Some(&(mark, _)) = branch.inbox.marks.get(ops as usize) {
                     branch.writes.roll_back(mark);

@@ -23,7 +23,7 @@ pub(crate) enum Change {
     Delete,
     /// Deltas to counters, which are added to the row as it is at commit.
     Add(Deltas),
-    /// The same, with a patch for [`Engine::amend`]. Since cluster version 6.
+    /// The same, with a patch for [`Engine::amend`]. Only release 0.6 has logged it. Since cluster version 6.
     Amend(Box<(Deltas, Row)>),
 }
 

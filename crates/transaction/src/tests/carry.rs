@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use shardline_replication::NodeId;
 
-use super::cluster::{Cluster, SPACE, millis};
+use super::cluster::{Cluster, SPACE, add, millis};
 use super::moves::{DRAINED, drain};
 use crate::ids::CATALOG_NAME;
-use crate::{Failure, Mode, PartitionId};
+use crate::{Abort, Failure, Mode, PartitionId};
 
 impl Cluster {
     /// Logs its blocks as a move does, though none follows.
@@ -49,6 +49,34 @@ fn an_idle_block_keeps_its_locks_writes_and_savepoints_through_a_drain() {
     assert_eq!((reply.unwrap(), cluster.commit(block)), (b"kept".to_vec(), Ok(())));
     assert_eq!(writers.map(|it| cluster.wait(millis(100), it).unwrap()), [&b"kept"[..], b""]);
     assert_eq!(cluster.logged_blocks(moving), 0);
+}
+
+/// The block has added and drawn, and searches only after the move.
+#[test]
+fn a_carried_block_knows_whether_it_has_shared_an_escrow_lock() {
+    for is_shared in [false, true] {
+        let cluster = &mut Cluster::start();
+        let moving = cluster.partition_on(DRAINED);
+        cluster.transact(moving, cluster.putter(b"account", &[0]));
+        let credit = cluster.job(async |txn| add(txn, b"account").await.map(|()| Vec::new()));
+        let mut block = cluster.begin(moving, credit.clone());
+        if is_shared {
+            cluster.transact(moving, credit);
+        }
+        drain(cluster);
+        cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
+        cluster.until(millis(20_000), Cluster::is_whole);
+        assert!(cluster.count("branch_carried") > 0);
+        let search = cluster.job(async |txn| {
+            txn.expect_additions();
+            txn.note_draw(1);
+            txn.note_search(1, |_| true);
+            Ok(txn.validate_searches().await.map(|()| Vec::new())?)
+        });
+        let step = cluster.spawn(async move { block.step(search).await.err() });
+        let expected = is_shared.then_some(Failure::Aborted(Abort::Diverged));
+        assert_eq!(cluster.wait(millis(1000), step), expected);
+    }
 }
 
 /// Each step sends two jobs at once, and every millisecond of the move meets some block's step or commit.

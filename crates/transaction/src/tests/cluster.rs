@@ -63,6 +63,11 @@ impl Engine for Closures {
         row.first().map(|&value| value.into())
     }
 
+    /// The patch is all that follows the counter.
+    fn amend(&self, row: &[u8], patch: &[u8]) -> Vec<u8> {
+        [&row[..1], patch].concat()
+    }
+
     fn add_to_counter(&self, row: &[u8], _: u16, delta: i128) -> Vec<u8> {
         [&[u8::try_from(i128::from(row[0]) + delta).unwrap()], &row[1..]].concat()
     }

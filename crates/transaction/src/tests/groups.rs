@@ -4,7 +4,7 @@ use shardline_store::Batch;
 
 use super::cluster::{Cluster, SPACE, millis, put};
 use super::counters::{OWNER, counter};
-use crate::{Drawer, Mode, PartitionId, Txn};
+use crate::{Claim, Drawer, Mode, PartitionId, Txn};
 
 async fn draw(txn: &Txn, counter: u64) -> Result<Vec<u8>, crate::Halt> {
     Ok(txn.draw(counter, &mut Drawer::default(), 0).await?.to_be_bytes().into())
@@ -111,4 +111,33 @@ fn a_member_reads_a_reference_row_as_of_its_lock_at_the_agent() {
     cluster.commit(holder).unwrap();
     assert_eq!(cluster.wait(millis(2000), member).unwrap(), b"new");
     assert_eq!(cluster.count("commit_in_group"), 1);
+}
+
+/// The first group finds the row, so the second locks it ahead, but only for an update.
+#[test]
+fn a_member_may_add_to_a_late_row_and_then_lock_it_exclusively() {
+    for first in [Mode::Exists, Mode::KeyShare, Mode::Escrow] {
+        let cluster = &mut Cluster::start();
+        let (counter, [agent, other]) = (counter(cluster).0, away_from_counter(cluster));
+        cluster.transact(other, cluster.putter(b"voucher", &[7]));
+        cluster.hot.push((agent, b"hot"));
+        let use_up = cluster.job(async move |txn| {
+            if txn.get(SPACE, b"voucher", first).await?.is_none() {
+                return Ok(Vec::new());
+            }
+            txn.get(SPACE, b"voucher", Mode::Escrow).await?;
+            txn.claim(SPACE, b"voucher", &[Claim { column: 0, delta: 1, min: 0, max: 9 }]);
+            let row = txn.get(SPACE, b"voucher", Mode::Exclusive).await?;
+            txn.delete(SPACE, b"voucher");
+            Ok(row.expect("a run never loses a row that it has seen").to_vec())
+        });
+        let member = cluster.job(async move |txn| {
+            put(txn, b"hot", &[0]).await?;
+            draw(txn, counter).await?;
+            txn.call(other, use_up.clone()).await
+        });
+        let members = [(); 4].map(|()| cluster.submit(agent, member.clone()));
+        assert_eq!(members.map(|it| cluster.wait(millis(2000), it).unwrap()).concat(), [8]);
+        assert!(cluster.count("commit_in_group") > 0);
+    }
 }

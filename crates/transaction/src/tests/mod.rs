@@ -1,6 +1,7 @@
 //! Scripted runs of a few nodes in one thread, for what takes a certain order of events. Time moves only
 //! in steps, so each test does the same every time.
 
+mod amendments;
 mod blocks;
 mod bulk;
 mod carry;

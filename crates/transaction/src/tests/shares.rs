@@ -4,7 +4,7 @@ use super::cluster::{Cluster, INDEX, Job, PARTITIONS, SPACE, add, millis, put};
 use crate::ids::Key;
 use crate::locks::{LockMode, Target};
 use crate::share::offer::Offer;
-use crate::{Keys, Mode, PartitionId};
+use crate::{Interactive, Keys, Mode, PartitionId};
 
 const COUNTER: &[u8] = b"counter";
 const HASH: u64 = 7;
@@ -155,4 +155,49 @@ fn a_share_does_not_wait_for_the_unprepared_branch_of_a_silent_node() {
     cluster.until(millis(1000), |it| it.count("run_in_share") == 2);
     cluster.paused = Some(silent);
     assert_eq!(cluster.transact(owner, cluster.getter(COUNTER, Mode::Shared)), [1]);
+}
+
+impl Ledger {
+    /// Leaves a share open for as long as it can be: one of its payments waits for the returned block.
+    fn hold_share_open(&mut self) -> Interactive {
+        let Ledger { cluster, owner, .. } = self;
+        let (owner, gate, pass) = (*owner, cluster.partition_on(3), cluster.putter(b"gate", b""));
+        let keeper = cluster.begin(gate, pass.clone());
+        self.pay(b"a1");
+        let (cluster, home) = (&mut self.cluster, self.home);
+        let credit = cluster.job(async |txn| add(txn, COUNTER).await.map(|()| Vec::new()));
+        let straggler = cluster.job(async move |txn| {
+            txn.defer_by(owner, Keys::Hash(HASH), credit.clone());
+            txn.defer(gate, pass.clone());
+            Ok(Vec::new())
+        });
+        let before = cluster.count("run_in_share");
+        let _pending = cluster.submit(home, straggler);
+        cluster.until(millis(100), |it| it.count("run_in_share") > before);
+        keeper
+    }
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_leaves_no_lock_that_conflicts_with_a_share() {
+    let ledger = &mut Ledger::start();
+    let _keeper = ledger.hold_share_open();
+    let (owner, [kept, undone]) = (ledger.owner, [b"a2", b"a3"].map(|it| ledger.inserter(it)));
+    let cluster = &mut ledger.cluster;
+    let mut block = cluster.begin(owner, kept);
+    let savepoint = block.savepoint();
+    let step = cluster.send_step(Some(block), owner, undone);
+    let (mut block, _) = cluster.wait(millis(100), step);
+    block.roll_back(&savepoint);
+    let nothing = cluster.job(async |_| Ok(Vec::new()));
+    let step = cluster.spawn(async move { (block.step(nothing).await, block) });
+    let _block = cluster.wait(millis(100), step);
+    assert!(ledger.has_lock(b"a3", LockMode::Entries));
+    let client = ledger.cluster.client(ledger.cluster.primary_of(owner));
+    let primary = &client.0.state().primaries[&owner];
+    for (&attempt, _) in primary.branches.iter() {
+        for (target, mode) in primary.locks.held_by(attempt) {
+            assert_eq!(primary.locks.held_against(attempt, target, mode).count(), 0, "{mode:?}");
+        }
+    }
 }

@@ -25,16 +25,6 @@ pub struct RowHandle {
     pinned: Option<Box<Option<Row>>>,
 }
 
-impl RowHandle {
-    pub(crate) fn under_escrow(key: Key) -> RowHandle {
-        RowHandle { key, mode: Mode::Escrow, pinned: None }
-    }
-
-    pub(crate) fn key(&self) -> &Key {
-        &self.key
-    }
-}
-
 impl Primary {
     /// If the read is refused, it gives back a lock that `is_new`. A step that is run again may need
     /// another mode, and two that both upgraded would deadlock.

@@ -165,7 +165,7 @@ impl RowPlan {
             // `upserts_in_place` and the leaves' own writes go by these.
             later_arbiters: _, skips_any_conflict: _,
             // These are about several rows, or change no answer.
-            is_row_by_row: _, is_merge: _, obstacle: _, credit: _, is_amendable: _,
+            is_row_by_row: _, is_merge: _, obstacle: _, credit: _,
         } = write;
         triggers.is_empty()
             && leaves.is_none()

@@ -29,23 +29,23 @@ impl Scenario {
         Some(())
     }
 
-    /// A block has amended a row in a partition that did not coordinate it, and that has yet to hear of its
-    /// commit. Another block then amends the row, and commits there: `turn-prepared`, `turn-decided`.
-    pub(super) async fn overtake_amendment(&self) -> Option<()> {
+    /// A block has stamped a row in a partition that did not coordinate it, and that has yet to hear of its
+    /// commit. Another block then stamps the row, and commits there.
+    pub(super) async fn overtake_assignment(&self) -> Option<()> {
         let [home, hot] = self.casts_apart()?;
         let crowd =
             vec![at(hot.partition, TOUCH), at(home.partition, LOOK), Step::Sign(home.partition)];
         let crowd =
             join_all((0..8).map(|_| self.submit(hot.primary, hot.partition, crowd.clone())));
         futures::future::select(crowd, Box::pin(self.sleep(WAIT))).await;
-        let amend = |cast: Cast| Step::Amend((cast.partition, OWN_SLOT), 0);
-        let first = vec![vec![amend(home), amend(hot)], vec![Step::Sign(home.partition)]];
+        let stamp = |cast: Cast| Step::stamp((cast.partition, OWN_SLOT), 0);
+        let first = vec![vec![stamp(home), stamp(hot)], vec![Step::Sign(home.partition)]];
         let first = self.submit_block(home.primary, first);
         self.await_step_on(home.primary, "commit_across_partitions").await?;
         self.block(&[home.primary], &[hot.primary], Effect::Parks);
         self.within(8 * self.moment(), first).await?;
         let second =
-            self.submit_block(hot.primary, vec![vec![amend(hot)], vec![Step::Sign(hot.partition)]]);
+            self.submit_block(hot.primary, vec![vec![stamp(hot)], vec![Step::Sign(hot.partition)]]);
         self.sleep(8 * self.moment()).await;
         self.unblock(&[home.primary], &[hot.primary]);
         self.within(WAIT, second).await?;

@@ -65,7 +65,7 @@ pub enum Race {
     IdleReader,
     PostBehindGroup,
     CopyWithoutRoom,
-    OvertakenAmendment,
+    OvertakenAssignment,
     ExpectedAbsentee,
     RunningReader,
     CarriedBlocks,
@@ -98,7 +98,7 @@ impl Race {
             ClockPastTicket | DeposedOracle | CutBehindStamp | BlockAcrossTickets => 1.0,
             // Their writes must not wait for the oracle.
             ForkUnderCatchUp | ForkUnderRewind | CutBehindReader => 0.0,
-            OvertakenAmendment => 0.0,
+            OvertakenAssignment => 0.0,
             _ => 0.2,
         });
         match self {
@@ -158,7 +158,7 @@ impl Scenario {
                 Race::IdleReader => self.write_past_idle_reader().await,
                 Race::RunningReader => self.write_past_running_reader().await,
                 Race::PostBehindGroup => self.post_behind_group().await,
-                Race::OvertakenAmendment => self.overtake_amendment().await,
+                Race::OvertakenAssignment => self.overtake_assignment().await,
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,

@@ -52,7 +52,7 @@ struct Read {
 }
 
 /// A map that forgets what has not been used for a generation. Nobody says when a transaction ends.
-pub(in crate::execute) struct Recent<K, V> {
+struct Recent<K, V> {
     young: FxHashMap<K, V>,
     old: FxHashMap<K, V>,
 }
@@ -64,7 +64,7 @@ impl<K, V> Default for Recent<K, V> {
 }
 
 impl<K: Copy + Eq + std::hash::Hash, V: Default> Recent<K, V> {
-    pub fn entry(&mut self, key: K) -> &mut V {
+    fn entry(&mut self, key: K) -> &mut V {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);
         }

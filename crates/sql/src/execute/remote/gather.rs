@@ -233,17 +233,12 @@ impl Run {
         partition: PartitionId,
         sink: Sink<'_>,
     ) -> Flow<bool> {
-        let (job, offer) =
-            (self.piece_job(frame, gather, input, false)?, self.offer_amendment(input, partition));
-        let call = match (job, offer) {
-            (Job::Piece { piece, values, must_find_one }, Some((_, true))) => {
-                self.send(partition, &Job::AmendingPiece { piece, values, must_find_one })?
-            }
-            (job, _) if input.writes() => self.send_write(partition, &job, &gather.finality)?,
-            (job, _) => self.send(partition, &job)?,
+        let job = self.piece_job(frame, gather, input, false)?;
+        let call = match input.writes() {
+            true => self.send_write(partition, &job, &gather.finality)?,
+            false => self.send(partition, &job)?,
         };
         let reply = call.await.map_err(stop)?;
-        offer.inspect(|&(statement, _)| self.count_amendable(statement));
         shardline_fiber::adopt(reply.len());
         shardline_fiber::step(reply.len());
         self.unpack(self.take_events(&reply)?, input.width, sink).await

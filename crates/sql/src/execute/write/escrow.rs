@@ -71,7 +71,7 @@ impl Run {
 
     /// None if escrow will not do.
     #[inline(always)]
-    pub(super) fn claims_of(
+    fn claims_of(
         &self,
         frame: &Frame<'_>,
         relation: &Relation,

@@ -4,7 +4,6 @@
 //! function could tell. `check` completes and checks each new row, and `apply` applies the effects.
 //! `shortcut` is faster for one row. Both get their keys from `emit`.
 
-pub(super) mod amend;
 mod apply;
 mod check;
 mod delivery;

@@ -93,12 +93,6 @@ impl Run {
                 Tried::Absent => return Ok(true),
                 Tried::Refused => {}
             }
-        } else if self.script.take_right_to_amend() {
-            match Box::pin(self.amend(frame, plan, (write, scan), bytes, &mut row)).await? {
-                Tried::Done => return Ok(sink(&row)?),
-                Tried::Absent => return Ok(true),
-                Tried::Refused => {}
-            }
         }
         let Some((stored, lock)) = self.get_to_change(space, bytes, Mode::Update).await? else {
             return Ok(true);

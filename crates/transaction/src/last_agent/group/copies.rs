@@ -42,7 +42,7 @@ pub(crate) struct Common {
 pub(crate) struct LateKey {
     pub key: Key,
     pub mode: Mode,
-    /// Whether the run has been shown it as absent, with nothing known of it.
+    /// Whether the run counts only if it is absent, since the group has yet to lock it in this mode.
     pub is_assumed: bool,
     /// An index entry is deleted without being read, so then no assumption matters.
     pub is_read: bool,
@@ -89,26 +89,25 @@ impl Common {
         is_news
     }
 
+    /// A stronger mode never changes what the run has been shown, since its additions rest on that. If the
+    /// group has locked the row ahead in too weak a mode, the run is wrong, and the next group knows better.
     fn add_late_key(&self, shadow: &mut Shadow, key: &Key, mode: Mode) {
-        let mode =
-            shadow.late.iter().find(|it| it.key == *key).map_or(mode, |it| join(it.mode, mode));
         let (target, mut batch) = (Target::Key(key.clone()), Batch::new());
-        let (mut is_assumed, follows_draw) = (false, self.numbers.borrow().has_run_drawn);
+        let place = shadow.late.iter().position(|it| it.key == *key).unwrap_or_else(|| {
+            let follows_draw = self.numbers.borrow().has_run_drawn;
+            let (key, is_assumed, is_read) = (key.clone(), false, false);
+            shadow.late.push(LateKey { key, mode, is_assumed, is_read, follows_draw });
+            shadow.late.len() - 1
+        });
+        let late = &mut shadow.late[place];
+        late.mode = join(late.mode, mode);
+        let mode = late.mode;
         if !self.copy_written(shadow.partition, &target, &mut batch) {
             let locked = self.locked.get(&(shadow.partition, key.clone()));
-            let row = locked.filter(|(held, _)| join(*held, mode) == *held).map(|(_, row)| row);
-            is_assumed = row.is_none();
-            set(&mut batch, key, row.and_then(|it| it.as_deref()));
-        }
-        match shadow.late.iter_mut().find(|it| it.key == *key) {
-            Some(known) => (known.mode, known.is_assumed) = (mode, is_assumed),
-            None => shadow.late.push(LateKey {
-                key: key.clone(),
-                mode,
-                is_assumed,
-                is_read: false,
-                follows_draw,
-            }),
+            let row = locked.and_then(|(_, row)| row.as_deref());
+            late.is_assumed = locked.is_none_or(|(held, _)| join(*held, mode) != *held);
+            late.is_read |= row.is_some();
+            set(&mut batch, key, row);
         }
         shadow.add_lock(target, mode, &batch);
     }

@@ -234,10 +234,8 @@ impl Txn {
         let mark = self.with_primary(|primary, _| primary.locks.targets_of(self.attempt).len())?;
         let mut next = 0;
         while next < parts.len() {
-            self.with_branch(|branch| branch.set_gives_way(next > 0))?;
-            let locked = self.lock_one_of(&parts[next..=next], priority, timeout).await;
-            self.with_branch(|branch| branch.set_gives_way(false))?;
-            match locked {
+            let locked = self.lock_one_of(&parts[next..=next], priority, timeout);
+            match self.giving_way(next > 0, locked).await {
                 Ok(_) => next += 1,
                 Err(Abort::Deadlock) if next > 0 => {
                     self.with_primary(|primary, _| primary.unlock_after(self.attempt, mark))?;

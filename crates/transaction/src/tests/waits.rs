@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use futures_util::FutureExt;
+
 use super::cluster::{Cluster, NODES, SPACE, millis, put};
 use crate::timeouts::commit_time;
 use crate::{
@@ -719,4 +721,28 @@ fn a_retry_does_not_skip_a_row_that_its_dead_attempt_has_locked() {
     cluster.run(millis(50));
     cluster.paused = Some(cluster.primary_of(coordinator));
     assert_eq!(cluster.wait(millis(5000), reply), Ok(vec![1]));
+}
+
+/// The engine drops a job that is interrupted between two polls. Its branch lives on, and runs the step again.
+#[test]
+fn a_job_that_is_dropped_as_it_waits_leaves_the_queue() {
+    let cluster = &mut Cluster::start();
+    let here = cluster.partition_on(1);
+    let [first, second] =
+        [b"a" as &[u8], b"b"].map(|key| cluster.begin(here, cluster.putter(key, b"")));
+    let dropped = cluster.job(async |txn| {
+        assert!(txn.get(SPACE, b"a", Mode::Exclusive).now_or_never().is_none());
+        Ok(Vec::new())
+    });
+    let block = cluster.begin(here, dropped);
+    let again = cluster.send_step(Some(block), here, cluster.putter(b"b", b""));
+    cluster.run(millis(100));
+    cluster.commit(first).unwrap();
+    let other = cluster.submit(here, cluster.putter(b"a", b""));
+    cluster.wait(millis(100), other).unwrap();
+    assert!(!again.is_done());
+    cluster.commit(second).unwrap();
+    let (block, reply) = cluster.wait(millis(100), again);
+    reply.unwrap();
+    cluster.commit(block).unwrap();
 }

@@ -219,14 +219,14 @@ impl Txn {
         if !is_queued {
             return Ok(true);
         }
-        let readers = self.with_primary(|primary, _| {
-            let branch = primary.branch(self.attempt);
-            branch.set_gives_way(may_give_way && !branch.policy.is_cheap_to_retry);
-            Vec::from_iter(primary.locks.holders_blocking(self.attempt))
+        let (gives_way, readers) = self.with_primary(|primary, _| {
+            let gives_way = may_give_way && !primary.branch(self.attempt).policy.is_cheap_to_retry;
+            (gives_way, Vec::from_iter(primary.locks.holders_blocking(self.attempt)))
         })?;
         let timeout = self.lock_timeout.limit.get();
-        let waited = Box::pin(self.wait_for_lock(timeout, Primary::waits_for_row_lock)).await;
-        self.with_branch(|branch| match (branch.set_gives_way(false), waited) {
+        let wait = self.wait_for_lock(timeout, Primary::waits_for_row_lock);
+        let waited = Box::pin(self.giving_way(gives_way, wait)).await;
+        self.with_branch(|branch| match (gives_way, waited) {
             (true, Err(Abort::Deadlock)) => {
                 branch.row_locks.get_or_insert_default().gave_way_to.extend(readers);
                 Ok(false)

@@ -8,7 +8,8 @@
 //! Waiters are served oldest first, so none starves, and each takes along those of its own mode, as in
 //! a phase-fair lock. But one that is stuck behind an idle holder
 //! would stop all who could share that holder's lock. It can therefore *yield*: keep its place, and
-//! let others pass.
+//! let others pass. One that waits at a barrier holds up nobody, since the barrier's owner may be waiting
+//! for those behind it.
 //!
 //! Nothing here blocks or reads a clock. The transaction crate's `participant::lock_wait` does the waiting.
 
@@ -494,7 +495,7 @@ impl LockTable {
         let held = || self.targets_of(request.owner.attempt);
         let waits_for_key = |(key, queue): (&Key, &Queue)| {
             let older = queue.waiters.iter().take_while(|it| it.owner < request.owner);
-            let mut ahead = older.filter(|it| it.holds_up(request));
+            let mut ahead = older.filter(|it| self.goes_before(it, request));
             if queue.mode_of(request.owner.attempt) == Some(LockMode::Exists) {
                 let waits_for_others = |it: &Request| {
                     !it.mode.conflicts_with(LockMode::Exists)
@@ -506,7 +507,7 @@ impl LockTable {
             ahead.next().is_some() && !held().any(|mine| mine.contains(key))
         };
         let waits_for_range = |range: &RangeLock| {
-            range.request.holds_up(request)
+            self.goes_before(&range.request, request)
                 && range.target.overlaps(target)
                 && !held().any(|mine| mine.overlaps(&range.target))
         };
@@ -514,6 +515,16 @@ impl LockTable {
             || self.is_barred(target, request)
             || self.queues(target).any(waits_for_key)
             || self.wanted_ranges.iter().any(waits_for_range)
+    }
+
+    /// Whether a waiter keeps a request from passing it.
+    fn goes_before(&self, waiter: &Request, request: &Request) -> bool {
+        waiter.holds_up(request) && !self.waits_at_barrier(waiter.owner.attempt)
+    }
+
+    fn waits_at_barrier(&self, waiter: AttemptId) -> bool {
+        self.has_barriers()
+            && self.wanted(waiter).is_some_and(|(target, request)| self.is_barred(target, request))
     }
 
     fn is_barred(&self, target: &Target, request: &Request) -> bool {
@@ -536,17 +547,11 @@ impl LockTable {
     pub fn is_barred_by(&self, waiter: AttemptId, other: AttemptId) -> bool {
         waiter != other
             && self.barriers.iter().any(|(_, it)| it.owner.attempt == other)
-            && self.wanted(waiter).is_some_and(|(target, request)| self.is_barred(target, request))
+            && self.waits_at_barrier(waiter)
     }
 
     pub fn barrier_owners(&self) -> impl Iterator<Item = AttemptId> {
         self.barriers.iter().map(|(_, it)| it.owner.attempt)
-    }
-
-    pub fn raise_barriers(&mut self, owner: Owner, targets: Rc<[Target]>, mode: LockMode) {
-        self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
-        let request = Request { owner, mode, yields: false };
-        self.barriers.extend((!targets.is_empty()).then_some((targets, request)));
     }
 
     #[inline]
@@ -598,7 +603,7 @@ impl LockTable {
             });
             let ranges = self.wanted_ranges.iter().filter(|it| it.target.overlaps(target));
             let all = of_keys.chain(ranges.map(|range| &range.request));
-            all.filter(|it| it.holds_up(request)).map(|it| it.owner.attempt)
+            all.filter(|it| self.goes_before(it, request)).map(|it| it.owner.attempt)
         })
     }
 

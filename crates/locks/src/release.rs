@@ -2,6 +2,7 @@
 //! waiters that it has granted a lock.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 
@@ -111,6 +112,20 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// Replaces an owner's barriers. Whoever was queued behind those that they hold up may now go first.
+    pub fn raise_barriers(
+        &mut self,
+        owner: Owner,
+        targets: Rc<[Target]>,
+        mode: LockMode,
+    ) -> Vec<AttemptId> {
+        self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
+        let request = Request { owner, mode, yields: false };
+        self.barriers.extend((!targets.is_empty()).then_some((targets, request)));
+        let waiters = self.owners.values().filter_map(|it| Some(it.wanted.as_ref()?.1.owner));
+        self.grant_all(waiters.collect())
+    }
+
     pub fn lift_barriers(&mut self, attempt: AttemptId) -> Vec<AttemptId> {
         let mut hopeful = Vec::new();
         self.remove_barriers(attempt, &mut hopeful);
@@ -201,15 +216,16 @@ impl LockTable {
                 return self.collect_waiters(range, &request, hopeful);
             }
         };
-        let (has_ranges, queue) = (self.has_ranges(), &mut self.keys[spot].queue);
+        let may_be_passed = self.has_ranges() || self.has_barriers();
+        let queue = &mut self.keys[spot].queue;
         queue.holders.remove(attempt);
         // While two sharers are left, whoever waited for the holders still does.
         if !queue.waiters.is_empty() && !queue.holders.has_two_sharers() {
             // Nobody passes an exclusive waiter but those who hold the key or a range over it, or
-            // who want only its existence.
+            // who want only its existence; or anybody, while it waits at a barrier.
             let is_barrier = |it: &Request| it.mode.is_exclusive() && !it.yields;
             let barrier = queue.waiters.iter().position(is_barrier);
-            let front = barrier.filter(|_| !has_ranges).unwrap_or(usize::MAX);
+            let front = barrier.filter(|_| !may_be_passed).unwrap_or(usize::MAX);
             let waiters = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
                 place <= front
                     || waiter.mode == LockMode::Exists
@@ -247,7 +263,8 @@ impl LockTable {
         {
             let queue = self.keys.get(key).expect("a waiter is in its key's queue");
             let alike = queue.waiters.iter().filter(|it| it.mode == *mode);
-            phase.extend(alike.map(|it| it.owner.attempt).filter(|&it| it != first));
+            let alike = alike.map(|it| it.owner.attempt);
+            phase.extend(alike.filter(|&it| it != first && !self.waits_at_barrier(it)));
         }
         for attempt in phase {
             if self.holders_blocking(attempt).next().is_none() {

@@ -23,6 +23,7 @@
 //!
 //! A cycle through a barrier is found by its owner's probe. The waiter then passes it,
 //! unless it is a whole transaction: those are victims, or enough of them could starve the owner.
+//! None passes through a queue behind a barrier, since a waiter at one holds up nobody.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 //! in steps, so each test does the same every time.
 
 mod amendments;
+mod barriers;
 mod blocks;
 mod bulk;
 mod carry;

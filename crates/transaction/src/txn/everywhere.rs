@@ -423,7 +423,8 @@ impl Txn {
         self.take_turn_if_wide().await?;
         self.with_primary(|primary, _| {
             let owner = Owner { age: primary.branch(self.attempt).age, attempt: self.attempt };
-            primary.locks.raise_barriers(owner, targets, mode);
+            let granted = primary.locks.raise_barriers(owner, targets, mode);
+            primary.wake_all(granted);
             primary.undo_lock_op(self.attempt);
         })
     }

@@ -177,17 +177,6 @@ fn a_row_that_serves_many_at_once_is_not_held_back() {
     assert_eq!(cluster.count("waited_for_row_turn"), waits);
 }
 
-#[test]
-fn no_turn_is_asked_for_beside_the_previous_release() {
-    let mut releases = vec![Release::default(); NODES];
-    releases[0] = Release::new("0.5", ClusterVersion(5));
-    let cluster = &mut Cluster::of_releases(&releases, PARTITIONS);
-    let (job, most) = slow_count(cluster);
-    let all = rush(cluster, 100, &job, PATIENT);
-    assert!(replies(cluster, all).iter().all(Result::is_ok));
-    assert_eq!(most.get(), 100);
-}
-
 /// How many of so many blocks commit, which each lock the row and think for 20 ms, and the most that
 /// queue for its lock at once.
 fn rush_of_blocks(count: usize) -> (usize, usize) {

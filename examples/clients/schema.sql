@@ -12,9 +12,16 @@ CREATE TABLE payments (
     paid_at    timestamptz NOT NULL DEFAULT now()
 );
 
+-- An earlier try with the same id may still be on its way. So a refusal is stored too, and every try
+-- gives the same answer.
+CREATE TABLE refusals (request_id uuid PRIMARY KEY);
+
 CREATE FUNCTION pay_once(request uuid, from_id bigint, to_id bigint, price numeric) RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF EXISTS (SELECT FROM refusals WHERE request_id = request) THEN
+        RETURN 'refused';
+    END IF;
     INSERT INTO payments (request_id, payer, payee, amount)
     VALUES (request, from_id, to_id, price) ON CONFLICT DO NOTHING;
     IF NOT FOUND THEN
@@ -23,6 +30,9 @@ BEGIN
     UPDATE purses SET balance = balance - price WHERE id = from_id;
     UPDATE purses SET balance = balance + price WHERE id = to_id;
     RETURN 'paid';
+EXCEPTION WHEN check_violation THEN
+    INSERT INTO refusals VALUES (request);
+    RETURN 'refused';
 END $$;
 
 INSERT INTO purses VALUES (1, 1000), (2, 0);

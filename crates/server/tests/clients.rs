@@ -105,6 +105,47 @@ fn a_client_that_routes_pays_exactly_once_and_does_not_wait_for_a_paused_node() 
     );
 }
 
+/// An earlier try with the same id may still be on its way, and arrive after a top-up.
+#[test]
+fn a_payment_that_the_examples_refuse_is_never_paid() {
+    let cluster = bank();
+    let mut admin = cluster.connect(0);
+    for balance in [0, 10] {
+        admin
+            .batch_execute(&format!("UPDATE purses SET balance = {balance} WHERE id = 1"))
+            .unwrap();
+        let mut routing = python();
+        routing.arg(example("python/routing.py")).args([&hosts(&cluster), REQUEST]);
+        assert_eq!(succeed(&mut routing).trim(), "refused");
+    }
+    assert_eq!(ask(&mut admin, "SELECT count(*) FROM payments"), "0");
+}
+
+#[test]
+fn the_examples_go_on_to_another_node_in_a_planned_restart() {
+    let cluster = bank();
+    cluster.run(&["restart", "--node", "1", "--prepare", "--notice", "0"]);
+    let hosts = [1, 2].map(|node| cluster.sql_address(node)).join(",");
+    let mut go = command("go", &["run"]);
+    go.current_dir(example("pgx"));
+    let examples = [
+        (python(), "python/with_psycopg.py"),
+        (python(), "python/with_sqlalchemy.py"),
+        (python(), "python/routing.py"),
+        (java(), "jdbc/Pay.java"),
+        (node(), "node-postgres/pay.js"),
+        (go, "pgx/pay.go"),
+        (command("sh", &[]), "psql/pay.sh"),
+    ];
+    for (number, (mut interpreter, path)) in examples.into_iter().enumerate() {
+        let request = format!("c0ffee00-0000-4000-8000-1{number:011}");
+        let answer = succeed(interpreter.arg(example(path)).args([&hosts, &request]));
+        assert_eq!(answer.trim(), "paid", "{path}");
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    assert_eq!(runtime.block_on(with_tokio_postgres::pay(&hosts, REQUEST)).unwrap(), "paid");
+}
+
 #[test]
 fn jdbc() {
     pays_and_tours(java, "jdbc/Pay.java", "JdbcTour.java");

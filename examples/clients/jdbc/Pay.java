@@ -18,8 +18,8 @@ public class Pay {
                 result.next();
                 return result.getString(1);
             } catch (SQLException error) {
-                // 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-                if (!error.getSQLState().equals("40001") && !error.getSQLState().startsWith("08")) {
+                // 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+                if (!error.getSQLState().matches("40001|57P0[13]|08...")) {
                     throw error;
                 }
                 Thread.sleep(50 * attempt);

@@ -12,8 +12,9 @@ async function pay(hosts, requestId) {
       const { rows } = await db.query("SELECT pay_once($1, $2, $3, $4)", [requestId, 1, 2, "2.50"]);
       return rows[0].pay_once;
     } catch (error) {
-      // 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-      if (error instanceof DatabaseError && !["40001", "08007"].includes(error.code)) throw error;
+      // 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+      const passing = ["40001", "57P01", "57P03", "08007"];
+      if (error instanceof DatabaseError && !passing.includes(error.code)) throw error;
       await sleep(50 * attempt);
     } finally {
       await db.end();

@@ -26,9 +26,10 @@ func send(ctx context.Context, hosts, requestID string) (outcome string, err err
 func pay(ctx context.Context, hosts, requestID string) (string, error) {
 	for attempt := time.Duration(0); attempt < 20; attempt++ {
 		outcome, err := send(ctx, hosts, requestID)
-		// 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+		// 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+		passing := map[string]bool{"40001": true, "57P01": true, "57P03": true, "08007": true}
 		var refusal *pgconn.PgError
-		if err == nil || errors.As(err, &refusal) && refusal.Code != "40001" && refusal.Code != "08007" {
+		if err == nil || errors.As(err, &refusal) && !passing[refusal.Code] {
 			return outcome, err
 		}
 		time.Sleep(attempt * 50 * time.Millisecond)

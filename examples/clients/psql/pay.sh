@@ -5,8 +5,8 @@ for attempt in $(seq 20); do
         -v request="$2" -v ON_ERROR_STOP=1 -v VERBOSITY=verbose 2>&1)
     case "$?: $answer" in
         0:*) echo "$answer"; exit 0 ;;
-        # 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-        *" 40001: "* | *" 08007: "* | 2:*) sleep 0.5 ;;
+        # 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+        *" 40001: "* | *" 57P01: "* | *" 08007: "* | 2:*) sleep 0.5 ;;
         *) break ;;
     esac
 done

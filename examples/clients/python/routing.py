@@ -50,7 +50,10 @@ class Router:
         return self.primaries.get(partition) or self.primaries.get(partition - self.modulus // 2)
 
     async def query(self, home: str | None, sql: str, values: list[object]) -> list[TupleRow]:
-        """Returns the first answer. Several tries may run, so the statement must be safe to repeat."""
+        """Returns the first answer. Several tries may run, and one may arrive after this has returned.
+
+        So the statement must be safe to repeat, and must store its refusals, as pay_once does.
+        """
         others = random.sample(self.addresses, len(self.addresses))
         order = cycle(sorted(others, key=lambda address: address != home))
         tries: list[asyncio.Task[list[TupleRow] | None]] = []
@@ -81,8 +84,8 @@ class Router:
             db = None
             return rows
         except psycopg.OperationalError as error:
-            # 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-            if error.sqlstate not in ("40001", "08007", None):
+            # 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+            if error.sqlstate not in ("40001", "57P01", "57P03", "08007", None):
                 raise
             await asyncio.sleep(random.uniform(0, RESEND_AFTER_SECONDS / 2))
             return None

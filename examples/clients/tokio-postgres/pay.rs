@@ -14,9 +14,10 @@ async fn send(hosts: &str, request_id: &str) -> Result<String, Error> {
 }
 
 pub async fn pay(hosts: &str, request_id: &str) -> Result<String, Error> {
-    // 40001: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
-    let passing =
-        |error: &Error| error.code().is_none_or(|c| matches!(c.code(), "40001" | "08007"));
+    // 40001, 57P01, 57P03: not paid. 08007, or a lost connection: perhaps paid, so keep the same id.
+    let passing = |error: &Error| {
+        error.code().is_none_or(|c| matches!(c.code(), "40001" | "57P01" | "57P03" | "08007"))
+    };
     for attempt in 0..20 {
         match send(hosts, request_id).await {
             Err(error) if passing(&error) => tokio::time::sleep(attempt * PAUSE).await,

@@ -26,6 +26,7 @@ mod databases;
 mod encodings;
 mod encryption;
 mod expiry;
+mod exported_snapshots;
 mod feed;
 mod fuzz;
 mod growth;

@@ -84,7 +84,15 @@ pub(super) struct Transaction {
     pub listened: usize,
     /// Those of the current step, in all its runs.
     pub signals: Vec<super::signals::Signal>,
-    pub(super) has_exported: bool,
+    pub(super) export: Option<Export>,
+}
+
+/// When a transaction exported its snapshot.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Export {
+    /// Its next run may read another.
+    InThisStep,
+    Earlier,
 }
 
 impl Transaction {
@@ -92,7 +100,7 @@ impl Transaction {
     fn is_untouched(&self) -> bool {
         self.effects.capacity() == 0
             && self.name.is_none()
-            && !(self.may_have_written | self.has_exported)
+            && !(self.may_have_written | self.export.is_some())
             && self.notified_bytes | self.listened == 0
     }
 }
@@ -427,7 +435,11 @@ impl Backend {
     pub(crate) fn restart_step(&self) -> bool {
         let before_step = self.transaction.borrow().before_step;
         self.undo_effects(before_step);
-        self.transaction.borrow_mut().signals.iter_mut().for_each(|it| it.is_ahead = true);
+        let Transaction { signals, export, .. } = &mut *self.transaction.borrow_mut();
+        signals.iter_mut().for_each(|it| it.is_ahead = true);
+        if export.take_if(|it| *it == Export::InThisStep).is_some() {
+            self.exported.take();
+        }
         self.claims.borrow_mut().restore()
     }
 
@@ -438,6 +450,7 @@ impl Backend {
         let mut transaction = self.transaction.borrow_mut();
         transaction.before_step = savepoint;
         transaction.signals.clear();
+        transaction.export = transaction.export.and(Some(Export::Earlier));
         drop(transaction);
         if self.claims.borrow().has_changes() {
             self.claims.borrow_mut().keep();
@@ -450,7 +463,7 @@ impl Backend {
         // Only a script that has run on this node has left anything.
         if !self.transaction.borrow().is_untouched() || self.claims.borrow().has_changes() {
             self.roll_back(0);
-            if self.transaction.take().has_exported {
+            if self.transaction.take().export.is_some() {
                 self.exported.take();
             }
             self.claims.borrow_mut().end_transaction();

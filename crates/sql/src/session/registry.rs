@@ -17,7 +17,7 @@ use shardline_transaction::{Catalog, Client, PartitionId, Task};
 use shardline_value::Result;
 
 use super::Backend;
-use super::backend::{Activity, now};
+use super::backend::{Activity, Export, now};
 use super::lease::{Keeper, Lease};
 use super::queue::Entry;
 use super::roster::{Roster, Seat, may_be_on};
@@ -437,8 +437,10 @@ impl Backend {
 
     /// The same, until its transaction ends. That has only one snapshot, and so only one name.
     pub(crate) fn export_for_transaction(&self, snapshot: Vec<u8>) -> String {
-        let had_exported = std::mem::replace(&mut self.transaction.borrow_mut().has_exported, true);
-        let name = self.exported.borrow().as_ref().filter(|_| had_exported).map(|it| it.0.clone());
+        let export = &mut self.transaction.borrow_mut().export;
+        let name =
+            self.exported.borrow().as_ref().filter(|_| export.is_some()).map(|it| it.0.clone());
+        export.get_or_insert(Export::InThisStep);
         name.unwrap_or_else(|| self.export_snapshot(Some(snapshot)))
     }
 

@@ -287,7 +287,12 @@ impl Txn {
     }
 
     async fn read_cut(&mut self, cut: Rc<Cut>, scope: &Scope) -> Result<(), Abort> {
-        let partition = self.here().unwrap_or_else(|| self.shared.state().nearby());
+        let partition = self.here().unwrap_or_else(|| {
+            // An imported cut may be older than that partition.
+            let nearby = self.shared.state().nearby();
+            let other = || cut.pins().into_keys().min().unwrap_or(nearby);
+            if cut.holder_of(nearby).is_some() { nearby } else { other() }
+        });
         let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");

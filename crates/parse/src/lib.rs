@@ -106,6 +106,10 @@ impl Query {
             && words.next().is_some_and(|it| it.is_any(&["temp", "temporary"]))
     }
 
+    pub fn is_unlisten(&self) -> bool {
+        lexer::Lexer::new(self.text()).next().is_some_and(|it| it.is("unlisten"))
+    }
+
     #[inline]
     pub fn without_literals(&self) -> Query {
         Query { source: self.source.clone(), literals: Vec::new() }

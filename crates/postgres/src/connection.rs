@@ -18,6 +18,7 @@ use crate::frontend::Frontend;
 use crate::link::Link;
 use crate::pipeline::Pipeline;
 use crate::replication::Replication;
+use crate::session::parts::Parts;
 use crate::session::{Request, Session};
 use crate::startup::Login;
 use crate::stop::{Handled, Stop, finish};
@@ -82,7 +83,7 @@ impl<'a> Connection<'a> {
         self.pipeline.session.discard_temporary();
         self.pipeline.session.note_for_audit(closed.code());
         self.pipeline.session.audit_failure();
-        closed
+        if self.pipeline.session.parts.allows_fatal_error() { closed } else { Closed::Gone }
     }
 
     async fn serve_messages(&mut self, working_set: &WorkingSet) -> Result<Infallible, Closed> {
@@ -115,6 +116,9 @@ impl<'a> Connection<'a> {
                         }
                     };
                     if let Err(stop) = handled {
+                        if frame.tag == b'E' {
+                            self.pipeline.session.parts.has_more |= self.skip_to_work_or_sync()?;
+                        }
                         Box::pin(self.recover(stop)).await?;
                     }
                     if matches!(frame.tag, b'Q' | b'S' | b'F') {
@@ -125,7 +129,11 @@ impl<'a> Connection<'a> {
                         }
                         // The answer to one transaction must not wait for the next.
                         self.pipeline.answers().flush().await?;
+                        let has_committed = self.pipeline.session.parts.has_committed;
                         self.end_request();
+                        if has_committed && self.pipeline.session.backend.termination().is_some() {
+                            Box::pin(self.pipeline.pause_before_error()).await;
+                        }
                         if self.is_in_doubt {
                             // Some drivers would report a last error, or a prompt close, in place of 08007.
                             Box::pin(tokio::time::sleep(Duration::from_secs(1))).await;
@@ -141,7 +149,13 @@ impl<'a> Connection<'a> {
     fn next(&mut self) -> Result<Next, Closed> {
         let Pipeline { session, link, batch } = &mut self.pipeline;
         loop {
-            session.backend.termination().map_or(Ok(()), Err)?;
+            if let Some(why) = session.backend.termination() {
+                // A Sync that has nothing left to run completes the answer to a commit.
+                let is_owed = session.parts.has_committed && !session.transaction.has_statements;
+                if !is_owed || link.socket.next_tag() != Some(b'S') {
+                    return Err(why.into());
+                }
+            }
             match link.socket.next_tag() {
                 // The statement may wait for something that the client does only once it has its answers.
                 Some(b'E' | b'Q') if link.flush_wanted => return Ok(Next::Flush),
@@ -165,6 +179,16 @@ impl<'a> Connection<'a> {
             }
             return Ok(Next::Handle(frame));
         }
+    }
+
+    /// After an error in the extended protocol. Returns whether a statement has come that will be skipped.
+    #[cold]
+    fn skip_to_work_or_sync(&mut self) -> Result<bool, Closed> {
+        let socket = &mut self.pipeline.link.socket;
+        while matches!(socket.next_tag(), Some(b'H' | b'C' | b'D'))
+            && socket.take_frame()?.is_some()
+        {}
+        Ok(matches!(socket.next_tag(), Some(b'P' | b'B' | b'E' | b'Q')))
     }
 
     #[cold]
@@ -216,11 +240,9 @@ impl<'a> Connection<'a> {
         match stop {
             Stop::Closed(closed) => Err(closed),
             Stop::Error(mut error) => {
-                if self.pipeline.session.has_committed_part {
-                    let is_in_doubt = self.pipeline.session.transaction.is_outcome_unknown();
-                    error = refusal::after_commit_in_query(error, is_in_doubt);
-                }
-                if !self.pipeline.session.transaction.is_outcome_unknown() {
+                let is_in_doubt = self.pipeline.session.transaction.is_outcome_unknown();
+                error = self.pipeline.session.parts.word(error, is_in_doubt);
+                if !is_in_doubt {
                     self.pipeline.session.backend.termination().map_or(Ok(()), Err)?;
                 } else if self.pipeline.session.depends_on_outcome() {
                     (self.is_in_doubt, error) = (true, refusal::before_closing(error));
@@ -246,7 +268,7 @@ impl<'a> Connection<'a> {
         self.pipeline.session.request = Request::Awaited;
         self.pipeline.session.backend.take_cancel();
         self.pipeline.session.owes_written_rows = false;
-        self.pipeline.session.has_committed_part = false;
+        self.pipeline.session.parts = Parts::default();
         self.pipeline.session.early_pass = None;
         self.pipeline.link.end_request();
     }

@@ -58,7 +58,6 @@ pub use hba::{Abilities, BadRules, Network, Rules};
 use link::Link;
 pub use metrics::{Histogram, Metrics};
 pub use retained::{retained_excess, set_room_for_connections};
-use shardline_value::SqlState;
 pub use startup::is_only_a_greeting;
 pub use timing::PhaseTotals;
 pub use tls::Tls;
@@ -111,7 +110,6 @@ async fn converse(
         () = too_late => return,
     };
     let closed = match login {
-        Ok(_) if frontend.is_closed() => refusal::leaving(SqlState::CANNOT_CONNECT_NOW).into(),
         Ok(login) => {
             Connection::new(&frontend, &mut link, &alarm, login, [peer, own])
                 .serve(&working_set)

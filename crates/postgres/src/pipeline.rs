@@ -15,7 +15,7 @@ use crate::dispatch::{Dispatch, Then};
 use crate::link::Link;
 use crate::results::{Shape, Sink};
 use crate::retained::{InTransit, size_of_rows};
-use crate::session::{Request, Session};
+use crate::session::Session;
 use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Status};
 use crate::{clock, refusal};
@@ -241,8 +241,9 @@ impl<'a> Pipeline<'a> {
         self.session.note_activity();
         let deadline = self.session.idle_timeout(is_in_statement).map(|span| Instant::now() + span);
         while !poll_fn(|cx| self.poll_input(cx, deadline, is_in_statement)).await? {
-            if self.is_dismissed() {
-                return Err(Box::pin(self.dismiss()).await);
+            if self.is_dismissed(is_in_statement) {
+                Box::pin(self.pause_before_error()).await;
+                return Err(refusal::leaving(SqlState::ADMIN_SHUTDOWN).into());
             }
             self.answers().write_notifications();
             self.answers().flush().await?;
@@ -252,18 +253,18 @@ impl<'a> Pipeline<'a> {
 
     /// Whether the session is between transactions, on a node that is about to stop.
     #[inline(always)]
-    fn is_dismissed(&self) -> bool {
-        self.session.frontend.is_closed()
-            && self.session.request == Request::Awaited
-            && !self.session.transaction.is_open()
+    fn is_dismissed(&self, is_in_statement: bool) -> bool {
+        let Session { frontend, transaction, parts, .. } = &self.session;
+        frontend.is_closed()
+            && !(is_in_statement || transaction.is_open() || transaction.has_statements)
+            && parts.allows_fatal_error()
     }
 
     /// Some drivers report an error that closely follows an answer in place of that answer, which may
     /// be a commit's. So the error answers the client's next request, or comes after a pause.
-    async fn dismiss(&mut self) -> Closed {
+    pub async fn pause_before_error(&mut self) {
         let next_request = poll_fn(|cx| self.link.socket.poll_fill(cx));
         _ = tokio::time::timeout(Duration::from_secs(1), next_request).await;
-        refusal::leaving(SqlState::ADMIN_SHUTDOWN).into()
     }
 
     /// False if a notification or a dismissal has come first.
@@ -275,7 +276,7 @@ impl<'a> Pipeline<'a> {
         is_in_statement: bool,
     ) -> Poll<Result<bool, Closed>> {
         let backend = &self.session.backend;
-        if self.is_dismissed() {
+        if self.is_dismissed(is_in_statement) {
             Poll::Ready(Ok(false))
         } else if self.link.socket.poll_fill(cx)?.is_ready() {
             Poll::Ready(Ok(true))

@@ -3,7 +3,7 @@
 //! 40001 is permission to run the transaction again, so it is given only for one that is known not
 //! to have committed. Every passing trouble gets that code, since it is the one that clients retry.
 
-use shardline_sql::{ProcedurePart, Reply};
+use shardline_sql::{Reply, RequestPart};
 use shardline_transaction::{Abort, Failure, OutcomeId};
 use shardline_value::{SqlError, SqlState};
 
@@ -154,16 +154,24 @@ pub fn of_part_in_doubt(error: SqlError, number: u64, is_last: bool) -> SqlError
         true => "It is the last, so the procedure is complete only if it commits.",
         false => "The rest was not run, so the procedure is incomplete even if it commits.",
     };
-    let id = format!("shardline_outcome('{}", ProcedurePart { number, is_last });
     let hint = format!(
         "What the procedure committed earlier stays. This error concerns only \
          transaction {number} of the procedure. {rest} {}",
-        error.hint.as_deref().unwrap_or_default().replace("shardline_outcome('", &id)
+        error.hint.as_deref().unwrap_or_default()
     );
     let mut error = error.with_hint(hint);
     let message = format!("the procedure stopped at its transaction {number}, which is in doubt");
     error.message = message;
     error
+}
+
+/// Has the id in an 08007 answer for the whole request.
+pub fn with_id_of_part(error: SqlError, part: &RequestPart) -> SqlError {
+    let call = "shardline_outcome('";
+    match error.hint.as_deref().map(|hint| hint.replace(call, &format!("{call}{part}"))) {
+        Some(hint) => error.with_hint(hint),
+        None => error,
+    }
 }
 
 fn invites_retry(error: &SqlError) -> bool {

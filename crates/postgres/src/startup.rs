@@ -14,6 +14,7 @@ use shardline_value::{SqlError, SqlState, Value};
 
 use crate::frontend::Frontend;
 use crate::link::{Link, within};
+use crate::refusal;
 use crate::tls::Tls;
 use crate::wire::{Authentication, Body, Closed, Fields};
 
@@ -79,6 +80,7 @@ impl Startup<'_> {
             }
             _ => false,
         };
+        self.check_open()?;
         self.check_room(true)?;
 
         let database = database.as_deref().unwrap_or(DATABASE);
@@ -147,6 +149,7 @@ impl Startup<'_> {
                 set(name, value, false)?;
             }
         }
+        self.check_open()?;
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
         let mut seat = seat.ok_or_else(too_many_clients)?;
@@ -162,6 +165,14 @@ impl Startup<'_> {
         self.link.output.authentication(Authentication::Ok, "");
         stale.iter().for_each(|error| self.link.output.notice("WARNING", error));
         Ok(Login { seat, settings: scopes.current, is_replication })
+    }
+
+    /// libpq goes on to its next host only if this error comes before AuthenticationOk.
+    fn check_open(&self) -> Result<(), SqlError> {
+        match self.frontend.is_closed() {
+            true => Err(refusal::leaving(SqlState::CANNOT_CONNECT_NOW)),
+            false => Ok(()),
+        }
     }
 
     /// Answers special requests until the startup message comes.

@@ -1,4 +1,4 @@
-//! After 08007, any node gives a final answer.
+//! What a client is told of its commits is true. After 08007, any node gives a final answer.
 
 use std::collections::BTreeSet;
 use std::iter::repeat_with;
@@ -12,6 +12,7 @@ use shardline_value::key::distribution_hash;
 
 use crate::harness::{Cluster, eventually};
 use crate::sessions::ask;
+use crate::wire::{Wire, encode};
 
 #[test]
 fn the_outcome_that_is_told_after_08007_is_what_the_table_shows() {
@@ -238,4 +239,93 @@ fn a_query_that_has_committed_a_part_does_not_say_that_nothing_was_written() {
     let hint = error.as_db_error().unwrap().hint().unwrap();
     assert!(hint.starts_with("What the query committed earlier stays"), "{error:?}");
     assert_eq!(ask(&mut other, "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
+fn doubt_about_one_commit_of_a_message_has_an_id_that_answers_for_all_of_it() {
+    const PARTS: usize = 200;
+    let message = String::from_iter((1..=PARTS).map(|n| {
+        format!("BEGIN; INSERT INTO paid VALUES (KEY, {n}); SELECT pg_sleep(0.01); COMMIT;")
+    }));
+    put_in_doubt("", &[("", &message)], |_, InDoubt { key, mut client, outcome, .. }| {
+        let count = ask(&mut client, &format!("SELECT count(*) FROM paid WHERE id = {key}"));
+        let expected = match count.parse().unwrap() {
+            0 => "aborted".into(),
+            PARTS => "committed".into(),
+            count => format!("incomplete after {count}"),
+        };
+        assert_eq!(outcome, expected);
+        outcome.starts_with("incomplete")
+    });
+}
+
+/// JDBC sends `COMMIT` so, and takes any error before ReadyForQuery for its answer.
+#[test]
+fn a_session_that_is_ended_as_it_commits_hears_no_error_for_that_commit() {
+    let cluster = Cluster::start(1);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE TABLE paid (id int PRIMARY KEY)").unwrap();
+    let commit = ["Parse _ : COMMIT", "Bind _ _", "Execute _"];
+    let sleep = ["Parse _ : SELECT pg_sleep(600)", "Bind _ _", "Execute _"];
+    for (id, more) in [&[][..], &sleep].into_iter().enumerate() {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        wire.send(&encode(&format!("Query BEGIN; INSERT INTO paid VALUES ({id})")));
+        wire.receive_until_ready();
+        let messages = commit.iter().chain(more).chain(more.first().map(|_| &"Sync"));
+        wire.send(&Vec::from_iter(messages.flat_map(|it| encode(it))));
+        let stored = format!("SELECT count(*) FROM paid WHERE id = {id}");
+        eventually("it has committed", || ask(&mut admin, &stored) == "1");
+        let others = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'";
+        admin.batch_execute(others).unwrap();
+        let answers = Vec::from_iter(repeat_with(|| wire.receive()).map_while(Result::ok));
+        assert!(!answers.concat().contains("57P01"), "{answers:?}");
+    }
+}
+
+/// The termination comes while the commits wait for their backup replicas.
+#[test]
+fn a_commit_is_answered_in_full_before_its_session_is_ended() {
+    let cluster = Cluster::start_with(3, &["--partitions", "16", "--", "--cores", "1"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE TABLE paid (id int PRIMARY KEY)").unwrap();
+    let commit = ["Parse _ : COMMIT", "Bind _ _", "Execute _", "Sync"].map(encode).concat();
+    let signal_others = |signal| (1..3).for_each(|node| cluster.signal(node, signal));
+    let mut ids = 0..;
+    eventually("a termination has met a commit", || {
+        let (mut wires, mut calls) = (Vec::new(), Vec::new());
+        for id in ids.by_ref().take(12) {
+            let mut wire = Wire::log_in(cluster.sql_port(0));
+            let insert = format!("INSERT INTO paid VALUES ({id}) RETURNING pg_backend_pid()");
+            wire.send(&encode(&format!("Query BEGIN; {insert}")));
+            let answers = wire.receive_until_ready();
+            let pid = answers.iter().find_map(|it| it.strip_prefix("Row "));
+            calls.extend(pid.map(|pid| format!("pg_terminate_backend({pid})")));
+            wires.extend(pid.map(|_| (id, wire)));
+        }
+        signal_others(Signal::STOP);
+        wires.iter_mut().for_each(|(_, wire)| wire.send(&commit));
+        sleep(Duration::from_millis(30));
+        scope(|scope| {
+            scope.spawn(|| ask(&mut admin, &format!("SELECT {}", calls.join(", "))));
+            sleep(Duration::from_millis(100));
+            signal_others(Signal::CONT);
+        });
+        let mut is_any_stored = false;
+        for (id, mut wire) in wires {
+            let mut answers = repeat_with(|| wire.receive()).map_while(Result::ok);
+            if answers
+                .find(|it| it == "Ready I" || it.contains("57P01"))
+                .is_some_and(|it| it != "Ready I")
+            {
+                assert_eq!(
+                    ask(&mut admin, &format!("SELECT count(*) FROM paid WHERE id = {id}")),
+                    "0"
+                );
+            } else {
+                is_any_stored = true;
+            }
+        }
+        is_any_stored
+    });
 }

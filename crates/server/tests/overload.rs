@@ -116,6 +116,36 @@ fn a_refusal_has_no_effect_and_leaves_the_session_as_any_other_error_does() {
     assert_eq!(ask(&mut client, "SELECT count(*) FROM t"), served.to_string());
 }
 
+/// A pool sends these after its caller's work has committed, and raises their errors as that work's.
+#[test]
+fn a_message_that_only_tidies_its_session_is_never_refused() {
+    const TIDYING: [&str; 4] = [
+        "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
+        "RESET ALL; CLOSE ALL; UNLISTEN *; SELECT pg_advisory_unlock_all(); DISCARD TEMP",
+        "SELECT pg_advisory_unlock(7)",
+        "SELECT set_config('app.tenant', '', false)",
+    ];
+    let tidying = |number: usize| TIDYING.get(number % 20);
+    eventually("others are refused", || {
+        let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "0s"]);
+        cluster.connect(0).batch_execute("CREATE TABLE t (id serial)").unwrap();
+        let mut crowd = Vec::from_iter((0..400).map(|_| Wire::log_in(cluster.sql_port(0))));
+        while_paused(&cluster, || {
+            for (number, wire) in crowd.iter_mut().enumerate() {
+                let sql = tidying(number).unwrap_or(&"INSERT INTO t DEFAULT VALUES");
+                wire.send(&encode(&format!("Query {sql}")));
+            }
+        });
+        let mut is_any_refused = false;
+        for (number, wire) in crowd.iter_mut().enumerate() {
+            let is_refused = wire.receive_until_ready().concat().contains("40001");
+            assert!(!is_refused || tidying(number).is_none(), "{:?}", tidying(number));
+            is_any_refused |= is_refused;
+        }
+        is_any_refused
+    });
+}
+
 #[test]
 fn a_role_of_low_priority_waits_behind_others_and_cannot_raise_it() {
     let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", "60s"]);

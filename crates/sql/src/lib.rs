@@ -21,8 +21,8 @@ mod expiry;
 mod feed;
 mod full;
 mod job;
-mod procedure_part;
 mod reply;
+mod request_part;
 mod script;
 mod session;
 mod size_limit;
@@ -55,8 +55,8 @@ pub use parse::{
     SlotSnapshot, Statement, boolean,
 };
 pub use plan::Tag;
-pub use procedure_part::ProcedurePart;
 pub use reply::{Notice, Outcome, Reply};
+pub use request_part::RequestPart;
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest, LockQueue,

@@ -40,12 +40,16 @@ pub async fn control_command(
         }
         Control::Commit { chain } if pipeline.session.transaction.status != Status::Failed => {
             let next = leave_block(pipeline, "COMMIT", *chain)?;
+            let is_part = pipeline.session.transaction.has_statements;
             commit(pipeline).await?;
+            pipeline.session.parts.ended += u64::from(is_part);
+            pipeline.session.parts.has_committed |= is_part;
             next.map_or(Ok(()), |modes| begin(pipeline, &modes))?;
             "COMMIT"
         }
         Control::Commit { chain } | Control::Rollback { chain } => {
             let next = leave_block(pipeline, "ROLLBACK", *chain)?;
+            pipeline.session.parts.ended += u64::from(pipeline.session.transaction.has_statements);
             pipeline.session.roll_back();
             next.map_or(Ok(()), |modes| begin(pipeline, &modes))?;
             "ROLLBACK"

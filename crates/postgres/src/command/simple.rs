@@ -19,7 +19,7 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
     if statements.is_empty() {
         pipeline.link.output.signal(Signal::EmptyQuery);
     }
-    for statement in &statements {
+    for (position, statement) in statements.iter().enumerate() {
         finish!(pipeline.make_room())?;
         pipeline.session.transaction.allow(statement)?;
         pipeline.session.transaction.has_several = statements.len() > 1;
@@ -40,10 +40,10 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
                 Box::pin(cursor_command(pipeline, command, None, Shape::SIMPLE)).await?
             }
             Statement::Control(control) => {
-                let commits = matches!(control, Control::Commit { .. })
-                    && pipeline.session.transaction.status != Status::Failed;
-                Box::pin(control_command(pipeline, control, Shape::SIMPLE)).await?;
-                pipeline.session.has_committed_part |= commits;
+                let handled = Box::pin(control_command(pipeline, control, Shape::SIMPLE)).await;
+                handled.inspect_err(|_| {
+                    pipeline.session.parts.has_more = statements[position + 1..].iter().any(is_work)
+                })?
             }
         }
     }
@@ -55,6 +55,11 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
         return Box::pin(commit_before_last_tag(pipeline)).await;
     }
     sync(pipeline).await
+}
+
+fn is_work(statement: &Statement) -> bool {
+    use Control::{Begin, Commit, Rollback};
+    !matches!(statement, Statement::Control(Begin { .. } | Commit { .. } | Rollback { .. }))
 }
 
 /// A client may take a message's last tag for proof that it has committed.

@@ -21,6 +21,8 @@ use crate::{clock, refusal};
 
 /// The first words of the statements that most transactions begin with.
 const QUERIES: [&str; 6] = ["select", "insert", "update", "delete", "call", "with"];
+/// A query that names one of these is parsed first, since it may [only tidy](only_tidies).
+const TIDYING: [&str; 2] = ["pg_advisory_unlock", "set_config"];
 
 /// Holds the transaction's slot, or its place in the queue, until it is dropped.
 pub struct Pass<'a> {
@@ -91,6 +93,20 @@ pub(super) async fn wait_for_slot<'a>(
     pass
 }
 
+/// Whether a script only gives back what its session holds, and so needs no slot. A pool sends that after
+/// its caller's work has committed, and raises its error as that work's.
+pub(super) fn only_tidies(
+    session: &Session,
+    script: &Script,
+    is_whole: bool,
+    limit: Option<Duration>,
+) -> bool {
+    let Frontend { engine, client, .. } = session.frontend;
+    // Whatever follows in the same transaction needs no slot either.
+    session.transaction.status == Status::Idle
+        && session.alarm.during(limit, || engine.only_tidies(&client.catalog(), script, is_whole))
+}
+
 /// Who goes first while transactions wait for slots. A report can wait, and a payment cannot.
 fn priority(session: &Session, script: &Script, limit: Option<Duration>) -> Priority {
     let Frontend { engine, client, .. } = session.frontend;
@@ -111,9 +127,13 @@ impl Dispatch<'_, '_> {
         let Dispatch { session, peer } = self;
         let mut words = text.trim_start().split(|it: char| !it.is_ascii_alphabetic());
         let is_query = |word: &str| QUERIES.iter().any(|it| it.eq_ignore_ascii_case(word));
+        let is_named = |name: &&str| {
+            text.as_bytes().windows(name.len()).any(|it| it.eq_ignore_ascii_case(name.as_bytes()))
+        };
         if session.transaction.status == Status::Idle
             && session.transaction.is_unstarted()
             && words.next().is_some_and(is_query)
+            && !TIDYING.iter().any(is_named)
         {
             let (backend, limit) =
                 (session.backend.share(), session.settings.current.statement_timeout);

@@ -33,6 +33,7 @@ pub async fn finish_procedure(
             break is_last;
         }
         number += 1;
+        dispatch.session.parts.ended += 1;
         dispatch.session.adopt_session(reply);
         dispatch.session.adopt_audited_events(reply);
         dispatch.session.audit_commit();
@@ -51,6 +52,7 @@ pub async fn finish_procedure(
             dispatch.run_transaction(script, Then::Commit, reply).await;
         }
     };
+    dispatch.session.parts.has_more = !is_last;
     let is_unknown = dispatch.session.transaction.is_outcome_unknown();
     reply.error = reply.error.take().map(|error| match number {
         _ if is_unknown => refusal::of_part_in_doubt(error, number, is_last),

@@ -9,7 +9,7 @@ use shardline_transaction::{Abort, Catalog, Failure, Phase};
 use shardline_value::{Result, SqlError, SqlState};
 
 use super::commit::{finish_block, outcome_of};
-use super::pass::{Pass, wait_for_slot};
+use super::pass::{Pass, only_tidies, wait_for_slot};
 use crate::batch::SETTERS_MAX;
 use crate::session::transaction::CommitState;
 use crate::session::{Request, Session};
@@ -168,7 +168,7 @@ impl Dispatch<'_, '_> {
         let mut pass = None;
         if !session.transaction.has_run {
             pass = session.early_pass.is_none().then(|| Pass::try_enter(frontend)).flatten();
-            if pass.is_none() {
+            if pass.is_none() && !only_tidies(session, script, is_whole, limit) {
                 pass = Some(Box::pin(wait_for_slot(session, watch, script, limit)).await?);
             }
         }

@@ -1,6 +1,7 @@
 //! What a session remembers between messages. Nothing here waits, or touches the client's socket.
 
 mod audit;
+pub mod parts;
 pub mod portals;
 pub mod statements;
 pub mod transaction;
@@ -18,6 +19,7 @@ use shardline_sql::{
 use shardline_transaction::{Age, Catalog, Interactive};
 use shardline_value::{Context, Result, SqlError, SqlState, Type};
 
+use self::parts::Parts;
 use self::portals::Portals;
 use self::statements::Statements;
 use self::transaction::{CommitState, SAVEPOINT_BYTES, Savepoint, Transaction};
@@ -45,8 +47,7 @@ pub struct Session<'a> {
     pub request: Request,
     /// Whether the request's answers have the rows of a committed write, which cannot be asked for again.
     pub owes_written_rows: bool,
-    /// Whether the simple query at hand has run a `COMMIT`.
-    pub has_committed_part: bool,
+    pub parts: Parts,
     /// The slot that the simple query at hand got before it was parsed.
     pub early_pass: Option<Box<crate::dispatch::Pass<'a>>>,
 }
@@ -83,7 +84,7 @@ impl<'a> Session<'a> {
             inherited_age: None,
             request: Request::Awaited,
             owes_written_rows: false,
-            has_committed_part: false,
+            parts: Parts::default(),
             early_pass: None,
         }
     }

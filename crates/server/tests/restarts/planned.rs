@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use postgres::error::SqlState;
@@ -9,6 +10,7 @@ use postgres::fallible_iterator::FallibleIterator;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Cluster, PROGRAM, Payments, ask, eventually, fail, shardline, succeed};
+use crate::wire::{Wire, encode};
 
 /// Longer than the grace of a node that has ended without a word.
 const AWAY: Duration = Duration::from_secs(5);
@@ -48,6 +50,23 @@ fn assert_no_rows_copied(cluster: &Cluster, nodes: &[u16]) {
 fn assert_dismissed(client: &mut postgres::Client) {
     let error = client.notifications().blocking_iter().next().unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
+}
+
+#[test]
+fn a_session_that_has_only_prepared_is_closed_and_libpq_goes_on_to_its_next_host() {
+    let cluster = Cluster::start(3);
+    let mut wire = Wire::log_in(cluster.sql_port(1));
+    wire.send(&["Parse s : SELECT 1", "Describe S s", "Flush"].map(encode).concat());
+    wire.receive().unwrap();
+    let words = ["restart", "--node", "1", "--prepare", "--notice", "0", "--timeout", "60"];
+    succeed(&mut cluster.command(&words));
+    let answers = Vec::from_iter(std::iter::repeat_with(|| wire.receive()).map_while(Result::ok));
+    assert!(answers.concat().contains("57P01"), "{answers:?}");
+
+    let hosts = [1, 2].map(|node| cluster.sql_address(node)).join(",");
+    let url = format!("postgresql://shardline@{hosts}/shardline");
+    let port = succeed(Command::new("psql").args(["-XAtc", "SELECT inet_server_port()", &url]));
+    assert_eq!(port.trim(), cluster.sql_port(2).to_string());
 }
 
 #[test]

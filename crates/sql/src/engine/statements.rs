@@ -10,8 +10,9 @@ use shardline_value::{Context, Result, Type, Value};
 
 use super::SqlEngine;
 use crate::execute::Frame;
-use crate::plan::{Expr, Slot};
+use crate::plan::{Expr, Op, Slot};
 use crate::script::Entry;
+use crate::system::{Builtin, SessionFunction as Function};
 use crate::{
     Outcome, Prepared, Query, Script, Settings, SettingsUse, Statement, Tag, error, parse,
 };
@@ -213,6 +214,29 @@ impl SqlEngine {
             Some(footprint.scatters && !footprint.changes_rows)
         });
         found.ok().flatten().unwrap_or(false)
+    }
+
+    /// Whether a script only gives back its session's locks, channels or temporary tables, or with `may_set`
+    /// changes its settings. The catalog may be stale.
+    pub fn only_tidies(&self, catalog: &Catalog, script: &Script, may_set: bool) -> bool {
+        let tidies = |expr: &Expr| {
+            let Expr::Apply(Op::Builtin(builtin), arguments) = expr else { return false };
+            let is_allowed = match builtin {
+                Builtin::Session(Function::Unlock { .. } | Function::UnlockAll) => true,
+                Builtin::SetConfig => may_set,
+                _ => false,
+            };
+            is_allowed && !arguments.iter().any(Expr::waits)
+        };
+        let calls_only_those = |query: &Query| {
+            let database = self.database_for(catalog, &script.session.settings).ok()?;
+            let planned = database.plan(&query.source.key).ok()?;
+            Some(planned.plan.as_ref()?.as_row()?.iter().all(tidies))
+        };
+        let is_tidying = |query: &Query| {
+            query.is_unlisten() || query.is_discard_temp() || calls_only_those(query) == Some(true)
+        };
+        guard(|| script.queries(0).all(is_tidying)).unwrap_or(false)
     }
 
     /// The one row of a query that needs neither a table nor a transaction, if it is such a query.

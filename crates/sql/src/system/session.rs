@@ -214,7 +214,7 @@ async fn final_outcome(run: &Run, id: &str) -> Flow<Value> {
     let invalid = || {
         error!(INVALID_PARAMETER_VALUE, "\"{id}\" is not the id of a transaction of this cluster")
     };
-    let (part, id) = crate::ProcedurePart::split(id).ok_or_else(invalid)?;
+    let (part, id) = crate::RequestPart::split(id).ok_or_else(invalid)?;
     let outcome = run.txn.client().final_outcome(id.parse().map_err(|()| invalid())?).await;
     Ok(match outcome.ok_or_else(invalid)? {
         Ok(FinalOutcome::Committed) => part.outcome(true).as_str().into(),

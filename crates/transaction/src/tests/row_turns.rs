@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, MemberState, Release};
+use shardline_replication::MemberState;
 
-use super::cluster::{Cluster, Job, NODES, PARTITIONS, Pending, Reply, SPACE, millis, put};
+use super::cluster::{Cluster, Job, Pending, Reply, SPACE, millis, put};
 use crate::{Abort, Failure, Mode, PartitionId, Request};
 
 const HOME: usize = 3;

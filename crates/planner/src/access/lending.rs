@@ -34,6 +34,26 @@ pub struct Obsolete {
     pub replaced: BTreeSet<Oid>,
     /// The tables with other policies by now, and the views that have become or ceased to be barriers.
     pub guarded_otherwise: BTreeSet<Oid>,
+    /// The snapshot's schema with its own roles, if row security could bind those otherwise.
+    policed: Option<Schema>,
+}
+
+impl Obsolete {
+    /// Whether the same plan may be right for one role and refused to another.
+    pub fn depends_on_role(&self) -> bool {
+        self.policed.is_some()
+    }
+
+    /// Whether a table has row security by the snapshot's own schema.
+    pub fn was_secured(&self, table: Oid) -> bool {
+        self.policed.as_ref().is_some_and(|it| it.access.secured.contains(&table))
+    }
+
+    /// Whether a role reaches other rows of a table with its latest rights, which `schema` has.
+    pub fn changes_rows(&self, schema: &Schema, table: Oid, role: Oid) -> bool {
+        self.guarded_otherwise.contains(&table) && schema.is_policed(table, role)
+            || self.policed.as_ref().is_some_and(|own| !own.polices_as(schema, table, role))
+    }
 }
 
 impl Schema {
@@ -42,9 +62,14 @@ impl Schema {
     fn is_superseded(&self, id: Oid, later: &Schema) -> bool {
         let views = self.views.get(&id).zip(later.views.get(&id));
         let routines = self.routines.get(&id).zip(later.routines.get(&id));
+        let is_given_away = self.access.owner_of(id) != later.access.owner_of(id);
         self.contains(id) && !later.contains(id)
-            || views.is_some_and(|(old, new)| !old.is_invoker && view_differs(old, new))
-            || routines.is_some_and(|(old, new)| old.is_definer && routine_differs(old, new))
+            || views.is_some_and(|(old, new)| {
+                !old.is_invoker && (is_given_away || view_differs(old, new))
+            })
+            || routines.is_some_and(|(old, new)| {
+                old.is_definer && (is_given_away || routine_differs(old, new))
+            })
     }
 
     /// Each relation and routine, under its bare name and whether it is a routine, with its namespace.
@@ -118,7 +143,8 @@ impl Schema {
         let mut guarded_otherwise = self.security.changed_by(&later.security);
         // Nobody knows which policies a table had when it was dropped.
         guarded_otherwise.extend(superseded.iter().filter(|id| self.tables.contains_key(id)));
-        Obsolete { superseded, with_last_rights, redefined, replaced, guarded_otherwise }
+        let policed = (self.has_row_security() || later.has_row_security()).then(|| self.clone());
+        Obsolete { superseded, with_last_rights, redefined, replaced, guarded_otherwise, policed }
     }
 
     pub fn obsolete(&self, id: Oid) -> SqlError {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError};
 pub use verifier::Verifier;
 
-use crate::catalog::{FIRST_PUBLIC, Oid, Schema};
+use crate::catalog::{Definer, FIRST_PUBLIC, Oid, Schema, trace};
 use crate::error;
 use crate::settings::{MAX_SIZE, bytes_in};
 
@@ -220,7 +220,28 @@ impl Access {
 
     pub fn database_named(&self, name: &str) -> Result<Oid> {
         let missing = || error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist");
-        self.databases.get(name).copied().ok_or_else(missing)
+        self.databases.get(name).copied().map(trace::found).ok_or_else(missing)
+    }
+
+    pub fn role_named(&self, name: &str) -> Result<Oid> {
+        self.roles.get(name).map(|it| trace::found(it.id)).ok_or_else(|| no_such_role(name))
+    }
+
+    /// A superuser has every attribute.
+    fn has_attribute(&self, id: Oid, has: impl Fn(&Role) -> bool) -> bool {
+        let has = self.role(id).is_some_and(|(_, role)| role.superuser || has(role));
+        if has && id != SUPERUSER_ID {
+            trace::note(Definer::Attributes(id));
+        }
+        has
+    }
+
+    pub fn may_create_databases(&self, id: Oid) -> bool {
+        self.has_attribute(id, |role| role.creates_databases)
+    }
+
+    pub fn may_create_roles(&self, id: Oid) -> bool {
+        self.has_attribute(id, |role| role.creates_roles)
     }
 
     /// A database's limit, in bytes.
@@ -231,7 +252,7 @@ impl Access {
     }
 
     pub fn is_superuser(&self, id: Oid) -> bool {
-        self.role(id).is_some_and(|(_, role)| role.superuser)
+        self.has_attribute(id, |_| false)
     }
 
     /// Whether an extension's functions have been revoked from `PUBLIC`.
@@ -254,7 +275,7 @@ impl Access {
     }
 
     pub fn may_replicate(&self, id: Oid) -> bool {
-        self.is_superuser(id) || self.replicators.contains(&id)
+        self.has_attribute(id, |_| self.replicators.contains(&id))
     }
 
     pub fn require_replication(&self, id: Oid) -> Result<()> {
@@ -280,7 +301,21 @@ impl Access {
 
     /// Whether a role may take on another.
     pub fn is_member(&self, id: Oid, group: &str) -> bool {
-        self.role(id).is_some_and(|(name, it)| it.superuser || self.groups_of(name).contains(group))
+        self.is_superuser(id) || self.is_among(id, group, Access::groups_of)
+    }
+
+    /// Whether a role's groups of some kind include one.
+    fn is_among<'a>(
+        &'a self,
+        role: Oid,
+        group: &str,
+        groups: fn(&'a Access, &'a str) -> BTreeSet<&'a str>,
+    ) -> bool {
+        let is_among = self.role(role).is_some_and(|(name, _)| groups(self, name).contains(group));
+        if is_among && let Some(group) = self.roles.get(group) {
+            trace::note(Definer::Right { object: group.id, role });
+        }
+        is_among
     }
 
     /// The role itself, and all that it belongs to, however indirectly.

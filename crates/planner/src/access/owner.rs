@@ -5,10 +5,11 @@
 //! and owns whatever has no other owner.
 
 use serde::{Deserialize, Serialize};
+use shardline_value::Result;
 
 use super::Privilege::{self, *};
-use super::{Access, Grant, PUBLIC, SUPERUSER_ID};
-use crate::catalog::{Oid, Schema};
+use super::{Access, Grant, Need, PUBLIC, SUPERUSER_ID};
+use crate::catalog::{Definer, Oid, Schema, trace};
 
 /// The kinds of object that have different privileges.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -62,8 +63,8 @@ impl Access {
 
     /// Whether one role has all the privileges of another, without taking it on.
     pub fn has_rights_of(&self, role: Oid, other: Oid) -> bool {
-        let Some((name, role)) = self.role(role) else { return false };
-        role.superuser || self.role(other).is_some_and(|it| self.inherited_by(name).contains(it.0))
+        self.is_superuser(role)
+            || self.role(other).is_some_and(|it| self.is_among(role, it.0, Access::inherited_by))
     }
 
     /// `places` are the object's database, and its namespace if it has one.
@@ -72,6 +73,7 @@ impl Access {
         let grant = |privilege, role: &str| Grant { object, privilege, role: role.into() };
         self.grants.extend(kind.public_privileges().iter().map(|&it| grant(it, PUBLIC)));
         for &within in places {
+            trace::note(Definer::DefaultGrants { within, creator: owner });
             for default in &self.default_grants {
                 if (default.creator, default.within, default.kind) == (owner, within, kind) {
                     match default.is_granted {
@@ -125,6 +127,11 @@ impl Access {
 }
 
 impl Schema {
+    pub fn require(&self, role: Oid, need: Need) -> Result<()> {
+        trace::note(Definer::Right { object: need.0, role });
+        self.access.rights_of(role).require(self, &[need])
+    }
+
     /// An index is its table's owner's.
     pub fn owner_of(&self, object: Oid) -> Oid {
         let direct = self.access.owners.get(&object).copied();

@@ -75,7 +75,7 @@ use with::CommonTable;
 
 use crate::access::{Need, Privilege};
 use crate::cache::Database;
-use crate::catalog::{Attribute, Oid, Presence};
+use crate::catalog::{Attribute, Definer, Oid, Presence, Trace};
 use crate::parse::tree;
 use crate::plan::{self, Expr, Op, Plan, Slot, Slots};
 use crate::{Column, bail, error};
@@ -295,6 +295,26 @@ impl<'a> Binder<'a> {
         let travels = |&need: &Need| need.1 != Privilege::Identity && seen.insert(need);
         plan.require(&self.needs.iter().copied().filter(travels).collect());
         Ok(plan)
+    }
+
+    /// Has the statement rely on all that has been found by name while it was bound.
+    pub fn need_traced(&mut self, trace: Trace) {
+        let schema = &self.database.schema;
+        let mut needed = rustc_hash::FxHashSet::from_iter(self.needs.iter().map(|it| it.0));
+        let called = Vec::from_iter(needed.iter().filter_map(|id| schema.routines.get(id)));
+        for read in trace.finish() {
+            // An overload that has lost is not used, and a namespace is by way of what is in it.
+            if let Definer::Object(id) = read
+                && schema
+                    .routines
+                    .get(&id)
+                    .is_none_or(|own| called.iter().all(|it| it.name != own.name))
+                && schema.namespace_name(id).is_empty()
+                && needed.insert(id)
+            {
+                self.needs.push((id, Privilege::Nothing));
+            }
+        }
     }
 
     /// Runs a step that may recurse.

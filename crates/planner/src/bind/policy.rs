@@ -71,18 +71,19 @@ pub fn as_policy(binder: &mut Binder, value: Typed) -> Result<Expr> {
 impl<'a> Binder<'a> {
     /// `None` if `reader` is not subject to the table's policies.
     pub(super) fn policed(&mut self, table: Oid, reader: Option<Oid>) -> Result<Option<Policed>> {
-        let schema = &self.database.schema;
-        if !schema.access.secured.contains(&table) || self.policing.exempt == Some(table) {
+        let (schema, obsolete) = (&self.database.schema, &self.database.obsolete);
+        let is_secured = schema.access.secured.contains(&table) || obsolete.was_secured(table);
+        if !is_secured || self.policing.exempt == Some(table) {
             return Ok(None);
         }
         let identity = (schema.role, Privilege::Identity);
         self.needs.push(identity);
         self.invoker_needs.push(identity);
         let role = reader.unwrap_or(schema.role);
-        if !schema.is_policed(table, role) {
-            return Ok(None);
-        } else if self.database.obsolete.guarded_otherwise.contains(&table) {
+        if obsolete.changes_rows(schema, table, role) {
             return Err(schema.obsolete(table));
+        } else if !schema.is_policed(table, role) {
+            return Ok(None);
         } else if schema.refuses_policies && !self.is_never_run() {
             let name = schema.relation_name(table).unwrap_or_default();
             bail!(

@@ -14,7 +14,7 @@ use super::target::Target;
 use super::{Binder, Rows, Typed, Variable, names_for};
 use crate::access::{ColumnUse, Need, Privilege};
 use crate::cache::Database;
-use crate::catalog::{Oid, Operation, Schema, Table};
+use crate::catalog::{Oid, Operation, Schema, Table, Trace};
 use crate::code::Code;
 use crate::parse::lexer::{Kind, Lexer, Token};
 use crate::parse::tree::{self, Tree};
@@ -245,7 +245,7 @@ fn plan(
     tables: Vec<Variable>,
     exempt: Option<Oid>,
 ) -> Result<Planned> {
-    let tree = Tree::parse(text)?;
+    let (tree, trace) = (Tree::parse(text)?, Trace::open());
     let new_binder = |foreseen| {
         let mut binder = Binder::new(database, declared.clone());
         (binder.inference.foreseen, binder.policing.exempt) = (foreseen, exempt);
@@ -309,6 +309,7 @@ fn plan(
     }
     let domain_checks = binder.domain_checks(&declared)?;
     domain_checks.iter().for_each(|checks| footprint.add_plan(database, checks));
+    binder.need_traced(trace);
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;

@@ -7,7 +7,7 @@ use super::scope::Name;
 use super::target::Target;
 use super::{Binder, Rows, Shape, Typed};
 use crate::cache::Database;
-use crate::catalog::{Definition, Oid, Operation, Table, Timing, Trigger};
+use crate::catalog::{Definition, Oid, Operation, Table, Timing, Trigger, trace};
 use crate::plan::{Action, Expr, Op, Operator, Plan, RowTriggers, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
@@ -131,10 +131,14 @@ impl<'a> Binder<'a> {
         write.assignments.iter().for_each(|(column, value)| new[*column] = value.clone());
         let has_generated = table.columns.iter().any(|column| column.is_generated());
         (write.action == Action::Update && !has_generated).then_some(())?;
+        let mut used = Vec::new();
         for &(_, trigger) in &write.triggers.before {
             let function = self.database.function(trigger).ok()?;
             function.inline(function.firing.as_ref()?, &mut new)?;
+            used.extend(function.needs().map(|(id, _)| id).chain([function.routine.id]));
         }
+        // It is never called, so the statement must rely on it, and on what it has looked up.
+        used.into_iter().for_each(|id| _ = trace::found(id));
         let changed =
             new.into_iter().enumerate().filter(|(column, value)| *value != Expr::Column(*column));
         (write.assignments, write.triggers.before) = (changed.collect(), Vec::new());

@@ -4,6 +4,7 @@
 //! Sessions to which names mean something else each get a copy, with plans of its own.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +17,7 @@ use super::Relation;
 use crate::access::{AUDITOR, Need, Obsolete, PUBLIC, Privilege, Rights, Role};
 use crate::bind::{self, Planned};
 use crate::cache::{self, Cache, Memo};
-use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table};
+use crate::catalog::{DEFAULT_SEARCH_PATH, FunctionId, Oid, Schema, Scope, Stamp, Table, Trace};
 use crate::code::Code;
 use crate::plan::{Piece, Row, RowPlan, Write};
 use crate::plpgsql::Function;
@@ -67,6 +68,8 @@ pub struct Database {
     writers: RefCell<FxHashMap<Oid, bool>>,
     system_rows: Memo<Oid, Rc<[Row]>>,
     lent_paths: Memo<(Oid, Oid), Rc<str>>,
+    /// See [`Database::redefined_since`].
+    redefinitions: Memo<u64, Rc<BTreeSet<u32>>>,
     /// Empty, unless it is a snapshot's.
     pub obsolete: Rc<Obsolete>,
     with_later_rights: Following,
@@ -107,6 +110,7 @@ impl Database {
             writers: RefCell::default(),
             system_rows: Memo::default(),
             lent_paths: Memo::default(),
+            redefinitions: Memo::default(),
             with_later_rights: RefCell::default(),
             with_later_audit: RefCell::default(),
         }
@@ -213,6 +217,7 @@ impl Database {
             compiling: self.compiling.clone(),
             audited: self.audited.clone(),
             obsolete: self.obsolete.clone(),
+            is_same_for_all_roles: self.is_same_for_all_roles,
             ..Database::new(self.stamp, self.schema.clone().in_scope(&scope), self.schema_bytes)
         });
         self.other_scopes.shrink_to(MOST_SCOPES - 1);
@@ -254,6 +259,8 @@ impl Database {
             let schema = schema.or_else(|| (audited.len() > own).then(|| self.schema.clone()));
             let database = schema.map(|schema| Database {
                 audited: Rc::new(audited.into()),
+                is_same_for_all_roles: schema.is_same_for_all_roles()
+                    && !obsolete.depends_on_role(),
                 obsolete: obsolete.into(),
                 ..Database::new(self.stamp, schema, self.schema_bytes)
             });
@@ -261,6 +268,16 @@ impl Database {
         }
         let changed = known.borrow().as_ref().and_then(|it| it.1.clone());
         changed.unwrap_or_else(|| self.clone())
+    }
+
+    /// [`Schema::redefined_by`], which every open transaction asks for after a change.
+    pub fn redefined_since(&self, earlier: &Database) -> Rc<BTreeSet<u32>> {
+        let key = earlier.stamp.0;
+        let _claim = cache::claim(&self.redefinitions, key);
+        self.redefinitions.get(&key).unwrap_or_else(|| {
+            let (numbers, bytes) = fiber::weigh(|| earlier.schema.redefined_by(&self.schema));
+            self.redefinitions.keep(key, Rc::new(numbers), bytes)
+        })
     }
 
     /// For trying definitions against a schema that has not been saved.
@@ -428,6 +445,8 @@ impl Database {
         if let Some(relation) = self.relations.borrow().get(&table) {
             return Ok(relation.clone());
         }
+        // All that it reads is a dependency of the table.
+        let _apart = Trace::open();
         let definition = self.schema.tables.get(&table).ok_or_else(|| unknown(table))?;
         let relation = Rc::new(Relation::new(self, definition)?);
         Ok(self.relations.borrow_mut().entry(table).or_insert(relation).clone())
@@ -458,6 +477,8 @@ impl Database {
         if let Some(function) = self.functions.get(&routine) {
             return Ok(function);
         }
+        // Each of its statements is relied on when it runs.
+        let _apart = Trace::open();
         let trigger = self.schema.triggers.get(&routine.id);
         let definition = self.schema.routine(trigger.map_or(routine, |it| it.routine.into()));
         let mut definition = definition.ok_or_else(|| unknown(routine.id))?;

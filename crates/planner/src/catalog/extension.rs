@@ -47,6 +47,8 @@ impl Schema {
     }
 
     pub fn find_extension(&self, name: &str) -> Option<Oid> {
-        self.all_extensions().find(|(_, own, _)| *own == name).map(|(id, ..)| id)
+        self.all_extensions()
+            .find(|(_, own, _)| *own == name)
+            .map(|(id, ..)| super::trace::found(id))
     }
 }

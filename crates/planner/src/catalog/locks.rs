@@ -1,7 +1,8 @@
 //! What a change of the schema must lock. It follows from the schema before and after, so no
 //! statement has locking of its own to get wrong.
 //!
-//! - Exclusively: the objects that it changes, and the names that it takes or gives up.
+//! - Exclusively: the objects that it changes, the rows that it sets even to what they hold already,
+//!   and the names that it takes or gives up.
 //! - Shared: the objects that it names, and whatever it comes to rely on, however indirectly.
 //!
 //! A statement is worked out before it is locked. If the schema has changed meanwhile, the locks that
@@ -13,7 +14,7 @@ use serde::Serialize;
 use shardline_store::Mode;
 use shardline_value::Result;
 
-use super::rows::{CLUSTER, Part, RowChange, split_key};
+use super::rows::{CLUSTER, Part, RowChange, key_of, split_key};
 use super::{Member, Object, Oid, Policy, Schema, TypeBody};
 use crate::access::{DefaultGrant, Grant, Role};
 use crate::codec;
@@ -47,6 +48,21 @@ enum Names {
     Publications,
 }
 
+/// What decides the effect of a statement, and so is locked even if it is left as it is.
+pub enum Subject {
+    /// One that it names.
+    Object(Oid),
+    /// All that a role owns or has been granted.
+    Holdings(Oid),
+    /// Any role's attributes and memberships. This and the rest are what it sets.
+    Roles,
+    Grant(Grant),
+    DefaultGrant(DefaultGrant),
+    Comment(Oid, Option<usize>),
+    DatabaseSettings(Oid),
+    ConnectionLimit(Oid),
+}
+
 #[derive(Default)]
 pub struct Locks(BTreeMap<Lock, Mode>);
 
@@ -59,12 +75,23 @@ impl Locks {
         Locks([(Lock::Object(id), Mode::Exclusive)].into())
     }
 
-    /// `subjects` are the objects that the statement names.
+    /// Those that the changes between two schemas must have held.
+    pub fn of_changes_between(old: &Schema, new: &Schema) -> Result<Locks> {
+        let rows = old.changes_to(new);
+        let changed = Locks::of_change(old, new, &rows, &[])?.0.into_iter();
+        // They have named what they have changed.
+        let named = changed.filter_map(|it| match it {
+            (Lock::Object(id), Mode::Exclusive) => Some(Subject::Object(id)),
+            _ => None,
+        });
+        Locks::of_change(old, new, &rows, &Vec::from_iter(named))
+    }
+
     pub fn of_change(
         old: &Schema,
         new: &Schema,
         rows: &[RowChange],
-        subjects: &[Oid],
+        subjects: &[Subject],
     ) -> Result<Locks> {
         let wholes = old.wholes().chain(new.wholes()).collect();
         let mut locker = Locker { old, new, wholes, locks: Locks::default() };
@@ -78,7 +105,9 @@ impl Locks {
                 locker.locks.0.insert(Lock::Name(*within, *kind, name.clone()), Mode::Exclusive);
             }
         }
-        locker.add_dependencies(subjects);
+        let mut named = Vec::new();
+        subjects.iter().try_for_each(|subject| locker.add_subject(subject, &mut named))?;
+        locker.add_dependencies(&named);
         Ok(locker.locks)
     }
 
@@ -136,6 +165,22 @@ impl Locker<'_> {
         let is_namespace = |object| self.new.namespaces.0.values().any(|&it| it == object);
         self.old.feed.publications.get(&id).is_some_and(|it| it.has_all_tables)
             || self.old.feed.members.get(&id).is_some_and(|it| is_namespace(it.object))
+    }
+
+    fn add_subject(&mut self, subject: &Subject, named: &mut Vec<Oid>) -> Result<()> {
+        let own = self.new.database;
+        let mut row = |key| self.add_row(&RowChange { key, old: None, new: None });
+        match *subject {
+            Subject::Grant(ref it) => row(key_of(CLUSTER, Part::Grant, it))?,
+            Subject::DefaultGrant(ref it) => row(key_of(CLUSTER, Part::DefaultGrant, it))?,
+            Subject::Comment(id, column) => row(key_of(own, Part::Comment, (id, column)))?,
+            Subject::DatabaseSettings(id) => row(key_of(CLUSTER, Part::DatabaseSettings, id))?,
+            Subject::ConnectionLimit(id) => row(key_of(CLUSTER, Part::ConnectionLimit, id))?,
+            Subject::Roles => _ = self.locks.0.insert(Lock::Roles, Mode::Exclusive),
+            Subject::Holdings(role) => self.object(role, Mode::Exclusive),
+            Subject::Object(id) => named.push(id),
+        }
+        Ok(())
     }
 
     fn add_row(&mut self, row: &RowChange) -> Result<()> {
@@ -205,8 +250,14 @@ impl Locker<'_> {
             }
             Part::Role => {
                 self.locks.0.insert(Lock::Roles, Mode::Exclusive);
-                if let (Some(dropped), None) = (&row.old, &row.new) {
-                    self.object(codec::decode::<Role>(dropped)?.id, Mode::Exclusive);
+                let [old, new] = [&row.old, &row.new].map(|it| {
+                    it.as_ref().map(|role| codec::decode::<Role>(role).map(|it| it.id)).transpose()
+                });
+                // Another may have been made under its name.
+                if let (Some(dropped), kept) = (old?, new?)
+                    && kept != Some(dropped)
+                {
+                    self.object(dropped, Mode::Exclusive);
                 }
             }
             Part::Comment => self.attachment(row, codec::decode::<(Oid, Option<usize>)>(key)?.0),
@@ -219,6 +270,12 @@ impl Locker<'_> {
                 let grant: Grant = codec::decode(key)?;
                 self.attachment(row, grant.object);
                 self.role(&grant.role);
+                // To revoke a privilege on a table is to revoke it on each column too.
+                let whole = Grant { privilege: grant.privilege.whole(), ..grant };
+                if !self.old.is_newer(whole.object) {
+                    let lock = Lock::Row(key_of(CLUSTER, Part::Grant, whole));
+                    self.locks.0.entry(lock).or_insert(Mode::Shared);
+                }
             }
             Part::DefaultGrant => {
                 let grant: DefaultGrant = codec::decode(key)?;

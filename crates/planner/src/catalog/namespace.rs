@@ -6,7 +6,8 @@ use std::ops::Bound::{Included, Unbounded};
 use serde::{Deserialize, Serialize};
 use shardline_value::{Result, SqlError, SqlState, quote_identifier};
 
-use super::{Index, Oid, PG_TEMP, Routine, Schema, Sequence, Table};
+use super::{Definer, Index, Oid, PG_TEMP, Routine, Schema, Sequence, Table, trace};
+use crate::access::GrantKind;
 use crate::parse::QualifiedName;
 use crate::{bail, error, refuse};
 
@@ -82,6 +83,7 @@ impl Schema {
 
     pub fn namespace_named(&self, name: &str) -> Result<Oid> {
         self.find_namespace(name)
+            .map(trace::found)
             .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
     }
 
@@ -151,6 +153,7 @@ impl Schema {
 
     /// Where an object with a bare name is created.
     pub fn current_namespace(&self) -> Option<Oid> {
+        trace::note(Definer::CurrentNamespace);
         self.searched("".into()).first().copied()
     }
 
@@ -181,7 +184,23 @@ impl Schema {
     }
 
     pub fn relation_in(&self, namespace: Oid, name: &str) -> Option<Oid> {
-        self.relations().find(|&(_, its, own)| its == namespace && own == name).map(|(id, ..)| id)
+        let mut all = self.relations();
+        all.find(|&(_, its, own)| its == namespace && own == name).map(|(id, ..)| trace::found(id))
+    }
+
+    /// The relations or routines of a namespace that have one kind of privileges.
+    pub fn contents_of(&self, namespace: Oid, kind: GrantKind) -> Vec<Oid> {
+        trace::note(Definer::Contents { namespace: trace::found(namespace), kind });
+        let all = self.grantable().filter(|it| (it.1, it.2) == (namespace, kind));
+        all.map(|it| trace::found(it.0)).collect()
+    }
+
+    /// All that `GRANT` can list by namespace, with that and its kind.
+    pub(super) fn grantable(&self) -> impl Iterator<Item = (Oid, Oid, GrantKind)> {
+        (self.tables.values().map(|it| (it.id, it.namespace, GrantKind::Table)))
+            .chain(self.views.values().map(|it| (it.id, it.namespace, GrantKind::Table)))
+            .chain(self.sequences.values().map(|it| (it.id, it.namespace, GrantKind::Sequence)))
+            .chain(self.routines.values().map(|it| (it.id, it.namespace, GrantKind::Routine)))
     }
 
     /// The relations that a name could stand for, in the order in which they are tried.
@@ -279,6 +298,7 @@ impl Schema {
                 if found.iter().all(|earlier| earlier.signature() != routine.signature())
                     && !self.is_untrusted(routine.id)
                 {
+                    trace::found(routine.id);
                     found.push(routine);
                 }
             }

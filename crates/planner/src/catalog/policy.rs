@@ -127,6 +127,15 @@ impl Schema {
         policies
     }
 
+    /// Whether the same policies decide which of a table's rows a role reaches under another schema.
+    pub fn polices_as(&self, other: &Schema, table: Oid, role: Oid) -> bool {
+        let rules = |schema: &Schema| {
+            let all = || PolicyCommand::ALL.map(|it| schema.policies_for(table, it, role));
+            schema.is_policed(table, role).then(|| codec::encode(&all()))
+        };
+        rules(self) == rules(other)
+    }
+
     pub fn policy_named(&self, table: Oid, name: &str) -> Result<&Policy> {
         self.policies_on(table).find(|it| it.name == name).ok_or_else(|| {
             let table = self.relation_name(table).unwrap_or_default();

@@ -107,7 +107,8 @@ impl Feed {
 
 impl Schema {
     pub fn find_publication(&self, name: &str) -> Option<&Publication> {
-        self.feed.publications.values().find(|it| it.name == name)
+        let found = self.feed.publications.values().find(|it| it.name == name);
+        found.inspect(|it| _ = super::trace::found(it.id))
     }
 
     pub fn publication_named(&self, name: &str) -> Result<&Publication> {

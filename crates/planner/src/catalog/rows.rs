@@ -264,6 +264,10 @@ impl<K: Ord + Serialize + DeserializeOwned> Entries for BTreeSet<K> {
     }
 }
 
+pub(super) fn key_of(database: Oid, part: Part, entry: impl Serialize) -> Vec<u8> {
+    codec::encode(&((database, part), entry))
+}
+
 pub(super) fn split_key(key: &[u8]) -> Result<((Oid, Part), &[u8])> {
     postcard::take_from_bytes(key).map_err(|_| SqlError::internal("malformed key in the catalog"))
 }

@@ -73,7 +73,7 @@ impl Schema {
     pub fn type_in(&self, namespace: Oid, name: &str) -> Option<Oid> {
         let own = self.types.values().find(|it| it.namespace == namespace && it.name == name);
         let relation = || self.relation_in(namespace, name).filter(|&id| self.has_row_type(id));
-        own.map(|it| it.id).or_else(relation)
+        own.map(|it| super::trace::found(it.id)).or_else(relation)
     }
 
     pub fn find_type(&self, name: QualifiedName) -> Option<Oid> {
@@ -140,7 +140,7 @@ impl Schema {
     fn extension_type(&self, name: QualifiedName) -> Option<Type> {
         let ty = [Type::CITEXT].into_iter().find(|ty| ty.name() == name.name)?;
         // Definitions do not record where a built-in type was found, so it is visible on any path.
-        self.extension_of(ty).map(|_| ty)
+        self.extension_of(ty).map(super::trace::found).map(|_| ty)
     }
 
     /// The type that is written as the name of `id`, with perhaps `[]` after it.

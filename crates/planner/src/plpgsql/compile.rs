@@ -19,7 +19,7 @@ use crate::bind::{
     shape_digest, unchecked_domain_array,
 };
 use crate::cache::Database;
-use crate::catalog::{Language, Oid, Returns, Routine, named_by};
+use crate::catalog::{Language, Oid, Returns, Routine, Trace, named_by};
 use crate::code::Code;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
@@ -536,7 +536,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn unit(&mut self, fragment: &Fragment) -> Result<Unit> {
-        let tree = Tree::parse(&fragment.sql)?;
+        let (tree, trace) = (Tree::parse(&fragment.sql)?, Trace::open());
         check_needs_no_client(&fragment.sql)?;
         let mut binder = self.binder(fragment);
         binder.is_fetched = fragment.is_fetched && matches!(tree.root(), Node::SelectStmt(_));
@@ -678,8 +678,10 @@ impl<'a> Compiler<'a> {
         // items and hold one. A copy has no spare room.
         stores.shrink_to_fit();
         self.named_records.extend(binder.named_records.take());
+        let plan = binder.optimize(rows.plan)?.clone();
+        binder.need_traced(trace);
         Ok(Unit {
-            plan: Some(binder.optimize(rows.plan)?.clone()),
+            plan: Some(plan),
             free_slot: binder.free_slot(),
             columns: rows.columns,
             tag: bound.tag,

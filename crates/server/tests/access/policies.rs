@@ -141,6 +141,32 @@ fn a_change_of_policy_or_of_role_binds_open_transactions_and_snapshots() {
     }
 }
 
+#[test]
+fn a_snapshot_never_shows_a_table_under_two_choices_of_policies() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE ROLE staff;  CREATE ROLE other;
+        CREATE POLICY all_cities ON wallets TO staff USING (true);
+        CREATE VIEW lent AS TABLE wallets;  GRANT SELECT ON lent, wallets TO PUBLIC;
+        ALTER VIEW lent OWNER TO staff";
+    admin.batch_execute(setup).unwrap();
+    for (relation, change, is_fine) in [
+        ("wallets", "GRANT other TO tenant", true),
+        ("wallets", "GRANT staff TO tenant", false),
+        ("wallets", "REVOKE staff FROM tenant", false),
+        ("wallets", "ALTER ROLE tenant BYPASSRLS", false),
+        ("wallets", "ALTER ROLE tenant NOBYPASSRLS", false),
+        ("wallets", "ALTER TABLE wallets DISABLE ROW LEVEL SECURITY", false),
+        ("wallets", "ALTER TABLE wallets ENABLE ROW LEVEL SECURITY", false),
+        ("lent", "ALTER VIEW lent OWNER TO other", false),
+    ] {
+        let query = format!("SELECT count(*) FROM {relation}");
+        let before = ask(&mut tenant, &format!("BEGIN READ ONLY;  {query}"));
+        admin.batch_execute(change).unwrap();
+        assert_eq!(ask(&mut tenant, &query), if is_fine { &before } else { "40001" }, "{change}");
+        tenant.batch_execute("ROLLBACK").unwrap();
+    }
+}
+
 /// A function in SQL is planned before it runs, and so for the role that calls it.
 #[test]
 fn a_plan_that_reaches_another_role_is_refused() {

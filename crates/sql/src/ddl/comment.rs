@@ -7,7 +7,7 @@ use shardline_value::Result;
 use super::Editor;
 use super::object::words;
 use crate::bail;
-use crate::catalog::Oid;
+use crate::catalog::{Oid, Subject};
 use crate::parse::QualifiedName;
 
 impl Editor<'_> {
@@ -33,6 +33,7 @@ impl Editor<'_> {
                 (id, None)
             }
         };
+        self.lock(Subject::Comment(subject.0, subject.1));
         let text = statement.comment().map(|text| self.follow_publication_note(subject.0, text));
         match text.filter(|text| !text.is_empty()) {
             Some(text) => self.schema.comments.insert(subject, text.into()),

@@ -10,8 +10,8 @@ use shardline_value::Result;
 
 use super::Editor;
 use super::session::Keeper;
-use crate::access::{Access, DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege, no_such_role};
-use crate::catalog::{Oid, Table};
+use crate::access::{Access, DATABASE_ID, Grant, GrantKind, PUBLIC, Privilege};
+use crate::catalog::{Oid, Subject, Table};
 use crate::execute::Flow;
 use crate::parse::tree;
 use crate::{bail, refuse};
@@ -27,10 +27,7 @@ impl Editor<'_> {
         let mut limit = None;
         for option in create.options() {
             match (tree::option_name(option), tree::scalar_text(option.arg())) {
-                ("owner", Some(name)) => {
-                    owner =
-                        self.schema.access.roles.get(&name).ok_or_else(|| no_such_role(&name))?.id
-                }
+                ("owner", Some(name)) => owner = self.schema.access.role_named(&name)?,
                 ("connection_limit", _) => limit = Some(option),
                 _ => check_is_so_anyway(option)?,
             }
@@ -51,8 +48,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn require_creator_of_databases(&self) -> Result<()> {
-        let role = self.schema.access.role(self.caller);
-        if !role.is_some_and(|(_, role)| role.superuser || role.creates_databases) {
+        if !self.schema.access.may_create_databases(self.caller) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create database");
         }
         Ok(())
@@ -156,6 +152,7 @@ impl Editor<'_> {
         if super::session::sets_lockout(clause) {
             refuse!("a lockout after failed logins for a whole database");
         }
+        self.lock(Subject::DatabaseSettings(id));
         let settings = self.schema.access.database_settings.entry(id).or_default();
         super::session::edit_stored(self.run, self.caller, (Keeper::Database, settings), clause)
     }

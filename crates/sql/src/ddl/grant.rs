@@ -9,7 +9,7 @@ use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 use super::object::words;
 use super::{Editor, count_item};
 use crate::access::{ColumnUse, DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
-use crate::catalog::{Oid, SYSTEM_NAMESPACES};
+use crate::catalog::{Oid, Routine, SYSTEM_NAMESPACES, Subject};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
 use crate::system::is_built_in;
@@ -65,13 +65,18 @@ impl Editor<'_> {
                         (it.object, it.privilege.whole(), &it.role) != (object, privilege, role)
                     });
                 }
-                match statement.is_grant {
-                    true => self.schema.access.grants.insert(grant),
-                    false => self.schema.access.grants.remove(&grant),
-                };
+                self.set_grant(grant, statement.is_grant);
             }
         }
         Ok(if statement.is_grant { "GRANT" } else { "REVOKE" })
+    }
+
+    fn set_grant(&mut self, grant: Grant, is_held: bool) {
+        self.lock(Subject::Grant(grant.clone()));
+        match is_held {
+            true => self.schema.access.grants.insert(grant),
+            false => self.schema.access.grants.remove(&grant),
+        };
     }
 
     /// An extension's functions have their privileges together, and as in PostgreSQL are a superuser's.
@@ -94,10 +99,7 @@ impl Editor<'_> {
                         is_grant,
                     ),
                 };
-                match is_held {
-                    true => self.schema.access.grants.insert(grant),
-                    false => self.schema.access.grants.remove(&grant),
-                };
+                self.set_grant(grant, is_held);
             }
         }
         Ok(())
@@ -116,6 +118,7 @@ impl Editor<'_> {
     }
 
     fn warn_of_no_effect(&self, object: Oid, is_grant: bool) -> Result<()> {
+        self.run.rely_on_not_owning(self.caller, object);
         let name = self.schema.kind_and_name(object).1;
         self.run.notify(
             Severity::Warning,
@@ -188,6 +191,7 @@ impl Editor<'_> {
                     role: role.clone(),
                     is_granted: !is_usual,
                 };
+                self.lock(Subject::DefaultGrant(default.clone()));
                 match action.is_grant == is_usual {
                     true => self.schema.access.default_grants.remove(&default),
                     false => self.schema.access.default_grants.insert(default),
@@ -200,16 +204,12 @@ impl Editor<'_> {
     fn granted_objects(&self, statement: &GrantStmt, kind: &str) -> Result<Vec<Oid>> {
         let schema = &self.schema;
         if statement.targtype == GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA {
-            let namespaces = self.listed_namespaces()?;
-            let routines = schema.routines.values();
-            let routines =
-                routines.filter(|r| kind == "routine" || r.is_procedure == (kind == "procedure"));
-            let mut all: Vec<Oid> = match kind {
-                "table" => schema.tables.keys().chain(schema.views.keys()).copied().collect(),
-                "sequence" => schema.sequences.keys().copied().collect(),
-                _ => routines.map(|routine| routine.id).collect(),
-            };
-            all.retain(|&id| schema.namespace_of(id).is_some_and(|it| namespaces.contains(&it)));
+            let (namespaces, (_, listed)) = (self.listed_namespaces()?, kind_of(statement)?);
+            let mut all =
+                Vec::from_iter(namespaces.iter().flat_map(|&it| schema.contents_of(it, listed)));
+            let is_meant =
+                |it: &Routine| kind == "routine" || it.is_procedure == (kind == "procedure");
+            all.retain(|id| schema.routines.get(id).is_none_or(is_meant));
             return Ok(all);
         }
         if matches!(kind, "schema" | "database") {

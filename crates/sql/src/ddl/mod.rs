@@ -71,7 +71,7 @@ pub use trigger::{restore_author, restore_key};
 use crate::access::Privilege;
 use crate::bind::{Binder, Environment, Typed};
 use crate::cache::Database;
-use crate::catalog::{Definition, Locks, Oid, Returns, Schema, Table};
+use crate::catalog::{Definition, Locks, Oid, Returns, Schema, Subject, Table, Trace};
 use crate::execute::{Boxed, Flow, Frame, Run, Stop};
 use crate::parse::tree::{self, Tree};
 use crate::{Severity, Tag, bail, error, refuse};
@@ -105,147 +105,7 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
                 }
             }
         }
-        tree::check_options_differ(tree.root())?;
-        // Any other reads rows to build or to check something, which must fit the current ones.
-        let stores_query = matches!(
-            tree.root(),
-            Node::CreateTableAsStmt(_) | Node::SelectStmt(_) | Node::RefreshMatViewStmt(_)
-        );
-        let _current = (!stores_query).then(|| run.txn.suspend_inputs());
-        let caller = run.current_role();
-        let is_open = is_open_to_caller(run, tree.root());
-        let priority = match tree.root() {
-            Node::AlterRoleStmt(_)
-            | Node::DropRoleStmt(_)
-            | Node::GrantStmt(_)
-            | Node::GrantRoleStmt(_)
-                if run.require_superuser("").is_ok() =>
-            {
-                SchemaPriority::High
-            }
-            Node::AlterDefaultPrivilegesStmt(_) | Node::DropOwnedStmt(_)
-                if run.require_superuser("").is_err() =>
-            {
-                SchemaPriority::Least
-            }
-            _ if is_open => SchemaPriority::Least,
-            _ => SchemaPriority::Normal,
-        };
-        let _elevation = is_open.then(|| run.elevate());
-        if !owner::checks_own_rights(tree.root()) {
-            run.require_superuser("change the schema")?;
-        }
-        match tree.root() {
-            Node::IndexStmt(create) => abandoned::await_builder(run, create, is_alone).await?,
-            Node::AlterTableStmt(alter) => abandoned::await_new_key(run, alter, is_alone).await?,
-            _ => {}
-        }
-        let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
-        if may_make_objects(tree.root()) {
-            editor.lock_ids().await?;
-        }
-        if temporary::is_wanted(tree.root())? {
-            editor.open_temporary().await?;
-        }
-        let tag = match tree.root() {
-            Node::DiscardStmt(discard) if discard.target != DiscardMode::DISCARD_TEMP => {
-                refuse!("{} in a function", text.trim())
-            }
-            // A pool sends it to sessions that are read-only too.
-            Node::DiscardStmt(_) if run.settings().temporary.is_none() => {
-                return Ok("DISCARD TEMP".into());
-            }
-            Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
-            Node::SelectStmt(select) => return editor.select_into(select, variables).await,
-            Node::ReindexStmt(reindex) => {
-                let tag = editor.maintain(tree.root())?;
-                if !editor.rebuild_outdated(reindex).await? {
-                    return Ok(tag.into());
-                }
-                tag
-            }
-            Node::VacuumStmt(_) | Node::ClusterStmt(_) => {
-                return Ok(editor.maintain(tree.root())?.into());
-            }
-            node if let Some(tag) = maintenance::about_statistics(node) => return Ok(tag.into()),
-            Node::CreateTableAsStmt(create) => {
-                return editor.create_table_as(create, variables).await;
-            }
-            Node::RefreshMatViewStmt(refresh) => return editor.refresh(refresh).await,
-            Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
-            Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
-            Node::CreateExtensionStmt(it) => {
-                editor.create_extension(it).map(|()| "CREATE EXTENSION")?
-            }
-            Node::DefineStmt(create) if create.kind == ObjectType::OBJECT_AGGREGATE => {
-                editor.create_aggregate(create).map(|()| "CREATE AGGREGATE")?
-            }
-            Node::CreateCastStmt(create) => editor.create_cast(create).map(|()| "CREATE CAST")?,
-            Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,
-            Node::AlterEnumStmt(alter) => editor.alter_enum(alter).map(|()| "ALTER TYPE")?,
-            Node::CompositeTypeStmt(create) => {
-                editor.create_composite(create).map(|()| "CREATE TYPE")?
-            }
-            Node::AlterTableStmt(alter) if alter.objtype == ObjectType::OBJECT_TYPE => {
-                editor.alter_composite(alter).map(|()| "ALTER TYPE")?
-            }
-            Node::CreateDomainStmt(create) => {
-                editor.create_domain(create).map(|()| "CREATE DOMAIN")?
-            }
-            Node::AlterDomainStmt(alter) => {
-                editor.alter_domain(alter).await.map(|()| "ALTER DOMAIN")?
-            }
-            Node::AlterTableStmt(alter) => editor.alter_table(alter).await?,
-            Node::RenameStmt(rename) => editor.rename(rename)?,
-            Node::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
-            Node::CreateSchemaStmt(create) => {
-                editor.create_namespace(create).map(|()| "CREATE SCHEMA")?
-            }
-            Node::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
-            Node::ReassignOwnedStmt(it) => editor.reassign_owned(it).map(|()| "REASSIGN OWNED")?,
-            Node::DropOwnedStmt(drop) => editor.drop_owned(drop).map(|()| "DROP OWNED")?,
-            Node::AlterDefaultPrivilegesStmt(alter) => {
-                editor.alter_default_privileges(alter).map(|()| "ALTER DEFAULT PRIVILEGES")?
-            }
-            Node::CreatedbStmt(it) => editor.create_database(it).map(|()| "CREATE DATABASE")?,
-            Node::DropdbStmt(drop) => editor.drop_database(drop).await.map(|()| "DROP DATABASE")?,
-            Node::AlterDatabaseStmt(it) => editor.alter_database(it).map(|()| "ALTER DATABASE")?,
-            Node::AlterDatabaseSetStmt(it) => {
-                editor.set_for_database(it).map(|()| "ALTER DATABASE")?
-            }
-            Node::CreateTrigStmt(create) => {
-                editor.create_trigger(create).map(|()| "CREATE TRIGGER")?
-            }
-            Node::CreatePolicyStmt(it) => editor.create_policy(it).map(|()| "CREATE POLICY")?,
-            Node::AlterPolicyStmt(it) => editor.alter_policy(it).map(|()| "ALTER POLICY")?,
-            Node::CreatePublicationStmt(it) => {
-                editor.create_publication(it).map(|()| "CREATE PUBLICATION")?
-            }
-            Node::AlterPublicationStmt(it) => {
-                editor.alter_publication(it).map(|()| "ALTER PUBLICATION")?
-            }
-            Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
-            Node::CreateSeqStmt(create) => {
-                editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?
-            }
-            Node::AlterSeqStmt(alter) => editor.alter_sequence(alter).map(|()| "ALTER SEQUENCE")?,
-            Node::CreateFunctionStmt(create) => editor.create_routine(create)?,
-            Node::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
-            Node::CreateRoleStmt(create) => editor.create_role(create).map(|()| "CREATE ROLE")?,
-            Node::AlterRoleStmt(alter) => editor.alter_role(alter).map(|()| "ALTER ROLE")?,
-            Node::AlterRoleSetStmt(alter) => editor.set_for_role(alter).map(|()| "ALTER ROLE")?,
-            Node::DropRoleStmt(drop) => editor.drop_roles(drop).map(|()| "DROP ROLE")?,
-            Node::GrantStmt(grant) => editor.grant(grant)?,
-            Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
-            Node::CommentStmt(comment) => editor.comment(comment).map(|()| "COMMENT")?,
-            Node::DropStmt(drop) => editor.drop(drop)?,
-            Node::TruncateStmt(truncate) => return editor.truncate(truncate, is_alone).await,
-            _ => refuse!("{}", tree::leading_words(text)),
-        };
-        run.check_writable(tag)?;
-        editor.leave_backfill(tree.root(), is_alone).await?;
-        editor.finish().await?;
-        Ok(tag.into())
+        run.traced(change(run, &tree, (text, variables), is_alone)).await
     };
     let with_names = |stop| match stop {
         Stop::Error(error) => {
@@ -259,6 +119,149 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
         let tag = statement.await.map_err(with_names)?;
         run.follow_snapshot_tables().await.map(|()| tag)
     })
+}
+
+async fn change(
+    run: &Run,
+    tree: &Tree,
+    (text, variables): (&str, Variables<'_>),
+    is_alone: bool,
+) -> Flow<Tag> {
+    tree::check_options_differ(tree.root())?;
+    // Any other reads rows to build or to check something, which must fit the current ones.
+    let stores_query = matches!(
+        tree.root(),
+        Node::CreateTableAsStmt(_) | Node::SelectStmt(_) | Node::RefreshMatViewStmt(_)
+    );
+    let _current = (!stores_query).then(|| run.txn.suspend_inputs());
+    let caller = run.current_role();
+    let is_open = is_open_to_caller(run, tree.root());
+    let priority = match tree.root() {
+        Node::AlterRoleStmt(_)
+        | Node::DropRoleStmt(_)
+        | Node::GrantStmt(_)
+        | Node::GrantRoleStmt(_)
+            if run.require_superuser("").is_ok() =>
+        {
+            SchemaPriority::High
+        }
+        Node::AlterDefaultPrivilegesStmt(_) | Node::DropOwnedStmt(_)
+            if run.require_superuser("").is_err() =>
+        {
+            SchemaPriority::Least
+        }
+        _ if is_open => SchemaPriority::Least,
+        _ => SchemaPriority::Normal,
+    };
+    let _elevation = is_open.then(|| run.elevate());
+    if !owner::checks_own_rights(tree.root()) {
+        run.require_superuser("change the schema")?;
+    }
+    match tree.root() {
+        Node::IndexStmt(create) => abandoned::await_builder(run, create, is_alone).await?,
+        Node::AlterTableStmt(alter) => abandoned::await_new_key(run, alter, is_alone).await?,
+        _ => {}
+    }
+    let mut editor = Editor { caller, priority, ..Editor::new(run, text) };
+    if may_make_objects(tree.root()) {
+        editor.lock_ids().await?;
+    }
+    if temporary::is_wanted(tree.root())? {
+        editor.open_temporary().await?;
+    }
+    let tag = match tree.root() {
+        Node::DiscardStmt(discard) if discard.target != DiscardMode::DISCARD_TEMP => {
+            refuse!("{} in a function", text.trim())
+        }
+        // A pool sends it to sessions that are read-only too.
+        Node::DiscardStmt(_) if run.settings().temporary.is_none() => {
+            return Ok("DISCARD TEMP".into());
+        }
+        Node::DiscardStmt(_) => editor.close_temporary().map(|()| "DISCARD TEMP")?,
+        Node::SelectStmt(select) => return editor.select_into(select, variables).await,
+        Node::ReindexStmt(reindex) => {
+            let tag = editor.maintain(tree.root())?;
+            if !editor.rebuild_outdated(reindex).await? {
+                return Ok(tag.into());
+            }
+            tag
+        }
+        Node::VacuumStmt(_) | Node::ClusterStmt(_) => {
+            return Ok(editor.maintain(tree.root())?.into());
+        }
+        node if let Some(tag) = maintenance::about_statistics(node) => return Ok(tag.into()),
+        Node::CreateTableAsStmt(create) => {
+            return editor.create_table_as(create, variables).await;
+        }
+        Node::RefreshMatViewStmt(refresh) => return editor.refresh(refresh).await,
+        Node::CreateStmt(create) => editor.create_table(create).map(|()| "CREATE TABLE")?,
+        Node::IndexStmt(create) => editor.create_index(create).map(|()| "CREATE INDEX")?,
+        Node::CreateExtensionStmt(it) => {
+            editor.create_extension(it).map(|()| "CREATE EXTENSION")?
+        }
+        Node::DefineStmt(create) if create.kind == ObjectType::OBJECT_AGGREGATE => {
+            editor.create_aggregate(create).map(|()| "CREATE AGGREGATE")?
+        }
+        Node::CreateCastStmt(create) => editor.create_cast(create).map(|()| "CREATE CAST")?,
+        Node::CreateEnumStmt(create) => editor.create_enum(create).map(|()| "CREATE TYPE")?,
+        Node::AlterEnumStmt(alter) => editor.alter_enum(alter).map(|()| "ALTER TYPE")?,
+        Node::CompositeTypeStmt(create) => {
+            editor.create_composite(create).map(|()| "CREATE TYPE")?
+        }
+        Node::AlterTableStmt(alter) if alter.objtype == ObjectType::OBJECT_TYPE => {
+            editor.alter_composite(alter).map(|()| "ALTER TYPE")?
+        }
+        Node::CreateDomainStmt(create) => editor.create_domain(create).map(|()| "CREATE DOMAIN")?,
+        Node::AlterDomainStmt(alter) => {
+            editor.alter_domain(alter).await.map(|()| "ALTER DOMAIN")?
+        }
+        Node::AlterTableStmt(alter) => editor.alter_table(alter).await?,
+        Node::RenameStmt(rename) => editor.rename(rename)?,
+        Node::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        Node::CreateSchemaStmt(create) => {
+            editor.create_namespace(create).map(|()| "CREATE SCHEMA")?
+        }
+        Node::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
+        Node::ReassignOwnedStmt(it) => editor.reassign_owned(it).map(|()| "REASSIGN OWNED")?,
+        Node::DropOwnedStmt(drop) => editor.drop_owned(drop).map(|()| "DROP OWNED")?,
+        Node::AlterDefaultPrivilegesStmt(alter) => {
+            editor.alter_default_privileges(alter).map(|()| "ALTER DEFAULT PRIVILEGES")?
+        }
+        Node::CreatedbStmt(it) => editor.create_database(it).map(|()| "CREATE DATABASE")?,
+        Node::DropdbStmt(drop) => editor.drop_database(drop).await.map(|()| "DROP DATABASE")?,
+        Node::AlterDatabaseStmt(it) => editor.alter_database(it).map(|()| "ALTER DATABASE")?,
+        Node::AlterDatabaseSetStmt(it) => editor.set_for_database(it).map(|()| "ALTER DATABASE")?,
+        Node::CreateTrigStmt(create) => editor.create_trigger(create).map(|()| "CREATE TRIGGER")?,
+        Node::CreatePolicyStmt(it) => editor.create_policy(it).map(|()| "CREATE POLICY")?,
+        Node::AlterPolicyStmt(it) => editor.alter_policy(it).map(|()| "ALTER POLICY")?,
+        Node::CreatePublicationStmt(it) => {
+            editor.create_publication(it).map(|()| "CREATE PUBLICATION")?
+        }
+        Node::AlterPublicationStmt(it) => {
+            editor.alter_publication(it).map(|()| "ALTER PUBLICATION")?
+        }
+        Node::ViewStmt(create) => editor.create_view(create).map(|()| "CREATE VIEW")?,
+        Node::CreateSeqStmt(create) => {
+            editor.create_sequence(create).map(|()| "CREATE SEQUENCE")?
+        }
+        Node::AlterSeqStmt(alter) => editor.alter_sequence(alter).map(|()| "ALTER SEQUENCE")?,
+        Node::CreateFunctionStmt(create) => editor.create_routine(create)?,
+        Node::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
+        Node::CreateRoleStmt(create) => editor.create_role(create).map(|()| "CREATE ROLE")?,
+        Node::AlterRoleStmt(alter) => editor.alter_role(alter).map(|()| "ALTER ROLE")?,
+        Node::AlterRoleSetStmt(alter) => editor.set_for_role(alter).map(|()| "ALTER ROLE")?,
+        Node::DropRoleStmt(drop) => editor.drop_roles(drop).map(|()| "DROP ROLE")?,
+        Node::GrantStmt(grant) => editor.grant(grant)?,
+        Node::GrantRoleStmt(grant) => editor.grant_role(grant)?,
+        Node::CommentStmt(comment) => editor.comment(comment).map(|()| "COMMENT")?,
+        Node::DropStmt(drop) => editor.drop(drop)?,
+        Node::TruncateStmt(truncate) => return editor.truncate(truncate, is_alone).await,
+        _ => refuse!("{}", tree::leading_words(text)),
+    };
+    run.check_writable(tag)?;
+    editor.leave_backfill(tree.root(), is_alone).await?;
+    editor.finish().await?;
+    Ok(tag.into())
 }
 
 fn may_make_objects(statement: Node) -> bool {
@@ -289,8 +292,7 @@ struct Editor<'a> {
     /// The statement says `ONLY`, so partitions are left as they are.
     is_only: bool,
     schema: Schema,
-    /// The objects that decide what the statement does. They are locked even if it leaves them alone.
-    subjects: RefCell<Vec<Oid>>,
+    subjects: RefCell<Vec<Subject>>,
     /// The spaces that have gone out of use since the schema was last installed.
     dropped: Vec<Space>,
     /// What the rows of each table must still be put through.
@@ -342,7 +344,14 @@ impl<'a> Editor<'a> {
         self.run.change_schema(&self.schema, &subjects, &dropped, self.priority()).await
     }
 
+    /// Locks something when the schema is next saved, even if it is as it was.
+    fn lock(&self, subject: Subject) {
+        self.subjects.borrow_mut().push(subject);
+    }
+
     fn priority(&self) -> SchemaPriority {
+        // No outcome depends on it.
+        let _apart = Trace::open();
         let mut owned =
             self.schema.access.owners.iter().filter(|(_, owner)| **owner == self.caller);
         if self.schema.access.is_superuser(self.caller) {
@@ -449,7 +458,7 @@ impl<'a> Editor<'a> {
             return Err(error);
         }
         shardline_fiber::step(self.text.len());
-        self.run.note_error(&error, Some(self.text));
+        self.run.rely_on_name_in(&error, Some(self.text));
         let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
         self.run
             .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))
@@ -489,7 +498,7 @@ impl<'a> Editor<'a> {
             let has_it = |it: &&Table| it.namespace == table.namespace && it.has_constraint(name);
             let neighbour = || Some(self.schema.tables.values().find(has_it)?.id);
             let user = self.schema.relation_in(table.namespace, name).or_else(neighbour);
-            self.subjects.borrow_mut().extend(user);
+            self.subjects.borrow_mut().extend(user.map(Subject::Object));
             user.is_none()
         };
         names.find(is_unused).unwrap_or_default()

@@ -8,7 +8,7 @@ use shardline_value::Result;
 use super::Editor;
 use crate::access::{GrantKind, Privilege, SUPERUSER_ID};
 use crate::bail;
-use crate::catalog::{Definer, Object, Oid};
+use crate::catalog::{Object, Oid, Subject};
 
 /// Whether a statement checks its caller's rights on each object. Any other needs a superuser.
 pub fn checks_own_rights(statement: Node) -> bool {
@@ -76,7 +76,7 @@ impl Editor<'_> {
             let (kind, name) = self.schema.kind_and_name(id);
             bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}");
         }
-        self.subjects.borrow_mut().push(id);
+        self.lock(Subject::Object(id));
         Ok(id)
     }
 
@@ -86,8 +86,7 @@ impl Editor<'_> {
 
     pub(super) fn require_privilege(&self, object: Oid, privilege: Privilege) -> Result<()> {
         super::count_item();
-        self.run.rely_on([Definer::Object(object), Definer::Right { object, role: self.caller }]);
-        self.schema.access.rights_of(self.caller).require(&self.schema, &[(object, privilege)])
+        self.schema.require(self.caller, (object, privilege))
     }
 
     /// Gives an object that has just been put in the schema its owner and its first privileges.
@@ -132,9 +131,7 @@ impl Editor<'_> {
         self.require_membership(owner)?;
         if !schema.access.is_superuser(self.caller) {
             match schema.namespace_of(id) {
-                Some(place) => {
-                    schema.access.rights_of(owner).require(schema, &[(place, Privilege::Create)])?
-                }
+                Some(place) => schema.require(owner, (place, Privilege::Create))?,
                 None if schema.grant_kind(id) == GrantKind::Database => {
                     self.require_creator_of_databases()?
                 }
@@ -173,6 +170,7 @@ impl Editor<'_> {
         } else if !roles.iter().all(|&role| self.acts_for(role)) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign or drop objects");
         }
+        roles.iter().for_each(|&role| self.lock(Subject::Holdings(role)));
         let owners = self.schema.access.owners.iter().filter(|(_, owner)| roles.contains(owner));
         let objects = owners.map(|(&id, _)| id).filter(|&id| {
             self.schema.contains(id) || self.schema.grant_kind(id) == GrantKind::Database

@@ -9,8 +9,8 @@ use shardline_value::{Result, Type, Value, resolve_function};
 
 use super::Editor;
 use super::session::Keeper;
-use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, is_predefined, no_such_role};
-use crate::catalog::Oid;
+use crate::access::{PUBLIC, Role, SUPERUSER, SUPERUSER_ID, Verifier, is_predefined};
+use crate::catalog::{Oid, Subject};
 use crate::execute::Run;
 use crate::parse::tree;
 use crate::{Severity, bail, error, refuse};
@@ -135,6 +135,7 @@ impl Editor<'_> {
     /// For a role or a database. -1 is no limit.
     pub(super) fn limit_connections(&mut self, id: Oid, option: &DefElem) -> Result<()> {
         let text = tree::scalar_text(option.arg()).unwrap_or_else(|| "-1".into());
+        self.lock(Subject::ConnectionLimit(id));
         match text.parse() {
             Ok(limit @ 0..=0x7fff_ffff) => {
                 self.require_version_6("CONNECTION LIMIT")?;
@@ -222,10 +223,10 @@ impl Editor<'_> {
     }
 
     fn require_creator_of_roles(&self) -> Result<()> {
-        match self.schema.access.role(self.caller) {
-            Some((_, caller)) if caller.superuser || caller.creates_roles => Ok(()),
-            _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change roles"),
+        if !self.schema.access.may_create_roles(self.caller) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change roles");
         }
+        Ok(())
     }
 
     /// Fails unless the caller may change a role and its members. Whoever may can become that role, so
@@ -254,6 +255,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn role(&mut self, name: &str) -> &mut Role {
+        self.lock(Subject::Roles);
         self.schema.access.roles.get_mut(name).expect("the role was found by its name")
     }
 
@@ -265,10 +267,7 @@ impl Editor<'_> {
             Node::AccessPriv(role) => role.priv_name().unwrap_or_default(),
             _ => "",
         };
-        match self.schema.access.roles.contains_key(name) {
-            true => Ok(name.into()),
-            false => Err(no_such_role(name)),
-        }
+        self.schema.access.role_named(name).map(|_| name.into())
     }
 }
 

@@ -14,7 +14,9 @@ use shardline_value::{Coercion, Result, SqlState, Type};
 use super::Editor;
 use crate::bind::Binder;
 use crate::cache::Database;
-use crate::catalog::{Definition, Language, Object, Oid, Parameter, Returns, Routine};
+use crate::catalog::{
+    Definer, Definition, Language, Object, Oid, Parameter, Returns, Routine, trace,
+};
 use crate::execute::{Flow, Run};
 use crate::parse::lexer::Lexer;
 use crate::parse::{QualifiedName, tree};
@@ -181,14 +183,14 @@ impl Editor<'_> {
         if routine.is_polymorphic() {
             return plpgsql::check_syntax(&routine).map(|()| tag);
         }
+        let function =
+            Database::draft_for(&self.schema, &self.run.database()).function(routine.id)?;
         // PL/pgSQL may name tables that are yet to come. But what is not supported never will be,
         // so it is refused now and not in the middle of a payment.
-        match Database::draft_for(&self.schema, &self.run.database())
-            .function(routine.id)?
-            .errors()
-            .find(|error| {
-                routine.language == Language::Sql || error.code == SqlState::FEATURE_NOT_SUPPORTED
-            }) {
+        let is_sql = routine.language == Language::Sql;
+        let checked = function.needs().filter(|_| is_sql).map(|(id, _)| id);
+        self.run.rely_on(checked.chain(function.declared_by.iter().copied()).map(Definer::Object));
+        match function.errors().find(|it| is_sql || it.code == SqlState::FEATURE_NOT_SUPPORTED) {
             Some(error) => Err(error.clone()),
             None => Ok(tag),
         }
@@ -211,7 +213,9 @@ impl Editor<'_> {
         types: &[Type],
     ) -> Option<&Routine> {
         let mut routines = self.schema.routines.values();
-        routines.find(|it| it.namespace == namespace && it.name == name && it.signature() == types)
+        routines
+            .find(|it| it.namespace == namespace && it.name == name && it.signature() == types)
+            .inspect(|it| _ = trace::found(it.id))
     }
 
     /// The table or view whose name stands where a type's should.

@@ -141,21 +141,21 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             "".into()
         }
         Builtin::CreateDistributedTable => {
-            ddl::distribute(run, relation(), Some(text(1)), arguments.get(2)).await?;
+            run.traced(ddl::distribute(run, relation(), Some(text(1)), arguments.get(2))).await?;
             "".into()
         }
         Builtin::RestoreAuthor => {
-            Box::pin(ddl::restore_author(run, relation(), text(1), text(2))).await?;
+            run.traced(ddl::restore_author(run, relation(), text(1), text(2))).await?;
             "".into()
         }
         Builtin::RestoreKey => {
             let child = Oid(arguments[1].as_int().unwrap_or_default() as u32);
             let end = if flag(3) == Some(true) { KeyEnd::Parent } else { KeyEnd::Child };
-            Box::pin(ddl::restore_key(run, relation(), (child, text(2)), end)).await?;
+            run.traced(ddl::restore_key(run, relation(), (child, text(2)), end)).await?;
             "".into()
         }
         Builtin::CreateReferenceTable => {
-            ddl::distribute(run, relation(), None, None).await?;
+            run.traced(ddl::distribute(run, relation(), None, None)).await?;
             "".into()
         }
     })

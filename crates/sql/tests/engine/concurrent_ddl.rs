@@ -198,7 +198,7 @@ async fn session(node: &TestNode, mut rng: Rng, history: &RefCell<Vec<String>>) 
     }
 }
 
-fn dump(node: &TestNode) -> BTreeSet<String> {
+pub fn dump(node: &TestNode) -> BTreeSet<String> {
     let reply = node.run("SELECT sql FROM shardline_dump");
     assert_eq!(reply.error, None);
     reply.outcomes[0].rows.iter().map(|row| row[0].as_str().unwrap().into()).collect()

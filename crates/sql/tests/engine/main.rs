@@ -31,6 +31,7 @@ mod reference_locks;
 mod repartition;
 mod round_trips;
 mod sequences;
+mod serial_order;
 mod splits;
 mod timestamps;
 mod triggered_ledger;

@@ -76,6 +76,10 @@ fn add_all(to: &mut Definers, more: impl ExactSizeIterator<Item = Space>) -> boo
     let known = to.len();
     if known == 0 && more.len() <= to.inline_size() {
         *to = few_definers(more);
+    } else if more.len() > 64 {
+        // A long migration relies at each step on all that it has used.
+        let mut seen = FxHashSet::from_iter(to.iter().copied());
+        to.extend(more.filter(|&definer| seen.insert(definer)));
     } else {
         for definer in more {
             if to.iter().all(|&it| it != definer) {

@@ -41,6 +41,8 @@ enum Subject {
     Name(String, Option<String>),
     /// What a role has needed, and did not all have.
     Rights(Oid, Vec<Need>),
+    /// A role that has not had the rights of an object's owner.
+    Ownership { role: Oid, object: Oid },
 }
 
 impl Subject {
@@ -181,8 +183,17 @@ impl Run {
         }
     }
 
-    /// For an error that has come of the schema. That of a change of the schema has its `statement`.
-    pub fn note_error(&self, error: &SqlError, statement: Option<&str>) {
+    /// For a statement that has done nothing for that reason.
+    pub fn rely_on_not_owning(&self, role: Oid, object: Oid) {
+        self.rely_on([Definer::Anything]);
+        if self.is_step() && !self.txn.reads_snapshot() {
+            self.note_catalog_read(Subject::Ownership { role, object });
+        }
+    }
+
+    /// For an error or a notice that has come of the schema. That of a change of the schema has its `statement`.
+    pub fn rely_on_name_in(&self, error: &SqlError, statement: Option<&str>) {
+        self.rely_on([Definer::Anything]);
         if !self.is_step() || self.txn.reads_snapshot() {
             return;
         }
@@ -268,6 +279,11 @@ impl Run {
             Subject::Rights(role, needs) => {
                 let rights = self.database().rights(*role);
                 return Ok(Ok(vec![needs.iter().map(|&need| rights.has(need).into()).collect()]));
+            }
+            &Subject::Ownership { role, object } => {
+                let schema = &database.schema;
+                let owns = schema.access.has_rights_of(role, schema.owner_of(object));
+                return Ok(Ok(vec![vec![owns.into()]]));
             }
             Subject::Name(message, text) => {
                 return Ok(Ok(bearers_in(&self.database().schema, message, text.as_deref())));

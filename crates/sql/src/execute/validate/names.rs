@@ -13,11 +13,13 @@ use crate::system;
 
 #[derive(Clone, Default)]
 pub(crate) struct UsedNames {
-    /// Relations, routines and types. It is not known which were named without their namespaces.
+    /// It is not known which were named without their namespaces.
     objects: Rc<BTreeSet<Oid>>,
     /// Each search path, with the role that has gone by it.
     paths: Rc<BTreeSet<(Oid, Option<Rc<str>>)>>,
-    /// Follows from those two, which seldom grow.
+    /// Whether it has gone by the first namespace on a path.
+    pub uses_current: bool,
+    /// Follows from the objects and the paths, which seldom grow.
     definers: Option<Rc<[u32]>>,
 }
 
@@ -29,14 +31,15 @@ struct Rival<'a> {
     hidden: Option<(Oid, &'a str)>,
 }
 
-/// Its namespace and its name. Quicker than asking the schema, which also looks for indexes.
-fn named(schema: &Schema, id: Oid) -> Option<(Oid, &str)> {
+/// Its namespace and its name. Quicker than asking the schema, which looks through all relations.
+pub(super) fn named(schema: &Schema, id: Oid) -> Option<(Oid, &str)> {
     let Schema { tables, views, sequences, routines, types, .. } = schema;
     (tables.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| views.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| sequences.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| routines.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| types.get(&id).map(|it| (it.namespace, &it.name[..])))
+        .or_else(|| schema.index(id).map(|(table, it)| (table.namespace, &it.name[..])))
 }
 
 fn has_word(text: &str, word: &str) -> bool {
@@ -50,17 +53,6 @@ fn has_word(text: &str, word: &str) -> bool {
 fn is_near(schema: &Schema, namespace: Oid, text: &str) -> bool {
     let name = schema.namespace_name(namespace);
     has_word(text, &name.to_lowercase()) || schema.path.0.iter().any(|it| it == name)
-}
-
-/// The relations, routines and types that a statement may have named.
-pub(super) fn mentioned_in(schema: &Schema, statement: &str) -> Vec<Oid> {
-    let text = statement.to_lowercase().replace("\"\"", "\"");
-    let routines = schema.routines.values().map(|it| (it.id, it.namespace, &it.name[..]));
-    let types = schema.types.values().map(|it| (it.id, it.namespace, &it.name[..]));
-    let is_mentioned = |&(_, namespace, name): &(Oid, Oid, &str)| {
-        has_word(&text, &name.to_lowercase()) && is_near(schema, namespace, &text)
-    };
-    schema.relations().chain(routines).chain(types).filter(is_mentioned).map(|it| it.0).collect()
 }
 
 /// All that has a name which is in a message. With a `text`, it leaves out the namespaces that are
@@ -104,12 +96,24 @@ pub(super) fn bearers_in(schema: &Schema, message: &str, text: Option<&str>) -> 
     found
 }
 
+fn names_on(schema: &Schema, role: Oid, path: &Option<Rc<str>>) -> Vec<String> {
+    let mut path = names_in(path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH));
+    let user = schema.access.role(role).map_or("", |(name, _)| name);
+    path.iter_mut().filter(|it| *it == "$user").for_each(|it| *it = user.into());
+    path
+}
+
+/// A namespace that a role may look into.
+fn open_namespace(database: &Database, role: Oid, name: &str) -> Option<Oid> {
+    let found = database.schema.find_namespace(name);
+    found.filter(|&id| database.rights(role).has((id, Privilege::Usage)))
+}
+
 impl Rival<'_> {
     /// Those that have this name.
     fn bearers(&self, database: &Database, is_routine: bool) -> BTreeSet<Oid> {
         let schema = &database.schema;
-        let is_open = |&id: &Oid| database.rights(self.role).has((id, Privilege::Usage));
-        let Some(namespace) = schema.find_namespace(&self.namespace).filter(is_open) else {
+        let Some(namespace) = open_namespace(database, self.role, &self.namespace) else {
             return BTreeSet::new();
         };
         let routines = schema.routines.values().map(|it| (it.id, it.namespace, &it.name[..]));
@@ -126,18 +130,13 @@ impl Rival<'_> {
 }
 
 impl UsedNames {
-    /// Returns whether it is a new one that has a name.
-    pub fn add_object(&mut self, schema: &Schema, id: Oid) -> bool {
-        let is_new = !self.objects.contains(&id) && named(schema, id).is_some();
-        if is_new {
-            Rc::make_mut(&mut self.objects).insert(id);
-            self.definers = None;
-        }
-        is_new
+    pub fn add_object(&mut self, id: Oid) {
+        Rc::make_mut(&mut self.objects).insert(id);
+        self.definers = None;
     }
 
     pub fn count(&self) -> usize {
-        self.objects.len() + self.paths.len()
+        self.objects.len() + self.paths.len() + usize::from(self.uses_current)
     }
 
     /// For when the schema has changed under them.
@@ -155,15 +154,14 @@ impl UsedNames {
 
     fn rivals<'a>(&self, schema: &'a Schema) -> Vec<Rival<'a>> {
         let mut rivals = Vec::new();
+        let objects = self.objects.iter().filter_map(|&id| Some((id, named(schema, id)?)));
+        let objects = Vec::from_iter(objects);
         for &(role, ref path) in self.paths.iter() {
-            let mut path = names_in(path.as_deref().unwrap_or(DEFAULT_SEARCH_PATH));
-            let user = schema.access.role(role).map_or("", |(name, _)| name);
-            path.iter_mut().filter(|it| *it == "$user").for_each(|it| *it = user.into());
+            let path = names_on(schema, role, path);
             let rival =
                 |namespace: &String, hidden| Rival { role, namespace: namespace.clone(), hidden };
             rivals.extend(path.iter().map(|it| rival(it, None)));
-            for &id in self.objects.iter() {
-                let Some((namespace, name)) = named(schema, id) else { continue };
+            for &(id, (namespace, name)) in &objects {
                 let own = path.iter().position(|it| schema.find_namespace(it) == Some(namespace));
                 // An overload may take a routine's calls from anywhere on the path.
                 let ahead =
@@ -176,23 +174,29 @@ impl UsedNames {
         rivals
     }
 
-    /// The numbers that a change redefines if [`UsedNames::changed`] would find something.
-    pub fn definers(&mut self, schema: &Schema) -> Rc<[u32]> {
+    /// The numbers that a change redefines if [`UsedNames::changed`] would find something. The
+    /// transaction may have dropped or renamed an object, so that only the `committed` schema has its name.
+    pub fn definers(&mut self, own: &Schema, committed: Option<&Schema>) -> Rc<[u32]> {
         let definers = self.definers.clone().unwrap_or_else(|| {
-            let rivals = self.rivals(schema);
-            let names = rivals.iter().map(|Rival { namespace, hidden, .. }| {
-                match schema.find_namespace(namespace) {
-                    Some(_) => Definer::Name { namespace, name: hidden.map(|(_, name)| name) },
-                    // Such as the role's own, which most paths have. One number is enough for it.
-                    None => Definer::OnPath(namespace),
-                }
-            });
-            let homes = self.objects.iter().filter_map(|&id| named(schema, id));
-            let homes = homes.map(|(id, _)| schema.namespace_name(id));
-            let all = names.chain(homes.map(|namespace| Definer::Name { namespace, name: None }));
-            BTreeSet::from_iter(all.map(Definer::number)).into_iter().collect()
+            let all = [own].into_iter().chain(committed).flat_map(|it| self.definers_in(it));
+            BTreeSet::from_iter(all).into_iter().collect()
         });
         self.definers.insert(definers).clone()
+    }
+
+    fn definers_in(&self, schema: &Schema) -> Vec<u32> {
+        let rivals = self.rivals(schema);
+        let names = rivals.iter().map(|Rival { namespace, hidden, .. }| {
+            match schema.find_namespace(namespace) {
+                Some(_) => Definer::Name { namespace, name: hidden.map(|(_, name)| name) },
+                // Such as the role's own, which most paths have. One number is enough for it.
+                None => Definer::OnPath(namespace),
+            }
+        });
+        let homes = self.objects.iter().filter_map(|&id| named(schema, id));
+        let homes = homes.map(|(id, _)| schema.namespace_name(id));
+        let all = names.chain(homes.map(|namespace| Definer::Name { namespace, name: None }));
+        all.map(Definer::number).collect()
     }
 
     /// A name that means something else under a later schema.
@@ -208,6 +212,16 @@ impl UsedNames {
             let (before, now) = (rival.bearers(was, is_routine), rival.bearers(is, is_routine));
             now.difference(&before).next().map(|&id| new.kind_and_name(id).1)
         };
+        let has_new_first = |(role, path): &(Oid, Option<Rc<str>>)| {
+            let is_open = |database, name: &String| open_namespace(database, *role, name).is_some();
+            names_on(old, *role, path)
+                .iter()
+                .take_while(|it| !is_open(was, it))
+                .any(|it| is_open(is, it))
+        };
+        if self.uses_current && self.paths.iter().any(has_new_first) {
+            return Some("current_schema".into());
+        }
         let renamed = self.objects.iter().find_map(is_renamed);
         renamed.or_else(|| self.rivals(old).iter().find_map(is_hidden)).map(Into::into)
     }

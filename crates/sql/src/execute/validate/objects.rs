@@ -4,13 +4,13 @@
 //! and a node remembers which one a step leads to from another, as in a lazily built automaton.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_value::codec::Put;
 
 use super::names::UsedNames;
-use crate::access::{Need, SUPERUSER_ID};
+use crate::access::{GrantKind, Need, SUPERUSER_ID};
 use crate::catalog::{Definer, Oid, Schema};
 use crate::execute::Run;
 
@@ -26,10 +26,10 @@ thread_local! {
 pub struct UsedObjects {
     /// Sets with the same number are equal.
     number: u64,
-    /// Views, routines and types.
-    pub(super) ids: Rc<BTreeSet<Oid>>,
-    /// The relations of the steps that have had a value refused, perhaps with no lock in them.
-    pub(super) refusers: Rc<BTreeSet<Oid>>,
+    /// The number of each definer that it cannot outlast, with the object that this is about.
+    pub(super) facts: Rc<BTreeMap<u32, Oid>>,
+    /// The roles whose [attributes](Definer::Attributes) it has used.
+    pub(super) empowered: Rc<BTreeSet<Oid>>,
     pub(super) names: UsedNames,
     /// Each role whose rights it has gone by, with the objects on which it has needed one.
     pub(super) rights: Rc<BTreeSet<(Oid, Oid)>>,
@@ -62,27 +62,46 @@ impl UsedObjects {
         let kind = [1, has_new_schema.into(), reads_snapshot.into()];
         self.follow(run, kind, numbers.iter().copied(), |next, schema| {
             let numbers = BTreeSet::from_iter(numbers.iter().copied());
+            let has = |definer: Definer| numbers.contains(&definer.number());
             let roles = schema.access.roles.values().map(|role| role.id);
-            let roles =
-                Vec::from_iter(roles.filter(|it| !run.modes.read_only && numbers.contains(&it.0)));
-            if numbers.contains(&Definer::Refusal.number()) && !reads_snapshot {
-                let Schema { tables, views, sequences, .. } = schema;
-                let ids = numbers.iter().map(|&number| Oid(number));
-                let relations = ids.filter(|id| {
-                    tables.contains_key(id) || views.contains_key(id) || sequences.contains_key(id)
-                });
-                Rc::make_mut(&mut next.refusers).extend(relations);
-            }
-            for object in numbers.iter().map(|&number| Oid(number)) {
+            let roles = Vec::from_iter(
+                roles.filter(|it| !run.modes.read_only && has(Definer::Object(*it))),
+            );
+            // With no lock to show what has refused a value, any change of a relation may matter.
+            let is_refused = has(Definer::Refusal) && !reads_snapshot;
+            let objects = numbers.iter().map(|&number| Oid(number));
+            for object in objects.filter(|&id| id != Oid(0) && !schema.is_newer(id)) {
                 next.add_object(run, schema, object);
-                let has_needed =
-                    |&&role: &&Oid| numbers.contains(&Definer::Right { object, role }.number());
-                roles.iter().filter(has_needed).for_each(|&role| next.add_right(role, object));
+                let Schema { tables, views, sequences, .. } = schema;
+                let is_relation = tables.contains_key(&object)
+                    || views.contains_key(&object)
+                    || sequences.contains_key(&object);
+                if is_refused && is_relation {
+                    next.add_fact(Definer::Object(object), object);
+                }
+                let contents = [GrantKind::Table, GrantKind::Sequence, GrantKind::Routine]
+                    .map(|kind| Definer::Contents { namespace: object, kind });
+                let defaults =
+                    roles.iter().map(|&creator| Definer::DefaultGrants { within: object, creator });
+                for list in defaults.chain(contents).filter(|&it| has(it)) {
+                    next.add_fact(list, object);
+                }
+                for &role in roles.iter().filter(|&&role| has(Definer::Right { object, role })) {
+                    next.add_right(role, object);
+                }
             }
+            for &role in roles.iter().filter(|&&role| has(Definer::Attributes(role))) {
+                Rc::make_mut(&mut next.empowered).insert(role);
+            }
+            next.names.uses_current |= has(Definer::CurrentNamespace);
             if has_new_schema {
                 next.names.forget_definers();
             }
-            let definers = next.list_definers(schema);
+            let committed = (run.txn.catalog_changes().0 > 0).then(|| {
+                run.engine.merged_database(&run.txn.committed_catalog(), schema.database).ok()
+            });
+            let definers =
+                next.list_definers(schema, committed.flatten().as_ref().map(|it| &it.schema));
             std::mem::replace(&mut next.definers, definers) != next.definers || has_new_schema
         })
     }
@@ -120,18 +139,32 @@ impl UsedObjects {
     }
 
     fn count(&self) -> usize {
-        self.ids.len() + self.refusers.len() + self.rights.len() + self.names.count()
+        self.facts.len() + self.empowered.len() + self.rights.len() + self.names.count()
     }
 
-    fn list_definers(&mut self, schema: &Schema) -> Rc<[u32]> {
+    fn list_definers(&mut self, schema: &Schema, committed: Option<&Schema>) -> Rc<[u32]> {
         let rights = self.rights.iter().flat_map(|&(role, object)| {
             [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
         });
-        let all = self.ids.union(&self.refusers).map(|&id| Definer::Object(id)).chain(rights);
-        let names = self.names.definers(schema);
-        BTreeSet::from_iter(all.map(Definer::number).chain(names.iter().copied()))
-            .into_iter()
-            .collect()
+        let attributes = self.empowered.iter().map(|&role| Definer::Attributes(role));
+        let mut all = BTreeSet::from_iter(rights.chain(attributes).map(Definer::number));
+        let Schema { views, routines, types, .. } = schema;
+        for (&number, id) in self.facts.iter() {
+            // An object's own number covers its definition, and is all that release 0.6 announces.
+            let is_covered = views.contains_key(id)
+                || routines.contains_key(id)
+                || types.contains_key(id)
+                || all.contains(&id.0) && number == Definer::Definition(*id).number();
+            all.insert(if is_covered { id.0 } else { number });
+        }
+        all.extend(self.names.definers(schema, committed).iter());
+        all.into_iter().collect()
+    }
+
+    /// Says whether it is new.
+    fn add_fact(&mut self, fact: Definer, about: Oid) -> bool {
+        !self.facts.contains_key(&fact.number())
+            && Rc::make_mut(&mut self.facts).insert(fact.number(), about).is_none()
     }
 
     fn add_right(&mut self, role: Oid, object: Oid) {
@@ -142,18 +175,25 @@ impl UsedObjects {
 
     /// With what a view is made of, and the search path that a routine goes by, wherever it runs.
     fn add_object(&mut self, run: &Run, schema: &Schema, id: Oid) {
-        if !self.names.add_object(schema, id)
-            || schema.tables.contains_key(&id)
-            || schema.sequences.contains_key(&id)
-        {
+        if id == SUPERUSER_ID || !self.add_fact(Definer::Definition(id), id) {
             return;
         }
-        Rc::make_mut(&mut self.ids).insert(id);
-        let owner = schema.owner_of(id);
-        for beneath in schema.views.get(&id).iter().flat_map(|it| &it.query.dependencies) {
-            self.add_object(run, schema, beneath.oid());
-            if !run.modes.read_only {
-                self.add_right(owner, beneath.oid());
+        self.names.add_object(id);
+        let owner = schema.access.owner_of(id);
+        let mut unseen = Vec::from_iter(schema.views.get(&id).map(|it| &it.query));
+        let mut seen = BTreeSet::new();
+        while let Some(definition) = unseen.pop() {
+            for beneath in definition.dependencies.iter().map(|it| it.oid()) {
+                if seen.insert(beneath) {
+                    self.add_object(run, schema, beneath);
+                    if !run.modes.read_only {
+                        self.add_right(owner, beneath);
+                    }
+                    // Its policies are read with the owner's rights too.
+                    if schema.is_policed(beneath, owner) {
+                        unseen.extend(schema.policies_on(beneath).flat_map(|it| it.definitions()));
+                    }
+                }
             }
         }
         let Some(routine) = schema.routines.get(&id) else { return };

@@ -1,13 +1,16 @@
 //! Changing the schema from a job. See `catalog::locks` for what keeps two changes apart.
 
+use std::future::poll_fn;
+
 use shardline_store::{Batch, Space};
 use shardline_transaction::{SchemaLocks, SchemaPriority};
 use shardline_value::{SqlError, SqlState};
 use smallvec::SmallVec;
 
-use super::names::mentioned_in;
+use super::rights::definers_of;
+use crate::access::Privilege;
 use crate::bail;
-use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema};
+use crate::catalog::{Definer, IdRange, Locks, Oid, RowChange, Schema, Subject, Trace};
 use crate::execute::{Flow, Run};
 use crate::feed::Event;
 
@@ -42,9 +45,8 @@ impl Run {
         let latest = self.txn.lock_schema(SchemaLocks { parts: locks.parts(), priority }).await?;
         let latest = self.engine.merged_database(&latest, planned.schema.database)?;
         if latest.stamp != planned.stamp {
-            let (old, new) = (&planned.schema, &latest.schema);
-            let contended =
-                locks.conflicting_with(&Locks::of_change(old, new, &old.changes_to(new), &[])?);
+            let others = Locks::of_changes_between(&planned.schema, &latest.schema)?;
+            let contended = locks.conflicting_with(&others);
             if !contended.is_empty() {
                 return Err(self
                     .txn
@@ -59,7 +61,7 @@ impl Run {
     pub async fn change_schema(
         &self,
         schema: &Schema,
-        subjects: &[Oid],
+        subjects: &[Subject],
         dropped: &[Space],
         priority: SchemaPriority,
     ) -> Flow<()> {
@@ -80,6 +82,33 @@ impl Run {
     pub fn is_private(&self, schema: &Schema, table: Oid) -> bool {
         let namespace = schema.tables.get(&table).map(|table| table.namespace);
         namespace.and_then(|it| schema.temporaries.get(&it)) == Some(&self.session.pid())
+    }
+
+    /// Runs work that has no plan to say what it needs, and relies on all that it reads of the schema.
+    pub fn traced<'a, T>(
+        &'a self,
+        work: impl Future<Output = T> + 'a,
+    ) -> impl Future<Output = T> + 'a {
+        let (mut work, caller) = (Box::pin(work), self.current_role());
+        poll_fn(move |context| {
+            let trace = Trace::open();
+            let outcome = work.as_mut().poll(context);
+            self.rely_on(trace.finish().flat_map(|read| {
+                // An open transaction tells a fact by the object and the role that it is about.
+                let (object, role) = match read {
+                    Definer::Object(object) | Definer::Contents { namespace: object, .. } => {
+                        (object, caller)
+                    }
+                    Definer::Right { object, role }
+                    | Definer::DefaultGrants { within: object, creator: role } => (object, role),
+                    Definer::Attributes(role) => (role, role),
+                    _ => (caller, caller),
+                };
+                let needs = [(object, Privilege::Nothing)];
+                Vec::from_iter(definers_of(role, &needs).chain([read, Definer::Object(role)]))
+            }));
+            outcome
+        })
     }
 
     /// Has the statement run again if one of these is redefined before it ends.
@@ -146,12 +175,8 @@ impl Run {
             return;
         }
         if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
-            self.rely_on([Definer::Anything]);
-            self.note_error(error, statement);
+            self.rely_on_name_in(error, statement);
         } else if self.script.open_statement().is_some() && may_precede_locks(error) {
-            // A change of the schema has no plan to say which types and tables it has gone by.
-            let named = statement.map(|text| mentioned_in(&self.database().schema, text));
-            self.rely_on(named.into_iter().flatten().map(Definer::Object));
             self.rely_on([Definer::Refusal]);
         }
     }
@@ -169,15 +194,14 @@ impl Run {
 
     /// A statement that could not be planned has not said what it uses, whatever its error.
     pub fn rely_on_failed_plan(&self, error: &SqlError) {
-        self.rely_on([Definer::Anything]);
-        self.note_error(error, None);
+        self.rely_on_name_in(error, None);
     }
 
     /// The same, for a change under which the plans that are in use stay right.
     pub async fn save_schema(
         &self,
         schema: &Schema,
-        subjects: &[Oid],
+        subjects: &[Subject],
         dropped: &[Space],
         priority: SchemaPriority,
     ) -> Flow<()> {

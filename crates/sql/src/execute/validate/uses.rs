@@ -1,8 +1,7 @@
 //! The definitions, names and rights that an open transaction has used.
 //!
-//! Each of its steps goes by the latest schema. A table cannot change meanwhile, since the transaction
-//! has locks in it, but these have nothing to lock. So they are validated at each later step instead,
-//! and as it commits.
+//! Each of its steps goes by the latest schema. So all that the earlier ones have relied on is validated
+//! at each later step, and as it commits. Its locks on rows are not trusted for any of that.
 
 use std::rc::Rc;
 
@@ -10,11 +9,12 @@ use shardline_transaction::Catalog;
 use shardline_value::Result;
 
 use super::catalog_reads::CatalogReads;
+use super::names::named;
 use super::objects::UsedObjects;
 use crate::access::{Need, Privilege, Rights};
-use crate::catalog::{Definer, Oid, Routine, Schema};
+use crate::bail;
+use crate::catalog::{Definer, Oid};
 use crate::execute::{Database, Flow, Run};
-use crate::{bail, job};
 
 #[derive(Clone)]
 pub(crate) struct Uses {
@@ -28,18 +28,17 @@ pub(crate) struct Uses {
     committed: Rc<Catalog>,
 }
 
-/// A view's triggers are part of it, and a new overload may take a routine's calls.
-fn is_redefined(was: &Schema, is: &Schema, id: Oid) -> bool {
-    let definition = |it: &Schema| {
-        let triggers = Vec::from_iter(it.triggers_on(id));
-        job::encode(&(it.views.get(&id), triggers, it.routines.get(&id), it.types.get(&id)))
-    };
-    let is_overloaded = was.routines.get(&id).is_some_and(|own| {
-        let is_namesake = |it: &Routine| (it.namespace, &it.name) == (own.namespace, &own.name);
-        let mut namesakes = is.routines.values().filter(|it| is_namesake(it));
-        namesakes.any(|it| !was.routines.get(&it.id).is_some_and(is_namesake))
-    });
-    is_overloaded || definition(was) != definition(is)
+/// Whether a role lacks a privilege on an object that it had, or may no longer look the object up.
+fn has_lost_privilege(was: &Database, is: &Database, (role, object): (Oid, Oid)) -> bool {
+    match (&*was.rights(role), &*is.rights(role)) {
+        (Rights::Granted(had), has) => {
+            let own = had.range((object, Privilege::Select)..).take_while(|it| it.0 == object);
+            let usage =
+                named(&was.schema, object).and_then(|it| had.get(&(it.0, Privilege::Usage)));
+            own.chain(usage).any(|&need| !has.has(need))
+        }
+        (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
+    }
 }
 
 impl Run {
@@ -175,25 +174,36 @@ impl Run {
         if used.database.stamp == now.stamp {
             return Ok(());
         }
-        let has_lost_right = used.objects.rights.iter().any(|&(role, object)| {
-            match (&*used.database.rights(role), &*now.rights(role)) {
-                (Rights::Granted(had), has) => {
-                    let all = had.range((object, Privilege::Select)..);
-                    all.take_while(|it| it.0 == object).any(|&need| !has.has(need))
-                }
-                (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
-            }
-        });
+        // Its own changes could hide those of the others, as by dropping what it has used.
+        let [before, after] = [&used.committed, &self.txn.committed_catalog()]
+            .map(|it| self.engine.merged_database(it, now.schema.database));
+        let (before, after, objects) = (before?, after?, &used.objects);
+        let redefined = after.redefined_since(&before);
+        let is_redefined = |it: Definer| redefined.contains(&it.number());
+        let is_lost = |&(role, object): &(Oid, Oid)| {
+            has_lost_privilege(&before, &after, (role, object))
+                || has_lost_privilege(&used.database, &now, (role, object))
+                || is_redefined(Definer::Right { object, role })
+                    && before.schema.access.role(object).is_some()
+        };
+        let has_lost_right = objects.rights.iter().any(is_lost)
+            || objects.empowered.iter().any(|&role| is_redefined(Definer::Attributes(role)));
         self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
-        let (was, is) = (&used.database.schema, &now.schema);
-        let redefined = (!used.objects.refusers.is_empty()).then(|| was.redefined_by(is));
-        let refuser =
-            redefined.and_then(|all| used.objects.refusers.iter().find(|id| all.contains(&id.0)));
-        let object = used.objects.ids.iter().find(|&&id| is_redefined(was, is, id));
-        let changed = if let Some(&id) = object.or(refuser) {
-            let (kind, name) = was.kind_and_name(id);
+        let fact = objects.facts.iter().find(|(number, _)| redefined.contains(number));
+        let is_policed_otherwise = |&&(role, table): &&(Oid, Oid)| {
+            !before.schema.polices_as(&after.schema, table, role)
+                || !used.database.schema.polices_as(&now.schema, table, role)
+        };
+        let policed = || objects.rights.iter().find(is_policed_otherwise).map(|it| &it.1);
+        let hidden = || {
+            let names = &objects.names;
+            names.changed(&before, &after).or_else(|| names.changed(&used.database, &now))
+        };
+        let changed = if let Some(&id) = fact.map(|it| it.1).or_else(policed) {
+            let role = before.schema.access.role(id).map(|(name, _)| ("role", name));
+            let (kind, name) = role.unwrap_or_else(|| before.schema.kind_and_name(id));
             format!("{kind} \"{name}\"")
-        } else if let Some(name) = used.objects.names.changed(&used.database, &now) {
+        } else if let Some(name) = hidden() {
             format!("what \"{name}\" means")
         } else if Box::pin(self.is_outdated(&used.catalogs, &used.database, &now)).await? {
             "the system catalogs".into()

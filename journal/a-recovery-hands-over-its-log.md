@@ -19,7 +19,7 @@ It is always tried first, and not only without room. That needs no size of the r
 
 ## What is left
 
-A replica that has promised a later epoch, in a recovery that was cut short, cannot take the log. After 2 s without progress the leader asks it for its rows, and takes them without room. So it does after an accepted loss, and before cluster version 6.
+A replica that has promised a later epoch, in a recovery that was cut short, cannot take the log. After 2 s without progress the leader asks it for its rows, and takes them without room.
 
 ## In the model
 

@@ -18,10 +18,13 @@ use crate::old_disks::accepted_loss::AcceptedLoss;
 use crate::old_disks::quarantine::Quarantine;
 use crate::old_disks::stale_disk::StaleDiskGuard;
 use crate::shard::{Local, Outlet};
-use crate::timeouts::SUSPICION;
+use crate::timeouts::{HEARTBEAT, SUSPICION};
 use crate::{
     Config, Epoch, Incarnation, MemberState, NodeId, PartitionId, Peer, Time, roles_needed,
 };
+
+/// How many nodes are asked at first, in a search for a live one.
+const FEW: usize = 3;
 
 /// The node's view of the cluster, of its peers and of its own disk.
 pub(crate) struct Common {
@@ -261,13 +264,17 @@ impl Context<'_> {
     pub fn spare(&mut self, beside: &[NodeId]) -> Option<Peer> {
         let (slow, others) = self.known_spares(beside, None);
         if others.is_empty() {
-            self.watch_some(beside, None);
+            self.seek_spare(beside);
         }
         self.rng.choice(if others.is_empty() { slow } else { others })
     }
 
     /// A spare to arbitrate between two replicas. None while one at a better site may yet answer.
     pub fn spare_arbiter(&mut self, pair: &[NodeId]) -> Option<Peer> {
+        // Meanwhile the partition has no witness, so the search for any does not wait for the better sites.
+        if self.known_spares(pair, None).1.is_empty() {
+            self.seek_spare(pair);
+        }
         for site in Site::ALL {
             let (_, sound) = self.known_spares(pair, Some(site));
             if !sound.is_empty() {
@@ -293,13 +300,28 @@ impl Context<'_> {
             .partition(|it| self.excludes(it.node))
     }
 
+    /// In the same order for every partition, or a large cluster would all be watched at once.
+    fn candidates(&self, beside: &[NodeId], site: Option<Site>) -> impl Iterator<Item = NodeId> {
+        let members = self.directory.members_from((self.me.node.0 ^ self.now.0 >> 20) as usize);
+        members.filter(move |&it| self.suits_at(it, beside, site))
+    }
+
     /// Watches a few nodes on none of these nodes' machines, and returns them.
     fn watch_some(&mut self, beside: &[NodeId], site: Option<Site>) -> Vec<NodeId> {
-        // The same few for every partition, or a large cluster would all be watched at once.
-        let members = self.directory.members_from((self.me.node.0 ^ self.now.0 >> 20) as usize);
-        let few = Vec::from_iter(members.filter(|&it| self.suits_at(it, beside, site)).take(3));
+        let few = Vec::from_iter(self.candidates(beside, site).take(FEW));
         few.iter().for_each(|&node| self.detector.watch(node, self.local.now));
         few
+    }
+
+    /// Watches a few such nodes, and two more for each that has not answered. So three times as many are
+    /// asked in each heartbeat, and the last live one of a thousand is found within a second.
+    fn seek_spare(&mut self, beside: &[NodeId]) {
+        let is_silent =
+            |&node: &NodeId| self.detector.overdue(node, self.now) >= Some(HEARTBEAT / 2);
+        let (silent, others): (Vec<_>, Vec<_>) = self.candidates(beside, None).partition(is_silent);
+        for node in others.into_iter().take(FEW + 2 * silent.len()) {
+            self.detector.watch(node, self.local.now);
+        }
     }
 
     /// Updates this node's health, on a tick that fired `late`.

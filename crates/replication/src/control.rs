@@ -238,9 +238,9 @@ impl Control<'_> {
             }
             Topic::WillRelay { epoch } => self.on_will_relay(from.node, partition, epoch),
             Topic::WantSnapshot { base } => {
-                let replica = self.replicas.get(&partition);
-                replica.into_iter().for_each(|it| it.offer_rows(&mut self.cx, from.node));
-                if !replica.is_some_and(|it| it.withholds_rows(&self.cx, from.node)) {
+                let replica = self.replicas.get_mut(&partition);
+                replica.iter().for_each(|it| it.offer_rows(&mut self.cx, from.node));
+                if replica.is_none_or(|it| it.grant_rows(&self.cx, from.node)) {
                     self.transfers.on_want(partition, from.node, base, self.cx.now)
                 }
             }
@@ -305,6 +305,7 @@ impl Control<'_> {
             *self.driver = None;
         }
         self.gossip();
+        self.cx.end_planned_graces();
         self.announce_restart();
         self.warn_of_stall();
         self.routing.expire(self.cx.detector.callers_pause(), now);

@@ -25,7 +25,7 @@ use crate::timeouts::{FAILOVER, SUSPICION};
 use crate::{
     Address, Barrier, Clock, ClusterId, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event,
     LogQueue, LogWrite, LogicalTime, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId,
-    Peer, Placement, Recipient, RecordId, ShardId, Status, Time, WriteNumber,
+    Peer, Placement, Recipient, RecordId, ShardId, Status, Time, Wait, WriteNumber,
 };
 
 /// One shard of a node. What concerns the whole node, such as a hello or an operator's order, is for
@@ -701,7 +701,14 @@ impl Replication {
             && cx.changed_in <= cx.log.synced()
             && node.notices[cx.shard.index()].iter().all(|it| !it.follows_entry());
         let is_lacking = self.replicas.values().any(Replica::is_without_witness);
+        let absent =
+            |(&id, it): (_, &Replica)| Some((id, Wait::Return(it.awaited_absentee(cx.now)?)));
+        let mut waits = Vec::from_iter(self.replicas.iter().filter_map(absent));
+        if cx.shard == ShardId::FIRST {
+            waits.extend(node.driver.iter().flat_map(|driver| driver.waits(cx)));
+        }
         Status {
+            waits,
             profile: cx.config.profile.clone(),
             cluster: cx.directory.cluster(),
             version: self.version(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, ClusterVersion, EpochNumber, Member, NodeId, PartitionId, Placement, Profile,
-    RecordId, roles_needed,
+    RecordId, Wait, roles_needed,
 };
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -25,6 +25,9 @@ pub struct Status {
     /// On the node that runs the balancer: how many partitions are not where it wants them. On one that is
     /// leaving: how many are still being read there.
     pub moves_wanted: Option<u32>,
+    /// The HTTP interface sends these beside the rest, where earlier releases ignore them.
+    #[serde(skip)]
+    pub waits: Vec<(PartitionId, Wait)>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -51,14 +54,14 @@ pub enum CopyState {
         to: NodeId,
         sent_bytes: u64,
     },
-    /// The primary, between epochs or on its way to another placement.
+    /// Between epochs, or the primary on its way to another placement.
     Changing,
     Backup,
     /// Receiving the rows.
     Learning,
     /// No longer needed, and kept a short while in case the partition comes back.
     Retired,
-    /// Not serving, and waiting to hear from these nodes. Empty if no good replica is left. The
+    /// Not serving, and waiting to hear from these nodes. Empty only if a recovery has found no good replica. The
     /// node itself is among them while it doubts its own disk.
     Stalled {
         missing: Vec<NodeId>,
@@ -78,6 +81,7 @@ impl Status {
     pub fn merge(mut self, other: Status) -> Status {
         self.directory_digest.take_if(|digest| Some(*digest) != other.directory_digest);
         self.moves_wanted = self.moves_wanted.max(other.moves_wanted);
+        self.waits.extend(other.waits);
         self.copies.extend(other.copies);
         self.copies.sort_by_key(|copy| copy.partition);
         self
@@ -102,37 +106,11 @@ impl Status {
             && durable.iter().all(|(partition, record)| witnessed.get(partition) >= Some(record))
     }
 
-    fn lack_of_room(&self) -> Option<String> {
-        let sizes = Vec::from_iter(self.copies.iter().filter_map(|copy| match copy.state {
-            CopyState::WaitsForRoom { bytes } => Some(bytes),
-            _ => None,
-        }));
-        let (count, mib) = (sizes.len(), sizes.iter().sum::<u64>().div_ceil(1 << 20));
-        (count > 0).then(|| {
-            format!(
-                "{} has no room to rebuild {count} partitions ({mib} MiB): \
-                 start the node that is down, or add one",
-                self.profile.name
-            )
-        })
-    }
-
-    fn lost_files(&self) -> impl Iterator<Item = String> {
-        self.copies.iter().filter_map(|copy| match copy.state {
-            CopyState::FilesLost { files } => Some(format!(
-                "no node can supply {files} files of partition {}: \
-                 bring back a node that had them, restore a backup, or accept the loss",
-                copy.partition
-            )),
-            _ => None,
-        })
-    }
-
     /// Says what keeps a cluster from being whole, given the status of every node that answered.
     /// When nothing does, the cluster can again lose any one disk.
     pub fn problems(statuses: &[Status]) -> Vec<String> {
         let Some(first) = statuses.iter().find(|status| status.cluster.is_some()) else {
-            return vec!["no node that answered belongs to a cluster".into()];
+            return Vec::from_iter(Status::exposure(statuses));
         };
         let mut problems = Vec::new();
         let by_id: BTreeMap<_, _> = statuses.iter().map(|s| (s.profile.id(), s)).collect();
@@ -155,6 +133,24 @@ impl Status {
             }
         }
 
+        problems.extend(Status::exposure(statuses));
+        match statuses.iter().filter_map(|status| status.moves_wanted).max() {
+            None => problems.push("the balancer has no plan yet".into()),
+            Some(0) => {}
+            Some(moves) => problems.push(format!("{moves} partitions have yet to move")),
+        }
+        if !problems.is_empty() {
+            problems.extend(Status::delays(statuses));
+        }
+        problems
+    }
+
+    /// The one test of whether a cluster is safe: every partition serves, and has two complete replicas and an
+    /// arbiter on different machines, as far as it has active ones. None if so.
+    pub fn exposure(statuses: &[Status]) -> Option<String> {
+        let Some(first) = statuses.iter().find(|status| status.cluster.is_some()) else {
+            return Some("no node that answered belongs to a cluster".into());
+        };
         let roles = roles_needed(first.members.iter());
         let copies = || statuses.iter().flat_map(|status| &status.copies);
         let labels = first.members.iter().map(|it| (it.profile.id(), &it.profile.machine));
@@ -166,25 +162,20 @@ impl Status {
             .filter(|copy| copy.state == CopyState::Backup)
             .map(|copy| (copy.partition, copy.epoch))
             .collect();
+        // Nodes that were cut off may not know that they have been replaced.
+        let epochs = BTreeSet::from_iter(copies().map(|copy| (copy.partition, copy.epoch)));
+        let latest = BTreeMap::from_iter(epochs);
         let whole: BTreeSet<_> = copies()
-            .filter(|copy| copy.state == CopyState::Primary)
+            .filter(|copy| {
+                copy.state == CopyState::Primary && latest[&copy.partition] == copy.epoch
+            })
             .filter(|copy| roles < 2 || backed.contains(&(copy.partition, copy.epoch)))
             .filter(|copy| machines(&mut copy.placement.replicas()) >= roles.min(2))
             .filter(|copy| machines(&mut copy.placement.nodes()) >= roles)
             .map(|copy| copy.partition)
             .collect();
         let lacking = (first.partition_count as usize).saturating_sub(whole.len());
-        if lacking > 0 {
-            problems
-                .push(format!("{lacking} partitions are changing or lack a copy or an arbiter"));
-        }
-        problems.extend(statuses.iter().filter_map(Status::lack_of_room));
-        problems.extend(statuses.iter().flat_map(Status::lost_files));
-        match statuses.iter().filter_map(|status| status.moves_wanted).max() {
-            None => problems.push("the balancer has no plan yet".into()),
-            Some(0) => {}
-            Some(moves) => problems.push(format!("{moves} partitions have yet to move")),
-        }
-        problems
+        (lacking > 0)
+            .then(|| format!("{lacking} partitions are changing or lack a copy or an arbiter"))
     }
 }

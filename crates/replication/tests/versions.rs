@@ -48,6 +48,10 @@ mod shards;
 mod slow_links;
 #[path = "versions/unwitnessed.rs"]
 mod unwitnessed;
+#[path = "versions/waits.rs"]
+mod waits;
+#[path = "versions/witnesses.rs"]
+mod witnesses;
 #[path = "versions/zones.rs"]
 mod zones;
 
@@ -230,19 +234,30 @@ impl Cluster {
 
     fn run_without_all(&mut self, ranks: &[usize], steps: u32) {
         let away = Vec::from_iter(ranks.iter().map(|&rank| self.processes[rank].node.me().node));
+        self.run_losing(steps, |from, packet| away.contains(&from) || away.contains(&packet.to));
+    }
+
+    fn run_losing(&mut self, steps: u32, is_lost: impl Fn(NodeId, &Packet) -> bool) {
         for _ in 0..steps {
             for (from, packet) in self.take_turns() {
-                if !away.contains(&from.node) && !away.contains(&packet.to) {
+                if !is_lost(from.node, &packet) {
                     self.deliver(from, &packet);
                 }
             }
         }
     }
 
+    fn id(&self, rank: usize) -> NodeId {
+        self.processes[rank].node.me().node
+    }
+
+    fn statuses(&self) -> Vec<Status> {
+        self.processes.iter().map(|it| it.node.status()).collect()
+    }
+
     fn settle(&mut self) {
         self.run(Duration::from_secs(20));
-        let statuses = Vec::from_iter(self.processes.iter().map(|it| it.node.status()));
-        assert_eq!(Status::problems(&statuses), Vec::<String>::new());
+        assert_eq!(Status::problems(&self.statuses()), Vec::<String>::new());
     }
 
     fn count(&self, event: &str) -> u64 {

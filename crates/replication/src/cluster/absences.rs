@@ -15,13 +15,15 @@ use std::time::Duration;
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::Message;
-use crate::timeouts::{ABSENCE, LONGEST_RESTART, REFRESH, RESTART, RETURN};
+use crate::timeouts::{ABSENCE, EXPIRY, GRACE, LONGEST_RESTART, REFRESH, RESTART, RETURN};
 use crate::{ClusterVersion, Incarnation, NodeId, Peer, Refusal, Replication, Time};
 
 #[derive(Default)]
 pub(crate) struct Absences {
     nodes: BTreeMap<NodeId, Absence>,
     announced_at: Time,
+    /// The latest deadline that this node has ever announced. A peer may have heard nothing since.
+    announced_until: Time,
     /// The command that may restart nodes, and until when: see [`Replication::lease_restarts`].
     lease: Option<(u64, Time)>,
 }
@@ -83,23 +85,43 @@ impl Context<'_> {
             self.detector.echoes.request(node, now);
         }
     }
+
+    /// A node that has come back from its restart is waited for no longer than any other.
+    pub fn end_planned_graces(&mut self) {
+        for (node, absence) in &mut self.absences.nodes {
+            if let Some((incarnation, deadline)) = &mut absence.planned
+                && self
+                    .directory
+                    .members()
+                    .get(node)
+                    .is_some_and(|it| it.incarnation != *incarnation)
+            {
+                *deadline = (self.local.now + GRACE).min(*deadline);
+            }
+        }
+    }
 }
 
 impl Control<'_> {
     pub fn on_restarting(&mut self, from: Peer, grace: Duration) {
+        // A cancel is repeated for long, and must not keep its sender expected.
+        if grace.is_zero() && self.cx.absences.deadline(from).is_none_or(|it| it <= self.cx.now) {
+            return;
+        }
         let planned = Some((from.incarnation, self.cx.now + grace.min(LONGEST_RESTART)));
         self.cx.absences.nodes.entry(from.node).or_default().planned = planned;
         self.cx.tick_soon();
     }
 
-    /// Tells every member, since any might otherwise give this node a role.
+    /// Tells every member, since any might otherwise give this node a role. One that is called off is
+    /// still announced, less often, for as long as any peer could be waiting for it.
     pub fn announce_restart(&mut self) {
-        let (me, now) = (self.cx.me, self.cx.now);
-        if let Some(deadline) = self.cx.absences.deadline(me)
-            && now < deadline + RESTART
-            && now - self.cx.absences.announced_at >= REFRESH
-        {
-            self.cx.absences.announced_at = now;
+        let (me, now, absences) = (self.cx.me, self.cx.now, &mut *self.cx.absences);
+        let Some(deadline) = absences.deadline(me) else { return };
+        absences.announced_until = absences.announced_until.max(deadline);
+        let period = if now < deadline + RESTART { REFRESH } else { EXPIRY };
+        if now < absences.announced_until + RESTART && now - absences.announced_at >= period {
+            absences.announced_at = now;
             for node in Vec::from_iter(self.cx.directory.present().filter(|&it| it != me.node)) {
                 self.cx.send(node, &Message::Restarting { grace: deadline - now });
             }
@@ -116,6 +138,7 @@ impl Replication {
         self.control(|node| {
             node.on_restarting(node.cx.me, grace);
             node.cx.absences.announced_at = Time::default();
+            node.announce_restart();
         });
         Ok(())
     }

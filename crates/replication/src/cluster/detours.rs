@@ -5,7 +5,8 @@
 //!
 //! - off a node that is nearly full;
 //! - off a node that it must leave, if the planned one has no room;
-//! - to a better arbiter, which takes no copying, while it waits for its planned move.
+//! - to another node for its first backup, if the planned one has no room;
+//! - to a first or a better arbiter, which takes no copying, while it waits for its planned move.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,13 +38,30 @@ impl Planner<'_> {
         resting.sort_by_key(|it| Reverse(self.occupancy.size(it.partition)));
         self.sort_takers();
         let detour = |it: &Resting| {
-            Some((it.partition, self.replace_replica(it).or_else(|| self.replace_arbiter(it))?))
+            let to = self.add_backup(it).or_else(|| self.replace_replica(it));
+            Some((it.partition, to.or_else(|| self.replace_arbiter(it))?))
         };
         resting.iter().filter_map(detour).collect()
     }
 
     fn sort_takers(&mut self) {
         self.takers.sort_by_key(|&node| Reverse(self.occupancy.room(node, ADMIT_PERCENT)));
+    }
+
+    fn add_backup(&mut self, resting: &Resting) -> Option<Placement> {
+        let &Resting { partition, at: Placement { primary, backup, .. }, waits_for_room, .. } =
+            resting;
+        let is_apart = |node: NodeId| self.directory.are_apart(node, primary);
+        if !waits_for_room || backup.is_some_and(is_apart) {
+            return None;
+        }
+        let fits = |&node: &NodeId| is_apart(node) && self.occupancy.fits(node, partition, 100);
+        let taker = self.takers.iter().copied().find(fits)?;
+        backup.into_iter().for_each(|node| self.occupancy.remove(node, partition));
+        self.occupancy.add(taker, partition);
+        self.sort_takers();
+        let arbiter = self.best_arbiter([primary, taker], self.takers.iter().copied());
+        Some(Placement { primary, backup: Some(taker), arbiter })
     }
 
     fn replace_replica(&mut self, resting: &Resting) -> Option<Placement> {
@@ -72,14 +90,16 @@ impl Planner<'_> {
 
     fn replace_arbiter(&self, resting: &Resting) -> Option<Placement> {
         let &Resting { at, planned, waits_for_room, .. } = resting;
-        let (pair, old) = ([at.primary, at.backup?], at.arbiter?);
+        let pair = [at.primary, at.backup?];
         if planned.replicas().all(|node| pair.contains(&node)) {
             return None;
         }
-        let must_go = waits_for_room && !self.hosts.contains(&old);
+        let old = self.best_arbiter(pair, at.arbiter.into_iter());
+        let must_go = waits_for_room && old.is_none_or(|it| !self.hosts.contains(&it));
         let others = if must_go { &self.takers[..] } else { &[] };
         let new = self.best_arbiter(pair, planned.nodes().chain(others.iter().copied()))?;
-        let is_better = self.directory.site_of(new, &pair) < self.directory.site_of(old, &pair);
+        let site = |node| self.directory.site_of(node, &pair);
+        let is_better = old.is_none_or(|old| site(new) < site(old));
         (must_go || is_better).then_some(Placement { arbiter: Some(new), ..at })
     }
 

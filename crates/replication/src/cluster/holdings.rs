@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::{Epoch, EpochNumber, NodeId, PartitionId, Replication};
+use crate::{Epoch, EpochNumber, NodeId, PartitionId, Peer, Replication};
 
 /// Balancing fills a node to this percentage of its capacity, or further to relieve a fuller one. A node
 /// above the second sheds replicas. The gap keeps a replica from going back and forth.
@@ -53,7 +53,14 @@ impl Control<'_> {
         let cx = &self.cx;
         let replicas = self.summaries.replicas.iter().filter_map(|(&partition, summary)| {
             let epoch = Some(cx.route(partition)).filter(|it| it.has_copy_on(cx.me.node))?;
-            let answers = |peer| peer == cx.me || cx.detector.is_live(peer, cx.now);
+            // A peer that has just been given its role has yet to be pinged.
+            let answers = |peer: Peer| {
+                let listed = cx.directory.members().get(&peer.node).map(|it| it.incarnation);
+                let answerer = cx.detector.live(peer.node, cx.now).map(|it| it.incarnation);
+                answerer.or(listed) == Some(peer.incarnation)
+                    && !cx.detector.is_suspected(peer.node, cx.now)
+                    && !cx.detector.is_disk_stalled(peer.node)
+            };
             let is_ready =
                 summary.row_bytes.is_some() && !summary.lacks_files && epoch.peers().all(answers);
             let of_files = cx.ledger.files.weight(partition, cx.ledger.capacity, cx.now);

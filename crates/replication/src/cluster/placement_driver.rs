@@ -14,8 +14,8 @@ use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
 use crate::timeouts::{ABSENCE, REFRESH};
 use crate::{
-    Epoch, EpochNumber, Host, MemberState, NodeId, PartitionId, Peer, Placement, Shard, Time, plan,
-    roles_needed,
+    Epoch, EpochNumber, Host, MemberState, NodeId, PartitionId, Peer, Placement, Shard, Time, Wait,
+    plan, roles_needed,
 };
 
 /// How many moves a node takes part in at once.
@@ -169,11 +169,11 @@ impl PlacementDriver {
         self.heard.get(&node).map_or(self.started_at, |&(at, _)| at)
     }
 
-    fn silence(&self, cx: &Context, node: NodeId) -> Duration {
+    fn silence(&self, cx: &Context<impl LocalRef>, node: NodeId) -> Duration {
         cx.now - self.heard_at(node)
     }
 
-    fn is_up(&self, cx: &Context, node: NodeId) -> bool {
+    fn is_up(&self, cx: &Context<impl LocalRef>, node: NodeId) -> bool {
         self.heard.contains_key(&node)
             && self.silence(cx, node) < DOWN * report_interval(cx)
             && !self.hold_down.holds(node, cx.now)
@@ -291,12 +291,29 @@ impl PlacementDriver {
         let current = self.planned_at.is_some()
             && expected.eq(self.hosts.iter().copied())
             && !self.is_relabelled(cx);
-        // A full cluster is as balanced as it can be, but a node that is to leave has not left.
-        let is_wanted = |&partition: &PartitionId| {
+        current.then(|| self.wanted_moves(cx).count() as u32)
+    }
+
+    /// A full cluster is as balanced as it can be, but a node that is to leave has not left, and a
+    /// partition that lacks a role is not whole.
+    fn wanted_moves(&self, cx: &Context<impl LocalRef>) -> impl Iterator<Item = PartitionId> {
+        self.misplaced(cx).filter(|&partition| {
+            let route = cx.route(partition);
             !self.waits_for_room(cx, partition)
-                || cx.route(partition).nodes().any(|node| !self.hosts.contains(&node))
+                || route.nodes().any(|node| !self.hosts.contains(&node))
+                || !cx.is_redundant(route)
+        })
+    }
+
+    /// What holds up the moves that are wanted.
+    pub fn waits(&self, cx: &Context<impl LocalRef>) -> Vec<(PartitionId, Wait)> {
+        let roles = roles_needed(cx.directory.members().values());
+        let wait = |partition| {
+            let for_transaction =
+                self.waiting.contains_key(&partition).then_some(Wait::Transaction);
+            Some((partition, self.obstacle(cx, partition, roles).or(for_transaction)?))
         };
-        current.then(|| self.misplaced(cx).filter(is_wanted).count() as u32)
+        self.planned_at.iter().flat_map(|_| self.wanted_moves(cx)).filter_map(wait).collect()
     }
 
     /// Returns whether moves are under way.
@@ -417,11 +434,23 @@ impl PlacementDriver {
     }
 
     fn may_move(&self, cx: &Context, partition: PartitionId, roles: usize) -> bool {
-        let goal = self.goal(partition);
+        self.obstacle(cx, partition, roles).is_none()
+    }
+
+    fn obstacle(&self, cx: &Context<impl LocalRef>, id: PartitionId, roles: usize) -> Option<Wait> {
+        let goal = self.goal(id);
         // Machines that are merely down are no reason to give up a backup or an arbiter.
-        goal.nodes().count() >= roles
-            && goal.nodes().all(|node| self.is_up(cx, node))
-            && !self.waits_for_room(cx, partition)
+        if goal.nodes().count() < roles {
+            return Some(Wait::Machines);
+        }
+        let away = goal.nodes().find(|&node| !self.is_up(cx, node)).map(Wait::Host);
+        away.or_else(|| self.waits_for_room(cx, id).then_some(Wait::Room))
+    }
+
+    /// Whether every node has reported to this driver, or has had the time to.
+    pub fn has_heard_all(&self, cx: &Context<impl LocalRef>) -> bool {
+        cx.now - self.started_at >= DOWN * report_interval(cx)
+            || cx.directory.present().all(|node| self.holdings.contains_key(&node))
     }
 
     /// The placement driver moves last. Its successor plans afresh, and could undo half-made moves.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::directory::Directory;
 use crate::cluster::holdings::{Holdings, Occupancy};
-use crate::{NodeId, PartitionId, Peer, Profile, Replication};
+use crate::{Epoch, NodeId, PartitionId, Peer, Profile, Replication};
 
 /// Since cluster version 4.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -34,7 +34,8 @@ impl Replication {
     pub fn resilience(&self) -> Option<Resilience> {
         let node = &mut *self.node();
         let cx = node.common.with(&self.local);
-        let holdings = node.driver.as_ref()?.recent_holdings(&cx);
+        let holdings =
+            node.driver.as_ref().filter(|it| it.has_heard_all(&cx))?.recent_holdings(&cx);
         (!holdings.is_empty()).then(|| Resilience::new(cx.directory, &holdings))
     }
 }
@@ -42,14 +43,18 @@ impl Replication {
 impl Resilience {
     fn new(directory: &Directory, holdings: &BTreeMap<NodeId, &Holdings>) -> Resilience {
         let epochs = directory.replicated();
-        let mut awaited = Vec::from_iter(epochs.iter().map(|epoch| epoch.copies().count()));
-        for replica in holdings.values().flat_map(|it| &it.replicas).filter(|it| it.is_ready) {
+        // Reports lag behind a move, so the directory says who has the rows unless a replica says otherwise.
+        let mut verdicts = vec![None; epochs.len()];
+        for replica in holdings.values().flat_map(|it| &it.replicas) {
             let index = replica.partition.index();
-            if epochs.get(index).is_some_and(|epoch| epoch.number >= replica.epoch) {
-                awaited[index] = awaited[index].saturating_sub(1);
+            if let Some((verdict, epoch)) = verdicts.get_mut(index).zip(epochs.get(index)) {
+                *verdict.get_or_insert(true) &= replica.is_ready || replica.epoch < epoch.number;
             }
         }
-        let ready = Vec::from_iter(awaited.into_iter().map(|count| count == 0));
+        let is_ready = |(epoch, verdict): (&Epoch, Option<bool>)| {
+            verdict == Some(true) && epoch.copies().all(|it| holdings.contains_key(&it.node))
+        };
+        let ready = Vec::from_iter(epochs.iter().zip(verdicts).map(is_ready));
         let occupancy = Occupancy::new(epochs, holdings);
         let outlook = |label| Outlook::new(directory, &ready, &occupancy, label);
         let has_zones =

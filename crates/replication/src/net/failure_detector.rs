@@ -458,6 +458,15 @@ impl FailureDetector {
         self.live(node, now).is_some() && self.silence(node, now) < owed / 2
     }
 
+    /// Whether a peer is answering, and has done so since the heartbeat at which another node stopped.
+    pub fn answers_without(&self, peer: Peer, other: NodeId, now: Time) -> bool {
+        let silent = self.links.get(&other).filter(|_| self.is_suspected(other, now));
+        let missed_at = silent.and_then(|link| link.awaited_since);
+        self.is_live(peer, now)
+            && self.overdue(peer.node, now).is_none()
+            && missed_at.is_none_or(|at| self.last_answered(peer) > Some(at + HEARTBEAT / 2))
+    }
+
     /// How long ago a node is last known to have been running.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
         self.links.get(&node).map_or(Duration::MAX, |link| link.silence(now))

@@ -79,6 +79,7 @@ impl Replica {
                 else {
                     return;
                 };
+                recovery.ask(from);
                 let known = recovery.receivers.get(&from).map(|it| it.0);
                 // Offers are repeated, but only one answer to them leads to more records.
                 if known.is_none_or(|it| shared > it) {
@@ -87,9 +88,7 @@ impl Replica {
                     return;
                 }
                 recovery.resend_log_at = cx.now + EXPIRY / 8;
-                if shared == Some(history.tip()) {
-                    recovery.ask(from);
-                } else if shared.is_some() {
+                if shared.is_some_and(|it| it != history.tip()) {
                     self.send_log(cx, from, shared);
                 }
             }

@@ -384,10 +384,7 @@ impl Replica {
                 files => CopyState::FilesLost { files },
             }
         } else if let Some(recovery) = &self.recovery {
-            let is_in_doubt = cx.stale_disk.is_copy || cx.stale_disk.is_in_doubt(cx.now);
-            let own = is_in_doubt.then_some(cx.me.node);
-            let others = recovery.missing.iter().copied().chain(cx.awaited_drained(self.partition));
-            CopyState::Stalled { missing: others.chain(own).collect() }
+            recovery.state(cx, self.partition)
         } else if self.history.as_ref()?.is_complete() && epoch.backup == Some(cx.me) {
             CopyState::Backup
         } else if self.reservation.is_waiting

@@ -31,6 +31,8 @@ pub(super) struct Absentee {
     grace_until: Time,
     /// When it was first found to be back.
     returned_at: Option<Time>,
+    /// When the new backup was last refused the rows for its sake.
+    withheld_at: Option<Time>,
 }
 
 impl Absentee {
@@ -40,7 +42,13 @@ impl Absentee {
             Some(Failure::Silent | Failure::DiskStalled) => GRACE,
             Some(Failure::Restarted | Failure::Refused) | None => RESTART,
         };
-        Absentee { peer, since: now, grace_until: now + grace, returned_at: None }
+        Absentee {
+            peer,
+            since: now,
+            grace_until: now + grace,
+            returned_at: None,
+            withheld_at: None,
+        }
     }
 }
 
@@ -61,8 +69,24 @@ impl Replica {
         cx.now < grace_until || has_room && cx.absences.expects(peer, since, cx.now)
     }
 
-    /// Whether a node that asks for the rows is not to have them, or not yet.
-    pub fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
+    /// The node in whose grace the new backup is being refused the rows.
+    pub fn awaited_absentee(&self, now: Time) -> Option<NodeId> {
+        let Absentee { peer, withheld_at, .. } = self.absentee?;
+        (now - withheld_at? < FAILOVER).then_some(peer.node)
+    }
+
+    /// Returns whether a node that asks for the rows may have them now.
+    pub fn grant_rows(&mut self, cx: &Context, to: NodeId) -> bool {
+        let withholds = self.withholds_rows(cx, to);
+        if let Some(absentee) = &mut self.absentee
+            && cx.route(self.partition).has_copy_on(to)
+        {
+            absentee.withheld_at = withholds.then_some(cx.now);
+        }
+        !withholds
+    }
+
+    fn withholds_rows(&self, cx: &Context, from: NodeId) -> bool {
         let epoch = cx.route(self.partition);
         if !epoch.has_copy_on(from) {
             let learner = self.leader.as_ref().and_then(|it| it.learner.as_ref());
@@ -116,8 +140,8 @@ impl Replica {
         let is_fit = |it: &Peer| !cx.excludes(it.node) && !cx.is_healthier_than(it.node);
         let returned = returned.filter(|it| !is_restarting && is_fit(it))?;
         // It may be back and yet of no use, as when its disk is in quarantine.
-        let is_catching_up =
-            leader.learner.as_ref().is_some_and(|it| it.peer == returned && it.complete);
+        let is_catching_up = !leader.has_learner_caught_up()
+            && leader.learner.as_ref().is_some_and(|it| it.peer == returned && it.complete);
         let returned_at = *self.absentee.as_mut()?.returned_at.get_or_insert(cx.now);
         if is_catching_up || cx.now - returned_at < GRACE - RESTART {
             cx.absences.note_returning(returned.node, cx.local.now);

@@ -8,39 +8,47 @@ use std::time::Duration;
 
 use super::Replica;
 use super::log_handover::Receivers;
-use crate::context::Context;
+use crate::context::{Context, LocalRef};
 use crate::log::history::History;
 use crate::message::Topic;
 use crate::old_disks::quarantine::Quarantine;
 use crate::timeouts::{EXPIRY, FAILOVER, HEARTBEAT};
 use crate::{
-    DiskState, Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome, Time,
-    decide_recovery,
+    CopyState, DiskState, Epoch, EpochNumber, NodeId, PartitionId, Peer, RecordId, RecoveryOutcome,
+    Time, decide_recovery,
 };
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    pub missing: BTreeSet<NodeId>,
+    missing: BTreeSet<NodeId>,
+    /// Whether the last answers showed that no good replica is left.
+    is_hopeless: bool,
     asked: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, DiskState>,
     /// The epochs in which answerers expect to serve.
     serving: BTreeMap<NodeId, Option<EpochNumber>>,
-    /// The other members that the leader has asked, with the latest epoch that each knows of. Unlike
-    /// answers, these need no promise and are not repeated, so that a large cluster can start cold.
-    roll_call: BTreeMap<NodeId, Option<EpochNumber>>,
+    /// The other members that the leader has asked, with the latest epoch and durable record that each knows
+    /// of. Unlike answers, these need no promise and are not repeated, so that a large cluster can start cold.
+    roll_call: BTreeMap<NodeId, Option<(EpochNumber, RecordId)>>,
     /// This node's proposal, and who has yet to accept it.
     proposed: Option<(Epoch, BTreeSet<NodeId>)>,
+    /// When it first began, and when this attempt did.
+    needed_since: Time,
     started_at: Time,
     repeat_at: Time,
     /// It goes on until then even if this node sees no trouble itself.
     requested_until: Time,
-    /// Since when this node has been the leader, and asking for rows.
-    fetching_since: Option<Time>,
+    /// Whether this node is the leader, and has asked for rows.
+    is_fetching: bool,
     pub receivers: Receivers,
     pub resend_log_at: Time,
 }
 
 impl Recovery {
+    fn new(now: Time) -> Recovery {
+        Recovery { needed_since: now, started_at: now, ..Recovery::default() }
+    }
+
     pub fn answers(&self) -> &BTreeMap<NodeId, DiskState> {
         &self.answers
     }
@@ -50,26 +58,30 @@ impl Recovery {
     }
 
     fn start_over(&mut self, now: Time) {
-        let (missing, fetching_since) = (std::mem::take(&mut self.missing), self.fetching_since);
-        let (requested_until, repeat_at) = (self.requested_until, self.repeat_at);
         *self = Recovery {
-            missing,
+            missing: std::mem::take(&mut self.missing),
+            is_hopeless: self.is_hopeless,
+            needed_since: self.needed_since,
             started_at: now,
-            repeat_at,
-            requested_until,
-            fetching_since,
+            repeat_at: self.repeat_at,
+            requested_until: self.requested_until,
+            is_fetching: self.is_fetching,
             receivers: std::mem::take(&mut self.receivers),
             roll_call: std::mem::take(&mut self.roll_call),
             ..Recovery::default()
         };
     }
 
-    /// Finds the members that may know of a successor to an epoch, and asks those that are new.
+    /// Finds the members that may know of a successor to an epoch, or of a record that no answer has, and
+    /// asks those that are new.
     fn call_roll(&mut self, cx: &mut Context, partition: PartitionId, epoch: EpochNumber) {
+        let tip = self.answers.values().filter_map(|it| it.tip).max().unwrap_or_default();
         self.missing = cx.directory.active().filter(|it| !self.answers.contains_key(it)).collect();
         self.missing.retain(|&node| {
             let is_new = match self.roll_call.get(&node) {
-                Some(&Some(latest)) if latest <= epoch => return false,
+                Some(&Some((latest, durable))) if latest <= epoch && durable <= tip => {
+                    return false;
+                }
                 Some(Some(_)) => self.asked.insert(node),
                 Some(None) => false,
                 None => self.roll_call.insert(node, None).is_none(),
@@ -79,6 +91,47 @@ impl Recovery {
             }
             true
         });
+    }
+
+    /// Whether any answer has the rows that a log from `base` on goes with. A replica that ends earlier
+    /// leaves a gap. Any other has that record, since it was committed.
+    fn has_rows_for(&self, base: RecordId) -> bool {
+        self.answers.values().any(|it| it.complete && it.tip >= Some(base))
+    }
+
+    /// Asks the last complete replicas, which the log's own epoch may not name.
+    fn seek_rows(&mut self, cx: &Context, partition: PartitionId) {
+        let holders = cx.replicated(partition).copies().map(|it| it.node);
+        let may_answer = |node: &NodeId| cx.directory.state_of(*node).is_present();
+        self.missing =
+            holders.filter(may_answer).filter(|it| !self.answers.contains_key(it)).collect();
+        self.asked.extend(&self.missing);
+        self.is_hopeless = self.missing.is_empty();
+    }
+
+    /// Only a recovery that has found no good replica says that it waits for nobody.
+    pub fn state(&self, cx: &Context<impl LocalRef>, partition: PartitionId) -> CopyState {
+        let (me, route) = (cx.me.node, cx.route(partition));
+        // Every change of epoch passes through this, between a promise and the news that it was chosen.
+        if route.peers().any(|it| it == cx.me) && cx.now - self.needed_since < FAILOVER {
+            return CopyState::Changing;
+        }
+        let is_in_doubt = cx.stale_disk.is_copy || cx.stale_disk.is_in_doubt(cx.now);
+        let others = self.missing.iter().copied().chain(cx.awaited_drained(partition));
+        let mut missing = Vec::from_iter(others.chain(is_in_doubt.then_some(me)));
+        if missing.is_empty() && !self.is_hopeless {
+            // The next step is another's: to lead, to promise, to send rows, or to be the backup.
+            let involved = BTreeSet::from_iter(route.nodes().chain(self.answers.keys().copied()));
+            let is_other = |&node: &NodeId| node != me && cx.directory.state_of(node).is_present();
+            missing.extend(involved.into_iter().filter(is_other));
+            if missing.is_empty() {
+                missing.extend(cx.directory.active().filter(is_other));
+            }
+            if missing.is_empty() {
+                return CopyState::Changing;
+            }
+        }
+        CopyState::Stalled { missing }
     }
 }
 
@@ -98,7 +151,7 @@ impl Replica {
 
     /// Whether this node would lead a recovery, if only it had the rows.
     pub(super) fn is_fetching(&self) -> bool {
-        self.recovery.as_ref().is_some_and(|recovery| recovery.fetching_since.is_some())
+        self.recovery.as_ref().is_some_and(|recovery| recovery.is_fetching)
     }
 
     fn needs_recovery(&self, cx: &Context) -> bool {
@@ -120,10 +173,9 @@ impl Replica {
         }
         let (partition, now) = (self.partition, cx.now);
         let recovery = self.recovery.get_or_insert_with(|| Recovery {
-            started_at: now,
             // A fresh promise has most likely been chosen, and the announcement is on its way.
             repeat_at: now + HEARTBEAT,
-            ..Recovery::default()
+            ..Recovery::new(now)
         });
         if now < recovery.repeat_at {
             return;
@@ -153,8 +205,7 @@ impl Replica {
     }
 
     pub(super) fn on_start_recovery(&mut self, cx: &mut Context, from: Peer) {
-        let fresh = || Recovery { started_at: cx.now, ..Recovery::default() };
-        let recovery = self.recovery.get_or_insert_with(fresh);
+        let recovery = self.recovery.get_or_insert_with(|| Recovery::new(cx.now));
         recovery.requested_until = cx.now + 5 * HEARTBEAT;
         recovery.asked.insert(from.node);
         self.consider_recovery(cx);
@@ -197,7 +248,8 @@ impl Replica {
         if let Some(latest) = recovery.roll_call.get_mut(&from.node)
             && !recovery.asked.contains(&from.node)
         {
-            *latest = Some(heard.remove(0).1.latest_epoch());
+            let (_, answer, _) = heard.remove(0);
+            *latest = Some((answer.latest_epoch(), answer.epoch_state.witnessed));
             if !recovery.missing.remove(&from.node) || !recovery.missing.is_empty() {
                 return;
             }
@@ -223,6 +275,7 @@ impl Replica {
             }
         }
         recovery.missing.clear();
+        recovery.is_hopeless = false;
         let highest = recovery.answers.values().map(|answer| answer.epoch_state.highest()).max();
         let needless = recovery.serving.values().copied().max().flatten() >= highest;
         match outcome {
@@ -234,8 +287,12 @@ impl Replica {
             }
             _ if needless || cx.stale_disk.is_in_doubt(cx.now) => {}
             _ if cx.quarantine.as_ref().is_some_and(Quarantine::must_wait) => {}
-            RecoveryOutcome::NoGoodCopy => cx.count("no_good_replica"),
+            RecoveryOutcome::NoGoodCopy => {
+                cx.count("no_good_replica");
+                recovery.is_hopeless = true;
+            }
             RecoveryOutcome::Lead { leader, .. } if leader != cx.me.node => {
+                recovery.is_fetching = false;
                 cx.tell(leader, self.partition, Topic::StartRecovery);
             }
             RecoveryOutcome::Lead { number, loss_accepted, in_doubt, .. } => {
@@ -261,18 +318,22 @@ impl Replica {
         if history.is_complete() {
             return true;
         }
-        let sources = (!loss_accepted).then(|| self.offer_log(cx)).flatten();
-        let sources = sources.unwrap_or_else(|| cx.directory.members().keys().copied().collect());
-        if sources.is_empty() {
-            return false;
-        }
         let recovery = self.recovery.as_mut().expect("a recovery is under way");
-        let since = *recovery.fetching_since.get_or_insert(cx.now);
-        if loss_accepted && !self.receiver.is_under_way() && cx.now - since > EXPIRY + FAILOVER {
-            recovery.fetching_since = None;
-            self.drop_copy(cx);
-        } else {
+        if !recovery.has_rows_for(history.base()) && !self.receiver.is_under_way() {
+            recovery.seek_rows(cx, self.partition);
+            // Under that order every member has answered, so no disk can make use of this log.
+            if loss_accepted && recovery.is_hopeless {
+                cx.count("log_without_rows_dropped");
+                (recovery.is_hopeless, recovery.is_fetching) = (false, false);
+                self.drop_copy(cx);
+                return false;
+            }
+        }
+        let sources = self.offer_log(cx);
+        let sources = sources.unwrap_or_else(|| cx.directory.members().keys().copied().collect());
+        if !sources.is_empty() {
             cx.count("recovery_fetched_snapshot");
+            self.recovery.iter_mut().for_each(|it| it.is_fetching = true);
             self.request_snapshot_from(cx, &Vec::from_iter(sources));
         }
         false

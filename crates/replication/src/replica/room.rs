@@ -63,6 +63,21 @@ fn tell(cx: &mut Context, to: NodeId, partition: PartitionId, topic: RoomTopic) 
     }
 }
 
+/// The nodes that have lost their replicas' roles since the partition last had two complete ones.
+fn former_holders(cx: &Context, partition: PartitionId) -> impl Iterator<Item = NodeId> + use<> {
+    let (route, whole) = (cx.route(partition), cx.replicated(partition));
+    whole.copies().map(|it| it.node).filter(move |&it| !route.has_copy_on(it))
+}
+
+/// A former holder may even if it is being drained, since it could be the only node with room.
+fn may_substitute(cx: &Context, partition: PartitionId, node: NodeId) -> bool {
+    cx.suits(node, &[cx.me.node])
+        || former_holders(cx, partition).any(|it| it == node)
+            && cx.directory.state_of(node).is_present()
+            && !cx.is_restarting(node)
+            && cx.directory.are_apart(node, cx.me.node)
+}
+
 impl Replica {
     pub fn offer_rows(&self, cx: &mut Context, to: NodeId) {
         if self.history.as_ref().is_some_and(|it| it.is_complete()) {
@@ -80,7 +95,10 @@ impl Replica {
                     self.review_reservation(cx);
                 }
                 let is_led = self.following.is_some_and(|it| it.epoch.has_copy_on(cx.me.node));
-                if !is_led && !self.is_fetching() && self.reserve_rows(cx) {
+                // It catches up by the log, however full its node is.
+                let has_rows = cx.replicated(self.partition).has_copy_on(cx.me.node)
+                    && self.history.as_ref().is_some_and(|it| it.is_complete());
+                if !is_led && !self.is_fetching() && (has_rows || self.reserve_rows(cx)) {
                     tell(cx, from.node, self.partition, RoomTopic::Reserved);
                 }
             }
@@ -108,9 +126,8 @@ impl Replica {
 
     /// The node that the partition has failed over from, if that is still a member.
     fn former_holder(&self, cx: &Context) -> Option<NodeId> {
-        let (route, whole) = (cx.route(self.partition), cx.replicated(self.partition));
-        let is_member = |node| cx.directory.state_of(node) == MemberState::Active;
-        whole.copies().map(|it| it.node).find(|&it| !route.has_copy_on(it) && is_member(it))
+        former_holders(cx, self.partition)
+            .find(|&it| cx.directory.state_of(it) == MemberState::Active)
     }
 
     /// While a lost replica may return, taking new rows matters more than replacing it. Once none
@@ -201,18 +218,23 @@ impl Replica {
                 substitute,
             });
             self.offer_rows(cx, from.node);
-            if substitute.is_none() && !self.is_in_grace(cx) {
-                self.candidate(cx, from.node).into_iter().for_each(|it| self.offer_rows(cx, it));
+            if substitute.is_none()
+                && !self.is_in_grace(cx)
+                && let Some(candidate) = self.candidate(cx, from.node)
+            {
+                // A former holder may not have heard that it has lost its role.
+                cx.redirect(candidate, partition);
+                self.offer_rows(cx, candidate);
             }
         }
     }
 
     /// The former holder is asked most often: if it is back with an empty disk, it has room.
     fn candidate(&self, cx: &mut Context, backup: NodeId) -> Option<NodeId> {
-        let former = self.former_holder(cx).filter(|_| cx.rng.bool());
-        let start = cx.rng.usize(..);
-        let suits = |&node: &NodeId| node != backup && cx.suits(node, &[cx.me.node]);
-        former.into_iter().chain(cx.directory.members_from(start)).find(suits)
+        let (asks_former, start) = (cx.rng.bool(), cx.rng.usize(..));
+        let former = former_holders(cx, self.partition).filter(|_| asks_former);
+        let suits = |&node: &NodeId| node != backup && may_substitute(cx, self.partition, node);
+        former.chain(cx.directory.members_from(start)).find(suits)
     }
 
     pub(super) fn review_search(&mut self, cx: &mut Context) {
@@ -229,7 +251,7 @@ impl Replica {
             let since = cx.detector.watched_since(peer.node).unwrap_or(cx.now);
             cx.detector.is_failed(peer, since, cx.now)
                 || cx.excludes(peer.node)
-                || !cx.suits(peer.node, &[cx.me.node])
+                || !may_substitute(cx, self.partition, peer.node)
         });
     }
 

@@ -9,7 +9,7 @@ use super::primary::{Follower, Leader};
 use crate::context::Context;
 use crate::message::Message;
 use crate::timeouts::{EXPIRY, FAILOVER, FAILURE, LATE, REFRESH};
-use crate::{Epoch, Event, NodeId, PartitionId, Peer, Placement, Time};
+use crate::{Epoch, Event, NodeId, PartitionId, Peer, Placement, Time, roles_needed};
 
 /// A primary's progress towards another placement.
 #[derive(Default)]
@@ -76,14 +76,29 @@ impl Leader {
     fn readmit(&mut self, cx: &mut Context, peer: Peer) -> Option<Roles> {
         let (primary, now) = (self.epoch.primary, self.epoch.placement());
         self.teach(peer).then_some(())?;
-        let arbiter = choose_arbiter(cx, &[primary.node, peer.node], &[now.backup, now.arbiter])?;
-        Some(Roles { primary, backup: Some(peer), arbiter: Some(arbiter) })
+        let pair = [primary.node, peer.node];
+        // A backup that is about to leave is better as an arbiter than as the reason for having one replica.
+        let leaving = self.epoch.backup.filter(|it| {
+            !cx.suits(it.node, &[])
+                && pair.iter().all(|&other| cx.directory.are_apart(it.node, other))
+        });
+        let arbiter = choose_arbiter(cx, &pair, &[now.backup, now.arbiter]).or(leaving);
+        (arbiter.is_some() || roles_needed(cx.directory.members().values()) < 3).then_some(Roles {
+            primary,
+            backup: Some(peer),
+            arbiter,
+        })
     }
 
     /// Makes a node the learner, and returns whether it has caught up.
     fn teach(&mut self, peer: Peer) -> bool {
         self.learner.take_if(|learner| learner.peer != peer);
-        self.learner.get_or_insert_with(|| Follower::learner(peer)).is_caught_up(self.durable)
+        self.learner.get_or_insert_with(|| Follower::learner(peer));
+        self.has_learner_caught_up()
+    }
+
+    pub(super) fn has_learner_caught_up(&self) -> bool {
+        self.learner.as_ref().is_some_and(|it| it.is_caught_up(self.durable))
             && self.learner_lacks_no_file()
     }
 
@@ -273,7 +288,11 @@ impl Replica {
         if switchover.step.is_none() && cx.now >= switchover.backoff_until {
             let Epoch { primary, backup, .. } = leader.epoch;
             let rescue = lost_arbiter.zip(backup).and_then(|(lost, partner)| {
-                if cx.may_only_seem_silent(lost.node, partner.node) {
+                // A primary that hears neither would choose a node that is as deaf as itself, and
+                // its backup could then never fail over.
+                if !cx.detector.answers_without(partner, lost.node, cx.now)
+                    || cx.may_only_seem_silent(lost.node, partner.node)
+                {
                     return None;
                 }
                 let arbiter = choose_arbiter(cx, &[primary.node, partner.node], &[Some(lost.node)]);

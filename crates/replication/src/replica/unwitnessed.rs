@@ -87,6 +87,9 @@ impl Replica {
         // One that lost its partner along with its witness is still as that witness left it.
         let goes_on = durable != durable_then
             || self.epoch_state.permits(epoch.number) && !self.is_failed(cx, partner);
+        if !goes_on {
+            self.marking.lacking_since = Some((now, durable));
+        }
         // The machines of a cluster that loses power do not all end at once.
         let is_due = goes_on && now - since >= FAILOVER - REFRESH
             || cx.stale_disk.unwitnessed.own.contains_key(&partition)

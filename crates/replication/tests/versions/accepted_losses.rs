@@ -244,3 +244,71 @@ fn emptied_nodes_follow_an_order_however_often_they_have_restarted() {
     assert!(cluster.is_served_by(&[0, 1, 2]));
     assert_eq!(cluster.outvoted(), []);
 }
+
+impl Cluster {
+    /// One replica is away for a restart, and the other commits beside a new backup and then loses its disk.
+    /// Returns the ranks of those two. So the rows are on the first, and the commit is on the new backup.
+    fn with_rows_and_log_apart() -> (Cluster, [usize; 2]) {
+        let mut cluster = Cluster::of(&[RELEASE; 4]);
+        cluster.write(&[0; 4000], 1);
+        let [emptied, away] = cluster.primary_and_backup();
+        cluster.processes[away].node.plan_restart(Duration::from_secs(300)).unwrap();
+        cluster.run(Duration::from_secs(2));
+        cluster.write(b"real", 1);
+        cluster.processes[emptied].log.clear();
+        cluster.starts += 1 << Incarnation::START_BITS;
+        cluster.start(emptied, RELEASE).unwrap();
+        cluster.run_without(away, STEPS);
+        (cluster, [away, emptied])
+    }
+
+    /// For each node that reports the partition as stalled, whom it waits for.
+    fn awaited_by(&self, ranks: &[usize]) -> Vec<Vec<usize>> {
+        let copies = ranks.iter().flat_map(|&rank| self.processes[rank].node.status().copies);
+        let awaited =
+            copies.filter(|it| it.partition == PARTITION).filter_map(|it| match it.state {
+                CopyState::Stalled { missing } => Some(missing),
+                _ => None,
+            });
+        awaited.map(|it| it.into_iter().map(|node| self.rank_of(node)).collect()).collect()
+    }
+}
+
+#[test]
+fn a_log_that_waits_for_its_rows_names_the_node_that_has_them() {
+    let (mut cluster, [away, _]) = Cluster::with_rows_and_log_apart();
+    let mut named = 0;
+    for _ in 0..STEPS {
+        let awaited = cluster.awaited_by(&cluster.others(&[away]));
+        assert!(awaited.iter().all(|it| !it.is_empty()), "no good replica is left: {awaited:?}");
+        named += u32::from(awaited.contains(&vec![away]));
+        cluster.run_without(away, 1);
+    }
+    // Each attempt begins by asking the others again.
+    assert!(named > STEPS * 9 / 10, "{named}");
+}
+
+#[test]
+fn an_accepted_loss_keeps_a_log_however_long_its_rows_take() {
+    let (mut cluster, [away, emptied]) = Cluster::with_rows_and_log_apart();
+    cluster.give_up(&[emptied], &cluster.others(&[away]));
+    cluster.start(away, RELEASE).unwrap();
+    let sender = cluster.id(away);
+    cluster.run_losing(STEPS, |from, packet| from == sender && packet.bytes.len() > 512);
+    cluster.run(Duration::from_secs(20));
+    let primary = (0..4).find(|&rank| cluster.is_served_by(&[rank])).unwrap();
+    assert_eq!(cluster.value_at(primary), Some(&b"real"[..]));
+}
+
+#[test]
+fn a_log_whose_rows_are_all_gone_is_reported_and_can_be_given_up() {
+    let (mut cluster, [away, emptied]) = Cluster::with_rows_and_log_apart();
+    cluster.processes[away].log.clear();
+    cluster.starts += 1 << Incarnation::START_BITS;
+    cluster.start(away, RELEASE).unwrap();
+    cluster.run(Duration::from_secs(10));
+    assert!(cluster.awaited_by(&[0, 1, 2, 3]).contains(&vec![]));
+    cluster.give_up(&[emptied, away], &cluster.others(&[emptied, away]));
+    cluster.run_without_all(&[emptied, away], STEPS);
+    assert!(cluster.is_served_by(&cluster.others(&[emptied, away])));
+}

@@ -1,9 +1,10 @@
-//! A node that is to leave waits only for its own partitions.
+//! A node that is to leave waits only for its own partitions, and no fault leaves those with one replica.
 
 use std::time::Duration;
 
-use shardline_replication::{MemberState, PartitionId};
+use shardline_replication::{CopyState, MemberState, PartitionId};
 
+use super::rehearsals::RELEASE;
 use super::{Cluster, USUAL};
 
 const PARTITIONS: u32 = 32;
@@ -29,4 +30,45 @@ fn the_placement_driver_leaves_though_the_balancing_of_other_nodes_is_held_up() 
 
     cluster.busy.clear();
     cluster.settle();
+}
+
+impl Cluster {
+    fn drain(&mut self, rank: usize) {
+        let id = self.id(rank);
+        self.processes[rank].node.set_member_state(id, MemberState::Draining).unwrap();
+    }
+
+    fn complete_backups(&self) -> usize {
+        let copies = self.statuses().into_iter().flat_map(|it| it.copies);
+        copies.filter(|it| it.state == CopyState::Backup).count()
+    }
+}
+
+#[test]
+fn a_draining_node_is_taken_back_after_a_stall_if_no_other_has_room() {
+    let mut cluster = Cluster::filled_by(RELEASE, 4);
+    (0..4).for_each(|rank| cluster.set_capacity(rank, 6.8));
+    cluster.settle();
+    cluster.drain(3);
+    cluster.run(Duration::from_secs(5));
+    cluster.run_without(3, 200);
+    assert!(cluster.count("failover") > 0);
+    cluster.run(Duration::from_secs(5));
+    assert_eq!(cluster.complete_backups(), 12);
+
+    (0..3).for_each(|rank| cluster.set_capacity(rank, 10.0));
+    cluster.settle();
+}
+
+#[test]
+fn a_node_that_stalls_beside_a_drain_of_the_third_machine_is_taken_back() {
+    for stalled in 0..2 {
+        let mut cluster = Cluster::filled_by(RELEASE, 3);
+        cluster.drain(2);
+        cluster.run_without(stalled, 200);
+        assert!(cluster.count("failover") > 0);
+        cluster.run(Duration::from_secs(2));
+        assert_eq!(cluster.complete_backups(), 12);
+        cluster.settle();
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shardline_replication::timeouts::{FAILOVER, REFRESH};
-use shardline_replication::{NodeId, Packet, PartitionId, Peer, Status, Time};
+use shardline_replication::{CopyState, NodeId, Packet, PartitionId, Peer, Status, Time};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP};
@@ -182,4 +182,36 @@ fn a_request_for_rows_that_has_outlived_its_senders_role_gets_none() {
     crowded.run(FAILOVER + REFRESH);
     assert!(crowded.count("failover") > 0);
     assert_eq!(crowded.count("rows_copied_to_learner"), 0);
+}
+
+#[test]
+fn a_node_that_misses_a_cancel_learns_of_it_later() {
+    for (nodes, deaf) in [(3, 1), (3, 2), (4, 1), (4, 2), (4, 3)] {
+        let mut cluster = Cluster::filled_by(6, nodes);
+        cluster.processes[0].node.plan_restart(Duration::from_secs(3600)).unwrap();
+        cluster.run(Duration::from_secs(2));
+        cluster.processes[0].node.plan_restart(Duration::ZERO).unwrap();
+        cluster.run_without(deaf, 1000);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_node_that_returns_and_dies_is_not_waited_for_until_its_planned_grace_ends() {
+    let mut cluster = Cluster::filled_by(6, 4);
+    cluster.processes[0].node.plan_restart(Duration::from_secs(3600)).unwrap();
+    cluster.run(Duration::from_secs(2));
+    cluster.start(0, 6).unwrap();
+    // Its new start is listed, but no primary has taken it back.
+    let (returned, listed) = (cluster.id(0), cluster.processes[0].node.me().incarnation);
+    let is_listed = |cluster: &Cluster| {
+        let members = cluster.statuses().into_iter().skip(1).flat_map(|it| it.members);
+        members.into_iter().any(|it| it.profile.id() == returned && it.incarnation == listed)
+    };
+    while !is_listed(&cluster) {
+        cluster.step();
+    }
+    cluster.run_without(0, 6000);
+    let copies = cluster.statuses().into_iter().skip(1).flat_map(|it| it.copies);
+    assert_eq!(copies.filter(|it| it.state == CopyState::Backup).count(), 12);
 }

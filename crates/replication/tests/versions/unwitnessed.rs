@@ -272,3 +272,14 @@ fn either_replica_waits_for_a_partner_that_has_announced_its_end() {
         assert_eq!(node.last_marks().unwitnessed.len(), 4);
     }
 }
+
+/// The simulator's seed 805973152508 came upon this.
+#[test]
+fn a_time_in_which_nothing_could_commit_does_not_count_towards_a_mark() {
+    let mut cluster = Cluster::of(&[USUAL; 3]);
+    cluster.run_without_all(&[0, 1, 2], 400);
+    cluster.run_without(2, 60);
+    assert_eq!([0, 1].map(|rank| cluster.marks(rank)), [Marks::default(), Marks::default()]);
+    cluster.run_without(2, 140);
+    assert!([0, 1].into_iter().all(|rank| !cluster.marks(rank).unwitnessed.is_empty()));
+}

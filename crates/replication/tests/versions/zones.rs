@@ -167,3 +167,48 @@ fn a_partition_with_two_roles_on_one_machine_is_not_whole() {
     }
     assert_ne!(Status::problems(&statuses), Vec::<String>::new());
 }
+
+/// Pongs arrive a little apart, so the zone misses some peers before others.
+#[test]
+fn a_zone_that_cannot_hear_loses_all_its_partitions() {
+    for first in [[1, 4], [2, 5]] {
+        for phase in 0..20 {
+            let mut cluster = Cluster::default();
+            (0..6).for_each(|rank| cluster.start(rank, 4).unwrap());
+            cluster.processes[0].node.bootstrap(PARTITIONS).unwrap();
+            cluster.run(Duration::from_secs(2));
+            (0..6).for_each(|rank| cluster.start_in_zone(rank));
+            cluster.run(Duration::from_secs(10) + phase * STEP);
+            assert_eq!(Status::problems(&cluster.statuses()), Vec::<String>::new());
+            let (deaf, first) = ([0, 3].map(|it| cluster.id(it)), first.map(|it| cluster.id(it)));
+            cluster.run_losing(20, |from, it| deaf.contains(&it.to) && first.contains(&from));
+            cluster.run_losing(600, |from, it| deaf.contains(&it.to) && !deaf.contains(&from));
+            for partition in (0..PARTITIONS).map(PartitionId) {
+                let leads = |&rank: &usize| cluster.processes[rank].node.term(partition).is_some();
+                let primary = [1, 2, 4, 5].into_iter().find(leads).expect("it has failed over");
+                let epoch = cluster.processes[primary].node.route(partition);
+                assert!(epoch.copies().all(|it| !deaf.contains(&it.node)), "{epoch:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_machine_that_has_no_room_for_rows_is_still_made_the_arbiter() {
+    let mut cluster = Cluster::filled(2);
+    cluster.start(2, 4).unwrap();
+    cluster.set_capacity(2, 2.5);
+    cluster.settle();
+    assert_eq!(cluster.roles(2), PARTITIONS as usize);
+}
+
+#[test]
+fn a_backup_goes_to_whichever_new_machine_has_room() {
+    let mut cluster = Cluster::filled(1);
+    for (rank, capacity) in [(1, 0.5), (2, 20.0)] {
+        cluster.start(rank, 4).unwrap();
+        cluster.set_capacity(rank, capacity);
+    }
+    cluster.settle();
+    assert_eq!(cluster.held(2), u64::from(PARTITIONS));
+}

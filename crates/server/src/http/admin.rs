@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_replication::timeouts::TICK;
-use shardline_replication::{MemberState, NodeId, Refusal, Status};
+use shardline_replication::{MemberState, NodeId, PartitionId, Refusal, Status, Wait};
 use signal_hook::consts::SIGTERM;
 
 use super::add_counts;
@@ -21,6 +21,25 @@ pub const RESILIENCE: &str = "/admin/resilience";
 pub const HEALTH: &str = "/admin/health";
 pub const ORDER: &str = "/admin/order";
 pub const MAX_PARTITIONS: u32 = 1 << 16;
+
+/// A status as it is sent. A node of an earlier release gives no waits.
+#[derive(Deserialize, Serialize)]
+pub struct StatusReply {
+    #[serde(flatten)]
+    status: Status,
+    #[serde(default)]
+    waits: Vec<(PartitionId, Wait)>,
+}
+
+impl StatusReply {
+    fn of(mut status: Status) -> Json<StatusReply> {
+        Json(StatusReply { waits: std::mem::take(&mut status.waits), status })
+    }
+
+    pub fn into_status(self) -> Status {
+        Status { waits: self.waits, ..self.status }
+    }
+}
 
 /// Something that an operator tells one node to do.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -58,10 +77,10 @@ pub fn routes() -> Router<Handle> {
         Json(node.gather(|shard| shard.node().counts(), add_counts).await)
     };
     Router::new()
-        .route(STATUS, get(async |State(node): State<Handle>| Json(node.status().await)))
+        .route(STATUS, get(async |State(node): State<Handle>| StatusReply::of(node.status().await)))
         .route(
             BRIEF_STATUS,
-            get(async |State(node): State<Handle>| Json(abridge(node.status().await))),
+            get(async |State(node): State<Handle>| StatusReply::of(abridge(node.status().await))),
         )
         .route(HEALTH, get(async |State(node)| Json(Facts::gather(&node).await.health())))
         .route(RESILIENCE, get(resilience))

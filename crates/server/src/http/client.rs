@@ -13,7 +13,7 @@ use ureq::typestate::WithBody;
 use ureq::{Agent, Body, RequestBuilder};
 
 use crate::certs::{self, OperatorCredentials};
-use crate::http::admin::{self, Order};
+use crate::http::admin::{self, Order, StatusReply};
 
 /// A node that takes longer is counted as down, this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -57,11 +57,11 @@ impl Api {
 
     /// It lists no member but the node itself.
     pub fn status(&self, address: &str) -> Result<Status> {
-        self.get(address, admin::BRIEF_STATUS)
+        self.get(address, admin::BRIEF_STATUS).map(StatusReply::into_status)
     }
 
     pub fn status_with_members(&self, address: &str) -> Result<Status> {
-        self.get(address, admin::STATUS)
+        self.get(address, admin::STATUS).map(StatusReply::into_status)
     }
 
     pub fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T> {

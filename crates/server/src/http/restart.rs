@@ -10,7 +10,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use shardline_replication::Refusal;
-use shardline_replication::timeouts::LONGEST_RESTART;
+use shardline_replication::timeouts::{LONGEST_RESTART, REFRESH};
 
 use crate::node::{Handle, restoring};
 use crate::text::count;
@@ -18,6 +18,10 @@ use crate::text::count;
 pub const PATH: &str = "/admin/restart";
 pub const LEASE_PATH: &str = "/admin/restart/lease";
 pub const PROGRAM_PATH: &str = "/admin/restart/program";
+/// How long a node takes to tell its partners of a grace, even if a message is lost.
+pub const ANNOUNCING: Duration = REFRESH.saturating_mul(2);
+/// An order that moves the deadline by less than this is not logged.
+const RENEWAL: Duration = Duration::from_secs(5);
 
 /// See [`shardline_replication::Replication::lease_restarts`].
 #[derive(Deserialize, Serialize)]
@@ -80,15 +84,23 @@ async fn obey(
             return Err(Refusal::OtherRestart);
         }
         server.restarted_by.set(command);
-        if is_restarting == grace.is_zero() {
-            tracing::info!(is_called_off = grace.is_zero(), "an operator's order to restart");
+        let is_renewal = node.planned_restart().is_none_or(|left| grace.abs_diff(left) < RENEWAL);
+        if is_restarting == grace.is_zero() || !is_renewal {
+            tracing::info!(
+                ?grace,
+                is_called_off = grace.is_zero(),
+                "an operator's order to restart"
+            );
         }
         node.plan_restart(grace)
     });
     plan.await.map_err(refuse)?;
     node.close_sessions_for(if stage >= Stage::CloseSessions { grace } else { Duration::ZERO });
     if let Some(program) = program {
-        super::after_reply(move || restoring::start_as(&program));
+        super::after_reply(move || {
+            std::thread::sleep(ANNOUNCING);
+            restoring::start_as(&program)
+        });
     }
 
     let status = node.status().await;
@@ -103,12 +115,27 @@ async fn obey(
     Ok(obstacle)
 }
 
-/// The file at the path that this process was started from, which an upgrade may have replaced.
+/// The path that this process was started by. Its file may have been replaced or moved since, and
+/// its links may lead elsewhere.
+fn program_path() -> std::io::Result<PathBuf> {
+    let given = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    if given.components().count() > 1 {
+        return Ok(given);
+    }
+    let folders = std::env::var_os("PATH").unwrap_or_default();
+    let mut paths = std::env::split_paths(&folders).map(|folder| folder.join(&given));
+    if let Some(path) = paths.find(|path| path.is_file()) {
+        return Ok(path);
+    }
+    // A supervisor may give a process any name.
+    let running = std::env::current_exe()?;
+    let replaced = running.to_str().and_then(|it| it.strip_suffix(" (deleted)"));
+    Ok(replaced.map_or(running.clone(), PathBuf::from))
+}
+
 /// It is run once, since a node that has replaced itself with a broken file cannot go back.
 async fn installed_program() -> Result<PathBuf, Refused> {
-    let running = std::env::current_exe().map_err(refuse)?;
-    let replaced = running.to_str().and_then(|it| it.strip_suffix(" (deleted)"));
-    let path = replaced.map_or(running.clone(), PathBuf::from);
+    let path = program_path().map_err(refuse)?;
     let try_out = move || match Command::new(&path).arg("--version").output() {
         Ok(output) if output.stdout.starts_with(b"shardline ") => Ok(path),
         Ok(output) => Err(format!("cannot run {}: no version, {}", path.display(), output.status)),

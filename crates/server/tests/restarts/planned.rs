@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -231,4 +232,36 @@ fn a_program_that_cannot_run_calls_the_restart_off_before_the_handover() {
     std::fs::write(&program, "half of a download").unwrap();
     is_refused(&["--node", "1"], "cannot run");
     is_refused(&[], "--node");
+}
+
+#[test]
+fn a_node_restarts_by_the_path_that_started_it_though_its_file_has_moved() {
+    let home = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (program, trace) = (home.path().join("shardline"), home.path().join("trace"));
+    std::fs::hard_link(PROGRAM, &program).unwrap();
+    let cluster = Cluster::start_by(&program, 3, &[]);
+    std::fs::rename(&program, home.path().join("shardline.old")).unwrap();
+    let script = format!("#!/bin/sh\necho $1 >> {trace:?}\nexec {PROGRAM:?} \"$@\"\n");
+    std::fs::write(&program, script).unwrap();
+    std::fs::set_permissions(&program, std::fs::Permissions::from_mode(0o755)).unwrap();
+
+    let address = format!("127.0.0.1:{}", cluster.http_port(0));
+    let restart = ["cluster", "restart", "--address", &address, "--notice", "0", "--node", "1"];
+    let said = succeed(shardline().args(restart));
+    assert!(said.contains("node-1 runs release"), "{said}");
+    assert!(std::fs::read_to_string(trace).unwrap().ends_with("node\n"));
+}
+
+/// The command is killed as soon as the node has a grace that outlasts its lease.
+#[test]
+fn a_node_that_has_been_given_its_full_grace_restarts_without_the_command() {
+    let cluster = Cluster::start(3);
+    let address = format!("127.0.0.1:{}", cluster.http_port(0));
+    let restart = ["cluster", "restart", "--address", &address, "--notice", "0", "--node", "1"];
+    let mut command = shardline().args(restart).spawn().unwrap();
+    eventually("the full grace is given", || cluster.messages(1).contains("grace=300s"));
+    command.kill().unwrap();
+    command.wait().unwrap();
+    eventually("it restarts", || cluster.messages(1).matches("listening").count() == 2);
+    cluster.wait();
 }

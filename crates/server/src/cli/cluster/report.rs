@@ -130,6 +130,7 @@ fn row(
     for copy in status.iter().flat_map(|status| &status.copies) {
         bytes += copy.bytes;
         match copy.state {
+            CopyState::Changing if copy.placement.primary != member.profile.id() => {}
             CopyState::Primary
             | CopyState::Copying { .. }
             | CopyState::Changing

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use shardline_replication::timeouts::{LONGEST_RESTART, REFRESH};
-use shardline_replication::{CopyState, MemberState, NodeId, Placement};
+use shardline_replication::timeouts::LONGEST_RESTART;
+use shardline_replication::{CopyState, MemberState, NodeId, Placement, Status};
 
 use super::lifecycle::{self, local_index};
 use super::local;
@@ -14,7 +14,7 @@ use super::progress::Deadline;
 use super::survey::Survey;
 use super::target::{Selection, Target, seconds};
 use crate::http::client::for_all;
-use crate::http::restart::{LEASE_PATH, Lease, Order, PATH, PROGRAM_PATH, Stage};
+use crate::http::restart::{ANNOUNCING, LEASE_PATH, Lease, Order, PATH, PROGRAM_PATH, Stage};
 
 /// If the command is interrupted before the nodes are ready, they go back to work after this long.
 const LEASE: Duration = Duration::from_secs(15);
@@ -97,21 +97,22 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
     if executes {
         nodes.post(PROGRAM_PATH, &()).context("nothing was restarted")?;
     }
-    let mut prepared = nodes.prepare(args, &names, &turn);
-    if prepared.is_ok() && executes {
-        prepared = nodes.order(Stage::Execute, args.grace).map(drop);
-    }
+    // The full grace outlasts this command, so nothing that could be interrupted follows it closely.
+    let last = if executes { Stage::Execute } else { Stage::CloseSessions };
+    let prepared =
+        nodes.prepare(args, &names, &turn).and_then(|()| nodes.order(last, args.grace).map(drop));
     if prepared.is_err() {
         // One that cannot be reached goes back to work when its last order runs out.
         _ = nodes.order(Stage::HandOver, Duration::ZERO);
         return prepared.context("the restart is called off");
     }
-    drop(turn);
     if args.prepare {
         let grace = args.grace.as_secs();
         println!("Ready to stop: {listed}. Start each again within {grace} s, and no rows move.");
+        std::thread::sleep(ANNOUNCING);
         return Ok(());
     }
+    drop(turn);
     if let Some(local) = &target.local {
         let indexes = names.iter().map(|name| local_index(local, name));
         let indexes = indexes.collect::<Result<BTreeSet<_>>>()?;
@@ -124,6 +125,10 @@ pub fn restart(target: Target, args: &Args) -> Result<()> {
         away.map(|name| format!("{name} is not back")).chain(now.until_whole()).collect()
     })?;
     println!("Restarted {listed}. The cluster is whole.");
+    let survey = target.survey();
+    for Status { profile, .. } in names.iter().filter_map(|name| survey.answer_of(name)) {
+        println!("{} runs release {}.", profile.name, profile.release.name);
+    }
     Ok(())
 }
 
@@ -219,11 +224,7 @@ impl Nodes<'_> {
             }
             Ok(obstacles)
         })?;
-        turn.keep_for(LEASE)?;
-        self.order(Stage::CloseSessions, args.grace)?;
-        // The nodes now tell their partners of the full grace.
-        std::thread::sleep(2 * REFRESH);
-        Ok(())
+        turn.keep_for(LEASE)
     }
 }
 

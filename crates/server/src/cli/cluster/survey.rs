@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use shardline_replication::{
-    CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId, Status,
+    CopyState, CopyStatus, Member, MemberState, NodeId, PartitionId, Status, Wait,
 };
 
 use crate::http::client::{Api, for_all};
@@ -155,10 +155,7 @@ impl Survey {
         if self.answers.is_empty() {
             return self.silences();
         }
-        let outside = self.answers.iter().filter(|status| status.partition_count == 0);
-        let mut obstacles: Vec<_> =
-            outside.map(|status| format!("{} is in no cluster", status.profile.name)).collect();
-
+        let mut obstacles = self.outsiders();
         let serves = |copy: &&CopyStatus| {
             matches!(copy.state, CopyState::Primary | CopyState::Copying { .. })
         };
@@ -171,9 +168,16 @@ impl Survey {
         obstacles
     }
 
+    fn outsiders(&self) -> Vec<String> {
+        let outside = self.answers.iter().filter(|status| status.partition_count == 0);
+        outside.map(|status| format!("{} is in no cluster", status.profile.name)).collect()
+    }
+
     /// What stalled partitions need that may take an operator.
     fn awaited(&self) -> Vec<String> {
-        let (missing, without_copy) = stalls(self.copies().map(|it| (it.partition, &it.state)));
+        let running = BTreeSet::from_iter(self.answers.iter().map(|it| it.profile.id()));
+        let Stalls { missing, without_copy, recovering } =
+            Stalls::of(self.copies().map(|it| (it.partition, &it.state)), &running);
         let down = self.members.keys().filter(|name| !self.reached_at.contains_key(*name));
         let mut needs: Vec<_> = down
             .filter(|name| missing.contains(&NodeId::named(name)))
@@ -189,11 +193,13 @@ impl Survey {
                 needs.push(format!("{name} may have an old or copied directory: see its messages"));
             }
         }
-        if !without_copy.is_empty() {
+        if without_copy > 0 {
             needs.push(format!(
-                "{} partitions have found no good replica: see their nodes' messages",
-                without_copy.len()
+                "{without_copy} partitions have found no good replica: see their nodes' messages"
             ));
+        }
+        if recovering > 0 {
+            needs.push(format!("{recovering} partitions are recovering, among nodes that all run"));
         }
         needs
     }
@@ -205,15 +211,26 @@ impl Survey {
             Some(0) => self.until_calm(),
             Some(moves) => {
                 let moves = format!("{moves} partitions have yet to move");
-                [moves].into_iter().chain(self.copying()).collect()
+                [vec![moves], self.reasons()].concat()
             }
         }
     }
 
-    /// The goal: every partition serves, no rows are being copied, and all nodes know the same.
+    /// Why partitions are not whole, or have yet to move.
+    fn reasons(&self) -> Vec<String> {
+        [Status::delays(&self.answers), Vec::from_iter(self.copying()), self.awaited()].concat()
+    }
+
+    /// The goal: every partition is safe, no rows are being copied, and all nodes know the same.
     fn until_calm(&self) -> Vec<String> {
-        let mut obstacles = self.until_serving(&mut BTreeSet::new());
-        obstacles.extend(self.copying());
+        if self.answers.is_empty() {
+            return self.silences();
+        }
+        let mut obstacles = self.outsiders();
+        obstacles.extend(Status::exposure(&self.answers));
+        if !obstacles.is_empty() || self.copying().is_some() {
+            obstacles.extend(self.reasons());
+        }
         let digests: BTreeSet<_> = self.answers.iter().map(|s| s.directory_digest).collect();
         if obstacles.is_empty() && (digests.len() > 1 || digests.contains(&None)) {
             obstacles.push("some nodes have yet to learn where the partitions are".into());
@@ -224,7 +241,9 @@ impl Survey {
     fn copying(&self) -> Option<String> {
         let (mut copying, mut sent) = (0, 0);
         let waiting = self.copies().filter(|it| matches!(it.state, CopyState::WaitsForRoom { .. }));
-        let waiting = BTreeSet::from_iter(waiting.map(|it| it.partition));
+        let waits = self.answers.iter().flat_map(|status| &status.waits);
+        let withheld = waits.filter(|it| matches!(it.1, Wait::Return(_))).map(|it| it.0);
+        let waiting = BTreeSet::from_iter(waiting.map(|it| it.partition).chain(withheld));
         for copy in self.copies().filter(|it| !waiting.contains(&it.partition)) {
             if let CopyState::Copying { sent_bytes, .. } = copy.state {
                 (copying, sent) = (copying + 1, sent + sent_bytes);
@@ -279,7 +298,7 @@ impl Survey {
         Vec::new()
     }
 
-    /// The goal: no partition has a role on this node.
+    /// The goal: every partition is safe without this node.
     pub fn until_unused(&self, name: &str) -> Vec<String> {
         let id = Some(NodeId::named(name));
         let in_use = self
@@ -297,39 +316,121 @@ impl Survey {
             }
             0 => self.until_calm(),
             count => {
-                let in_use = format!("{count} partitions still use {name}");
-                [in_use].into_iter().chain(self.copying()).chain(self.awaited()).collect()
+                [vec![format!("{count} partitions still use {name}")], self.reasons()].concat()
             }
         }
     }
 }
 
-/// The nodes that partitions wait for, and the partitions that wait for none. Only a recovery's
-/// leader calls the roll, so a partition's other copies may know of nobody who is missing.
-fn stalls<'a>(
-    copies: impl Iterator<Item = (PartitionId, &'a CopyState)>,
-) -> (BTreeSet<NodeId>, BTreeSet<PartitionId>) {
-    let mut stalled = BTreeMap::<_, BTreeSet<NodeId>>::new();
-    for (partition, state) in copies {
-        if let CopyState::Stalled { missing } = state {
-            stalled.entry(partition).or_default().extend(missing);
+/// The partitions that do not serve, by what all their copies say together.
+#[derive(Debug, Default, PartialEq)]
+struct Stalls {
+    /// The nodes that they wait for.
+    missing: BTreeSet<NodeId>,
+    without_copy: usize,
+    /// Those that wait only for nodes that run.
+    recovering: usize,
+}
+
+impl Stalls {
+    /// A copy may be behind its partition's primary, or not know whom the recovery's leader waits for.
+    fn of<'a>(
+        copies: impl Iterator<Item = (PartitionId, &'a CopyState)>,
+        running: &BTreeSet<NodeId>,
+    ) -> Stalls {
+        let (mut stalled, mut serving) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (partition, state) in copies {
+            match state {
+                CopyState::Stalled { missing } => {
+                    stalled.entry(partition).or_default().push(missing)
+                }
+                CopyState::Primary | CopyState::Copying { .. } => _ = serving.insert(partition),
+                _ => {}
+            }
         }
+        let mut stalls = Stalls::default();
+        for (partition, reports) in stalled {
+            let missing = || reports.iter().copied().flatten();
+            stalls.missing.extend(missing());
+            if !serving.contains(&partition) && missing().all(|node| running.contains(node)) {
+                match reports.iter().any(|missing| missing.is_empty()) {
+                    true => stalls.without_copy += 1,
+                    false => stalls.recovering += 1,
+                }
+            }
+        }
+        stalls
     }
-    let missing = stalled.values().flatten().copied().collect();
-    stalled.retain(|_, missing| missing.is_empty());
-    (missing, stalled.into_keys().collect())
 }
 
 #[cfg(test)]
 mod tests {
+    use shardline_replication::{ClusterId, ClusterVersion, EpochNumber, Placement, Profile};
+
     use super::*;
 
+    /// One partition is on a, b and c. Node d has been drained.
+    fn survey_of(primary: CopyState, backup: CopyState) -> Survey {
+        let members = ["a", "b", "c", "d"].map(|name| Member {
+            version: 1,
+            state: if name == "d" { MemberState::Draining } else { MemberState::Active },
+            incarnation: Default::default(),
+            profile: Profile { name: name.into(), machine: name.into(), ..Profile::default() },
+        });
+        let [a, b, c, _] = members.each_ref().map(|it| it.profile.id());
+        let copy = |state| CopyStatus {
+            partition: PartitionId(0),
+            epoch: EpochNumber(2),
+            placement: Placement { primary: a, backup: Some(b), arbiter: Some(c) },
+            state,
+            bytes: 0,
+            load: 0,
+            durable: None,
+            witnessed: None,
+        };
+        let states = [Some(primary), Some(backup), None, Some(CopyState::Retired)];
+        let answers = members.iter().zip(states).map(|(member, state)| Status {
+            profile: member.profile.clone(),
+            cluster: Some(ClusterId(1)),
+            version: ClusterVersion::LATEST,
+            partition_count: 1,
+            members: members.to_vec(),
+            directory_digest: Some(1),
+            copies: Vec::from_iter(state.map(copy)),
+            moves_wanted: Some(0),
+            waits: Vec::new(),
+        });
+        Survey { answers: answers.collect(), ..Survey::default() }
+    }
+
     #[test]
-    fn a_partition_whose_leader_waits_for_a_node_is_not_reported_as_lost() {
-        let away = NodeId::named("away");
-        let [waits, idle] = [vec![away], vec![]].map(|missing| CopyState::Stalled { missing });
-        let copies = [(0, &idle), (0, &waits), (1, &idle), (1, &idle)];
-        let found = stalls(copies.into_iter().map(|(id, state)| (PartitionId(id), state)));
-        assert_eq!(found, ([away].into(), [PartitionId(1)].into()));
+    fn no_command_succeeds_while_a_rebuild_waits_and_each_says_why() {
+        let obstacles = |it: &Survey| [it.until_unused("d"), it.until_balanced(), it.until_whole()];
+        let whole = survey_of(CopyState::Primary, CopyState::Backup);
+        assert_eq!(obstacles(&whole).concat(), Vec::<String>::new());
+
+        let copying = CopyState::Copying { to: NodeId::named("b"), sent_bytes: 0 };
+        let full = survey_of(copying.clone(), CopyState::WaitsForRoom { bytes: 1 });
+        let mut in_grace = survey_of(copying, CopyState::Learning);
+        in_grace.answers[0].waits.push((PartitionId(0), Wait::Return(NodeId::named("d"))));
+        for (survey, reason) in [(full, "b has no room"), (in_grace, "d is expected back")] {
+            for said in obstacles(&survey).map(|lines| lines.join("; ")) {
+                assert!(said.contains(reason) && !said.contains("0 B sent"), "{said}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_partition_that_serves_or_waits_for_a_node_is_not_reported_as_lost() {
+        let [away, up] = ["away", "up"].map(NodeId::named);
+        let [waits, follows, idle] =
+            [vec![away], vec![up], vec![]].map(|missing| CopyState::Stalled { missing });
+        let others = [&waits, &idle, &follows, &CopyState::Primary];
+        let found = others.map(|other| {
+            let copies = [&idle, other].map(|state| (PartitionId(0), state));
+            let Stalls { missing, without_copy, .. } = Stalls::of(copies.into_iter(), &[up].into());
+            (missing.contains(&away), without_copy)
+        });
+        assert_eq!(found, [(true, 0), (false, 1), (false, 1), (false, 0)]);
     }
 }

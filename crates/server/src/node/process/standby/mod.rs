@@ -287,6 +287,7 @@ impl Standby {
             directory_digest: Some(self.plan.cluster.0),
             copies: Vec::new(),
             moves_wanted: None,
+            waits: Vec::new(),
         }
     }
 

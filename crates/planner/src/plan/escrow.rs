@@ -223,8 +223,10 @@ fn as_limit(condition: &Expr, is_guard: bool, is_fixed: &impl Fn(&Expr) -> bool)
 
 fn as_sum(expr: &Expr, is_fixed: &impl Fn(&Expr) -> bool) -> Option<Sum> {
     let (function, sides) = match expr {
-        Expr::Column(column) => return Some(Sum { column: *column, steps: Vec::new() }),
-        // A counter that is NULL gets no escrow lock, so the other choices never count.
+        Expr::Column(column) if !is_fixed(expr) => {
+            return Some(Sum { column: *column, steps: Vec::new() });
+        }
+        // A changed counter that is NULL gets no escrow lock, so the other choices never count.
         Expr::Apply(Op::Coalesce, choices) if choices[0].as_column().is_some() => {
             return as_sum(&choices[0], is_fixed);
         }

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use rustls::pki_types::CertificateDer;
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use shardline_postgres::{Abilities, LoginRules, Rules};
 use tracing::{error, info, warn};
 
+use super::client_verifier::ClientVerifier;
 use super::reload::Hangups;
-use super::{AUTHORITY, parse, provider, read_certificates, read_file, read_pem, roots_of};
+use super::{AUTHORITY, parse, read_certificates, read_file, read_pem};
 
 pub type CurrentRules = Arc<dyn Fn() -> Arc<LoginRules> + Send + Sync>;
 
@@ -68,13 +68,6 @@ impl RuleFiles {
                 path.display()
             );
         }
-        let revocations = self.revocations.as_deref().map(read_pem).transpose()?;
-        WebPkiClientVerifier::builder_with_provider(roots_of(&authorities)?, provider())
-            .with_crls(revocations.unwrap_or_default())
-            .enforce_revocation_expiration()
-            // The rules say who needs one.
-            .allow_unauthenticated()
-            .build()
-            .context("could not load the lists of revoked certificates")
+        Ok(Arc::new(ClientVerifier::new(authorities, self.revocations.as_deref())?))
     }
 }

@@ -5,6 +5,7 @@
 //! Nodes trust each other fully, so they share one
 //! certificate, and a node that is added needs no more than a copy of the files.
 
+mod client_verifier;
 mod issue;
 mod login_rules;
 mod peer_verifier;

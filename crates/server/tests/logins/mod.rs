@@ -2,6 +2,7 @@
 
 mod lockout;
 mod proxies;
+mod revocation;
 mod rules;
 
 use std::fs;
@@ -19,6 +20,14 @@ use crate::harness::{Cluster, eventually, shardline, succeed};
 fn audit_log(cluster: &Cluster, node: u16) -> String {
     let files = fs::read_dir(cluster.node_dir(node).join("audit")).unwrap();
     files.map(|it| fs::read_to_string(it.unwrap().path()).unwrap()).collect()
+}
+
+fn authority_named(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    params
 }
 
 /// A node's files, and its clients'.
@@ -42,10 +51,7 @@ impl Files {
 
     /// Makes `NAME.pem`.
     fn authority(&self, name: &str) -> CertifiedIssuer<'static, KeyPair> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, name);
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let params = authority_named(name);
         let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
         self.write(&format!("{name}.pem"), &authority.pem());
         authority

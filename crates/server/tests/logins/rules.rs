@@ -5,12 +5,11 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::process::{Command, Stdio};
 
-use rcgen::{
-    CertificateRevocationListParams, DnType, KeyIdMethod, RevokedCertParams, date_time_ymd,
-};
+use rcgen::{DnType, date_time_ymd};
 use shardline_oracle::Reference;
 
 use super::Files;
+use super::revocation::list;
 use crate::harness::{Cluster, ask, eventually, fail, shardline, succeed};
 use crate::wire::{Wire, with_length};
 
@@ -189,23 +188,7 @@ fn only_a_good_certificate_of_the_clients_authority_is_believed() {
         it.distinguished_name.push(DnType::CommonName, "gate\0.example.com");
     });
     files.certify("forged", &files.authority("forgers"), |_| {});
-    let revoke = |serials: &[u64]| {
-        let revoked = serials.iter().map(|&serial| RevokedCertParams {
-            serial_number: serial.into(),
-            revocation_time: date_time_ymd(2020, 1, 1),
-            reason_code: None,
-            invalidity_date: None,
-        });
-        let list = CertificateRevocationListParams {
-            this_update: date_time_ymd(2020, 1, 1),
-            next_update: date_time_ymd(4000, 1, 1),
-            crl_number: 1.into(),
-            issuing_distribution_point: None,
-            revoked_certs: revoked.collect(),
-            key_identifier_method: KeyIdMethod::Sha256,
-        };
-        files.write("crl.pem", &list.signed_by(&authority).unwrap().pem().unwrap());
-    };
+    let revoke = |serials: &[u64]| files.write("crl.pem", &list(&authority, 2020, serials));
     revoke(&[]);
     let cluster =
         files.start(&[("--ssl-ca-file", "clients.pem"), ("--ssl-crl-file", "crl.pem")], &[]);

@@ -387,7 +387,8 @@ impl Run {
         let id = match self.txn.recall(TRANSACTION_COUNTER) {
             Some(id) => id,
             None => {
-                let count = self.txn.draw(TRANSACTION_COUNTER, &mut Drawer::default(), 0).await?;
+                let count =
+                    self.txn.draw(TRANSACTION_COUNTER, &mut Drawer::out_of_turn(), 0).await?;
                 count as i64 + FIRST_TRANSACTION_ID
             }
         };

@@ -356,7 +356,6 @@ fn additions_that_are_followed_by_a_serial_id_commit_in_groups() {
     let debit = "UPDATE tallies SET total = total - 1 WHERE id = 2 + me";
     for body in [credit.to_string(), format!("{debit}; {credit}")] {
         let rate = commits_a_round_trip(&format!("{body}; INSERT INTO drawn DEFAULT VALUES"));
-        eprintln!("RATE {rate} {body}");
         assert!(rate > 5.0, "{rate} for {body}");
     }
 }

@@ -19,16 +19,15 @@ use shardline_store::{Lookups, PlannedLookups};
 use smallvec::SmallVec;
 
 use super::clock::Readings;
+use super::new_locks::Review;
+use super::turns::Turns;
 use crate::ids::{AttemptId, Key};
-use crate::locks::{LockMode, Target};
+use crate::locks::Target;
 use crate::message::Op;
-use crate::{Abort, FIRST_ENGINE_SPACE, Mode, Txn};
+use crate::{Abort, Mode, Txn};
 
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const MOST_REMEMBERED: usize = 1024;
-/// An upgrade goes over all of a branch's locks until it has more than this. From then on the branch
-/// lists its new ones, or a loop that upgrades in each round would take quadratic time.
-const FEW_LOCKS: usize = 32;
 
 /// A partition's rows whose escrow locks have lately been upgraded, and when each was last needed so.
 #[derive(Default)]
@@ -39,7 +38,7 @@ impl UpgradedKeys {
         self.0.get(key).is_some_and(|&at| now - at < REMEMBERED_FOR)
     }
 
-    fn note(&mut self, key: &Key, was_escrow: bool, now: Time) {
+    pub(super) fn note(&mut self, key: &Key, was_escrow: bool, now: Time) {
         if let Some(at) = self.0.get_mut(key) {
             *at = now;
         } else if was_escrow {
@@ -53,24 +52,31 @@ impl UpgradedKeys {
     }
 }
 
-/// It is sent as an `Op::Lock` of nothing, in a mode that no such op has otherwise. Release 0.3 ignores
-/// that, so ledgers are in order as soon as draws are, without a wait for the cluster version.
+/// It is sent as an `Op::Lock` of nothing, in a mode that no such op has otherwise. A release that does not
+/// know the mode ignores that, so it needs no wait for the cluster version.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Upgrade {
     BeforeDraw,
     AfterDraw,
+    /// Only as far as [`super::turns`].
+    Turns,
 }
 
 impl Upgrade {
     pub fn of(targets: &[Target], mode: Mode) -> Option<Upgrade> {
-        let all = [Upgrade::BeforeDraw, Upgrade::AfterDraw];
+        let all = [Upgrade::BeforeDraw, Upgrade::AfterDraw, Upgrade::Turns];
         all.into_iter().find(|it| targets.is_empty() && it.mode() == mode)
+    }
+
+    pub fn op(self, timeout: Option<Duration>) -> Op {
+        Op::Lock(Vec::new(), self.mode(), timeout)
     }
 
     fn mode(self) -> Mode {
         match self {
             Upgrade::BeforeDraw => Mode::KeyShare,
             Upgrade::AfterDraw => Mode::Escrow,
+            Upgrade::Turns => Mode::Exists,
         }
     }
 }
@@ -104,6 +110,7 @@ pub(super) struct Exclusion {
     has_searched_numbered: Cell<bool>,
     lookups: RefCell<Lookups>,
     pub readings: Readings,
+    pub turns: Turns,
     /// How many ops each participant had been given by its last upgrade.
     done: RefCell<FxHashMap<PartitionId, (AttemptId, u32)>>,
 }
@@ -112,6 +119,7 @@ impl Txn {
     /// Says that the job may take escrow locks, here or in a job that it sends on.
     pub fn expect_additions(&self) {
         self.progress.exclusion.may_add.set(true);
+        self.progress.exclusion.turns.expect_additions();
     }
 
     /// Says that the job may store a number in this table.
@@ -162,7 +170,9 @@ impl Txn {
 
     /// Before a job's answer, be that an error.
     pub async fn validate_searches(&self) -> Result<(), Abort> {
-        let Exclusion { written, searched, has_searched_numbered, .. } = &self.progress.exclusion;
+        let Exclusion { written, searched, has_searched_numbered, turns, .. } =
+            &self.progress.exclusion;
+        turns.end_job();
         if !has_searched_numbered.get()
             && !self.has_read_clock_in_escrow()
             && !searched.0.borrow().iter().any(|&it| written.contains(it))
@@ -182,9 +192,13 @@ impl Txn {
         upgraded.map_err(|why| if why == Abort::LockTimeout { Abort::Diverged } else { why })
     }
 
-    pub(crate) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
+    pub(super) fn upgrades_before_draws(&self) -> bool {
         let Exclusion { may_add, is_foreseen, .. } = &self.progress.exclusion;
-        if may_add.get() && is_foreseen.get() { self.upgrade_escrow_locks().await } else { Ok(()) }
+        may_add.get() && is_foreseen.get()
+    }
+
+    pub(crate) async fn upgrade_before_draw(&self) -> Result<(), Abort> {
+        if self.upgrades_before_draws() { self.upgrade_escrow_locks().await } else { Ok(()) }
     }
 
     async fn upgrade_escrow_locks(&self) -> Result<(), Abort> {
@@ -205,9 +219,7 @@ impl Txn {
         })?;
         let partitions = self.here().into_iter().chain(due.iter().map(|it| it.0));
         let kind = if is_late { Upgrade::AfterDraw } else { Upgrade::BeforeDraw };
-        let upgrade = |partition| {
-            self.do_op(partition, Op::Lock(Vec::new(), kind.mode(), self.lock_timeout()))
-        };
+        let upgrade = |partition| self.do_op(partition, kind.op(self.lock_timeout()));
         let mut result = Ok(());
         // All are awaited, since the job may catch a timeout and go on.
         for call in Vec::from_iter(partitions.map(upgrade)) {
@@ -226,30 +238,19 @@ impl Txn {
         kind: Upgrade,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
+        if kind == Upgrade::Turns {
+            return self.take_turns_here(timeout).await;
+        }
         let schema = self.shared.state().engine.schema_space();
         let keys = self.with_primary(|primary, replication| {
-            let (locks, mut keys) = (&primary.locks, Vec::new());
-            let mut look_at = |key: &Key, mode: LockMode| {
+            let mut keys = Vec::new();
+            for (key, mode) in primary.rows_to_review(self.attempt, Review::Upgrade, schema) {
                 let is_shared = mode.access() == Mode::Escrow;
-                if (is_shared || mode.is_exclusive())
-                    && key.space() >= FIRST_ENGINE_SPACE
-                    && Some(key.space()) != schema
-                {
-                    let is_due = is_shared || locks.has_overlapped(self.attempt, key);
-                    primary.counters.upgraded.note(key, is_due, replication.now());
-                    keys.extend(is_due.then(|| key.clone()));
+                if is_shared || mode.is_exclusive() {
+                    let is_due = is_shared || primary.locks.has_overlapped(self.attempt, &key);
+                    primary.counters.upgraded.note(&key, is_due, replication.now());
+                    keys.extend(is_due.then_some(key));
                 }
-            };
-            let rare = primary.branches[&self.attempt].rare();
-            match rare.and_then(|it| it.locked_since_upgrade.as_ref()) {
-                Some(new) => (new.iter())
-                    .filter_map(|key| Some((key, locks.mode_of(self.attempt, key)?)))
-                    .for_each(|(key, mode)| look_at(key, mode)),
-                None => locks.held_by(self.attempt).for_each(|(target, mode)| {
-                    if let Target::Key(key) = target {
-                        look_at(key, mode);
-                    }
-                }),
             }
             keys
         })?;
@@ -265,12 +266,6 @@ impl Txn {
             require_alone(key)?;
             self.with_primary(|primary, _| primary.locks.set_overlapped(self.attempt, key, false))?;
         }
-        self.with_primary(|primary, _| {
-            let has_many = primary.locks.targets_of(self.attempt).len() > FEW_LOCKS;
-            let branch = primary.branch(self.attempt);
-            if has_many || branch.rare().is_some() {
-                branch.make_rare().locked_since_upgrade = has_many.then(Vec::new);
-            }
-        })
+        self.with_primary(|primary, _| primary.end_review(self.attempt, Review::Upgrade))
     }
 }

@@ -59,9 +59,15 @@ pub struct Drawer {
     rows_left: u64,
     /// Whether all the rows of the batch will draw.
     is_certain: bool,
+    takes_no_turns: bool,
 }
 
 impl Drawer {
+    /// For one number that need not follow the order of commits; see [`super::turns`].
+    pub fn out_of_turn() -> Drawer {
+        Drawer { takes_no_turns: true, ..Drawer::default() }
+    }
+
     /// Says whether each of the next draw's `rows_left` will draw too, with no observation between them.
     pub fn set_certain(&mut self, is_certain: bool) {
         self.is_certain = is_certain;
@@ -85,14 +91,17 @@ impl Txn {
         rows_left: u64,
     ) -> Result<u64, Abort> {
         let source @ Source { counter, .. } = source.into();
-        if self.rerun.is_some() && self.may_use_groups() {
+        if let Some(rerun) = self.rerun.as_ref().filter(|_| self.may_use_groups()) {
+            if !drawer.takes_no_turns && rerun.has_added_out_of_turn() {
+                return Err(Abort::Diverged);
+            }
             return Box::pin(self.draw_in_group(source)).await;
         }
-        let (Progress { observations, pauses, .. }, is_certain) =
-            (&*self.progress, drawer.is_certain);
+        let Progress { observations, pauses, .. } = &*self.progress;
+        let Drawer { is_certain, takes_no_turns, .. } = *drawer;
         if observations.get() != drawer.observations || pauses.get() > drawer.pauses + MOST_PAUSES {
             Box::pin(self.give_back(counter, drawer)).await;
-            drawer.is_certain = is_certain;
+            (drawer.is_certain, drawer.takes_no_turns) = (is_certain, takes_no_turns);
         }
         let number = match drawer.spare.next() {
             Some(number) => number,
@@ -110,7 +119,11 @@ impl Txn {
         drawer: &mut Drawer,
         rows_left: u64,
     ) -> Result<u64, Abort> {
-        match self.hold_earlier_locks().await {
+        let mut held = if drawer.takes_no_turns { Ok(()) } else { self.take_turns().await };
+        if held.is_ok() {
+            held = self.hold_earlier_locks().await;
+        }
+        match held {
             Err(Abort::Postponed) if self.runs_past_draw(source.counter)? => {}
             held => {
                 held?;

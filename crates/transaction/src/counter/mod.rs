@@ -8,8 +8,10 @@ pub mod adders;
 pub mod attest;
 pub mod clock;
 pub mod draw;
+pub mod new_locks;
 pub mod owner;
 pub mod trips;
+pub mod turns;
 
 use owner::Stored;
 use shardline_replication::PartitionId;

@@ -17,6 +17,7 @@ use super::speculation::{ReadSet, Skipped};
 use super::{MOST_BYTES, MOST_LOCKS};
 use crate::catalog::Catalog;
 use crate::coordinator::attempt::Attempt;
+use crate::counter::turns::turn_of;
 use crate::ids::{EVENTS, Key, LOANS, Row};
 use crate::locks::{LockMode, Target, join};
 use crate::message::{Bytes, Delegation, FinalWrites, HotRows, encode};
@@ -64,12 +65,26 @@ pub(crate) struct Shadow {
     pub late: Vec<LateKey>,
     /// If it is a split counter's share instead, which has just the one row.
     share: Option<Rc<Share>>,
+    /// Whether the run has used an escrow lock whose turn the first run has not taken.
+    has_added_out_of_turn: bool,
 }
 
 impl Shadow {
     fn empty(partition: PartitionId, catalog: CatalogVersion) -> Shadow {
         let (rows, writes, locks, loans, has_branch, late, share) = Default::default();
-        Shadow { partition, catalog, rows, writes, locks, loans, has_branch, late, share }
+        let has_added_out_of_turn = false;
+        Shadow {
+            partition,
+            catalog,
+            rows,
+            writes,
+            locks,
+            loans,
+            has_branch,
+            late,
+            share,
+            has_added_out_of_turn,
+        }
     }
 
     fn new((partition, read_set): &(PartitionId, Bytes)) -> Option<Shadow> {
@@ -136,6 +151,8 @@ impl Shadow {
         } else if self.holds(&target, if only_pins { Mode::Shared } else { Mode::Update }) {
             hold_alone(row, &deltas, claims, engine).then_some(())?;
         } else {
+            self.has_added_out_of_turn |=
+                self.holds(&target, Mode::Escrow) && !self.holds(&turn_of(&key), Mode::Exclusive);
             let (.., admitted) = self.locks.iter_mut().find(|(held, ..)| *held == target)?;
             let mut left = admitted.clone();
             for claim in claims {
@@ -255,6 +272,10 @@ impl Rerun {
 
     pub fn has_escrow_lock(&self) -> bool {
         self.shadows.borrow().iter().any(Shadow::has_escrow_lock)
+    }
+
+    pub fn has_added_out_of_turn(&self) -> bool {
+        self.shadows.borrow().iter().any(|it| it.has_added_out_of_turn)
     }
 
     pub fn call(

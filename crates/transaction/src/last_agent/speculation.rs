@@ -159,6 +159,15 @@ impl Primary {
         Ok(true)
     }
 
+    /// For a branch that is about to draw. Its additions then need their rows as any other write does.
+    pub fn keep_added_rows_hot(&mut self, node: &Replication, attempt: AttemptId) {
+        if let BranchState::Speculative(it) = &self.branches[&attempt].state {
+            for added in it.skipped.iter().filter(|it| it.is_hot && it.mode == Mode::Escrow) {
+                self.hot_keys.visit(added.target.start(), Mode::Update, node);
+            }
+        }
+    }
+
     pub fn registration(&self, attempt: AttemptId) -> Option<Registration> {
         let BranchState::Speculative(it) = &self.branches.get(&attempt)?.state else { return None };
         let own = Candidate { heat: it.heat, partition: self.partition };

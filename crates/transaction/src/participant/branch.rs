@@ -79,9 +79,7 @@ pub(crate) struct Rare {
     pub asking: Asking,
     pub carriage: super::carry::Carriage,
     pub inputs: Option<crate::snapshot::inputs::PinnedInputs>,
-    /// The keys that it has locked since its escrow locks were last upgraded, if it lists them; see
-    /// `counter::adders`.
-    pub locked_since_upgrade: Option<Vec<crate::ids::Key>>,
+    pub new_locks: crate::counter::new_locks::NewLocks,
 }
 
 impl Branch {

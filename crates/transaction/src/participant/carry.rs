@@ -18,6 +18,7 @@ use super::row_locks::RowLocks;
 use super::work::Inbox;
 use super::writes::{Tallies, Writes};
 use crate::catalog::reliance::PlannedFor;
+use crate::counter::turns::is_turn;
 use crate::ids::{Age, AttemptId, CATALOG_NAME, Key};
 use crate::locks::{Owner, Target};
 use crate::message::{Policy, encode};
@@ -90,7 +91,8 @@ impl Rare {
         let Rare {
             change,
             inputs,
-            locked_since_upgrade,
+            // Without these lists, all its locks are gone through.
+            new_locks: _,
             // Only whole transactions have these.
             last_agent: _,
             share: _,
@@ -101,7 +103,7 @@ impl Rare {
             asking: _,
             carriage: _,
         } = self;
-        change.is_unused() && inputs.is_none() && locked_since_upgrade.is_none()
+        change.is_unused() && inputs.is_none()
     }
 }
 
@@ -119,7 +121,7 @@ impl Primary {
             && !branch.is_sealed()
             && branch.rare().is_none_or(Rare::is_dispensable)
             && self.bytes_held_by(attempt) <= MOST_BYTES
-            && targets().all(|it| it.start().space() >= FIRST_ENGINE_SPACE)
+            && targets().all(|it| it.start().space() >= FIRST_ENGINE_SPACE || is_turn(it.start()))
             // It may be in the middle of taking a wide lock; see `txn::everywhere`.
             && targets().skip(may_unlock).all(|it| matches!(it, Target::Key(_)))
             && self.locks.barrier_owners().all(|it| it != attempt)

@@ -22,7 +22,7 @@ use crate::locks::{LockMode, Owner, Target};
 use crate::participant::primary::Primary;
 use crate::participant::writes::{Change, Writes};
 use crate::timeouts::GIVE_UP;
-use crate::{Catalog, Engine, FIRST_ENGINE_SPACE};
+use crate::{Abort, Catalog, Engine, FIRST_ENGINE_SPACE, Txn};
 
 /// For one counter, and at one owner.
 const MOST_RANGES: usize = 16;
@@ -127,6 +127,24 @@ impl Primary {
     /// A locked row is in memory.
     fn has_row(&self, node: &Replication, key: &Key) -> bool {
         matches!(self.rows(node).view(key.space()).probe(key.bytes()), Probe::Row(_))
+    }
+}
+
+impl Txn {
+    /// For a scan that takes no lock: waits for the shares that may have committed entries for its range.
+    /// A share outlasts its commits, by as long as its slowest transaction takes.
+    pub(crate) async fn await_shared_entries(&self, range: &Target) -> Result<(), Abort> {
+        let shares = self.with_primary(|Primary { locks, .. }, _| {
+            // The ranges come first, and the keys need not be gone through.
+            let held = locks.held_against(self.attempt, range, LockMode::Shared);
+            let ranges = held.take_while(|(_, key, _)| key.is_none());
+            Vec::from_iter(ranges.filter(|it| it.2 == LockMode::Entries).map(|it| it.0))
+        })?;
+        let have_ended = |it: &Primary| !shares.iter().any(|id| it.branches.contains_key(id));
+        match self.poll_for(GIVE_UP, have_ended).await? {
+            true => Ok(()),
+            false => Err(Abort::Lost(self.partition())),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use shardline_replication::NodeId;
 use super::cluster::{Cluster, SPACE, add, millis};
 use super::moves::{DRAINED, drain};
 use crate::ids::CATALOG_NAME;
-use crate::{Abort, Failure, Mode, PartitionId};
+use crate::{Abort, Drawer, Failure, Mode, PartitionId};
 
 impl Cluster {
     /// Logs its blocks as a move does, though none follows.
@@ -77,6 +77,29 @@ fn a_carried_block_knows_whether_it_has_shared_an_escrow_lock() {
         let expected = is_shared.then_some(Failure::Aborted(Abort::Diverged));
         assert_eq!(cluster.wait(millis(1000), step), expected);
     }
+}
+
+#[test]
+fn a_carried_block_keeps_its_turn_to_draw() {
+    let cluster = &mut Cluster::start();
+    let moving = cluster.partition_on(DRAINED);
+    cluster.transact(moving, cluster.putter(b"account", &[0]));
+    let credit = cluster.job(async |txn| add(txn, b"account").await.map(|()| Vec::new()));
+    let post = cluster.job(async move |txn| {
+        txn.expect_additions();
+        txn.call(moving, credit.clone()).await?;
+        Ok(vec![txn.draw(0, &mut Drawer::default(), 0).await? as u8])
+    });
+    let (mut block, first) = (cluster.client(0).begin(None), post.clone());
+    let step = cluster.spawn(async move { (block.step(first).await, block) });
+    let (_, block) = cluster.wait(millis(1000), step);
+    drain(cluster);
+    cluster.until(millis(5000), |it| it.primary_of(moving) != DRAINED);
+    let next = cluster.submit(moving, post);
+    cluster.run(millis(1000));
+    assert!(!next.is_done());
+    assert_eq!(cluster.commit(block), Ok(()));
+    assert!(cluster.wait(millis(1000), next).unwrap()[0] > 0);
 }
 
 /// Each step sends two jobs at once, and every millisecond of the move meets some block's step or commit.

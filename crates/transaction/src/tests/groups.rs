@@ -2,7 +2,7 @@
 
 use shardline_store::Batch;
 
-use super::cluster::{Cluster, SPACE, millis, put};
+use super::cluster::{Cluster, SPACE, add, millis, put};
 use super::counters::{OWNER, counter};
 use crate::{Claim, Drawer, Mode, PartitionId, Txn};
 
@@ -140,4 +140,37 @@ fn a_member_may_add_to_a_late_row_and_then_lock_it_exclusively() {
         assert_eq!(members.map(|it| cluster.wait(millis(2000), it).unwrap()).concat(), [8]);
         assert!(cluster.count("commit_in_group") > 0);
     }
+}
+
+/// Its first run has added to an account too, but has not come to the draw, and so lacks the account's turn.
+#[test]
+fn a_member_does_not_draw_under_an_escrow_lock_whose_turn_another_has() {
+    let cluster = &mut Cluster::start();
+    let (counter, [agent, other]) = (counter(cluster).0, away_from_counter(cluster));
+    cluster.transact(other, cluster.putter(b"account", &[0]));
+    let credit = cluster.job(async |txn| add(txn, b"account").await.map(|()| Vec::new()));
+    let post = |is_member: bool| {
+        let credit = credit.clone();
+        cluster.job(async move |txn| {
+            txn.expect_additions();
+            txn.call(other, credit.clone()).await?;
+            let is_set = async || {
+                Ok::<_, crate::Halt>(txn.get(SPACE, b"hot", Mode::Update).await?.is_some())
+            };
+            if is_member && !is_set().await? { Ok(Vec::new()) } else { draw(txn, counter).await }
+        })
+    };
+    let (member, earlier) = (post(true), post(false));
+    let mut block = cluster.client(0).begin(None);
+    let step = cluster.spawn(async move { (block.step(earlier).await, block) });
+    let (_, block) = cluster.wait(millis(1000), step);
+    let setter = cluster.begin(agent, cluster.putter(b"hot", &[1]));
+    cluster.hot.push((agent, b"hot"));
+    let member = cluster.submit(agent, member);
+    cluster.run(millis(20));
+    cluster.commit(setter).unwrap();
+    cluster.run(millis(200));
+    assert!(!member.is_done());
+    cluster.commit(block).unwrap();
+    assert!(!cluster.wait(millis(2000), member).unwrap().is_empty());
 }

@@ -167,6 +167,10 @@ impl Ledger {
         let (cluster, home) = (&mut self.cluster, self.home);
         let credit = cluster.job(async |txn| add(txn, COUNTER).await.map(|()| Vec::new()));
         let straggler = cluster.job(async move |txn| {
+            // It is run again once it has been evicted from the share.
+            if !txn.may_defer() {
+                return Ok(Vec::new());
+            }
             txn.defer_by(owner, Keys::Hash(HASH), credit.clone());
             txn.defer(gate, pass.clone());
             Ok(Vec::new())
@@ -176,6 +180,17 @@ impl Ledger {
         cluster.until(millis(100), |it| it.count("run_in_share") > before);
         keeper
     }
+}
+
+#[test]
+fn a_scan_without_locks_sees_an_acknowledged_entry_whose_share_has_a_straggler() {
+    let ledger = &mut Ledger::start();
+    let _keeper = ledger.hold_share_open();
+    let scan = ledger.cluster.job(async |txn| {
+        let cursor = txn.scan_unlocked(INDEX, b"a", Some(b"b")).await?;
+        Ok(cursor.collect(usize::MAX).await?.iter().flat_map(|it| it.0.to_vec()).collect())
+    });
+    assert_eq!(ledger.cluster.transact(ledger.owner, scan), b"a0a1");
 }
 
 #[test]

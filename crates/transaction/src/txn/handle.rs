@@ -192,7 +192,7 @@ impl Txn {
     ) -> Result<bool, Abort> {
         let protected = self.with_engine(|primary, node, engine| {
             let (branch, mut grant) = (&primary.branches[&self.attempt], Grant::Again);
-            let hot_rows = branch.policy.hot_rows;
+            let (hot_rows, may_have_drawn) = (branch.policy.hot_rows, branch.rare().is_some());
             let is_pinned = matches!(branch.state, BranchState::Snapshot(_))
                 || branch.input_pin(target.start().space(), *mode).is_some();
             if is_pinned && if_blocked == IfBlocked::Refuse {
@@ -209,6 +209,10 @@ impl Txn {
                             || self.rerun.as_ref().is_some_and(|it| it.adds_alone.get()))
                 {
                     *mode = without_claims(*mode);
+                }
+                if may_have_drawn {
+                    primary.branch(self.attempt).make_rare().new_locks.note(target, *mode);
+                    primary.note_use_after_turn(self.attempt, target.start(), *mode, node.now());
                 }
                 let passes_shares = !primary.shares.ranges.is_empty()
                     && *mode == Mode::Exclusive

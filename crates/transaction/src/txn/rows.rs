@@ -124,6 +124,9 @@ impl Txn {
                 Box::pin(self.open_on_pin(&mut cursor, &pin, Target::range(from, to))).await?
             }
             (RowSource::Primary | RowSource::Snapshot(_), ends) => {
+                if let Some((from, to)) = ends.clone() {
+                    self.await_shared_entries(&Target::range(from, to)).await?;
+                }
                 self.await_outcomes(space).await?;
                 let start = Key::new(space, from);
                 self.with_primary(|it, _| it.note_read(self.attempt, &start, true).map(drop))??;

@@ -1,6 +1,7 @@
 //! `shardline backup` and `shardline restore`, between real clusters.
 
 mod faulty_definitions;
+mod printed_definitions;
 mod restorable;
 mod room;
 mod several_databases;

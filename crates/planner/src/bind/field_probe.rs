@@ -11,7 +11,7 @@ use shardline_value::{Result, SqlError, Type};
 use super::expression::column_name;
 use super::{Binder, TRIGGER_CONDITION};
 use crate::cache::Database;
-use crate::catalog::{Definition, EXPRESSION_PREFIX, Oid, Routine, Schema, Table};
+use crate::catalog::{Definition, EXPRESSION_PREFIX, Oid, Routine, Schema};
 use crate::error;
 use crate::parse::lexer::{Lexer, Token};
 use crate::parse::tree::Tree;
@@ -39,18 +39,6 @@ impl Definition {
             let Node::SelectStmt(select) = tree.root() else { return false };
             let target = select.target_list().first().filter(|it| it.name().is_none());
             target.and_then(|it| column_name(it.val())) == Some(&blank)
-        })
-    }
-
-    /// Whether a token of an expression stands for the whole row of its table.
-    pub(crate) fn is_row_of(&self, schema: &Schema, table: &Table, name: Token) -> bool {
-        let Some((probe, blank)) = self.blanked(name) else { return false };
-        let database = Database::draft(schema);
-        let bound =
-            Binder::new(&database, Vec::new()).stored(&probe, Some(table), "check constraints");
-        bound.is_err_and(|error| {
-            error.message == format!("column \"{blank}\" does not exist")
-                || error.message == format!("missing FROM-clause entry for table \"{blank}\"")
         })
     }
 

@@ -26,6 +26,7 @@ mod partition;
 mod policy;
 mod publication;
 mod recheck;
+pub(crate) mod references;
 mod routine;
 mod row;
 mod scope;
@@ -121,6 +122,8 @@ pub struct Binder<'a> {
     domain_items: Vec<Type>,
     /// The strings that have been read as dates or times, each with its place and its type.
     times: Vec<(usize, String, Type)>,
+    /// What the names of columns and rows have meant, if that is asked for.
+    references: Option<Vec<references::Reference>>,
     /// The tables and views that have been named.
     pub reads: Vec<Oid>,
     /// The privileges that its own text needs. A view or a default acts with its owner's.
@@ -246,6 +249,7 @@ impl<'a> Binder<'a> {
             is_stored: false,
             domain_items: Vec::new(),
             times: Vec::new(),
+            references: None,
             reads: Vec::new(),
             needs: Vec::new(),
             named_records: Default::default(),

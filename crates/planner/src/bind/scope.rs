@@ -304,7 +304,7 @@ impl Binder<'_> {
         };
         if parts.len() < reference.fields().len() {
             return match self.item_named(&parts, reference.location)? {
-                Some(item) => self.row_named(item),
+                Some(item) => self.row_named(item, reference.location),
                 None => self.variable(&parts).unwrap_or_else(|| Err(missing(&parts))),
             };
         }
@@ -341,7 +341,7 @@ impl Binder<'_> {
                 refuse!("the system column {name}")
             }
             (None, None) if table.is_empty() => match self.item_named(&[name], -1)? {
-                Some(item) => self.row_named(item),
+                Some(item) => self.row_named(item, reference.location),
                 None => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
             },
             (None, None) => match item {
@@ -354,7 +354,8 @@ impl Binder<'_> {
         }
     }
 
-    fn row_named(&mut self, (depth, table): Item) -> Result<Typed> {
+    fn row_named(&mut self, (depth, table): Item, location: i32) -> Result<Typed> {
+        self.note_row(depth, Some(table), location);
         let names = self.levels[depth].names.iter().filter(|name| name.is_in(Some(table)));
         let names: Vec<Name> = names.cloned().collect();
         let mut fields = self.columns_at(depth, Some(table), -1);
@@ -444,6 +445,7 @@ impl Binder<'_> {
                     self.needs.extend(only.need(ColumnUse::Select));
                     // A policy's subquery may read its own table, whose columns are not the row's.
                     self.use_column(only.origin, if depth == 0 { location } else { -1 });
+                    self.note_column(depth, table, name, location);
                     return Ok(Some(self.taken_from(depth, value)));
                 }
                 (Some(_), Some(_)) => {
@@ -523,7 +525,10 @@ impl Binder<'_> {
             return Ok(None);
         }
         Ok(match (self.find_variable(None, name).is_some(), self.item_named(&[name], -1)?) {
-            (false, Some((depth, table))) => Some(self.columns_at(depth, Some(table), -1)),
+            (false, Some((depth, table))) => {
+                self.note_row(depth, Some(table), reference.location);
+                Some(self.columns_at(depth, Some(table), -1))
+            }
             _ => None,
         })
     }
@@ -538,6 +543,7 @@ impl Binder<'_> {
         let names = self.levels[depth].names.iter().filter(|name| name.is_in(table));
         let names: Vec<Name> = names.cloned().collect();
         self.record_star(location, &names);
+        self.note_star(depth, &names, location);
         self.needs.extend(names.iter().filter_map(|name| name.need(ColumnUse::Select)));
         names.iter().for_each(|name| self.use_column(name.origin, -1));
         names.into_iter().map(|name| (name.name, self.taken_from(depth, name.value))).collect()
@@ -584,6 +590,9 @@ impl Binder<'_> {
                     .map(Some);
             }
         };
+        if location < 0 {
+            self.note_row(depth, table, reference.location);
+        }
         Ok(Some(self.columns_at(depth, table, location)))
     }
 }

@@ -3,6 +3,8 @@
 //! The author's text is kept wherever it still does. A query sees renamed and added columns through
 //! an alias, as in `FROM t t(old_name)`, so that nothing else in it need change.
 
+mod own_table;
+
 use std::ops::Range;
 
 use pg_raw_parse::Node;
@@ -11,6 +13,7 @@ use shardline_value::{
     Context, Extension, PostgresRoutine, Result, Type, Value, quote_identifier, quote_literal,
 };
 
+use self::own_table::OwnTable;
 use super::definition::{Alias, EXPRESSION_PREFIX};
 use super::{Binding, Definition, Oid, PG_CATALOG, Routine, Schema, SearchPath, View};
 use crate::cache::Database;
@@ -27,15 +30,14 @@ enum Form {
 
 impl Definition {
     pub fn sql(&self, schema: &Schema) -> String {
-        self.print(schema, Form::Query)
+        self.print(schema, Form::Query, None)
     }
 
-    fn print(&self, schema: &Schema, form: Form) -> String {
-        let (tokens, edits) = (Lexer::new(&self.source).collect(), Vec::new());
-        let mut printer =
-            Printer { definition: self, schema, tokens, edits, form, is_frozen: false };
+    fn print(&self, schema: &Schema, form: Form, own: Option<OwnTable>) -> String {
+        let mut printer = Printer::new(self, schema, form, own);
         printer.is_frozen = printer.needs_old_shapes();
         self.bindings.range(..Self::WHOLE).for_each(|(&at, binding)| printer.print(at, binding));
+        printer.print_rows();
         printer.follow_renames();
         // These repeat text that the others may have edited, so the innermost come first.
         for (&offset, binding) in self.bindings.iter().rev() {
@@ -48,7 +50,11 @@ impl Definition {
 
     /// For one that is an expression.
     pub fn expression(&self, schema: &Schema) -> String {
-        in_usual_case(&self.print(schema, Form::Expression)[EXPRESSION_PREFIX.len()..])
+        self.checked_expression(schema).unwrap_or_else(|| self.expression_for(schema, None))
+    }
+
+    fn expression_for(&self, schema: &Schema, own: Option<OwnTable>) -> String {
+        in_usual_case(&self.print(schema, Form::Expression, own)[EXPRESSION_PREFIX.len()..])
     }
 }
 
@@ -95,7 +101,7 @@ impl View {
         if names().eq(&self.query_names) && !self.query.bindings.iter().any(is_renamed) {
             return query;
         }
-        let listed = self.query.print(schema, Form::QueryWithoutStars);
+        let listed = self.query.print(schema, Form::QueryWithoutStars, None);
         let own = Vec::from_iter(names().map(String::as_str));
         super::view_names::with_names(&listed, &self.query_names, &own).unwrap_or_else(|| {
             format!("SELECT * FROM ({query}) {}({})", quote_identifier(&self.name), list(names()))
@@ -152,17 +158,34 @@ struct Printer<'a> {
     form: Form,
     /// Whether a relation that has gained or lost columns is read through a subquery with its old ones.
     is_frozen: bool,
+    /// For an expression whose usual text could be misread.
+    own: Option<OwnTable<'a>>,
 }
 
-impl Printer<'_> {
-    fn print(&mut self, offset: usize, binding: &Binding) {
-        shardline_fiber::step(ITEM_STEPS);
-        let schema = self.schema;
+impl<'a> Printer<'a> {
+    fn new(
+        definition: &'a Definition,
+        schema: &'a Schema,
+        form: Form,
+        own: Option<OwnTable<'a>>,
+    ) -> Printer<'a> {
+        let (tokens, edits) = (Lexer::new(&definition.source).collect(), Vec::new());
+        Printer { definition, schema, tokens, edits, form, is_frozen: false, own }
+    }
+
+    /// The first and the last token of the name that starts there.
+    fn name_at(&self, offset: usize) -> (usize, usize) {
         let first = self.tokens.partition_point(|token| token.start < offset);
         let mut last = first;
         while self.is(last + 1, ".") {
             last += 2;
         }
+        (first, last)
+    }
+
+    fn print(&mut self, offset: usize, binding: &Binding) {
+        shardline_fiber::step(ITEM_STEPS);
+        let (schema, (first, last)) = (self.schema, self.name_at(offset));
         let text = match binding {
             Binding::Alias(alias) => return self.alias(offset, first, alias),
             Binding::Relation(id) => self.relation(first, last, *id),
@@ -188,26 +211,7 @@ impl Printer<'_> {
                 schema.type_with_oid(id.0).map(|ty| schema.type_name(ty)).unwrap_or_default()
             }
             Binding::RegClass(id) => self.literal(first, &schema.show(*id), Type::REGCLASS),
-            Binding::Column(table, column) if self.has_subquery() => {
-                // A bare name could mean a column of the subquery, and so could a bare table's.
-                let table = &schema.tables[table];
-                let is_item = |at: usize| {
-                    self.tokens[at].name().as_ref() == Some(&table.name) && !self.is(at + 1, ".")
-                };
-                let qualifier = match (0..self.tokens.len()).any(is_item) {
-                    true => schema.qualify(table.namespace, &table.name),
-                    false => quote_identifier(&table.name).into_owned(),
-                };
-                format!("{qualifier}.{}", quote_identifier(&table.columns[*column].name))
-            }
-            Binding::Column(table, column) => {
-                let name = quote_identifier(&schema.tables[table].columns[*column].name);
-                let qualifier = self.tokens[first..last].iter().rev().find_map(Token::name);
-                match qualifier.filter(|it| *it != self.definition.layouts[table].name) {
-                    Some(qualifier) => format!("{}.{name}", quote_identifier(&qualifier)),
-                    None => name.into_owned(),
-                }
-            }
+            Binding::Column(table, at) => self.own_column(first, last, &schema.tables[table], *at),
             Binding::Star(columns) if self.spells_stars() && !self.is_frozen => columns.join(", "),
             Binding::Qualified | Binding::Star(_) if last > first + 2 => {
                 format!("{}.{}", self.tokens[last - 2].text, self.tokens[last].text)
@@ -266,25 +270,37 @@ impl Printer<'_> {
         self.definition.layouts.keys().any(|&relation| self.renamed(relation, column).is_some())
     }
 
-    /// The names that no binding marks: a row's field, and the whole row of an expression's table.
+    /// No binding marks the name of a row's field.
     fn follow_renames(&mut self) {
         for at in 1..self.tokens.len() {
             let token = self.tokens[at];
             let is_field = self.is(at - 1, ".") || self.is(at + 1, "(");
-            let Some(old) = token.name().filter(|_| is_field || self.form == Form::Expression)
-            else {
-                continue;
-            };
+            let Some(old) = token.name().filter(|_| is_field) else { continue };
             shardline_fiber::step(ITEM_STEPS);
-            let new = if is_field { self.field_now(token, &old) } else { self.row_now(at, &old) };
-            let Some(new) = new.map(|it| quote_identifier(it).into_owned()) else { continue };
-            self.edits.push((token.start..token.end(), new));
-            if let Some(item) = self.item_around(at).filter(|_| self.form != Form::Expression)
-                && self.definition.is_named_after(item.clone(), token)
-            {
-                self.edits.push((item.end..item.end, format!(" AS {}", quote_identifier(&old))));
+            if let Some(new) = self.field_now(token, &old) {
+                self.edits.push((token.start..token.end(), quote_identifier(new).into_owned()));
+                self.keep_output_name(at);
             }
         }
+    }
+
+    /// If a column of a query is named after this token, which is being replaced, gives it that name.
+    fn keep_output_name(&mut self, at: usize) {
+        let token = self.tokens[at];
+        if let (Some(item), Some(old)) = (self.item_of_subquery(at), token.name())
+            && !self.definition.source[item.clone()].ends_with('*')
+            && self.definition.is_named_after(item.clone(), token)
+        {
+            self.edits.push((item.end..item.end, format!(" AS {}", quote_identifier(&old))));
+        }
+    }
+
+    /// The same as `item_around`, but an expression as a whole is no item.
+    fn item_of_subquery(&self, at: usize) -> Option<Range<usize>> {
+        let is_whole = |item: &Range<usize>| {
+            self.form == Form::Expression && item.start == self.tokens[1].start
+        };
+        self.item_around(at).filter(|item| !is_whole(item))
     }
 
     /// The text of the innermost item of a select list that has this token.
@@ -317,18 +333,6 @@ impl Printer<'_> {
     fn field_now(&self, token: Token, old: &str) -> Option<&str> {
         let relation = || self.definition.relation_of_field(self.schema, token);
         self.renamed(self.was_renamed(old).then(relation)??, old)
-    }
-
-    fn row_now(&self, at: usize, old: &str) -> Option<&str> {
-        // A table in a policy's subquery keeps its old name, as an alias.
-        let is_item = |it: &Binding| matches!(it, Binding::Alias(alias) if alias.name == old);
-        if self.definition.bindings.values().any(is_item) {
-            return None;
-        }
-        let (&id, _) = self.definition.layouts.iter().find(|(_, layout)| layout.name == old)?;
-        let (table, token) = (self.schema.tables.get(&id)?, self.tokens[at]);
-        let is_due = table.name != old && !self.edits.iter().any(|it| it.0.contains(&token.start));
-        (is_due && self.definition.is_row_of(self.schema, table, token)).then_some(&table.name)
     }
 
     fn is(&self, position: usize, text: &str) -> bool {
@@ -495,7 +499,7 @@ impl Printer<'_> {
             && is_in_list
             && ends_item
             && !has_own_alias
-            && self.form != Form::Expression
+            && (self.form != Form::Expression || first > 1 && self.has_subquery())
         {
             self.edits.push((at..at, format!(" AS {}", quote_identifier(&old))));
         }

@@ -345,3 +345,12 @@ CREATE FUNCTION zone(int, int DEFAULT 0) RETURNS int IMMUTABLE RETURN 0; CREATE 
 ?INSERT INTO taps DEFAULT VALUES RETURNING due -- 140
 ?TABLE v -- 147
 ?INSERT INTO taps VALUES (1) -- 23514
+
+-- Columns that have taken the names of whole rows.
+CREATE TABLE note (n int CHECK (to_jsonb(note) ->> 'n' IS DISTINCT FROM '9')); CREATE UNIQUE INDEX ON note (((note).n))
+CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END'
+CREATE TRIGGER same BEFORE UPDATE ON note FOR EACH ROW WHEN (old IS NOT DISTINCT FROM new) EXECUTE FUNCTION refuse()
+INSERT INTO note VALUES (1); ALTER TABLE note ADD note text DEFAULT '', ADD new text
+?INSERT INTO note VALUES (9) -- 23514
+?INSERT INTO note VALUES (1) -- 23505
+?UPDATE note SET n = n -- 22012

@@ -52,6 +52,38 @@ fn a_refused_row_of_a_copy_is_named_by_its_line() {
     assert_eq!(place("(id, amount, note) FROM STDIN (FORMAT csv)", "1,5,good\n2,5,bad\n"), "");
 }
 
+/// The statements are those of `pg_dumpall` and `pg_dump` 17 and 18.
+#[test]
+fn a_newer_dump_keeps_its_memberships_and_revokes() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let dump = "CREATE ROLE staff;  CREATE ROLE app;  CREATE ROLE lone NOINHERIT;  CREATE ROLE maker CREATEROLE;
+        GRANT staff TO app WITH INHERIT TRUE GRANTED BY maker;
+        GRANT staff TO lone WITH INHERIT FALSE GRANTED BY shardline;
+        GRANT staff TO maker WITH ADMIN OPTION, INHERIT FALSE, SET FALSE GRANTED BY shardline;
+        CREATE TABLE entries (id int);  ALTER TABLE entries OWNER TO staff;
+        REVOKE ALL ON TABLE public.entries FROM staff;
+        GRANT SELECT,INSERT,REFERENCES,TRIGGER,TRUNCATE,MAINTAIN ON TABLE public.entries TO staff;
+        GRANT MAINTAIN ON TABLE public.entries TO lone;
+        ALTER DEFAULT PRIVILEGES FOR ROLE staff GRANT SELECT,MAINTAIN ON TABLES TO app";
+    client.batch_execute(dump).unwrap();
+    let rights = "SELECT concat(has_table_privilege('app', 'entries', 'INSERT'),
+        has_table_privilege('staff', 'entries', 'DELETE'), has_table_privilege('lone', 'entries', 'SELECT'),
+        pg_has_role('lone', 'staff', 'MEMBER'), pg_has_role('maker', 'staff', 'MEMBER'))";
+    assert_eq!(ask(&mut client, rights), "tfftf");
+    for lacking in [
+        "GRANT staff TO app WITH INHERIT FALSE",
+        "GRANT staff TO lone WITH INHERIT TRUE",
+        "GRANT staff TO app WITH INHERIT TRUE, SET FALSE",
+        "GRANT staff TO app WITH ADMIN OPTION, INHERIT TRUE",
+        "CREATE TABLE t (id uuid DEFAULT uuidv7())",
+        "CREATE TABLE t (wait interval DEFAULT 'infinity'::interval)",
+        "CREATE PUBLICATION p WITH (publish_generated_columns = stored)",
+    ] {
+        assert_eq!(ask(&mut client, lacking), "0A000", "{lacking}");
+    }
+}
+
 #[test]
 fn a_monitor_reads_the_statistics_of_every_database() {
     let cluster = Cluster::start(3);

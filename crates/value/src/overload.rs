@@ -47,8 +47,10 @@ impl NoOverload {
 
     /// Whether the routine is one that PostgreSQL has, and so is not misspelt.
     fn is_unsupported(self, name: &str, arguments: &[Type]) -> bool {
+        // The list is of PostgreSQL 15, and a later one's dump often has these as defaults.
+        let is_newer = ["uuidv4", "uuidv7"].contains(&name);
         self == Self::Missing
-            && PostgresRoutine::named(name).is_some_and(|it| it.accepts(arguments))
+            && (is_newer || PostgresRoutine::named(name).is_some_and(|it| it.accepts(arguments)))
     }
 
     fn error(self, noun: &str, message: String) -> SqlError {

@@ -8,7 +8,9 @@ use shardline_value::{Extension, PostgresRoutine, Result, SqlError};
 
 use super::object::words;
 use super::{Editor, count_item};
-use crate::access::{ColumnUse, DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER};
+use crate::access::{
+    ColumnUse, DefaultGrant, Grant, GrantKind, PUBLIC, Privilege, SUPERUSER, no_such_role,
+};
 use crate::catalog::{Oid, Routine, SYSTEM_NAMESPACES, Subject};
 use crate::parse::lexer::Lexer;
 use crate::parse::tree::{self, Tree};
@@ -284,20 +286,49 @@ impl Editor<'_> {
     }
 
     pub(super) fn grant_role(&mut self, statement: &GrantRoleStmt) -> Result<&'static str> {
-        if !statement.opt().is_empty() {
-            refuse!("an option on the grant of a role");
+        if !statement.is_grant && !statement.opt().is_empty() {
+            refuse!("revoking an option of the grant of a role");
         }
         for group in statement.granted_roles() {
             let group = self.role_named(group)?;
             for member in statement.grantee_roles() {
                 let member = self.role_named(member)?;
                 match statement.is_grant {
-                    true => self.add_member(&group, &member)?,
+                    true if self.asks_for_membership(statement, &member)? => {
+                        self.add_member(&group, &member)?
+                    }
+                    true => self.administered(&group)?,
                     false => self.remove_member(&group, &member)?,
                 }
             }
         }
         Ok(if statement.is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+    }
+
+    /// A membership keeps no options, so those of PostgreSQL 16 may only say what holds anyway. False
+    /// for what its dump gives the maker of a role: the right to administer that, and nothing else.
+    fn asks_for_membership(&self, statement: &GrantRoleStmt, member: &str) -> Result<bool> {
+        let role = self.schema.access.roles.get(member).ok_or_else(|| no_such_role(member))?;
+        let (mut administers, mut inherits, mut may_set) = (false, role.inherits, true);
+        for option in tree::options(statement.opt()) {
+            let own = match tree::option_name(option) {
+                "admin" => &mut administers,
+                "inherit" => &mut inherits,
+                "set" => &mut may_set,
+                other => bail!(SYNTAX_ERROR, "unrecognized role option \"{other}\""),
+            };
+            *own = tree::option_is_on(option)?;
+        }
+        if administers && !(role.creates_roles || role.superuser) {
+            refuse!("ADMIN OPTION for a role without CREATEROLE");
+        } else if administers && !inherits && !may_set {
+            return Ok(false);
+        } else if !may_set {
+            refuse!("SET FALSE in the grant of a role");
+        } else if inherits != role.inherits {
+            refuse!("an INHERIT option that differs from the member's own attribute");
+        }
+        Ok(true)
     }
 }
 
@@ -349,7 +380,10 @@ impl Editor<'_> {
                     all.extend(meant.clone().filter_map(ColumnUse::of).map(|it| it.on(position)));
                 }
             }
-            if all.len() == before {
+            // The dumps of PostgreSQL 17 list it. Here only a table's owner maintains it.
+            let is_ignored =
+                name == Some("MAINTAIN") && kind == GrantKind::Table && named.cols().is_empty();
+            if all.len() == before && !is_ignored {
                 let noun = if named.cols().is_empty() { noun } else { "column" };
                 let name = name.unwrap_or("ALL");
                 bail!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {noun}");

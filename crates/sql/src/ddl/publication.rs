@@ -134,6 +134,8 @@ impl Editor<'_> {
                 self.schema.feed.without_tickets.remove(&id);
             }
             "real_time_order" => _ = self.schema.feed.without_tickets.insert(id),
+            "publish_generated_columns" if tree::option_text(option)? == "none" => {}
+            "publish_generated_columns" => crate::refuse!("publishing generated columns"),
             other => bail!(SYNTAX_ERROR, "unrecognized publication parameter: \"{other}\""),
         }
         Ok(())

@@ -55,6 +55,8 @@ impl Interval {
         };
         if parsed.is_none() && is_alternative_iso(input) {
             return Err(SqlError::unsupported("the alternative format of ISO 8601 for intervals"));
+        } else if input.trim().trim_start_matches(['+', '-']).eq_ignore_ascii_case("infinity") {
+            return Err(SqlError::unsupported("an infinite interval"));
         } else if parsed.is_none() || sum.seen.is_empty() {
             let message = format!("invalid input syntax for type interval: \"{input}\"");
             return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));

@@ -53,6 +53,7 @@ mod requests;
 mod restarts;
 mod routes;
 mod schema_changes;
+mod schema_races;
 mod sessions;
 mod size_limit;
 mod sql;

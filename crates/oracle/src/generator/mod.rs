@@ -13,6 +13,7 @@ mod meanings;
 mod pairs;
 mod policies;
 mod query;
+pub mod races;
 mod records;
 mod roles;
 mod routes;

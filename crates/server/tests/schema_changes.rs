@@ -265,6 +265,26 @@ fn a_change_of_schema_gives_up_at_its_lock_timeout() {
 }
 
 #[test]
+fn the_weakest_lock_of_a_table_and_the_strongest_exclude_each_other() {
+    let cluster = Cluster::start(2);
+    let [mut holder, mut other] = [0, 1].map(|node| cluster.connect(node));
+    holder.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let (weakest, strongest) = ("LOCK t IN ACCESS SHARE MODE", "LOCK t IN ACCESS EXCLUSIVE MODE");
+    for (held, wanted, outcome) in [
+        (format!("BEGIN; {weakest}"), strongest, "55P03"),
+        (format!("BEGIN READ ONLY; {weakest}"), strongest, "55P03"),
+        (format!("BEGIN; {strongest}"), weakest, "55P03"),
+        (format!("BEGIN; {weakest}"), "LOCK t IN EXCLUSIVE MODE", ""),
+    ] {
+        holder.batch_execute(&held).unwrap();
+        assert_eq!(ask(&mut other, &format!("BEGIN; {wanted} NOWAIT")), outcome, "{held}");
+        other.batch_execute("ROLLBACK").unwrap();
+        holder.batch_execute("COMMIT").unwrap();
+        other.batch_execute(&format!("BEGIN; {strongest}; COMMIT")).unwrap();
+    }
+}
+
+#[test]
 fn a_migration_that_catches_a_lock_timeout_waits_once() {
     let cluster = Cluster::start(1);
     let [mut user, mut admin] = [(); 2].map(|()| cluster.connect(0));

@@ -484,15 +484,10 @@ impl Binder<'_> {
             self.needs.push((table.id, privilege));
             for table in self.database.schema.family(table.id) {
                 let table = &self.database.schema.tables[&table];
-                // This mode only keeps the schema from changing, as any statement does.
-                if wanted != LockMode::ACCESS_SHARE {
-                    let function = SessionFunction::LockTable { mode: wanted, may_wait };
-                    let id = Expr::constant(i64::from(table.id.0));
-                    plan = plan.filter(vec![Expr::Apply(
-                        Op::Builtin(Builtin::Session(function)),
-                        vec![id],
-                    )]);
-                }
+                let function = SessionFunction::LockTable { mode: wanted, may_wait };
+                let id = Expr::constant(i64::from(table.id.0));
+                plan = plan
+                    .filter(vec![Expr::Apply(Op::Builtin(Builtin::Session(function)), vec![id])]);
                 let (count, offset) =
                     (Expr::constant(i64::from(wanted >= LockMode::SHARE)), Expr::NULL);
                 let first = Order { keys: Vec::new(), count, offset, is_partial: false };

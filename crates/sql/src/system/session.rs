@@ -47,6 +47,12 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
         Function::LockTable { mode, .. } if mode >= LockMode::SHARE && run.modes.read_only => {
             refuse!("LOCK TABLE in SHARE mode or stronger in a read-only transaction");
         }
+        // It asks only to keep the schema of every table as it is, which its snapshot does.
+        Function::LockTable { mode: LockMode::ACCESS_SHARE, .. }
+            if run.modes.read_only && super::is_pg_dump(run) =>
+        {
+            return Ok(true.into());
+        }
         Function::LockTable { mode, may_wait } => {
             if mode >= LockMode::SHARE {
                 run.txn.keep_locks()?;

@@ -8,7 +8,7 @@ use pg_raw_parse::{ConstValue, Node};
 use shardline_value::{Coercion, Result, Type, Value};
 
 use super::operator::Binary;
-use super::row::{record, values};
+use super::row::record;
 use super::{Binder, FieldLocation, Typed};
 use crate::parse::tree;
 use crate::plan::{Expr, Op, Slot};
@@ -163,22 +163,16 @@ impl Binder<'_> {
     }
 
     fn null_test(&mut self, test: &NullTest) -> Result<Typed> {
-        let fields = match self.written_row(test.arg())? {
-            Some(fields) => values(fields),
-            None => match self.expression(test.arg())? {
-                row if row.ty.is_row() => {
-                    let is_null = test.nulltesttype == NullTestType::IS_NULL;
-                    return self.scalar_function(
-                        if is_null { "[is null]" } else { "[is not null]" },
-                        vec![row],
-                    );
-                }
-                value => vec![value],
-            },
-        };
+        let fields = self.fields(test.arg())?;
+        let is_null = test.nulltesttype == NullTestType::IS_NULL;
+        // A relation's row is one value, since in a definition it has the columns that are added later.
+        if !matches!(test.arg(), Node::RowExpr(_)) && fields[0].ty.is_row() {
+            return self
+                .scalar_function(if is_null { "[is null]" } else { "[is not null]" }, fields);
+        }
         let tests = fields.into_iter().map(|field| {
-            let is_null = Expr::apply(Op::IsNull, vec![field.expr]);
-            if test.nulltesttype == NullTestType::IS_NULL { is_null } else { is_null.negated() }
+            let test = Expr::apply(Op::IsNull, vec![field.expr]);
+            if is_null { test } else { test.negated() }
         });
         Ok(Typed::boolean(all_of(tests.collect())))
     }

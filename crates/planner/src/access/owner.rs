@@ -4,11 +4,13 @@
 //! What it cannot lose is the right to change the object. The built-in superuser needs no grants,
 //! and owns whatever has no other owner.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
 use super::Privilege::{self, *};
-use super::{Access, Grant, Need, PUBLIC, SUPERUSER_ID};
+use super::{Access, Grant, Need, PUBLIC, Role, SUPERUSER_ID};
 use crate::catalog::{Definer, Oid, Schema, trace};
 
 /// The kinds of object that have different privileges.
@@ -132,6 +134,18 @@ impl Schema {
         self.access.rights_of(role).require(self, &[need])
     }
 
+    /// Release 0.6 could leave an object to a role that had been dropped. This adds a role with no rights
+    /// for each such, so that a backup can name it.
+    pub fn add_stand_ins_for_roles(&mut self) {
+        let Access { owners, default_grants, roles, .. } = &mut self.access;
+        let named = self.security.policies.values().flat_map(|it| &it.roles);
+        let all = owners.values().chain(default_grants.iter().map(|it| &it.creator)).chain(named);
+        let known = BTreeSet::from_iter(roles.values().map(|it| it.id));
+        for &id in all.filter(|id| !known.contains(id)) {
+            roles.entry(format!("dropped_role_{}", id.0)).or_insert_with(|| Role::new(id));
+        }
+    }
+
     /// An index is its table's owner's.
     pub fn owner_of(&self, object: Oid) -> Oid {
         let direct = self.access.owners.get(&object).copied();
@@ -149,5 +163,19 @@ impl Schema {
             "database" => GrantKind::Database,
             _ => GrantKind::Type,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owner_that_has_been_dropped_gets_a_stand_in_with_no_rights() {
+        let (mut schema, object, dropped) = (Schema::default(), Oid(20_000), Oid(20_001));
+        schema.access.owners.insert(object, dropped);
+        schema.add_stand_ins_for_roles();
+        let (name, role) = schema.access.role(schema.owner_of(object)).unwrap();
+        assert_eq!((name, role.superuser, role.can_login), ("dropped_role_20001", false, false));
     }
 }

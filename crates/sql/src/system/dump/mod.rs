@@ -41,6 +41,7 @@ pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
     schema.is_restoring = run.is_restoring();
+    schema.add_stand_ins_for_roles();
     disable_misread_views(&run.database(), &mut schema);
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };

@@ -110,6 +110,10 @@ pub fn run<'a>(run: &'a Run, text: &'a str, variables: Variables<'a>) -> Boxed<'
     let with_names = |stop| match stop {
         Stop::Error(error) => {
             let error = run.database().schema.name_types_in(error);
+            if error.code == SqlState::DUPLICATE_COLUMN {
+                // The relation that has it is among the statement's reads.
+                run.account_for(&error);
+            }
             run.rely_on_error(&error, Some(text));
             error.into()
         }
@@ -458,7 +462,10 @@ impl<'a> Editor<'a> {
             return Err(error);
         }
         shardline_fiber::step(self.text.len());
-        self.run.rely_on_name_in(&error, Some(self.text));
+        // A column's relation has been found, and so is relied on already.
+        if !error.message.starts_with("column ") {
+            self.run.rely_on_name_in(&error, Some(self.text));
+        }
         let code = if is_duplicate { error.code } else { SqlState::SUCCESSFUL_COMPLETION };
         self.run
             .notify(Severity::Notice, SqlError::new(code, format!("{}, skipping", error.message)))

@@ -191,6 +191,7 @@ fn a_block_fails_once_other_policies_apply_to_it() {
 fn a_block_outlasts_changes_that_make_no_difference_to_it() {
     let (update, make) = ("UPDATE t SET x = 1 WHERE id = 1", "CREATE TABLE s.n (x d)");
     let in_front = "ALTER DEFAULT PRIVILEGES IN SCHEMA front GRANT SELECT ON TABLES TO cy";
+    let caught = "DO $$BEGIN ALTER TABLE t ADD x int; EXCEPTION WHEN duplicate_column THEN END$$";
     let stored = "CREATE MATERIALIZED VIEW m AS TABLE t";
     check_blocks(
         true,
@@ -202,6 +203,8 @@ fn a_block_outlasts_changes_that_make_no_difference_to_it() {
             (stored, "TABLE m", "CREATE INDEX ON t (id, x)"),
             (SECURED, &acting("al", update), "GRANT bo TO cy; ALTER ROLE al PASSWORD 'p'"),
             ("", "GRANT SELECT ON t TO al", "GRANT SELECT ON t TO bo; COMMENT ON TABLE t IS 'a'"),
+            ("", caught, "CREATE TABLE n (x int)"),
+            ("", "ALTER TABLE t ADD IF NOT EXISTS x int", "CREATE TABLE n (x int)"),
             ("", "GRANT SELECT ON t TO al", "ALTER ROLE al LOGIN; CREATE TABLE n ()"),
             ("", "GRANT SELECT ON ALL TABLES IN SCHEMA s TO cy", "CREATE SEQUENCE s.n"),
             ("", make, &format!("{in_front}; CREATE TABLE s.o (x d); ALTER TABLE t ADD y int")),

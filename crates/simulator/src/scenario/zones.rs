@@ -9,6 +9,7 @@ use futures::future::join;
 use shardline_transaction::Node;
 use shardline_transaction::replication::{Epoch, MemberState, Resilience};
 
+use super::directed::FOREVER;
 use super::faults::Fault;
 use super::service::PROMISED_LIMIT;
 use super::{PATIENCE, Plan, Scenario};
@@ -31,6 +32,11 @@ impl Scenario {
             let since = self.now();
             self.cut_between(&near, &far, self.rng.span(millis(100), seconds(40))).await;
             self.check_service("Cut between two zones of three", since, &[], PROMISED_LIMIT)?;
+            return self.until_spread().await;
+        }
+
+        if self.rng.chance(0.2) {
+            self.deafen(&lost, &[near, far].concat()).await?;
             return self.until_spread().await;
         }
 
@@ -131,6 +137,19 @@ impl Scenario {
             self.check_service("Cut between the last two zones", since, losers, PROMISED_LIMIT)
         };
         join(self.cut_between(winners, losers, seconds(5)), write).await.1
+    }
+
+    /// A zone can send, and hears nothing from the other two. Those must serve every partition.
+    async fn deafen(&self, deaf: &[HostId], others: &[HostId]) -> Result<(), Violation> {
+        self.rush();
+        self.sleep_between(millis(1), millis(200)).await;
+        self.obstruct(others, deaf, self.cut(), FOREVER);
+        self.sleep(2 * PROMISED_LIMIT).await;
+        let since = self.now();
+        self.write_everywhere(self.rng.pick(others)).await?;
+        self.count("served beside a zone that cannot hear");
+        self.world().obstacles.clear();
+        self.check_service("Zone that cannot hear", since, deaf, PROMISED_LIMIT)
     }
 
     async fn cut_between(&self, near: &[HostId], far: &[HostId], span: Duration) {

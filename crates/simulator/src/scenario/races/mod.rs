@@ -8,6 +8,7 @@
 mod absences;
 mod blocks;
 mod catalog;
+mod commands;
 mod copies;
 mod cuts;
 mod deposed;
@@ -71,6 +72,8 @@ pub enum Race {
     CarriedBlocks,
     EvictedBlocks,
     DeposedReadPartition,
+    DrainWithoutRoom,
+    MissedCancel,
 }
 
 impl Race {
@@ -125,6 +128,7 @@ impl Race {
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
             ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
             DelayedStamps | CopyWithoutRoom | ExpectedAbsentee | EvictedBlocks => 2,
+            DrainWithoutRoom | MissedCancel => 2,
             _ => 6,
         }
     }
@@ -179,6 +183,8 @@ impl Scenario {
                 Race::EvictedBlocks => self.truncate_under_blocks().await?,
                 Race::BlocksDuringMoves => Some(self.move_under_blocks().await?),
                 Race::CopyWithoutRoom => self.fail_over_to_full_node().await?,
+                Race::DrainWithoutRoom => self.drain_without_room().await?,
+                Race::MissedCancel => self.cancel_restart_unheard().await,
                 Race::ExpectedAbsentee => self.await_absentee().await?,
                 Race::ForgottenGateway => Some(self.wake_forgotten_gateway().await?),
             };

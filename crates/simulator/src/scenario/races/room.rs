@@ -53,7 +53,7 @@ impl Scenario {
         Ok(waits.then_some(()))
     }
 
-    fn set_capacity(&self, hosts: &[HostId], bytes: u64) {
+    pub(super) fn set_capacity(&self, hosts: &[HostId], bytes: u64) {
         for &host in hosts {
             self.world().command(host, |node| node.set_row_capacity(bytes));
         }

@@ -23,7 +23,7 @@ node to every payment, and the second makes an answer depend on a clock. A resto
 
 **A disk from a cluster's single-machine days** is caught if its node is started with `--join`. The cluster could insist on that, by admitting a second machine only once the first
 has been started so. That needs a restart of the only node, and so an outage, to grow a cluster which today grows while it serves. It would still miss a command line that is put
-back with its disk. It was not built.
+back with its disk. It was not built. Instead the node [records its first peer off that disk](bugs/a-lone-disk-without-join-serves-old-rows.md), which misses only the same.
 
 ## A wrong guess
 0.5 also called it impossible to keep an idle cluster from taking a test cluster's rows. Both runs there allow a refusal, so that was a bug.

@@ -38,7 +38,7 @@ The first version passed the 2,000 older rehearsals at once. It failed 20 of 1,2
 |---|---|
 | The rehearsal had drained a good node, so nobody asked that one | Drained and forgotten nodes are asked too, and count while they run |
 | Two disks outvoted a good node that they had drained, and served once it had stopped | A member's objection stands until it answers otherwise, or is emptied or forgotten |
-| The simulator, 8 of 2,000 seeds: two nodes of one machine got old disks together, and denied a good third | Denials are counted by machine |
+| The simulator, 8 of 2,000 seeds: two nodes of one machine got old disks together, and denied a good third | Denials are counted by machine, and [later by disk](bugs/two-good-disks-of-one-machine-denied-once.md) |
 | The model: each history had an epoch of one number that was chosen but not fully replicated, so the peer seemed level | Such epochs are compared too |
 | The simulator, 3 of 2,000 seeds: to close gaps we had begun to remember every promise that a chosen epoch descends from. One that had lost to a rival of its number made a good node differ | Only epochs that are known to be chosen are added |
 | The simulator, 1 of 3,000 seeds: two emptied nodes kept asking different members for the directory, and each of those waited for the other one | A greeting shows that a node is empty |

@@ -190,10 +190,13 @@ impl Control<'_> {
                 self.on_compare(from, &progress, Some(&chosen))
             }
             Message::Compared(it) | Message::ComparedFromBehind(it, _) if same_cluster => {
-                self.on_compared(from, it, &Chosen::new(), None)
+                self.on_compared((from, 0), it, &Chosen::new(), None)
             }
             Message::Testified(it, chosen, testimony) if same_cluster => {
-                self.on_compared(from, it, &chosen, Some(testimony))
+                self.on_compared((from, 0), it, &chosen, Some(testimony))
+            }
+            Message::TestifiedOn(disk, it, chosen, testimony) if same_cluster => {
+                self.on_compared((from, disk), it, &chosen, Some(testimony))
             }
             Message::Ancestors(missed) if same_cluster => self.cx.on_ancestors(from.node, missed),
             Message::Summary { .. }
@@ -202,6 +205,9 @@ impl Control<'_> {
             | Message::ComparedFromBehind(..)
             | Message::Testify(..)
             | Message::Testified(..)
+            | Message::TestifiedOn(..)
+            | Message::WantMembers(_)
+            | Message::Members(_)
             | Message::Ancestors(_)
             | Message::Copy(_)
             | Message::Rider(_)

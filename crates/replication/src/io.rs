@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use shardline_runs::Sizes;
 
 use crate::{
-    EpochNumber, Incarnation, NodeId, PartitionId, Peer, Profile, ShardId, Unsupported, WriteNumber,
+    ClusterId, EpochNumber, Incarnation, Member, NodeId, PartitionId, Peer, Profile, ShardId,
+    Unsupported, WriteNumber,
 };
 
 #[derive(Clone, Debug)]
@@ -20,6 +21,10 @@ pub struct Config {
     pub secret: u64,
     /// The addresses that the operator has told it to join.
     pub seeds: Vec<String>,
+    /// The first member on another machine that a cluster of one machine gained, as recorded off this disk.
+    pub first_peer: Option<(ClusterId, Member)>,
+    /// The same for nodes of one machine whose logs are on one file system, and so are put back together.
+    pub disk: u64,
     /// Whether the log was last written somewhere else.
     pub is_copy: bool,
     /// Whether its files were copied, not just renamed or mounted elsewhere, and so may be old.
@@ -95,6 +100,8 @@ impl Config {
             incarnation,
             secret: 0,
             seeds: Vec::new(),
+            first_peer: None,
+            disk: 0,
             is_copy: false,
             is_put_back: false,
             marks: Marks::default(),

@@ -9,6 +9,7 @@ use shardline_store::varint;
 
 use crate::cluster::directory::{Delta, Summary};
 use crate::cluster::holdings::Holdings;
+use crate::cluster::member::Member;
 use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::direct::{Half, Rider};
@@ -99,6 +100,13 @@ pub(crate) enum Message<'a> {
     Restarting {
         grace: Duration,
     },
+    /// Since cluster version 7. A `Testified` from a node on this one of its machine's disks.
+    TestifiedOn(u64, Comparison, Chosen, Testimony),
+    /// Since cluster version 7. From a node that awaits a raise, to one whose release has that version: the
+    /// members that the receiver knows beyond this.
+    WantMembers(Summary),
+    /// Since cluster version 7. In reply.
+    Members(Vec<Member>),
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

@@ -121,6 +121,7 @@ impl Replication {
         if (frame.is_first || !self.receiving.has_taken_header)
             && !self.take_header(from, frame.cluster, frame.version, frame.sent)?
         {
+            self.receive_before_raise(from, Frame { encoded: &[], ..frame });
             return Ok(None);
         }
         let same_cluster = self.is_own_cluster(frame.cluster);
@@ -171,6 +172,17 @@ impl Replication {
         // Otherwise one of its frames may make this node a member.
         self.receiving.has_taken_header = same_cluster;
         Ok(true)
+    }
+
+    /// What an earlier release has sent may not even decode.
+    #[cold]
+    fn receive_before_raise(&mut self, from: Peer, frame: Frame) {
+        if frame.kind == Kind::Replication
+            && self.is_own_cluster(frame.cluster)
+            && let Ok(message) = postcard::from_bytes(frame.body)
+        {
+            self.control(|node| node.on_message_before_raise(from, message));
+        }
     }
 
     fn hear(&mut self, from: Peer, sent: LogicalTime) {

@@ -35,6 +35,8 @@ pub(crate) struct Membership {
     pub hellos: BTreeMap<NodeId, Hello>,
     /// See [`Replication::running_predecessor`].
     pub predecessor: Option<Profile>,
+    /// Before a raise, the entries that each peer has beyond this node's.
+    pub told: BTreeMap<NodeId, Vec<Member>>,
     /// Members that this node could join through, most recently heard last.
     sponsors: Vec<NodeId>,
     asked_at: Option<Time>,

@@ -48,9 +48,11 @@ impl Context<'_> {
     /// Must precede a recovery's proposal. `answerers` are all that its leader has heard from.
     pub fn introduce_answerers(&mut self, to: NodeId, answerers: impl Iterator<Item = NodeId>) {
         let (members, mut machines) = (self.directory.members(), BTreeSet::new());
-        let apart = answerers
-            .filter(|it| members.get(it).is_some_and(|it| machines.insert(&it.profile.machine)));
-        let named = Vec::from_iter(apart.take(MACHINES_NAMED));
+        let is_first =
+            |it: &NodeId| members.get(it).is_some_and(|it| machines.insert(&it.profile.machine));
+        // The others may have disks of their own.
+        let (apart, others): (Vec<_>, Vec<_>) = answerers.partition(is_first);
+        let named = [apart, others].into_iter().flat_map(|it| it.into_iter().take(MACHINES_NAMED));
         self.send_entries(to, named);
     }
 }

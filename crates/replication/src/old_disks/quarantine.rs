@@ -64,6 +64,8 @@ pub(crate) struct Quarantine {
 
 struct Answer {
     from: Incarnation,
+    /// Zero before cluster version 7, so that a machine counts as one disk.
+    disk: u64,
     stance: Stance,
     is_serving: bool,
     /// The nodes of the epochs that the peer lacks.
@@ -269,7 +271,7 @@ impl Context<'_> {
         let stances = Vec::from_iter(counted.filter_map(|(node, answer)| {
             let greeted = self.membership.hellos.get(node).map(|it| &it.profile);
             let profile = greeted.or(self.directory.members().get(node).map(|it| &it.profile))?;
-            Some((&profile.machine, answer.stance))
+            Some((&profile.machine, answer.disk, answer.stance))
         }));
         let is_upheld = upholds(&&self.local.config.profile.machine, &stances);
         let have_all_answered = all.iter().all(|it| quarantine.answers.contains_key(it));
@@ -395,6 +397,12 @@ impl Control<'_> {
         self.cx.membership.returning.insert(from.node);
         let comparison = Comparison { to: from.incarnation, fits, is_serving, progress };
         let reply = match chosen {
+            Some(_) if self.cx.version() >= ClusterVersion::RELEASE_0_7 => Message::TestifiedOn(
+                self.cx.config.disk,
+                comparison,
+                self.chosen(),
+                self.testimony(),
+            ),
             Some(_) => Message::Testified(comparison, self.chosen(), self.testimony()),
             None => Message::Compared(comparison),
         };
@@ -412,7 +420,7 @@ impl Control<'_> {
 
     pub fn on_compared(
         &mut self,
-        sender: Peer,
+        (sender, disk): (Peer, u64),
         reply: Comparison,
         chosen: &Chosen,
         testimony: Option<Testimony>,
@@ -434,7 +442,7 @@ impl Control<'_> {
             false => Stance::Differs,
         };
         let named = quarantine.claims.beyond(&testimony).flat_map(|it| it.nodes()).collect();
-        let answer = Answer { from: sender.incarnation, stance, is_serving, named };
+        let answer = Answer { from: sender.incarnation, disk, stance, is_serving, named };
         let earlier = quarantine.answers.insert(from, answer).map(|it| it.stance);
         quarantine.empty.remove(&from);
         quarantine.has_complained |= !agrees;

@@ -3,6 +3,7 @@
 //! Any other stale disk names a node on another machine, and recovery hears from that node. A disk
 //! from the cluster's single-machine days names no peer that could correct it. But the command line
 //! is never stale: if `--join` lists an address that the disk does not know, the node waits for it.
+//! So it does for the cluster's first peer, which the node records off its disk.
 //! The same applies if all members on other machines are declared lost before any has confirmed the
 //! directory. A new member is no witness, since it may have joined through this very disk.
 
@@ -31,7 +32,13 @@ pub(crate) struct StaleDiskGuard {
 
 impl StaleDiskGuard {
     pub fn new(config: &Config, directory: &Directory, now: Time) -> StaleDiskGuard {
-        let (machine, unknown_seeds) = (config.profile.machine.clone(), config.seeds.clone());
+        let (machine, mut unknown_seeds) = (config.profile.machine.clone(), config.seeds.clone());
+        if let Some((cluster, peer)) = &config.first_peer
+            && directory.cluster() == Some(*cluster)
+            && directory.members().get(&peer.profile.id()) < Some(peer)
+        {
+            unknown_seeds.push(peer.profile.peer_address.clone());
+        }
         // Members that are running keep dialling this node, and get through by then.
         let until = now + FAILURE;
         let remembered = directory.members().keys().copied().collect();

@@ -5,8 +5,8 @@
 //! log therefore lists its node's starts, and a node sends nothing until the latest is fsynced.
 //!
 //! A peer *denies* a disk if it lacks one of that disk's epochs, and the disk names a start which the
-//! peer never made, or says that the peer has left. One machine's denial may come from an old disk.
-//! Two machines' cannot, within the fault model. They stand unless as many others have all the disk's epochs.
+//! peer never made, or says that the peer has left. One disk's denial may be for its own age.
+//! Two disks' cannot, within the fault model. They stand unless as many other machines have all the disk's epochs.
 //!
 //! A recovery's leader and all who promise its epoch first list the starts of several machines that have
 //! answered it. So a disk can be denied twice from its first epoch on.
@@ -112,11 +112,12 @@ impl Claims {
     }
 }
 
-/// Whether peers let a disk pass its epochs on. Each is given with its machine, since the nodes of one
-/// machine may share a disk.
-pub fn upholds<M: Ord>(own: &M, peers: &[(M, Stance)]) -> bool {
-    let with =
-        |stance| BTreeSet::from_iter(peers.iter().filter(|it| it.1 == stance).map(|it| &it.0));
-    let supporters = with(Stance::Level).into_iter().filter(|&it| it != own).count();
-    with(Stance::Differs).is_empty() && with(Stance::Denies).len() <= supporters.max(1)
+/// Whether peers let a disk pass its epochs on. Each is given with its machine and its disk there, since
+/// several nodes may share one.
+pub fn upholds<M: Ord>(own: &M, peers: &[(M, u64, Stance)]) -> bool {
+    let with = |stance| peers.iter().filter(move |it| it.2 == stance);
+    let supporters =
+        BTreeSet::from_iter(with(Stance::Level).map(|it| &it.0).filter(|&it| it != own));
+    let deniers = BTreeSet::from_iter(with(Stance::Denies).map(|it| (&it.0, it.1)));
+    with(Stance::Differs).next().is_none() && deniers.len() <= supporters.len().max(1)
 }

@@ -217,3 +217,31 @@ fn nodes_that_an_old_release_had_restarted_do_not_pass_for_emptied() {
     cluster.start_in_turn(&[0, 1, 2], 4, 0);
     cluster.check_whole_at(3);
 }
+
+#[test]
+fn a_node_that_has_missed_a_new_member_waits_for_it_too() {
+    for is_forgotten in [false, true] {
+        let mut cluster = Cluster::with_a_row(&[5; 3]);
+        cluster.start_without(3, 5, &[2]);
+        cluster.run_without(2, 4000);
+        let before = cluster.disks();
+        for rank in 0..3 {
+            cluster.start_without(rank, 7, &[1, 2, 3][rank..]);
+        }
+        cluster.run_without(3, 2000);
+        assert!(cluster.disks()[..3] == before[..3], "a node has raised the version");
+        assert_eq!(cluster.processes[2].node.awaited_for_raise(), ["3"]);
+
+        if is_forgotten {
+            let lost = cluster.id(3);
+            for rank in 0..2 {
+                cluster.processes[rank].node.set_member_state(lost, MemberState::Lost).unwrap();
+            }
+            cluster.run_without(3, 200);
+            assert_eq!(cluster.versions()[..3], [6; 3]);
+        } else {
+            cluster.start(3, 7).unwrap();
+            cluster.check_whole_at(6);
+        }
+    }
+}

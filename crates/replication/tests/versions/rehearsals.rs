@@ -218,11 +218,65 @@ fn checkpoints_keep_the_epoch_that_gives_a_rehearsal_away() {
     assert_eq!(cluster.outvoted(), [stray]);
 }
 
-/// They may share one old disk.
+/// That disk may be old.
 #[test]
-fn two_nodes_of_one_machine_deny_a_disk_only_once() {
-    let is_upheld = |machines: [u8; 2]| upholds(&0, &machines.map(|it| (it, Stance::Denies)));
-    assert_eq!([[1, 1], [1, 2]].map(is_upheld), [true, false]);
+fn two_nodes_that_share_a_disk_deny_another_only_once() {
+    let is_upheld =
+        |disks: [(u8, u64); 2]| upholds(&0, &disks.map(|it| (it.0, it.1, Stance::Denies)));
+    let pairs = [[(1, 7), (1, 7)], [(1, 7), (2, 7)], [(1, 7), (1, 8)]];
+    assert_eq!(pairs.map(is_upheld), [true, false, false]);
+}
+
+/// The simulator's seeds 5571083032 and 805573072309 came upon this.
+#[test]
+fn two_good_disks_of_one_machine_keep_two_of_a_rehearsal_out() {
+    let start_all = |cluster: &mut Cluster| {
+        for rank in 0..4 {
+            cluster.start_with(rank, RELEASE, |mut config| {
+                (config.profile.machine, config.disk) = ((rank % 3).to_string(), rank as u64);
+                config
+            });
+        }
+        cluster.run(Duration::from_secs(20));
+        cluster.processes.iter().any(|it| it.node.term(PARTITION).is_some())
+    };
+    let mut cluster = Cluster::of(&[RELEASE; 4]);
+    assert!(start_all(&mut cluster));
+    let real = cluster.logs();
+    assert!(start_all(&mut cluster));
+    cluster.write(b"rehearsed", 1);
+    [0, 3].into_iter().for_each(|rank| cluster.processes[rank].log = real[rank].clone());
+    assert!(!start_all(&mut cluster));
+}
+
+/// The original's logs list no starts, since they are from before cluster version 6.
+#[test]
+fn a_rehearsal_of_an_upgrade_overwrites_nothing() {
+    // The second is an original that has the previous release, and has not been finalized.
+    for (releases, stray) in
+        [[5, 5], [5, 6]].into_iter().flat_map(|it| (0..3).map(move |n| (it, n)))
+    {
+        let mut cluster = Cluster::of(&[releases[0]; 3]);
+        (0..3).for_each(|rank| cluster.start_alone(rank, releases[1]));
+        cluster.settle();
+        cluster.write(b"real", 1);
+        let mut logs = cluster.logs();
+        let upgrade = |cluster: &mut Cluster, logs| {
+            cluster.start_from(logs);
+            for hello in Vec::from_iter(cluster.processes.iter().map(|it| it.node.hello())) {
+                cluster
+                    .processes
+                    .iter_mut()
+                    .for_each(|it| it.node.on_hello(hello.clone()).unwrap());
+            }
+            cluster.run(Duration::from_secs(20));
+            cluster.processes.iter().any(|it| it.node.term(PARTITION).is_some())
+        };
+        assert!(upgrade(&mut cluster, logs.clone()));
+        cluster.write(b"rehearsed", 1);
+        logs[stray] = cluster.logs().swap_remove(stray);
+        assert!(!upgrade(&mut cluster, logs), "{releases:?}, {stray}");
+    }
 }
 
 #[test]

@@ -28,8 +28,13 @@ const MAX_NODES: u16 = 20;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_shardline");
 
 pub fn shardline() -> Command {
-    let mut command = Command::new(PROGRAM);
+    command_for(PROGRAM.as_ref())
+}
+
+fn command_for(program: &Path) -> Command {
+    let mut command = Command::new(program);
     cores::vary(&mut command);
+    command.env("XDG_STATE_HOME", env!("CARGO_TARGET_TMPDIR"));
     command
 }
 
@@ -116,8 +121,7 @@ impl Cluster {
 
     /// The nodes that it starts run that program too.
     pub fn command_by(&self, program: &Path, words: &[&str]) -> Command {
-        let mut command = Command::new(program);
-        cores::vary(&mut command);
+        let mut command = command_for(program);
         command.args(["cluster", words[0], "--dir"]).arg(self.dir());
         if !words.contains(&"--timeout") {
             command.args(["--timeout", "120"]);

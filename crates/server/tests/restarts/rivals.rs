@@ -91,6 +91,32 @@ fn put_back_snapshot(snapshot: &Path, log: &Path) {
 }
 
 #[test]
+fn a_disk_from_before_the_cluster_grew_waits_though_it_is_started_without_join() {
+    let cluster = cluster_with_table(1);
+    let (log, snapshot) = (cluster.node_dir(0).join("log"), cluster.dir().join("snapshot"));
+    cluster.run(&["stop"]);
+    copy(&log, &snapshot);
+    cluster.run(&["start"]);
+    cluster.run(&["add"]);
+    cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    cluster.run(&["stop"]);
+
+    put_back_snapshot(&snapshot, &log);
+    let mut command = shardline();
+    command
+        .args(["node", "--name", "node-0", "--machine", "machine-0", "--dir"])
+        .arg(cluster.node_dir(0));
+    let messages = File::create(cluster.dir().join(format!("logs/node-{SPARE}.log"))).unwrap();
+    command.args(["--port", &cluster.sql_port(0).to_string()]).stderr(messages);
+    let _first = Stray(command.spawn().unwrap());
+    eventually("it listens", || cluster.messages(SPARE).contains("listening"));
+    eventually("it waits", || cluster.messages(SPARE).contains("may be an old copy"));
+    cluster.restart(1);
+    cluster.wait();
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT count(*) FROM t"), "1");
+}
+
+#[test]
 fn a_rehearsals_rows_are_not_served_though_the_original_has_not_run_since() {
     let cluster = cluster_with_table(3);
     let log = |node| cluster.node_dir(node).join("log");

@@ -92,7 +92,7 @@ impl Bounds {
                 Stance::Denies if !self.keeps(Rule::TwoMustDeny) => Stance::Differs,
                 stance => stance,
             };
-            (peer, stance)
+            (peer, 0, stance)
         });
         upholds(&node, &Vec::from_iter(stances))
     }

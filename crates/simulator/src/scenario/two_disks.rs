@@ -185,6 +185,7 @@ impl Scenario {
     /// The original has not run since the snapshots, and one or two of its disks are replaced by the
     /// rehearsal's. Two good ones are left.
     async fn rehearse_beside_idle(&self) -> Result<(), Violation> {
+        self.world().has_own_disks = true;
         let hosts = self.hosts_but(&[]);
         let mut strays = vec![self.any_host()];
         if hosts.len() > 3 && self.rng.chance(0.5) {

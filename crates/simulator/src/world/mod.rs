@@ -105,6 +105,8 @@ pub struct World {
     pub release: Release,
     /// Whether it is then told its zone.
     pub has_zones: bool,
+    /// Whether it is then told that it shares its disk with no other node of its machine.
+    pub has_own_disks: bool,
     /// Whether its shards then ship to the archive.
     pub has_shippers: bool,
     pub obstacles: Vec<Obstacle>,
@@ -133,6 +135,7 @@ impl World {
             hosts: Vec::new(),
             release: Release::default(),
             has_zones: false,
+            has_own_disks: false,
             has_shippers: false,
             obstacles: Vec::new(),
             counts: Counts::default(),

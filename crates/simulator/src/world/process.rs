@@ -108,6 +108,7 @@ impl World {
         config.profile.release = self.release.clone();
         config.profile.zone = self.has_zones.then(|| format!("z{}", host.machine % super::ZONES));
         config.seeds = seeds;
+        config.disk = if self.has_own_disks { id.0 as u64 } else { 0 };
         config.checkpoint_bytes = self.parameters.checkpoint_bytes;
         config.chunk_bytes = self.parameters.chunk_bytes;
         config.split_bytes = self.parameters.split_bytes;

@@ -12,6 +12,7 @@ mod directory;
 pub mod disk;
 mod disk_space;
 mod encryption;
+mod first_peer;
 mod full_disk;
 mod guards;
 mod handle;
@@ -240,6 +241,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         spawn_local(credentials.warn_of_expiry());
         spawn_local(crate::certs::follow_agreed_time(shard.engine.clone()));
     }
+    spawn_local(first_peer::watch(server.clone(), args.dir));
     spawn_local(guards::stamp_while_unwitnessed(server.clone()));
     spawn_local(unwitnessed::keep_mark(server.clone(), handle, directory.log()));
     let damaged = shardline_wal::set_aside_logs(&directory.log())?;

@@ -1,6 +1,7 @@
 //! What a process settles before it has a shard.
 
 use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use shardline_replication::runs::Sizes;
@@ -48,6 +49,8 @@ impl Setup {
         config.cpu_queue = affinity::longest_queue(args.nodes_on_disk);
         config.seeds =
             args.join.iter().filter(|&seed| *seed != profile.peer_address).cloned().collect();
+        config.first_peer = super::first_peer::recall(&args.dir);
+        config.disk = std::fs::metadata(directory.log()).or_else(|_| args.dir.metadata())?.dev();
         config.is_copy = directory.is_copy(&profile.peer_address);
         config.is_put_back = directory.is_put_back(&profile.peer_address);
         config.marks = super::unwitnessed::read_marks(&directory.log())?;

@@ -177,13 +177,16 @@ test-s3: packages
 	minio=$$(scripts/minio) && MINIO=$$minio \
 	    scripts/nextest run $(TESTS) --test cluster --run-ignored only -E 'test(/^archive::s3::/)' $(ARGS)
 
-# Builds the last two releases from their commits, rolls a loaded cluster to this one and back, and opens an older one.
+# Builds the last three releases from their commits, rolls a loaded cluster to this one and back, and opens older ones.
 test-upgrade: packages
-	previous=$$(scripts/previous-release build) && older=$$(scripts/previous-release build 4) && { [ -z "$$older" ] || \
-	    PREVIOUS_RELEASE=$$previous OLDER_RELEASE=$$older scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
+	previous=$$(scripts/previous-release build) && older=$$(scripts/previous-release build 5) && \
+	    oldest=$$(scripts/previous-release build 4) && { [ -z "$$oldest" ] || \
+	    PREVIOUS_RELEASE=$$previous OLDER_RELEASE=$$older OLDEST_RELEASE=$$oldest \
+	    scripts/nextest run $(TESTS) --test upgrade --run-ignored only; }
 
 previous-release: packages
 	scripts/previous-release build
+	scripts/previous-release build 5
 	scripts/previous-release build 4
 
 # A case for each known issue, which is expected to fail. Needs root.

@@ -10,7 +10,7 @@ use shardline_client::feed::{Consumer, Event};
 use shardline_replication::{ClusterVersion, Release};
 
 use crate::harness::{Cluster, PROGRAM, ask, eventually, fail, succeed};
-use crate::{previous_release, restart};
+use crate::{older_release, previous_release, restart};
 
 const SUM: &str = "SELECT sum(n) FROM t";
 const FLAGS: &[&str] = &["--partitions", "6"];
@@ -139,7 +139,7 @@ fn at_a_gap(upgraded: &[u16]) -> (Cluster, Cluster) {
     standby.run(&["stop"]);
     succeed(tool(old, "backup", &source, &source).arg("--stop"));
     eventually("no node ships", || {
-        (0..2).all(|it| !source.metrics(it).contains("archive_failing"))
+        (0..2).all(|it| !source.metrics(it).contains("\nshardline_archive_failing"))
     });
     source.connect(0).batch_execute("INSERT INTO t VALUES (10)").unwrap();
     // Or the records might still be in memory.
@@ -163,47 +163,39 @@ fn a_standby_of_both_releases_crosses_a_gap() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn a_promotion_names_a_node_that_cannot_cross_a_gap() {
-    let (_source, standby) = at_a_gap(&[0]);
-    let said = fail(&mut standby.command(&["promote", "--timeout", "60"]));
-    assert!(said.contains("the release on node-1 cannot cross"), "{said}");
-    switch(&standby, &[1, 2], Path::new(PROGRAM));
-    standby.run(&["promote"]);
-    assert_at(&standby, Release::default().oldest, "11");
+fn an_unfinalized_heirs_slot_takes_no_position_of_its_original() {
+    for old in &[older_release(), previous_release()] {
+        let source = Cluster::start_by(old, 1, FLAGS);
+        let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+        for sql in ["CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t", slot] {
+            source.connect(0).batch_execute(sql).unwrap();
+        }
+        succeed(tool(old, "backup", &source, &source).arg("--continuous"));
+        let heir = Cluster::start_with(1, FLAGS);
+        succeed(&mut tool(PROGRAM.as_ref(), "restore", &heir, &source));
+        for cluster in [&source, &heir].repeat(3) {
+            cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
+        }
+        let refusal = next_end(&heir, next_end(&source, 0).unwrap()).unwrap_err().to_string();
+        assert!(refusal.contains("not in this cluster's history"), "{refusal}");
+        let first = next_end(&heir, 0).unwrap();
+        assert!(next_end(&heir, first).unwrap() > first);
+    }
 }
 
-/// The previous release could not read a gap in the LSNs, so the original may give any of these numbers.
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn an_unfinalized_heirs_slot_skips_nothing_until_a_consumer_has_acknowledged() {
-    let source = Cluster::start_by(&previous_release(), 1, FLAGS);
-    let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
-    for sql in ["CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t", slot] {
-        source.connect(0).batch_execute(sql).unwrap();
-    }
-    succeed(tool(&previous_release(), "backup", &source, &source).arg("--continuous"));
-    let heir = Cluster::start_with(1, FLAGS);
-    succeed(&mut tool(PROGRAM.as_ref(), "restore", &heir, &source));
-    (0..3).for_each(|_| heir.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap());
-    let next_end = |position: u64, acknowledges: bool| {
-        let free = "SELECT active FROM pg_replication_slots";
-        eventually("the slot is free", || ask(&mut heir.connect(0), free) == "f");
-        shardline_archive::block_on(async {
-            let address = heir.sql_address(0);
-            let mut consumer = Consumer::connect(&address, "shardline", "shardline").await?;
-            consumer.start("s", "p", position).await?;
-            loop {
-                if let Event::Transaction(it) = consumer.next().await? {
-                    consumer.acknowledge(if acknowledges { it.end } else { 0 }).await?;
-                    return anyhow::Ok(it.end);
-                }
+/// Of the slot's first transaction after a position, which it acknowledges.
+fn next_end(cluster: &Cluster, position: u64) -> anyhow::Result<u64> {
+    let free = "SELECT active FROM pg_replication_slots";
+    eventually("the slot is free", || ask(&mut cluster.connect(0), free) == "f");
+    shardline_archive::block_on(async {
+        let address = cluster.sql_address(0);
+        let mut consumer = Consumer::connect(&address, "shardline", "shardline").await?;
+        consumer.start("s", "p", position).await?;
+        loop {
+            if let Event::Transaction(it) = consumer.next().await? {
+                consumer.acknowledge(it.end).await?;
+                return Ok(it.end);
             }
-        })
-    };
-    let first = next_end(0, false).unwrap();
-    let refusal = next_end(first, false).unwrap_err().to_string();
-    assert!(refusal.contains("not in this cluster's history"), "{refusal}");
-    assert_eq!(next_end(0, true).unwrap(), first);
-    let second = next_end(first, false).unwrap();
-    assert!(next_end(second, false).unwrap() > second);
+        }
+    })
 }

@@ -1,4 +1,4 @@
-//! No published row expires from the first node's upgrade until its owner allows it after finalizing.
+//! No published row expires after an upgrade unless its owner has allowed that.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use postgres::Client;
 use shardline_client::feed::Consumer;
 
 use crate::harness::{Cluster, PROGRAM, ask, eventually};
-use crate::{older_release, previous_release, restart};
+use crate::{older_release, oldest_release, previous_release, restart};
 
 const EXPIRY: &str = "(ttl_expiration_expression = 'at')";
 const RESUME: &str = "SELECT shardline_resume_expiry('t')";
@@ -56,8 +56,8 @@ fn drop_slot(client: &mut Client) {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn published_and_paused_tables_wait_for_a_resume_after_finalizing() {
-    for old in [older_release(), previous_release()] {
+fn published_and_paused_tables_of_a_release_without_permits_wait_for_a_resume() {
+    for old in [oldest_release(), older_release()] {
         let cluster = start(&old, 1, &["t", "gone", "held"]);
         let before = [
             "CREATE PUBLICATION p FOR TABLE t, gone",
@@ -72,13 +72,6 @@ fn published_and_paused_tables_wait_for_a_resume_after_finalizing() {
         run(&mut cluster.connect(0), &before);
         ["stop", "start"].into_iter().for_each(|verb| drop(cluster.run(&[verb])));
         let client = &mut cluster.connect(0);
-        for early in [
-            RESUME,
-            "SET shardline.as_expiry = on",
-            "SELECT set_config('shardline.as_expiry', 'on', true)",
-        ] {
-            assert_eq!(ask(client, early), "0A000", "{early}");
-        }
         assert_eq!(kept(client, "t"), "50");
         let report =
             String::from_utf8(cluster.command(&["finalize"]).output().unwrap().stderr).unwrap();
@@ -96,16 +89,16 @@ fn published_and_paused_tables_wait_for_a_resume_after_finalizing() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn nodes_of_the_previous_release_keep_published_rows_beside_a_new_one() {
+fn a_permit_holds_on_nodes_of_both_releases() {
     let cluster = start(&previous_release(), 3, &["t"]);
     run(&mut cluster.connect(0), &["CREATE PUBLICATION p FOR TABLE t"]);
-    assert_eq!(kept(&mut cluster.connect(0), "t"), "0");
+    run(&mut cluster.connect(0), &[RESUME]);
     cluster.kill(1);
     restart(&cluster, 1, Path::new(PROGRAM));
     cluster.wait();
-    let old = &mut cluster.connect(0);
-    let pauses = "SELECT count(*) FROM shardline_expiry WHERE error LIKE '%an operator%'";
-    eventually("the old nodes have a pause", || ask(old, pauses) != "0");
+    let [old, new] = &mut [0, 1].map(|node| cluster.connect(node));
+    eventually("its rows expire", || kept(old, "t") == "0");
+    run(new, &["ALTER PUBLICATION p SET (publish = 'insert')"]);
     assert_eq!(kept(old, "t"), "50");
 }
 
@@ -138,7 +131,7 @@ fn a_change_through_a_new_node_leaves_a_pause_for_going_back() {
 #[test]
 #[ignore = "run by make test-upgrade"]
 fn a_slot_whose_publication_an_old_release_renamed_counts_for_every_table() {
-    let cluster = start(&older_release(), 1, &["t"]);
+    let cluster = start(&oldest_release(), 1, &["t"]);
     let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
     run(&mut cluster.connect(0), &["CREATE PUBLICATION p FOR TABLE t", slot]);
     read_slot(&cluster, 0, "p");

@@ -184,6 +184,11 @@ fn older_release() -> PathBuf {
     std::env::var_os("OLDER_RELEASE").expect("the path of its binary").into()
 }
 
+/// And the one before that again.
+fn oldest_release() -> PathBuf {
+    std::env::var_os("OLDEST_RELEASE").expect("the path of its binary").into()
+}
+
 fn restart(cluster: &Cluster, node: u16, program: &Path) {
     succeed(&mut cluster.command_by(program, &["restart", "--node", &node.to_string()]));
 }

@@ -50,55 +50,26 @@ fn a_node_of_the_previous_release_shows_the_lock_waits_of_this_one() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn row_security_hides_rows_beside_the_previous_release_and_gets_no_policy() {
+fn policies_and_lockouts_bind_on_nodes_of_both_releases() {
     let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
     cluster.kill(1);
     restart(&cluster, 1, Path::new(PROGRAM));
     cluster.wait();
-    let client = &mut cluster.connect(1);
-    let setup = "CREATE ROLE keeper; CREATE ROLE tenant; CREATE TABLE t (id int PRIMARY KEY);
-        INSERT INTO t SELECT generate_series(1, 24); GRANT ALL ON t TO tenant;
-        ALTER TABLE t OWNER TO keeper, ENABLE ROW LEVEL SECURITY";
-    client.batch_execute(setup).unwrap();
-    for sql in [
-        "CREATE POLICY own ON t USING (true)",
-        "ALTER TABLE t FORCE ROW LEVEL SECURITY",
-        "ALTER ROLE tenant BYPASSRLS",
-        "ALTER ROLE tenant CONNECTION LIMIT 1",
-        "GRANT SELECT (id) ON t TO tenant",
-        "CREATE VIEW v WITH (security_barrier) AS TABLE t",
-    ] {
-        assert_eq!(ask(client, sql), "0A000", "{sql}");
-    }
-    assert_eq!(ask(client, "SET ROLE keeper; SELECT count(*) FROM t"), "24");
-    client.batch_execute("SET ROLE tenant").unwrap();
-    for id in 1..=24 {
-        let seen = ask(client, &format!("SELECT id FROM t WHERE id = {id}"));
-        assert!(["", "42501"].contains(&&*seen), "{seen}");
-        assert_eq!(ask(client, &format!("BEGIN; INSERT INTO t VALUES (-{id})")), "42501");
-        client.batch_execute("ROLLBACK").unwrap();
-    }
-}
-
-/// The previous release stores any setting with a dot in its name, and could not count a password.
-#[test]
-#[ignore = "run by make test-upgrade"]
-fn a_lockout_that_the_previous_release_has_stored_begins_with_finalizing() {
-    let cluster = Cluster::start_by(&previous_release(), 3, &["--partitions", "6"]);
     let setup =
-        "CREATE USER ann PASSWORD 'x'; ALTER ROLE ann SET shardline.failed_login_attempts = 1";
-    cluster.connect(0).batch_execute(setup).unwrap();
-    let is_let_in = |node, password: &str| {
+        "CREATE USER ann PASSWORD 'x'; ALTER ROLE ann SET shardline.failed_login_attempts = 3;
+        CREATE TABLE t AS SELECT generate_series(1, 24) id; GRANT ALL ON t TO ann;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON t USING (id <= 5)";
+    cluster.connect(1).batch_execute(setup).unwrap();
+    let log_in = |node, password: &str| {
         let mut config = postgres::Config::new();
         config.host("127.0.0.1").port(cluster.sql_port(node)).dbname("shardline");
-        config.user("ann").password(password).connect(postgres::NoTls).is_ok()
+        config.user("ann").password(password).connect(postgres::NoTls)
     };
-    for node in [1, 2, 0] {
-        cluster.kill(node);
-        restart(&cluster, node, Path::new(PROGRAM));
-        cluster.wait();
-        assert_eq!(["guess", "x"].map(|it| is_let_in(node, it)), [false, true]);
+    for node in 0..3 {
+        let ann = &mut log_in(node, "x").unwrap();
+        assert_eq!(ask(ann, "SELECT count(*) FROM t"), "5");
+        assert_eq!(ask(ann, "INSERT INTO t VALUES (6)"), "42501");
     }
-    cluster.run(&["finalize"]);
-    assert_eq!(["x", "guess", "x"].map(|it| is_let_in(1, it)), [true, false, false]);
+    assert!((0..3).all(|node| log_in(node, "guess").is_err()));
+    assert!((0..3).all(|node| log_in(node, "x").is_err()));
 }

@@ -562,3 +562,33 @@ fn a_sweep_that_is_under_way_spares_the_rows_that_are_loaded_after_a_pause() {
     comes_to(client, "SELECT error LIKE '%is paused%' FROM shardline_expiry", "t");
     assert_eq!(ask(client, "SELECT count(*) FROM t WHERE id = 2000"), "1");
 }
+
+/// The sweep has found its rows, and no pause, before the other table is paused and loaded.
+#[test]
+fn a_transaction_of_a_sweep_spares_the_rows_of_a_table_that_is_paused_as_it_runs() {
+    for timing in ["", "DEFERRABLE INITIALLY DEFERRED"] {
+        let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--no-splits"]);
+        let client = &mut cluster.connect(0);
+        let schema = format!(
+            "CREATE TABLE t (id int PRIMARY KEY, at date); INSERT INTO t VALUES (1, '2020-01-01');
+            CREATE TABLE disputes (id int PRIMARY KEY); CREATE SEQUENCE began; CREATE SEQUENCE loaded;
+            CREATE FUNCTION purge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+                PERFORM nextval(''began'');
+                WHILE NOT (SELECT is_called FROM loaded) LOOP PERFORM pg_sleep(0.01); END LOOP;
+                DELETE FROM disputes; RETURN NULL;
+            END';
+            CREATE CONSTRAINT TRIGGER purge AFTER DELETE ON t {timing}
+                FOR EACH ROW EXECUTE FUNCTION purge()"
+        );
+        client.batch_execute(&schema).unwrap();
+        expire(client, "t", "at");
+        comes_to(client, "SELECT is_called FROM began", "t");
+        client.batch_execute("SELECT shardline_pause_expiry('disputes')").unwrap();
+        client.batch_execute("INSERT INTO disputes SELECT generate_series(1, 10)").unwrap();
+        client.batch_execute("SELECT nextval('loaded')").unwrap();
+        let has_ended =
+            "SELECT NOT EXISTS (TABLE t) OR bool_or(error LIKE '%pause%') FROM shardline_expiry";
+        comes_to(client, has_ended, "t");
+        assert_eq!(ask(client, "SELECT count(*) FROM disputes"), "10", "{timing}");
+    }
+}

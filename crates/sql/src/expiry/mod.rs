@@ -43,7 +43,8 @@ use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Frame, Run, breathe};
 use crate::feed::{Written, position_after};
 use crate::plan::{Expr, Op};
-use crate::{Outcome, Reply, bail, bind, job};
+use crate::session::Slots;
+use crate::{Outcome, Reply, bail, bind, error, job};
 
 /// The most rows that one transaction reads, and that one deletes.
 const SCANNED_ROWS: usize = 16_384;
@@ -206,6 +207,7 @@ impl ExpiryStep {
         };
         // The time to judge by may be long past, and triggers must not write that.
         run.set_now_to_statement_start();
+        let deletes = !matches!(self.work, Work::Find(_));
         let answer = match self.work {
             Work::Find(from) => job::encode(&find(run, test, &from).await?),
             Work::Delete { rows, must_be_unchanged } => {
@@ -219,6 +221,9 @@ impl ExpiryStep {
                 job::encode(&(delete(run, relation, rows).await?, written))
             }
         };
+        if deletes {
+            Box::pin(check_no_new_pause(run)).await?;
+        }
         let rows = vec![vec![Value::Bytes(answer.into())]];
         Ok(Outcome { tag: "".into(), columns: None, rows, notices: Vec::new() })
     }
@@ -294,4 +299,27 @@ async fn delete(run: &Run, relation: &Relation, rows: Vec<(&ByteBuf, Value)>) ->
     run.audit_uses(&[(relation.table.id, crate::access::Privilege::Delete)])?;
     let plan = bind::delete_rows(&run.database(), &relation.table)?;
     run.perform_unannounced(&run.frame(vec![Value::Array(rows.into())]), &plan).await
+}
+
+/// Each delete is checked against the pauses that its sweep knows (`execute::write::delivery`). This looks for
+/// others, once every row is locked. So it sees any pause that came before one of them was written.
+async fn check_no_new_pause(run: &Run) -> Flow<()> {
+    let Some(sessions) = run.engine.sessions() else { return Ok(()) };
+    run.finish_deferred().await?;
+    run.txn.verify_assumptions().await?;
+    let pauses = Slots::new(&sessions, None).pauses().await?;
+    let (database, settings) = (run.database(), run.settings());
+    let permissions = Permissions { pauses, ..Permissions::default() };
+    match permissions.paused_unpublished(&database.schema).all(|it| settings.was_paused(it)) {
+        true => Ok(()),
+        false => Err(paused_during_sweep().into()),
+    }
+}
+
+/// It ends the sweep of a partition. The next one knows the pause.
+fn paused_during_sweep() -> SqlError {
+    error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "a table's expiry has been paused since the sweep began"
+    )
 }

@@ -18,18 +18,17 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, PERIOD, Pace};
-use super::pause::is_paused;
 use super::{
     Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, Pause, PauseEdit, Work, has_permits,
+    paused_during_sweep,
 };
 use crate::access::{DATABASE_ID, Role};
-use crate::cache::Database;
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
 use crate::settings::RESTORING;
 use crate::{
-    AuditTrail, Ending, Identity, Reply, Script, Session, Sessions, Settings, SqlEngine, error, job,
+    AuditTrail, Ending, Identity, Reply, Script, Session, Settings, SqlEngine, error, job,
 };
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
@@ -107,25 +106,6 @@ struct Expiring {
     slowest: String,
     /// Why none of its rows may be deleted, if so.
     pause: Option<SqlError>,
-    targets: Option<Targets>,
-}
-
-/// The tables that a sweep may delete from, as they were not paused when it began.
-struct Targets {
-    sessions: Rc<Sessions>,
-    database: Rc<Database>,
-    tables: Vec<Oid>,
-}
-
-impl Targets {
-    /// Asked once rows have been found, since a table may be paused and then loaded during one sweep.
-    /// It is false if that cannot be known.
-    async fn are_unpaused(&self) -> bool {
-        let Ok(pauses) = Slots::new(&self.sessions, None).pauses().await else { return false };
-        let schema = &self.database.schema;
-        let is_held = |&id: &Oid| schema.table(id).is_ok_and(|it| is_paused(&pauses, schema, it));
-        pauses.is_empty() || !self.tables.iter().any(is_held)
-    }
 }
 
 /// One table's rows in one partition, during one sweep.
@@ -261,21 +241,11 @@ async fn find_delivered(
         }
         let is_reached = |id| reached.iter().any(|it| it.id == id);
         let has_triggers = schema.triggers.values().any(|it| is_reached(it.relation));
-        // A trigger may delete from any table.
-        if has_triggers && !permissions.pauses.is_empty() {
+        // A trigger or a default may delete from any table.
+        if !permissions.pauses.is_empty() {
             Rc::make_mut(&mut expiring.settings)
                 .note_paused(permissions.paused_unpublished(schema));
         }
-        let tables = match has_triggers {
-            true => Vec::from_iter(schema.tables.values()),
-            false => reached.clone(),
-        };
-        let tables = tables.into_iter().filter(|it| !is_paused(&permissions.pauses, schema, it));
-        expiring.targets = Some(Targets {
-            sessions: sessions.clone(),
-            database: database.clone(),
-            tables: tables.map(|it| it.id).collect(),
-        });
         let may_come_back = has_triggers
             || reached.iter().any(|it| schema.cascade_targets(it).any(|id| id == table.id));
         if expiring.delivered.is_some() && !may_come_back {
@@ -313,7 +283,6 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                     delivered: None,
                     slowest: String::new(),
                     pause: None,
-                    targets: None,
                 });
             }
         }
@@ -412,12 +381,6 @@ impl<'a> Sweep<'a> {
             self.pace.note_found(found.expired.len());
             found.failed.into_iter().for_each(|(rows, error)| self.fail(rows, error));
             if delivered.is_none() {
-                if let Some(targets) = &self.expiring.targets
-                    && !found.expired.is_empty()
-                    && !targets.are_unpaused().await
-                {
-                    return None;
-                }
                 self.delete(&found.expired).await?;
             } else if !found.expired.is_empty() {
                 held += found.expired.len();
@@ -454,6 +417,10 @@ impl<'a> Sweep<'a> {
                         .totals
                         .update(|it| ExpiryMetrics { deleted: it.deleted + count, ..it });
                     self.wait_for_trim().await;
+                }
+                Err(error) if error == paused_during_sweep() => {
+                    self.fail(0, error);
+                    return None;
                 }
                 Err(error) if rows.len() == 1 => {
                     self.fail(1, error);

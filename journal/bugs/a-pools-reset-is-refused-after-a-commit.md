@@ -20,9 +20,12 @@ The pool resets a session with `SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLI
 
 `only_tidies` in `dispatch/pass.rs`. It is asked only when no slot is free. A simple query that names those functions is parsed before it queues.
 
+A tester of drivers then showed the same harm with no overload (drivers-10). The reset is a block of two steps, and a failover between them gave `40001`.
+So a session that holds no lock and listens to nothing now answers those statements itself, with no transaction. One that does hold some can still meet that error.
+
 ## Test
 
-`a_message_that_only_tidies_its_session_is_never_refused`.
+`a_message_that_only_tidies_its_session_is_never_refused` and `a_pools_reset_needs_no_partition`.
 
 ## Cost
 

@@ -329,3 +329,23 @@ fn a_commit_is_answered_in_full_before_its_session_is_ended() {
         is_any_stored
     });
 }
+
+/// A pool raises the reset's error as that of its caller's work, which has committed.
+#[test]
+fn a_pools_reset_needs_no_partition() {
+    let cluster = Cluster::start(3);
+    let mut wire = Wire::log_in(cluster.sql_port(0));
+    let reset = encode("Query SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL");
+    let mut answer = |message: &[u8]| {
+        wire.send(message);
+        wire.receive_until_ready()
+    };
+    answer(&encode("Query LISTEN news; SELECT pg_advisory_lock(1)"));
+    let usual = answer(&reset);
+    let held = "Query SELECT pg_listening_channels() UNION ALL SELECT locktype FROM pg_locks WHERE locktype = 'advisory'";
+    assert!(answer(&encode(held)).contains(&"SELECT 0".into()));
+    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    let in_outage = answer(&reset);
+    (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
+    assert_eq!(in_outage, usual);
+}

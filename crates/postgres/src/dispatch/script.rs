@@ -14,6 +14,7 @@ use crate::batch::SETTERS_MAX;
 use crate::session::transaction::CommitState;
 use crate::session::{Request, Session};
 use crate::watch::{Peer, Watch};
+use crate::wire::Status;
 use crate::{clock, refusal};
 
 const RETRIES_MAX: u32 = 3;
@@ -64,6 +65,9 @@ impl Dispatch<'_, '_> {
     #[inline(always)]
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
         let is_whole = self.is_whole(then);
+        if !is_whole && self.answers_needless_tidying(script, reply) {
+            return;
+        }
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
         if let Err(error) = self.run_script(script, is_whole, reply).await {
             *reply = self.cut_short(script, error);
@@ -80,6 +84,19 @@ impl Dispatch<'_, '_> {
         {
             reply.outcomes = self.session.foresee(script, SETTERS_MAX.min(script.len() - 1)).1;
         }
+    }
+
+    /// A pool's reset is a message of several steps, which a failover between them would end with an error.
+    /// The pool would raise that for its caller's work, which has committed. So it needs no transaction.
+    fn answers_needless_tidying(&self, script: &Script, reply: &mut Reply) -> bool {
+        let Session { frontend, transaction, backend, alarm, .. } = &*self.session;
+        if transaction.status != Status::Idle || !transaction.is_unstarted() {
+            return false;
+        }
+        let answer =
+            || frontend.engine.answer_needless_tidying(&frontend.client.catalog(), script, backend);
+        let outcomes = alarm.during(self.time_limit(script), answer).filter(|it| !it.is_empty());
+        outcomes.map(|it| reply.outcomes = it).is_some()
     }
 
     /// The reply of a script that has been stopped from outside.

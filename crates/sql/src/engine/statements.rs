@@ -12,6 +12,7 @@ use super::SqlEngine;
 use crate::execute::Frame;
 use crate::plan::{Expr, Op, Slot};
 use crate::script::Entry;
+use crate::session::Backend;
 use crate::system::{Builtin, SessionFunction as Function};
 use crate::{
     Outcome, Prepared, Query, Script, Settings, SettingsUse, Statement, Tag, error, parse,
@@ -237,6 +238,36 @@ impl SqlEngine {
             query.is_unlisten() || query.is_discard_temp() || calls_only_those(query) == Some(true)
         };
         guard(|| script.queries(0).all(is_tidying)).unwrap_or(false)
+    }
+
+    /// The outcomes of a script that gives back all of a session's locks or channels, where it has none.
+    pub fn answer_needless_tidying(
+        &self,
+        catalog: &Catalog,
+        script: &Script,
+        backend: &Backend,
+    ) -> Option<Vec<Outcome>> {
+        let outcome = |entry: &Entry| {
+            let Entry::Statement { query, shape, .. } = entry else { return None };
+            if query.is_unlisten() {
+                return (!backend.listens()).then(|| Outcome::of("UNLISTEN".into()));
+            }
+            let database = self.database_for(catalog, &script.session.settings).ok()?;
+            let planned = database.plan(&query.source.key).ok()?;
+            let [Expr::Apply(Op::Builtin(Builtin::Session(Function::UnlockAll)), _)] =
+                planned.plan.as_ref()?.as_row()?
+            else {
+                return None;
+            };
+            let (columns, rows) =
+                (planned.columns.clone().filter(|_| shape.is_none()), vec![vec!["".into()]]);
+            (!backend.holds_locks()).then(|| Outcome {
+                columns,
+                rows,
+                ..Outcome::of(Tag::Select(1))
+            })
+        };
+        guard(|| script.entries.iter().map(outcome).collect()).ok()?
     }
 
     /// The one row of a query that needs neither a table nor a transaction, if it is such a query.

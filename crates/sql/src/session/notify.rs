@@ -278,7 +278,7 @@ impl Backend {
         self.inbox.borrow().channels.iter().cloned().collect()
     }
 
-    pub(super) fn listens(&self) -> bool {
+    pub(crate) fn listens(&self) -> bool {
         !self.inbox.borrow().channels.is_empty()
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use shardline_runs::Work;
 use shardline_store::{Batch, Rows, Run};
 
+use crate::context::Context;
 use crate::epoch::recovery::spans_a_loss;
 use crate::files::archived::{HELD, drop_held_files};
 use crate::files::spill::{file_bytes_for_archive, scan_after};
@@ -38,7 +39,9 @@ pub enum Congestion {
     None,
     /// Bulk writers wait.
     Some,
-    /// All writers do.
+    /// Only in an outage, for the spills: large writes wait before they are logged.
+    Unspilled,
+    /// All writers wait.
     Severe,
     /// Less is logged than the store takes.
     Full,
@@ -60,6 +63,23 @@ impl Congestion {
 fn room_for_backlogs(usual: u64, memory_room: Option<u64>) -> u64 {
     let most = memory_room.unwrap_or(u64::MAX).clamp(usual / 2, usual.saturating_mul(4));
     most.saturating_add(most / 2)
+}
+
+/// How large a node's backlogs may get by its disk, since each checkpoint logs them as it does the rows.
+#[derive(Clone, Copy)]
+struct RoomInLog {
+    usual: u64,
+    /// With more the log could fill the disk, and then nothing could be logged that would free them.
+    most: u64,
+}
+
+impl RoomInLog {
+    fn of(log_room: u64, rows: u64) -> RoomInLog {
+        RoomInLog {
+            usual: (log_room / LOG_ROOM_A_BYTE).saturating_sub(rows).max(log_room / 32),
+            most: (log_room / 3).saturating_sub(rows).max(log_room / 8),
+        }
+    }
 }
 
 /// What the threads of a replay may keep for the archive. The log still has the records that were dropped
@@ -103,6 +123,14 @@ pub(crate) struct Pressure {
     pub has_disk: bool,
     /// How long the node's log could get, once that is known.
     pub log_room: Option<u64>,
+    /// What the whole node's backlogs may take, as of the last tick.
+    pub room: u64,
+    /// Whether the store is away, and spills get anywhere.
+    is_spilling: bool,
+    /// The last tick at which the backlogs were too small for any writer to wait.
+    calm_at: Time,
+    /// The partition that is served first in the next round.
+    first_in_round: PartitionId,
     congestion: Congestion,
     /// Whether this shard's own primaries have much to ship. If not, their writers are not the cause.
     is_behind: bool,
@@ -188,9 +216,14 @@ impl Replication {
         self.local.backlogs.is_behind.then_some(self.local.backlogs.congestion)
     }
 
-    /// Whichever replicas, and so whoever's writers, have filled them.
-    pub fn are_backlogs_full(&self) -> bool {
-        self.local.backlogs.congestion == Congestion::Full
+    /// That of the node, whichever replicas, and so whoever's writers, have caused it.
+    pub fn backlog_congestion(&self) -> Congestion {
+        self.local.backlogs.congestion
+    }
+
+    /// Whether the store is away, and this shard's records go to files. Writers that wait then let its backups catch up.
+    pub fn is_spilling(&self) -> bool {
+        self.local.backlogs.is_spilling
     }
 
     /// What this shard's replicas keep for the archive.
@@ -232,6 +265,7 @@ impl Replication {
 
     /// For each partition that it leads or has lately led, the records after its mark, or after
     /// `archived` if that is later. They come to about `room` bytes, of which one may have half.
+    /// But each has at least one record, of any size, so the caller may have to [`Self::postpone`] the last of them.
     pub fn take_unarchived(
         &mut self,
         archived: impl Fn(PartitionId) -> RecordId,
@@ -250,13 +284,28 @@ impl Replication {
             left = left.saturating_sub(if taken.scan.is_some() { share } else { taken.bytes() });
             Some(taken)
         };
-        let all = Vec::from_iter(
+        let mut all = Vec::from_iter(
             self.replicas.values_mut().filter(|it| it.owes_archive).filter_map(take),
         );
         let (now, pressure) = (self.local.now, &mut self.local.backlogs);
+        let first = std::mem::take(&mut pressure.first_in_round);
+        all.sort_by_key(|it| (it.partition < first, it.partition));
         pressure.last_round = now - pressure.hurried_at.unwrap_or(now);
         pressure.hurried_at = all.iter().any(|it| it.has_more || it.scan.is_some()).then_some(now);
         all
+    }
+
+    /// Leaves these replicas' records for the next round, which begins with the first of them.
+    pub fn postpone<'a>(&mut self, replicas: impl DoubleEndedIterator<Item = &'a mut Unarchived>) {
+        for taken in replicas.rev() {
+            // One that has gone may have been the last to have them.
+            let Some(replica) = self.replicas.get_mut(&taken.partition) else { continue };
+            (replica.owes_archive, taken.has_more) = (true, true);
+            (taken.runs, taken.scan) = (Vec::new(), None);
+            self.local.backlogs.first_in_round = taken.partition;
+            self.local.backlogs.hurried_at.get_or_insert(self.local.now);
+            self.local.count("archive_records_postponed");
+        }
     }
 
     /// For each complete replica, the last record after its mark that it has not kept, if there is one.
@@ -375,20 +424,20 @@ impl Replica {
 }
 
 /// Files for the archive may take a third as much of the disk as they leave to spare.
-fn weigh_files(cx: &mut Local, replicas: &Replicas, summaries: &mut Summaries) {
+fn weigh_files(cx: &mut Local, replicas: &Replicas, summaries: &mut Summaries, rows: u64) {
     let own = replicas.values().filter_map(Replica::rows).map(file_bytes_for_archive).sum();
     summaries.backlog_file_bytes[cx.shard.index()] = own;
-    let [bytes, rows] =
-        [&summaries.backlog_file_bytes, &summaries.row_bytes].map(|it| it.iter().sum::<u64>());
+    let bytes = summaries.backlog_file_bytes.iter().sum::<u64>();
     let spare = cx.backlogs.log_room.unwrap_or(u64::MAX).saturating_sub(LOG_ROOM_A_BYTE * rows);
     let has_disk = spare > 0 && bytes < cx.config.backlog_file_bytes.unwrap_or(spare / 3);
     (cx.backlogs.file_bytes, cx.backlogs.has_disk) = (bytes, has_disk);
 }
 
-/// At each tick: frees what has been archived, and then a backlog if the node has no room. One that
-/// the archive is taking is kept, since its writers wait instead.
-pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, summaries: &mut Summaries) {
-    weigh_files(cx, replicas, summaries);
+/// At each tick: frees what has been archived, and then backlogs if the node has no room. One that
+/// the archive or a spill is taking is kept, since its writers wait instead.
+pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summaries: &mut Summaries) {
+    let rows = cx.ledger.rows();
+    weigh_files(cx, replicas, summaries, rows);
     let (now, mut own, mut owed, mut is_moving) = (cx.now, 0, 0, false);
     let by_shard = &mut summaries.backlog_bytes;
     let histories = replicas
@@ -401,7 +450,7 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, summaries:
         {
             history.backlog = Backlog::default();
         }
-        is_moving |= now - *history.backlog.waits_since.get_or_insert(now) < GRACE && is_owed;
+        is_moving |= now - *history.backlog.waits_since.get_or_insert(now) < GRACE;
         own += history.backlog.bytes();
         owed += if is_owed { history.backlog.bytes() } else { 0 };
     }
@@ -409,41 +458,68 @@ pub(crate) fn limit_backlogs(cx: &mut Local, replicas: &mut Replicas, summaries:
     let (bytes, usual) = (by_shard.iter().sum::<u64>(), cx.config.backlog_bytes);
     let is_away =
         cx.backlogs.is_outage || now - *cx.backlogs.unvisited_since.get_or_insert(now) > STALL;
-    let room = room_for_backlogs(usual, cx.backlogs.memory_room);
+    let in_log = RoomInLog::of(cx.backlogs.log_room.unwrap_or(u64::MAX), rows);
+    let room = room_for_backlogs(usual, cx.backlogs.memory_room).min(in_log.usual);
     let from_outage = if is_away { bytes } else { bytes.min(cx.backlogs.from_outage) };
-    cx.backlogs.from_outage = from_outage;
+    if bytes <= room / 3 {
+        cx.backlogs.calm_at = now;
+    }
     // Bulk writers wait for the spills, while those get anywhere. Payments never do.
-    let is_spilling = is_moving && cx.backlogs.has_disk && cx.may_have_files();
-    cx.backlogs.is_away = is_away;
-    cx.backlogs.congestion = match is_away {
-        true if is_spilling => Congestion::of(bytes, room).min(Congestion::Some),
+    let is_spilling = is_away
+        && (is_moving || now - cx.backlogs.calm_at < GRACE)
+        && cx.backlogs.has_disk
+        && cx.may_have_files();
+    let shards = u64::from(cx.shard_count);
+    let pressure = &mut cx.backlogs;
+    (pressure.is_away, pressure.is_spilling) = (is_away, is_spilling);
+    (pressure.room, pressure.from_outage) = (room, from_outage);
+    pressure.congestion = match is_away {
+        true if is_spilling && bytes > room / 2 => Congestion::Unspilled,
+        true if is_spilling => Congestion::of(bytes, room),
         true => Congestion::None,
         false => Congestion::of(bytes - from_outage, room.saturating_sub(from_outage)),
     };
-    cx.backlogs.is_behind =
-        (!is_away || is_spilling) && owed * u64::from(cx.shard_count) > usual / 8;
+    pressure.is_behind = (!is_away || is_spilling) && owed * shards > (usual / 8).min(room / 6);
+
     // A gap in the archive is better than payments that are refused for long.
     // Writes are refused in the last sixteenth of the memory, and shipping takes about another once the store is back.
     let limit = match cx.backlogs.memory_room {
-        _ if cx.memory_is_short => usual / 8,
-        Some(left) if left / 2 < usual => usual,
+        _ if is_spilling && !cx.ledger.is_exhausted => room,
+        _ if cx.memory_is_short => room.min(usual / 8),
+        Some(left) if left / 2 < usual => room.min(usual),
         _ => room,
     };
-    if bytes <= limit || own * u64::from(cx.shard_count) <= limit {
-        return;
-    }
+    let excess_over =
+        |limit: u64| bytes.saturating_sub(limit).min(own.saturating_sub(limit / shards));
+    let gone = drop_backlogs(cx, replicas, excess_over(limit), |it| is_away || it.has_stalled(now));
+    drop_backlogs(cx, replicas, excess_over(in_log.most).saturating_sub(gone), |_| true);
+}
 
-    let backlogs = replicas
-        .values_mut()
-        .filter_map(|it| Some((!it.owes_archive, it.partition, &mut it.history.as_mut()?.backlog)));
-    let droppable = backlogs.filter(|(.., it)| it.bytes() > 0 && (is_away || it.has_stalled(now)));
-    // A backup's goes first, since that leaves a gap only if it comes to lead.
-    if let Some((is_backup, partition, backlog)) = droppable.max_by_key(|it| (it.0, it.2.bytes())) {
+/// Drops whole backlogs until so many bytes have gone, and returns how many have.
+fn drop_backlogs(
+    cx: &mut Local,
+    replicas: &mut Replicas,
+    excess: u64,
+    may_drop: impl Fn(&Backlog) -> bool,
+) -> u64 {
+    let mut dropped = 0;
+    while dropped < excess {
+        let backlogs = replicas.values_mut().filter_map(|it| {
+            Some((!it.owes_archive, it.partition, &mut it.history.as_mut()?.backlog))
+        });
+        let droppable = backlogs.filter(|(.., it)| it.bytes() > 0 && may_drop(it));
+        // A backup's goes first, since that leaves a gap only if it comes to lead.
+        let Some((is_backup, partition, backlog)) = droppable.max_by_key(|it| (it.0, it.2.bytes()))
+        else {
+            break;
+        };
         cx.count("archive_backlog_dropped");
         tracing::warn!(
             %partition, is_backup, bytes = backlog.bytes(),
             "the archive is away, and the node has no more room for its records; dropping some"
         );
-        *backlog = Backlog::default();
+        dropped += backlog.bytes();
+        backlog.clear();
     }
+    dropped
 }

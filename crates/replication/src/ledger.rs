@@ -162,6 +162,12 @@ impl Replication {
         }
     }
 
+    /// Of the records that this shard's primaries have applied, and that are not yet on two disks.
+    pub fn bytes_in_flight(&self) -> usize {
+        let led = self.replicas.values().filter(|it| it.leader.is_some());
+        led.filter_map(|it| Some(it.history.as_ref()?.bytes_after(it.durable()?.lsn))).sum()
+    }
+
     /// Returns whether the node has room for so many more bytes of rows. Call it again as they are
     /// written, with what is left, and with zero at the end.
     pub fn reserve(&mut self, claim: Claim, bytes: u64) -> bool {

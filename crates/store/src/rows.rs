@@ -61,6 +61,12 @@ impl Undo {
         self.cleared.clear();
     }
 
+    /// Whether it keeps more than so many bytes of rows, or any whole space.
+    #[inline]
+    pub fn exceeds(&self, bytes: usize) -> bool {
+        self.opposites.as_bytes().len() > bytes || !self.cleared.is_empty()
+    }
+
     /// Frees the spaces that were cleared by batches which will never be taken back.
     #[inline]
     pub fn forget_trees_before(&mut self, end: usize) {

@@ -7,7 +7,6 @@ pub(crate) mod throttle;
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
 use shardline_replication::{
     Barrier, ClusterId, ClusterVersion, EpochNumber, HELD, Incarnation, PartitionId, RecordId,
     Time, Unarchived,
@@ -21,7 +20,7 @@ use crate::locks::Target;
 use crate::message::{Body, Bytes, encode};
 use crate::split::copy::original_of;
 use crate::state::State;
-use crate::timeouts::{FAILOVER, TICK};
+use crate::timeouts::{FAILOVER, GIVE_UP, TICK};
 use crate::{CatalogVersion, Client, FIRST_ENGINE_SPACE, Failure, Halt, Mode, Txn};
 
 /// For some partitions, the last record that is archived, and the shipper's notes for its successor.
@@ -53,6 +52,8 @@ pub struct Term {
     began: Time,
 }
 
+/// A round may take twice its room, and that is copied a few times on its way into a segment.
+const COPIES_IN_ROUND: usize = 16;
 /// Only a process's first terms are needed, and without an archive nobody takes any.
 const MOST_TERMS: usize = 4096;
 
@@ -160,11 +161,33 @@ impl Client {
         while is_waiting(&self.0.state()) {
             self.sleep(TICK).await;
         }
+        let room = room.min((self.0.state().memory.room() / COPIES_IN_ROUND).max(room / 8));
         let mut shipment = self.take_shipment(marks, room);
-        join_all(shipment.partitions.iter_mut().map(|it| self.0.read_spilled(it))).await;
+        self.fill_round(&mut shipment.partitions, room).await;
         let bytes = shipment.partitions.iter().map(Unarchived::bytes).sum();
         self.0.state().throttle.note_shipped(bytes);
         shipment
+    }
+
+    /// Reads back what is in files, and postpones what does not fit. A record may be far larger than
+    /// its partition's share, and a file does not say how large. So they are read one at a time.
+    async fn fill_round(&self, replicas: &mut [Unarchived], room: usize) {
+        let (deadline, slight) = (self.0.state().now() + GIVE_UP / 2, room / replicas.len().max(1));
+        let (mut bytes, mut postponed) = (0, Vec::new());
+        for replica in replicas {
+            let (is_full, now) = (bytes / 2 >= room, self.0.state().now());
+            let must_wait = match replica.scan {
+                Some(_) => is_full || now >= deadline,
+                None => is_full && replica.bytes() > slight,
+            };
+            if must_wait {
+                postponed.push(replica);
+            } else {
+                self.0.read_spilled(replica).await;
+                bytes += replica.bytes();
+            }
+        }
+        self.0.state().replication.postpone(postponed.into_iter());
     }
 
     fn take_shipment(&self, marks: &ArchiveMarks, room: usize) -> Shipment {

@@ -81,6 +81,8 @@ pub(crate) enum Message<'a> {
     HoldAnswer(AttemptId, PartitionId, Duration),
     /// Since cluster version 5. From a backup to its primaries, while it can keep no more for the archive.
     BacklogsFull,
+    /// Since cluster version 7. The same in an outage, while its backlogs have outrun the spills.
+    BacklogsUnspilled,
 }
 
 #[derive(Debug, Deserialize, Serialize)]

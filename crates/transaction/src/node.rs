@@ -8,9 +8,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use shardline_replication::{
-    self as replication, Address, Config, Dealer, Event, Hello, Incarnation, LogQueue, LogWrite,
-    Malformed, Marks, Member, MemberState, NodeId, Packet, PartitionId, Peer, Placement, Profile,
-    Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
+    self as replication, Address, Config, Congestion, Dealer, Event, Hello, Incarnation, LogQueue,
+    LogWrite, Malformed, Marks, Member, MemberState, NodeId, Packet, PartitionId, Peer, Placement,
+    Profile, Refusal, Replay, ShardId, Status, Time, WriteNumber, frames,
 };
 use shardline_store::prefetch;
 
@@ -325,7 +325,10 @@ impl Node {
             Message::MemoryShort => state.on_memory_short(from.peer.node),
             Message::DiskShort => state.on_disk_short(from.peer.node),
             Message::HoldAnswer(id, partition, time) => state.on_hold_answer(id, partition, time),
-            Message::BacklogsFull => state.on_backlogs_full(from.peer.node),
+            Message::BacklogsFull => state.on_backlogs_full(from.peer.node, Congestion::Full),
+            Message::BacklogsUnspilled => {
+                state.on_backlogs_full(from.peer.node, Congestion::Unspilled)
+            }
             Message::Transfer(message) => state.on_transfer_message(from, message),
             Message::Catalog { version, base, changes, delta } => {
                 state.on_catalog(version, (base, changes), delta)

@@ -79,7 +79,8 @@ impl Replication {
     pub fn spills_due(&self) -> Vec<PartitionId> {
         let (local, pressure) = (&self.local, &self.local.backlogs);
         // Well below what a node that is short of memory may keep, for its backup replicas too.
-        let least = local.config.backlog_bytes / 32 / u64::from(local.shard_count);
+        let least = (local.config.backlog_bytes / 32).min(pressure.room / 24);
+        let least = least / u64::from(local.shard_count);
         let least = least.min(MOST_BYTES).min(local.config.file_sizes().file_bytes as u64);
         if pressure.bytes <= least || !pressure.has_disk || !local.may_have_files() {
             return Vec::new();

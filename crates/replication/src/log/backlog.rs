@@ -112,6 +112,11 @@ impl Backlog {
         self.bytes as u64
     }
 
+    /// Dropping records is no sign that the archive or a spill takes them.
+    pub fn clear(&mut self) {
+        (self.runs, self.bytes) = (VecDeque::new(), 0);
+    }
+
     pub fn has_stalled(&self, now: Time) -> bool {
         self.waits_since.is_some_and(|since| now - since > STALL)
     }

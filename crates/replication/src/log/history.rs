@@ -62,6 +62,11 @@ impl History {
         self.tail.bytes() as u64
     }
 
+    /// Of the records after one of the tail's, with those that are pending.
+    pub(crate) fn bytes_after(&self, lsn: Lsn) -> usize {
+        (self.count_through(lsn)..self.tail.len()).map(|index| self.tail.batch(index).len()).sum()
+    }
+
     /// Whether the tail has become a burden on memory, and on whoever must go through it.
     pub fn has_long_tail(&self) -> bool {
         self.tail_bytes() > LONG_TAIL_BYTES.max(self.bytes() / 16)
@@ -315,6 +320,15 @@ impl History {
             backlog.push(run, end, self.rows().zip(Some(self.commit_point)));
         }
         self.backlog = backlog;
+    }
+
+    /// On an idle primary. A follower keeps a record, and all that it has replaced, until it hears that the
+    /// record is committed. Only a later record tells it, so this adds one if that would free much.
+    pub(crate) fn announce_commit_point(&mut self, clock: u64) {
+        let is_settled = self.commit_point == self.applied;
+        if is_settled && std::mem::take(&mut self.tail.has_settled_much) {
+            self.apply_pending(Some(clock), &[]);
+        }
     }
 
     /// Frees the buffers that only a busy partition needs.

@@ -20,6 +20,9 @@ pub struct Sieve {
     thinned: (RedoPoint, u64),
     /// Whether any write is not understood, in which case all stay as they are.
     is_foreign: bool,
+    has_backlogs: bool,
+    /// Whether the records that checkpoints have logged again for the archive go too, which may leave it a gap.
+    drops_backlogs: bool,
 }
 
 /// Of one replica.
@@ -53,6 +56,16 @@ impl Needed {
 }
 
 impl Sieve {
+    /// The last resort of a log that has been thinned, and still has no room.
+    pub fn without_backlogs() -> Sieve {
+        Sieve { drops_backlogs: true, ..Sieve::default() }
+    }
+
+    /// Whether the surveyed writes have anything that such a sieve would free.
+    pub fn has_backlogs(&self) -> bool {
+        self.has_backlogs
+    }
+
     /// Takes each write that is to follow the log's, the last first, and returns what is needed of it.
     /// The node has let go of the replicas that these drop, so the log may do so before it has room for them.
     pub fn foresee(&mut self, write: &[u8]) -> Vec<u8> {
@@ -84,6 +97,7 @@ impl Sieve {
             if let Some(partition) = entry.history_of() {
                 self.needed.entry(partition).or_default().note(&entry, self.surveyed);
             }
+            self.has_backlogs |= matches!(entry, Entry::Backlog(..));
             self.surveyed.1 += 1;
         }
         self.surveyed.0 = self.surveyed.0.after(write);
@@ -98,7 +112,8 @@ impl Sieve {
         for (entry, bytes) in Entry::all_in(write).map(|it| it.expect("it has been surveyed")) {
             let is_needed =
                 |it| !self.dropped.contains(&it) && self.needed[&it].has(&entry, self.thinned);
-            if entry.history_of().is_none_or(is_needed) {
+            let is_given_up = self.drops_backlogs && matches!(entry, Entry::Backlog(..));
+            if entry.history_of().is_none_or(is_needed) && !is_given_up {
                 kept.extend_from_slice(bytes);
             }
             self.thinned.1 += 1;

@@ -26,6 +26,8 @@ pub(super) struct Tail {
     spare: Segment,
     /// The size of all the batches.
     bytes: usize,
+    /// Whether it has freed the undo data of a record that is large, or that replaces much.
+    pub has_settled_much: bool,
 }
 
 #[derive(Clone)]
@@ -149,6 +151,9 @@ impl Tail {
             // A tail that is retained must not keep a buffer for each segment.
             let kept = if number == self.first_segment { 2 * SEGMENT_BYTES } else { 0 };
             let Segment { bytes, undo } = &mut self.segments[number - self.first_segment];
+            if bytes.len() > 2 * SEGMENT_BYTES || undo.exceeds(2 * SEGMENT_BYTES) {
+                self.has_settled_much = true;
+            }
             match number < last.segment || last.batch.end == bytes.len() {
                 true => undo.clear(kept),
                 false => undo.forget_trees_before(last.undo.end),

@@ -199,8 +199,8 @@ impl Replica {
         self.rule_out_revert(cx);
         self.consider_failover(cx);
         self.repeat_proposal(cx);
+        self.rest_if_idle(cx);
         self.flush(&mut cx.outlet());
-        self.rest_if_idle();
         self.report_to_witness(cx);
         self.review_mark(cx);
         self.review_search(cx);
@@ -216,12 +216,16 @@ impl Replica {
 
     /// The commit point comes only with the next record. A follower does not wait for that for ever,
     /// so that idle replicas have the same rows.
-    fn rest_if_idle(&mut self) {
+    fn rest_if_idle(&mut self, cx: &Local) {
+        let is_followed = self.is_open() && self.leader.iter().any(|it| it.backup.is_some());
         if let Some(history) = &mut self.history
             && std::mem::replace(&mut self.ticked_tip, history.tip()) == history.tip()
         {
             history.apply_all();
             history.shrink();
+            if is_followed {
+                history.announce_commit_point(cx.clock.get());
+            }
         }
     }
 

@@ -139,3 +139,70 @@ fn a_disk_that_fills_in_an_outage_gives_up_its_backlog_and_the_gap_shows() {
     eventually("the gap shows", || gauge(&source, 0, "gaps") == Some(1));
     await_success(&mut check(&source, lull()));
 }
+
+fn take_store_away(source: &Cluster, nodes: u16) -> std::path::PathBuf {
+    let away = source.dir().join("away");
+    std::fs::rename(place(source), &away).unwrap();
+    eventually("it is away", || (0..nodes).all(|it| gauge(source, it, "lag_seconds") > Some(3)));
+    away
+}
+
+fn log_bytes(source: &Cluster) -> u64 {
+    let all = files(&source.node_dir(0).join("log"));
+    all.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+}
+
+/// The memory has room for all the records, and the disk for under half of them.
+#[test]
+fn an_outage_does_not_fill_a_disk_that_is_smaller_than_the_memory() {
+    const SIZE: u64 = 160 << 20;
+    let flags = ["--memory-limit", "4GiB", "--max-archive-backlog", "1MiB"];
+    let source = Cluster::start_with(1, &[&["--partitions", "8", "--"], &flags[..]].concat());
+    source.kill(0);
+    std::fs::write(source.dir().join("size"), SIZE.to_string()).unwrap();
+    succeed(&mut crate::limits::bad_disks(&source)(source.command(&["start"])));
+    run(&source, "CREATE TABLE t AS SELECT generate_series(1, 100) AS n, '' AS padding");
+    succeed(&mut archive(&source));
+    let (away, client) = (take_store_away(&source, 1), &mut source.connect(0));
+    for round in 100..260 {
+        assert_eq!(ask(client, &format!("UPDATE t SET padding = repeat('{round}', 7000)")), "");
+        assert!(log_bytes(&source) < SIZE, "the disk is full after round {round}");
+    }
+    super::faults::put_back(&away, &source);
+    eventually("it can be restored again", || {
+        check(&source, lull()).output().unwrap().status.success()
+    });
+}
+
+/// Stores and deletes rows of 3 MB, one at a time.
+fn pass_large_rows(source: &Cluster, count: u32) {
+    let client = &mut source.connect(0);
+    for n in 2000..2000 + count {
+        let insert = format!("INSERT INTO t VALUES ({n}, repeat('x', 3000000))");
+        eventually("it fits", || ask(client, &insert).is_empty());
+        eventually("it goes", || ask(client, &format!("DELETE FROM t WHERE n = {n}")).is_empty());
+    }
+}
+
+#[test]
+fn large_rows_from_an_outage_are_shipped_within_the_memory_limit() {
+    let source = archived(1, "128", "400MiB");
+    let away = take_store_away(&source, 1);
+    pass_large_rows(&source, 150);
+    super::faults::put_back(&away, &source);
+    assert_no_gap(&source);
+    let peak = source.memory_mib(0, "VmHWM");
+    assert!(peak <= 400, "{peak} MiB");
+}
+
+#[test]
+fn the_backup_replicas_of_quiet_partitions_free_what_has_been_spilled() {
+    let source = archived(2, "256", "400MiB");
+    let away = take_store_away(&source, 2);
+    pass_large_rows(&source, 200);
+    for node in 0..2 {
+        assert!(!source.messages(node).contains("dropping some"), "{}", source.messages(node));
+    }
+    super::faults::put_back(&away, &source);
+    assert_no_gap(&source);
+}

@@ -3,11 +3,15 @@
 //! The shard that is to log the writes decides, whoever has sent them. At first it has their coordinator
 //! hold back the answer, which keeps no locks. If its node's backlogs fill up all the same, or those of
 //! the partition's backup, writes wait before they are logged.
+//!
+//! In an outage, large writers are kept to the pace of the spills in the same ways.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{Address, Congestion, Destination, NodeId, PartitionId, ShardId, Time};
+use shardline_replication::{
+    Address, ClusterVersion, Congestion, Destination, NodeId, PartitionId, ShardId, Time,
+};
 
 use crate::ids::AttemptId;
 use crate::message::Message;
@@ -17,6 +21,8 @@ use crate::{Abort, Txn};
 
 /// On one node.
 const BULK_BYTES: usize = 256 << 10;
+/// Far more than a payment writes.
+const LARGE_BYTES: usize = 16 << 10;
 /// A smaller writer is slowed to this, so a payment's wait is short whatever the store does.
 const BYTES_A_MILLISECOND: usize = 8;
 /// About what a commit logs besides its writes.
@@ -32,8 +38,8 @@ pub(crate) struct Throttle {
     tolls: FxHashMap<AttemptId, Toll>,
     /// Until when each partition's shard wants the answers to attempts from here held back.
     holds: FxHashMap<AttemptId, FxHashMap<PartitionId, Time>>,
-    /// When each last said that its backlogs are full.
-    full_backups: FxHashMap<NodeId, Time>,
+    /// What each last said of its backlogs, and when.
+    full_backups: FxHashMap<NodeId, (Congestion, Time)>,
     /// What small writers may add to full backlogs in the shipper's present round, and have added.
     allowance: usize,
     spent: usize,
@@ -63,9 +69,13 @@ impl Throttle {
 
 impl State {
     fn congestion_at(&self, partition: PartitionId) -> Congestion {
-        let is_full = |node| self.throttle.full_backups.contains_key(&node);
-        match (self.replication.archive_congestion(), self.replication.route(partition).backup) {
-            (Some(_), Some(backup)) if is_full(backup.node) => Congestion::Full,
+        let backup = self.replication.route(partition).backup;
+        let of_backup = backup.and_then(|it| self.throttle.full_backups.get(&it.node));
+        match (self.replication.archive_congestion(), of_backup.map(|it| it.0)) {
+            (Some(_), Some(Congestion::Full)) => Congestion::Full,
+            (_, Some(Congestion::Unspilled)) if self.replication.is_spilling() => {
+                Congestion::Unspilled
+            }
             (own, _) => own.unwrap_or_default(),
         }
     }
@@ -90,7 +100,10 @@ impl State {
         let may_wait = !branch.is_prepared()
             && primary.locks.catalog_changer() != Some(attempt)
             && self.replication.accepts_work(here);
-        if may_wait && self.congestion_at(here) == Congestion::Full {
+        let congestion = if may_wait { self.congestion_at(here) } else { Congestion::None };
+        if congestion == Congestion::Unspilled && (is_bulk || bytes > LARGE_BYTES) {
+            return false;
+        } else if congestion == Congestion::Full {
             let allowance = self.throttle.allowance.max(FIRST_INTAKE_BYTES / shards);
             if is_bulk || self.throttle.spent >= allowance {
                 return false;
@@ -132,21 +145,27 @@ impl State {
         self.throttle.holds.entry(attempt).or_default().insert(partition, until);
     }
 
-    pub fn on_backlogs_full(&mut self, node: NodeId) {
-        self.throttle.full_backups.insert(node, self.now());
+    pub fn on_backlogs_full(&mut self, node: NodeId, congestion: Congestion) {
+        self.throttle.full_backups.insert(node, (congestion, self.now()));
     }
 
     pub fn tidy_throttle(&mut self) {
         let now = self.now();
-        self.throttle.full_backups.retain(|_, said_at| now - *said_at < FAILOVER);
+        self.throttle.full_backups.retain(|_, (_, said_at)| now - *said_at < FAILOVER);
         for (attempt, toll) in std::mem::take(&mut self.throttle.tolls) {
             self.levy(attempt, toll);
         }
         self.throttle.holds.retain(|_, all| all.values().any(|&until| now < until));
-        if self.replication.are_backlogs_full() && self.replication.shard() == ShardId::FIRST {
-            for node in self.primaries_of_backups() {
-                self.send(Destination::every_shard_of(node), &Message::BacklogsFull);
+        let notice = match self.replication.backlog_congestion() {
+            _ if self.replication.shard() != ShardId::FIRST => return,
+            Congestion::Full => Message::BacklogsFull,
+            Congestion::Unspilled if self.replication.version() >= ClusterVersion::RELEASE_0_7 => {
+                Message::BacklogsUnspilled
             }
+            _ => return,
+        };
+        for node in self.primaries_of_backups() {
+            self.send(Destination::every_shard_of(node), &notice);
         }
     }
 }
@@ -156,9 +175,8 @@ impl Txn {
     #[inline]
     pub(crate) fn may_outrun_archive(&self) -> bool {
         let state = self.shared.state();
-        let congestion = state.replication.archive_congestion();
-        congestion
-            .is_some_and(|it| it > Congestion::None || !state.throttle.full_backups.is_empty())
+        state.replication.archive_congestion() > Some(Congestion::None)
+            || !state.throttle.full_backups.is_empty()
     }
 
     pub(crate) fn is_archive_full(&self) -> bool {

@@ -26,13 +26,29 @@ fn has_room(log: &Path, bytes: u64) -> bool {
 }
 
 /// If the log is damaged, a key is missing or the disk is failing, opening the log will say so. `foresee` is told where it ends.
-fn thin(log: &Path, storage: &Storage, foresee: impl FnOnce(&mut Sieve, Position)) {
-    let (began, mut sieve, mut codec) = (Instant::now(), Sieve::default(), storage.codec());
+///
+/// The archive's backlog is freed only by later records. So if those have no room, a gap is better than a node that waits for ever.
+fn thin(log: &Path, storage: &Storage, mut foresee: impl FnMut(&mut Sieve, Position)) {
+    let mut sieve = Sieve::default();
+    thin_by(&mut sieve, log, storage, &mut foresee);
+    if sieve.has_backlogs() && !has_room(log, 0) {
+        warn!("dropping records that the archive lacks from the log, since the disk is full");
+        thin_by(&mut Sieve::without_backlogs(), log, storage, foresee);
+    }
+}
+
+fn thin_by(
+    sieve: &mut Sieve,
+    log: &Path,
+    storage: &Storage,
+    foresee: impl FnOnce(&mut Sieve, Position),
+) {
+    let (began, mut codec) = (Instant::now(), storage.codec());
     let mut has_keys = true;
     let survey =
         |stored: &[u8]| has_keys &= codec.decode(stored).map(|it| sieve.survey(it)).is_ok();
     let Some(read) = Thinning::read(log, survey).transpose().filter(|_| has_keys) else { return };
-    let read = read.inspect(|it| foresee(&mut sieve, it.next_position));
+    let read = read.inspect(|it| foresee(sieve, it.next_position));
     let thin = |stored: &[u8]| {
         let write = codec.decode(stored).expect("the survey has read it");
         // Encrypting one that was plain would take room.

@@ -1,0 +1,25 @@
+# An outage with large rows leaves a gap, though the disks are empty
+
+Found by a tester of storage, storage-5 of 0.6.
+
+## How it showed
+Four clients stored and deleted documents of 5 MiB in an outage. Replicas dropped their records about 150 times, while the backlog's files took 0.4 MB.
+
+## Cause
+A backup replica hears of the commit point only with the next record. So in each quiet partition it kept the last spill's records, and also the undo data of the last `DELETE`, which is the whole row.
+That made the nodes short of memory, and such a node dropped all but a 128th of its limit, though spills were taking the rest.
+
+A wrong guess: an empty record after each spill, and waits for the writers, changed nothing. The undo data was the larger part, and it is kept with or without an archive.
+
+## Fix
+- An idle primary adds an empty record if its last ones were large, replaced much, or changed a whole space, as a spill or a `TRUNCATE` does.
+- While spills get anywhere, a node keeps its backlog up to the whole room, unless its memory is exhausted.
+- At half of that room, writes of over 16 kB wait before they are logged. From cluster version 7, a backup replica's node can ask for that too (`BacklogsUnspilled`).
+
+A backup replica that has dropped records still does not fetch them again before a planned move.
+
+## Test
+`the_backup_replicas_of_quiet_partitions_free_what_has_been_spilled`. The tester's case now drops nothing.
+
+## Cost
+One empty record when a partition falls idle after a large write. In an outage, large writes may wait with their locks.

@@ -165,12 +165,23 @@ pub fn may_unwind() -> bool {
 
 /// Unwinds the current guard if it must stop.
 pub fn enforce() {
+    enforce_interrupts();
+    enforce_budget();
+}
+
+pub fn enforce_budget() {
+    if may_unwind()
+        && let Some(held_bytes) = update(Budget::overdraft).flatten()
+    {
+        raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes }));
+    }
+}
+
+pub fn enforce_interrupts() {
     if !may_unwind() {
         return;
     }
-    let interrupt = SCOPE.get().pending.or_else(crate::workers::cancellation).or_else(|| {
-        update(Budget::overdraft)?.map(|held_bytes| Interrupt::OutOfMemory { held_bytes })
-    });
+    let interrupt = SCOPE.get().pending.or_else(crate::workers::cancellation);
     let interrupt = interrupt.or(stack::is_overdue().then_some(Interrupt::NoStack));
     if let Some(interrupt) = interrupt.or(stack::is_too_deep().then_some(Interrupt::StackTooDeep)) {
         raise(Failure::Interrupted(interrupt));

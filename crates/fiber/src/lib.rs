@@ -92,8 +92,10 @@ fn count(steps: usize) -> bool {
 
 #[cold]
 fn checkpoint() {
+    // First, or every statement of a crowd would take its memory before any was judged.
+    guard::enforce_budget();
     yield_if_due();
-    guard::enforce();
+    guard::enforce_interrupts();
 }
 
 #[cold]

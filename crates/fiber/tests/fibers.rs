@@ -193,3 +193,18 @@ fn others_run_and_fail_while_a_statement_frees_its_memory() {
     let other = guarded(|| hold(100));
     assert!(is_out_of_memory(finish(task).flatten()) && is_out_of_memory(other));
 }
+
+#[test]
+fn a_statement_without_room_is_stopped_before_another_runs() {
+    set_headroom(&|| 0);
+    let work = async {
+        guard(|| {
+            let row = black_box(vec![0_u8; 100 * BLOCK]);
+            step(row.len());
+        })
+    };
+    let Poll::Ready(result) = poll(pin!(run(Box::pin(work), one_turn))) else {
+        panic!("it has yielded, and still holds the memory")
+    };
+    assert!(is_out_of_memory(result.flatten()));
+}

@@ -1,8 +1,9 @@
 //! Keeps back the memory that open transactions will need to commit, since a vote cannot be refused.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use shardline_fiber::{Tally, memory_limit, shard_share};
+use shardline_fiber::{Tally, has_long_jobs, memory_limit, shard_share};
 use shardline_transaction::Txn;
 use shardline_value::Result;
 
@@ -18,6 +19,9 @@ const ALWAYS_ALLOWED: usize = 32;
 const RESERVE: usize = 128;
 /// One that has written no more on a shard is never refused.
 const SMALL_BYTES: usize = 8 << 10;
+/// Those that have written more in a partition are counted one by one, and wait for earlier commits.
+const LARGE_BYTES: usize = 64 << 10;
+const POLL: Duration = Duration::from_millis(5);
 
 shardline_fiber::tally! {
     /// The rows that open transactions have written.
@@ -44,6 +48,9 @@ fn note_written(bytes: usize) -> usize {
 /// Whether a job that has just ended needs [`check`].
 #[inline]
 pub(crate) fn is_in_question(txn: &Txn) -> bool {
+    if has_long_jobs() && txn.written_here() > LARGE_BYTES {
+        return true;
+    }
     let bytes = note_written(txn.written_bytes());
     bytes > backup_room::SPARE_BYTES && (bytes > ROOM.get() || txn.written_here() > SMALL_BYTES)
         || txn.has_written_without_room()
@@ -69,6 +76,11 @@ pub(crate) async fn check(txn: &Txn) -> Result<()> {
         return Err(error!(OUT_OF_MEMORY, "out of memory")
             .with_detail("No node has room to rebuild the partition's backup replica, or to keep more changes for it.")
             .with_hint("Start the node that is down, or add a node."));
+    }
+    if txn.written_here() > LARGE_BYTES {
+        // A commit gives up its locks and its room before it is durable, so the next could pile up behind it.
+        while txn.bytes_in_flight() > shard_share(own()) / 2 && txn.rest(POLL).await.is_ok() {}
+        txn.forget_written_bytes();
     }
     let (bytes, room) = (note_written(txn.written_bytes()), own().min(of_backup(txn)));
     let (own_bytes, among_equals) = txn.written_among_equals();

@@ -129,6 +129,17 @@ impl Txn {
         self.shared.state().written_bytes()
     }
 
+    /// Has the next question count anew. Within one tick, many jobs may each write a large row.
+    pub fn forget_written_bytes(&self) {
+        let footprints = &mut self.shared.state().memory.footprints;
+        (footprints.written.1, footprints.written_by_each.1) = Default::default();
+    }
+
+    /// What earlier commits on this shard have written, and is not yet on two disks.
+    pub fn bytes_in_flight(&self) -> usize {
+        self.shared.state().replication.bytes_in_flight()
+    }
+
     /// What it has written on this shard, and what all would have if none had written more than that.
     pub fn written_among_equals(&self) -> (usize, usize) {
         let state = &mut *self.shared.state();

@@ -292,3 +292,43 @@ fn a_tenth_of_the_limit_can_be_updated_in_one_partition() {
     assert_eq!(number(&mut client, "SELECT sum(n) FROM items"), 15_000);
     assert!((0..3).all(|node| memory(&cluster, node, "VmHWM") <= 1400));
 }
+
+/// Each copies a row that is a thirtieth of the limit.
+#[test]
+fn readers_of_one_column_of_a_large_row() {
+    let cluster = small_cluster(1, MEMORY_LIMIT_MIB);
+    let setup = "CREATE TABLE docs (id int PRIMARY KEY, n int, body text);
+                 INSERT INTO docs VALUES (1, 0, repeat('x', 8000000))";
+    cluster.connect(0).batch_execute(setup).unwrap();
+    let read = "SELECT n FROM docs WHERE id = 1";
+    for _ in 0..3 {
+        let codes = at_once((0..150).map(|_| cluster.connect(0)).collect(), read);
+        assert!(codes.iter().all(|it| it == "ok" || it == "53200"), "{codes:?}");
+    }
+    let peak = memory(&cluster, 0, "VmHWM");
+    assert!(peak <= MEMORY_LIMIT_MIB, "{peak} MiB");
+    eventually("one fits", || code_of(&mut cluster.connect(0), read) == "ok");
+}
+
+/// An addition holds next to nothing, until its whole row is logged.
+#[test]
+fn additions_to_large_rows() {
+    let cluster = small_cluster(3, MEMORY_LIMIT_MIB);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE docs (id int PRIMARY KEY, n int, body text)").unwrap();
+    for id in 0..40 {
+        client
+            .batch_execute(&format!("INSERT INTO docs VALUES ({id}, 0, repeat('x', 500000))"))
+            .unwrap();
+    }
+    let added: usize = std::thread::scope(|scope| {
+        let threads = clients(&cluster, 600).into_iter().zip(0..).map(|(mut client, number)| {
+            let sql = format!("UPDATE docs SET n = n + 1 WHERE id = {}", number % 40);
+            scope.spawn(move || (0..10).filter(|_| code_of(&mut client, &sql) == "ok").count())
+        });
+        Vec::from_iter(threads).into_iter().map(|it| it.join().unwrap()).sum()
+    });
+    check_peaks(&cluster);
+    let total = || crate::harness::ask(&mut cluster.connect(0), "SELECT sum(n) FROM docs");
+    eventually("the additions are there", || added > 0 && total() == added.to_string());
+}

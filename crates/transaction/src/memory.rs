@@ -42,6 +42,8 @@ pub(crate) struct Memory {
     is_short: bool,
     /// How far the node is below its limit.
     room: usize,
+    /// The last part of that, in which the node is full.
+    pub reserve: usize,
     /// How many bytes of rows would bring the whole node to its limit.
     pub row_capacity: u64,
     disk: DiskRoom,
@@ -60,6 +62,7 @@ impl Default for Memory {
         Memory {
             is_short,
             room: usize::MAX,
+            reserve: 0,
             row_capacity: u64::MAX,
             disk: DiskRoom::UNLIMITED,
             growth_while_short,
@@ -219,6 +222,16 @@ impl Txn {
 }
 
 impl Client {
+    /// This shard's part of the memory between being full and the limit.
+    pub fn set_memory_reserve(&self, bytes: usize) {
+        self.0.state().memory.reserve = bytes;
+    }
+
+    /// Of the old rows that this shard keeps for snapshots, if that matters.
+    pub fn pinned_bytes(&self) -> usize {
+        self.0.state().cuts.member.pinned_bytes
+    }
+
     /// Returns whether a primary's shard may send this node so much, if all of them have `room` together.
     pub fn reserve_for_commits(&self, claim: Claim, bytes: u64, room: u64) -> bool {
         self.0.state().replication.reserve_for_commits(claim, bytes, room)

@@ -107,3 +107,36 @@ fn the_survivors_of_a_crash_stay_within_their_limits_and_take_rows_once_it_is_ov
         assert!(peak <= MEMORY_LIMIT_MIB, "node {node} took {peak} MiB");
     }
 }
+
+/// The old versions lie between live rows, so the memory that they free stays resident.
+#[test]
+fn reports_that_have_ended_leave_room_for_inserts() {
+    const LIMIT_MIB: u64 = 400;
+    let cluster = super::small_cluster(1, LIMIT_MIB);
+    let (client, mut rows) = (&mut cluster.connect(0), 0);
+    client.batch_execute("CREATE TABLE docs (id int PRIMARY KEY, body text)").unwrap();
+    while cluster.memory_mib(0, "VmRSS") < LIMIT_MIB * 88 / 100 {
+        let insert = format!(
+            "INSERT INTO docs SELECT {rows} + n, repeat('x', 1000) FROM generate_series(1, 500) n"
+        );
+        crate::harness::eventually("it fits", || super::code_of(client, &insert) == "ok");
+        rows += 500;
+    }
+    for report in 0..6 {
+        let reader = &mut cluster.connect(0);
+        super::code_of(reader, "BEGIN READ ONLY; SELECT count(*) FROM docs");
+        for batch in 0..60 {
+            let ids =
+                (0..100).map(|n| ((report * 6000 + batch * 100 + n) * 7919 % rows).to_string());
+            let ids = Vec::from_iter(ids).join(", ");
+            super::code_of(
+                client,
+                &format!("UPDATE docs SET body = reverse(body) || '' WHERE id IN ({ids})"),
+            );
+        }
+    }
+    let pay = "INSERT INTO payments DEFAULT VALUES";
+    crate::harness::eventually("there is room", || {
+        (0..100).all(|_| super::code_of(client, pay) == "ok")
+    });
+}

@@ -25,6 +25,8 @@ pub(crate) struct Member {
     /// How often those have been woken.
     pub(super) wakings: u64,
     held: FxHashMap<CutId, Held>,
+    /// The old rows that those keep. It is measured only while that could be much of the memory that is left.
+    pub pinned_bytes: usize,
     pub moves_held_until: Time,
     /// Of nodes that have lately given up their last partitions, each with when it came.
     last_stamps: Vec<(Stamp, Time)>,
@@ -281,12 +283,18 @@ impl State {
 
     /// Gives up the oldest pins while the old rows that they keep take more than twice what the node
     /// has left. Waiting until it has nothing left would refuse writes for the sake of idle readers.
+    /// The memory that they free stays resident, so they stop well short of where the node is full.
     pub fn limit_pins(&mut self) {
         /// What they may keep even on a full node, whose rows must be copied before they can be deleted.
         const LEAST_BYTES: usize = 16 << 20;
         const MOST_COMPARED: usize = 32;
-        let allowed = self.memory.room().saturating_mul(2).max(self.part_of(LEAST_BYTES));
-        let held = &mut self.cuts.member.held;
+        let (room, reserve) = (self.memory.room(), self.memory.reserve);
+        let least = self.part_of(LEAST_BYTES).max(reserve / 8);
+        let until_full = room.saturating_sub(reserve);
+        let allowed =
+            until_full.saturating_sub(reserve).saturating_mul(2).max(until_full).max(least);
+        let Member { held, pinned_bytes, .. } = &mut self.cuts.member;
+        *pinned_bytes = 0;
         if held.is_empty() || allowed == usize::MAX {
             return;
         }
@@ -308,6 +316,7 @@ impl State {
             bytes += next.map_or_else(|| rows.bytes(), |next| rows.bytes_apart_from(next));
             (bytes > allowed).then_some(since)
         });
+        *pinned_bytes = bytes;
         let Some(too_old) = too_old else { return };
         let spares = held.values_mut().map(|it| it.pins.extract_if(|_, it| it.borrow().is_spare()));
         if spares.flatten().count() > 0 {

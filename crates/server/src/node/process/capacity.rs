@@ -12,11 +12,17 @@ pub struct Capacity {
     rows_at_limit: Option<u64>,
     /// While memory is exhausted: the size of the rows when more of them last took more of it.
     rows_without_holes: Option<u64>,
+    /// The most that snapshots have kept. Their holes are of the sizes that rows need.
+    pinned: u64,
     /// The rows and the resident memory at the last check.
     last: (u64, u64),
 }
 
 impl Capacity {
+    pub fn with_pinned(self, bytes: u64) -> Capacity {
+        Capacity { pinned: self.pinned.max(bytes), ..self }
+    }
+
     pub fn next(self, rows: u64, resident: u64, limit: u64, is_exhausted: bool) -> Capacity {
         let returned = self.proven.1.saturating_sub(resident);
         let known = (self.proven.0.saturating_sub(returned), self.proven.1 - returned);
@@ -25,13 +31,16 @@ impl Capacity {
         let estimate = proven.0.saturating_add(limit).saturating_sub(resident);
         let rows_at_limit = (resident > limit).then(|| self.rows_at_limit.unwrap_or(rows));
         // Whatever else takes the memory, deleting a tenth of the rows always lets writes resume.
-        let bytes = rows_at_limit.map_or(estimate, |most| estimate.clamp(most / 10 * 9, most));
+        let pinned = self.pinned.min(proven.0.saturating_sub(rows));
+        let bytes =
+            rows_at_limit.map_or(estimate, |most| estimate.clamp(most / 10 * 9, most + pinned));
         // But not for long, if the new rows do not fit into the holes that the old ones left.
         let have_grown = rows > self.last.0 && resident > self.last.1;
         let rows_without_holes =
             have_grown.then_some(rows).or(self.rows_without_holes).filter(|_| is_exhausted);
         let bytes = rows_without_holes.map_or(bytes, |most| bytes.min(most / 10 * 9));
-        Capacity { bytes, proven, rows_at_limit, rows_without_holes, last: (rows, resident) }
+        let last = (rows, resident);
+        Capacity { bytes, proven, rows_at_limit, rows_without_holes, last, ..self }
     }
 }
 
@@ -62,6 +71,12 @@ mod tests {
     fn holes_that_are_not_reused_stop_counting() {
         assert_eq!(after(&[(805, 1005), (760, 1005), (790, 1035)]), 770);
         assert_eq!(after(&[(700, 900), (100, 900), (100, 1001)]), 100);
+    }
+
+    #[test]
+    fn the_holes_of_a_snapshot_are_room_though_the_limit_was_passed_after_it() {
+        let during = Capacity::default().with_pinned(80).next(780, 960, 1000, false);
+        assert_eq!(during.next(700, 1010, 1000, false).bytes, 770);
     }
 
     #[test]

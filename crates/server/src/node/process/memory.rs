@@ -228,16 +228,17 @@ impl MemoryWatch {
     }
 
     /// Call it after each check, and whenever the node has logged much since.
-    pub fn room(&self, usage @ Usage { rows, log, reserved, .. }: Usage) -> Room {
+    pub fn room(&self, usage @ Usage { rows, log, pinned, reserved, .. }: Usage) -> Room {
         let (resident, limit) = (self.resident().unwrap_or(0), self.limit);
         let full = limit - limit / RESERVE;
         let is_exhausted = resident > full.midpoint(limit);
         self.note_growth(usage, resident.min(full));
         self.gauge.reserved.store(reserved, Relaxed);
-        // A retained log counts as rows, so that the holes which it leaves count as room.
-        let log = log * GROWTH_BY_LOG;
-        self.capacity.update(|it| it.next(rows + log, resident, full, is_exhausted));
-        let row_capacity = self.capacity.get().bytes.saturating_sub(log);
+        // A retained log and snapshots count as rows, so that the holes which they leave count as room.
+        let passing = log * GROWTH_BY_LOG + pinned;
+        self.capacity
+            .update(|it| it.with_pinned(pinned).next(rows + passing, resident, full, is_exhausted));
+        let row_capacity = self.capacity.get().bytes.saturating_sub(passing);
         let short = resident > full && rows >= row_capacity;
         if short {
             self.short_at.set(Some(Instant::now()));
@@ -252,6 +253,7 @@ impl MemoryWatch {
         Room {
             for_connections: statements_limit(limit).saturating_sub(resident) as usize,
             for_rows: limit.saturating_sub(resident + reserved) as usize,
+            reserve: (limit - full) as usize,
             row_capacity,
             is_short: short,
             is_exhausted,

@@ -32,6 +32,8 @@ pub struct Usage {
     pub rows: u64,
     /// Of records that are kept until new backups have their rows.
     pub log: u64,
+    /// Of old rows that snapshots keep.
+    pub pinned: u64,
     /// In the whole node's ledger, for rows that have yet to come.
     pub reserved: u64,
     /// Of records that wait for the archive.
@@ -51,6 +53,7 @@ impl Usage {
         Usage {
             rows,
             log,
+            pinned: node.client().pinned_bytes() as u64,
             reserved,
             backlog: node.client().backlog_bytes(),
             parked: shardline_fiber::parked_bytes() as u64,
@@ -64,6 +67,7 @@ impl Usage {
         Usage {
             rows: self.rows + other.rows,
             log: self.log + other.log,
+            pinned: self.pinned + other.pinned,
             reserved: self.reserved,
             backlog: self.backlog + other.backlog,
             parked: self.parked + other.parked,
@@ -78,6 +82,8 @@ impl Usage {
 pub struct Room {
     pub for_connections: usize,
     pub for_rows: usize,
+    /// The last part of that, in which the node is full.
+    pub reserve: usize,
     /// How many bytes of rows in all would bring the node to its limit.
     pub row_capacity: u64,
     pub is_short: bool,
@@ -100,6 +106,7 @@ impl Room {
     pub fn grant_to(self, node: &Node, before: Option<Room>) {
         shardline_postgres::set_room_for_connections(self.for_connections);
         node.set_memory_room(shard_share(self.for_rows));
+        node.client().set_memory_reserve(shard_share(self.reserve));
         node.set_row_capacity(self.row_capacity);
         node.set_memory_short(self.is_short);
         node.set_memory_exhausted(self.is_exhausted);

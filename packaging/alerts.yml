@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has partitions that do not serve."
           description: "`shardline cluster status` names the nodes that they wait for."
+      - alert: ShardlineDeposed
+        expr: shardline_problem{name="deposed"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses clients, since a standby of its cluster has been promoted."
+          description: "Send the clients to the promoted cluster. If the promotion was a mistake, see `shardline cluster reinstate`."
       - alert: ShardlineAuditLogFailing
         expr: shardline_problem{name="audit_log_failing"} > 0
         labels: {severity: page}

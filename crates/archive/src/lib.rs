@@ -19,6 +19,7 @@ mod index;
 mod lineage;
 mod moment;
 mod place;
+mod promotion;
 mod prune;
 mod reading;
 mod ship;

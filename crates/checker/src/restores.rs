@@ -142,7 +142,9 @@ impl Restores {
 
     /// Returns the time up to which it says that it has the commits.
     pub fn promote(&self, standby: &Target) -> Result<Micros> {
-        let (began, said) = (now(), run(&mut standby.cluster.prepare(&["promote"]))?);
+        // The original is still under load, and is read to the end afterwards.
+        let mut promote = standby.cluster.prepare(&["promote", "--rehearsal"]);
+        let (began, said) = (now(), run(&mut promote)?);
         print!("{said}");
         let time = said.split_once("has the commits up to ").and_then(|it| it.1.split_once("+00"));
         let time = humantime::parse_rfc3339_weak(time.context("it names no time")?.0)?;

@@ -9,12 +9,14 @@ use rustls::server::danger::ClientCertVerifier;
 use shardline_admission::{Admission, DEFAULT_MAX_WAIT};
 use shardline_sql::{Roster, Sessions, SqlEngine};
 use shardline_transaction::Client;
+use shardline_value::SqlState;
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::hba::Rules;
 use crate::metrics::Metrics;
 use crate::overload_log::OverloadLog;
+use crate::refusal;
 use crate::session::statements::SharedStatements;
 use crate::tls::Tls;
 
@@ -23,6 +25,19 @@ pub struct LoginRules {
     pub rules: Rules,
     pub verifier: Option<Arc<dyn ClientCertVerifier>>,
 }
+
+/// Whether a cluster that has an archive may serve.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    Serving,
+    /// The node will know in a moment.
+    Unknown,
+    /// A standby has been promoted in its place.
+    Deposed,
+}
+
+/// It is given the archive's setting.
+type JudgeStanding = Arc<dyn Fn(&[u8]) -> Standing + Send + Sync>;
 
 /// What an operator chooses about client connections.
 #[derive(Clone)]
@@ -40,6 +55,7 @@ pub struct Options {
     pub roster: Arc<Roster>,
     /// Whether each slot that is read gets a thread. Without, a run on simulated time is repeatable.
     pub has_feed_threads: bool,
+    pub standing: JudgeStanding,
 }
 
 impl Default for Options {
@@ -52,6 +68,7 @@ impl Default for Options {
             max_queue_wait: DEFAULT_MAX_WAIT,
             roster: Arc::default(),
             has_feed_threads: false,
+            standing: Arc::new(|_| Standing::Serving),
         }
     }
 }
@@ -94,6 +111,21 @@ impl Frontend {
         self.closed_until.set(Some(Instant::now() + span));
         if !span.is_zero() {
             self.sessions.dismiss();
+        }
+    }
+
+    /// Ends every session, whatever it is doing.
+    pub fn end_for_promotion(&self) {
+        self.sessions.terminate_all(&refusal::deposed(SqlState::ADMIN_SHUTDOWN));
+    }
+
+    /// No wait may come between this and the start of a session, which could then miss [`Self::end_for_promotion`].
+    pub(crate) async fn is_deposed(&self) -> bool {
+        loop {
+            match self.client.archive_setting().1.map(|it| (self.options.standing)(&it)) {
+                Some(Standing::Unknown) => sleep(Duration::from_millis(2)).await,
+                standing => return standing == Some(Standing::Deposed),
+            }
         }
     }
 

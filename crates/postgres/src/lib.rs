@@ -52,7 +52,7 @@ use std::rc::Rc;
 
 use alarm::Alarm;
 use connection::Connection;
-pub use frontend::{Frontend, LoginRules, Options};
+pub use frontend::{Frontend, LoginRules, Options, Standing};
 pub use handshakes::{CLIENT_HANDSHAKES, HandshakeThread};
 pub use hba::{Abilities, BadRules, Network, Rules};
 use link::Link;

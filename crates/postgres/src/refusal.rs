@@ -18,6 +18,15 @@ pub fn leaving(code: SqlState) -> SqlError {
         .with_hint("No transaction was open. Connect to another node.")
 }
 
+#[cold]
+pub fn deposed(code: SqlState) -> SqlError {
+    SqlError::new(
+        code,
+        "terminating connection because a standby of this cluster has been promoted",
+    )
+    .with_hint("Connect to the promoted cluster.")
+}
+
 pub fn failed(failure: Failure) -> SqlError {
     match failure {
         Failure::Error(reply) => Reply::decode(&reply)

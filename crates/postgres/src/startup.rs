@@ -22,6 +22,9 @@ const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
 /// A node that leads no partition may not have heard of a new database.
 pub const FRESH_CATALOG_WAIT: Duration = Duration::from_secs(1);
 
+/// With this a superuser can log in to a cluster whose standby has been promoted, to read its last commits.
+const READ_DEPOSED: &str = "shardline.read_deposed";
+
 /// Superusers may go over the limit by this many, so as to end the sessions that have reached it.
 const RESERVED_CONNECTIONS: usize = 3;
 
@@ -105,9 +108,14 @@ impl Startup<'_> {
         (mut catalog, entry): (Rc<Catalog>, Role),
         database: &str,
         is_replication: bool,
-        parameters: Vec<(String, String)>,
+        mut parameters: Vec<(String, String)>,
     ) -> Result<Login, Closed> {
         self.check_room(entry.superuser)?;
+        let asked = parameters.iter().rfind(|it| it.0 == READ_DEPOSED);
+        let reads_deposed = asked.map_or(Ok(false), |(name, value)| boolean(name, value))?;
+        if reads_deposed {
+            parameters.push(("default_transaction_read_only".into(), "on".into()));
+        }
         let mut settings = Settings::new(Identity::new(role, &entry));
         let mut shared = self.frontend.engine.enter(&catalog, &mut settings, database);
         if shared.is_err() {
@@ -148,6 +156,9 @@ impl Startup<'_> {
             } else {
                 set(name, value, false)?;
             }
+        }
+        if self.frontend.is_deposed().await && !(reads_deposed && entry.superuser) {
+            return Err(refusal::deposed(SqlState::CANNOT_CONNECT_NOW).into());
         }
         self.check_open()?;
         let Frontend { options, client, .. } = self.frontend;

@@ -13,6 +13,7 @@ use shardline_replication::{CopyState, MemberState, Status};
 use crate::node::{Handle, Server, Shard, StoredFiles};
 use crate::text::names;
 
+pub const DEPOSED: &str = "deposed";
 const LONG_LOCK_WAIT: Duration = Duration::from_secs(5);
 /// A refusal or an unknown outcome counts for so long, so that no scrape misses it.
 const REFUSAL_LASTS: Duration = Duration::from_mins(1);
@@ -67,6 +68,8 @@ pub const CHECKS: &[Check] = {
             "The node is not an active member", "")),
         unready(check(("partitions_stalled", Page), |it| it.has_copy(|it| matches!(it, CopyState::Stalled { .. })),
             "Some partitions are waiting for other nodes", "`shardline cluster status` names those nodes.")),
+        unready(check((DEPOSED, Page), |it| it.is_deposed,
+            "A standby has been promoted in this cluster's place, so clients are refused", "Send them there. If the promotion was a mistake, see `shardline cluster reinstate`.")),
         unready(check(("restarting", Notice), |it| it.is_restarting,
             "The node is about to restart", "")),
         unready(check(("audit_log_failing", Page), |it| it.is_audit_failing,
@@ -118,6 +121,7 @@ fn is_within(time: Option<Instant>, span: Duration) -> bool {
 /// What the checks go by.
 pub struct Facts {
     shards: ShardFacts,
+    is_deposed: bool,
     is_restarting: bool,
     is_audit_failing: bool,
     memory_full_at: Option<Instant>,
@@ -206,6 +210,7 @@ impl Facts {
         let archive = server.archive.report();
         Facts {
             shards,
+            is_deposed: server.deposition.is_deposed(),
             is_restarting: server.shard.node().planned_restart().is_some(),
             is_audit_failing: crate::node::is_audit_failing(),
             memory_full_at: server.memory.short_at(),

@@ -7,6 +7,7 @@ mod clones;
 mod cold;
 mod copies;
 mod crossings;
+mod deposed;
 mod faults;
 mod inheritance;
 mod promotions;

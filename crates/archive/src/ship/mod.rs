@@ -69,6 +69,19 @@ impl Setting {
         crate::format::encode(self)
     }
 
+    /// Since cluster version 7. It also says that a standby has been promoted. Earlier releases ignore that last byte.
+    pub fn encode_deposed(&self) -> Vec<u8> {
+        crate::format::encode(&(self, true))
+    }
+
+    pub fn decode(stored: &[u8]) -> Option<Setting> {
+        postcard::from_bytes(stored).ok()
+    }
+
+    pub fn is_deposed(stored: &[u8]) -> bool {
+        matches!(postcard::from_bytes::<(Setting, bool)>(stored), Ok((_, true)))
+    }
+
     /// A volume is deleted whole, so an archive holds up to this much more than it must.
     fn volume_period(&self) -> Duration {
         self.keep / 8
@@ -166,7 +179,7 @@ impl<S: Shards> Shipper<'_, S> {
 pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path) -> Infallible {
     loop {
         let stored = shards.setting().await;
-        let setting: Option<Setting> = stored.as_ref().and_then(|it| postcard::from_bytes(it).ok());
+        let setting = stored.as_deref().and_then(Setting::decode);
         monitor.reset(setting.as_ref());
         let change = async {
             while shards.setting().await == stored {

@@ -33,6 +33,8 @@ pub enum ArchiveOrder {
     Set(Option<Setting>),
     /// Is answered with the time to keep for an operator who gives none.
     DefaultKeep(Source),
+    /// Since cluster version 7. Has a deposed cluster serve again, with no archive.
+    Reinstate,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -70,11 +72,17 @@ async fn running_cluster(node: &Handle) -> Result<ClusterId> {
 
 async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
     let cluster = running_cluster(&node).await?;
+    let is_deposed = node.ask(|it| it.deposition.is_deposed()).await;
     match order {
         ArchiveOrder::Prepare(source) => {
             let partitions = node.ask(|it| it.shard.node().client().founding_partitions()).await;
-            let create =
-                async move || Ok(Archive::create(&source, cluster, partitions).await?.id());
+            let create = async move || {
+                let (archive, place) =
+                    (Archive::create(&source, cluster, partitions).await?, &source.place);
+                let is_closed = archive.has_promotion().await?;
+                ensure!(!is_closed, "a standby of {place} has been promoted. Give a new place");
+                Ok(archive.id())
+            };
             Ok(spawn_blocking(move || shardline_archive::block_on(create())).await??.to_string())
         }
         ArchiveOrder::DefaultKeep(source) => {
@@ -84,20 +92,25 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
             )?)
         }
         ArchiveOrder::Set(setting) => {
-            let place = setting.as_ref().map(|it| it.source.place.to_string());
-            let object = ("object", place.map_or(shardline_value::Value::Null, Into::into));
-            shardline_sql::audit(&[("event", "archive".into()), object])
-                .map_err(|it| anyhow!("{it}"))?;
-            info!(?setting, "an operator has set the archive");
-            let start = move |server: &Server| {
-                let (client, setting) =
-                    (server.shard.node().client(), setting.map(|it| it.encode()));
-                spawn_local(async move { client.set_archive(setting).await })
-            };
-            node.ask(start).await.await?.map_err(|it| anyhow!("could not commit: {it:?}"))?;
-            Ok(String::new())
+            ensure!(!is_deposed, "a standby of the cluster has been promoted");
+            set_archive(&node, setting).await
         }
+        ArchiveOrder::Reinstate if is_deposed => set_archive(&node, None).await,
+        ArchiveOrder::Reinstate => Ok(String::new()),
     }
+}
+
+async fn set_archive(node: &Handle, setting: Option<Setting>) -> Result<String> {
+    let place = setting.as_ref().map(|it| it.source.place.to_string());
+    let object = ("object", place.map_or(shardline_value::Value::Null, Into::into));
+    shardline_sql::audit(&[("event", "archive".into()), object]).map_err(|it| anyhow!("{it}"))?;
+    info!(?setting, "an operator has set the archive");
+    let start = move |server: &Server| {
+        let (client, setting) = (server.shard.node().client(), setting.map(|it| it.encode()));
+        spawn_local(async move { client.set_archive(setting).await })
+    };
+    node.ask(start).await.await?.map_err(|it| anyhow!("could not commit: {it:?}"))?;
+    Ok(String::new())
 }
 
 async fn role(node: Handle) -> Result<Option<Role>> {

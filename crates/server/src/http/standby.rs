@@ -37,6 +37,8 @@ pub enum StandbyOrder {
     CheckCanSpare(BTreeSet<NodeId>),
     /// The same for a kept copy.
     CheckKeptCanSpare(ClusterId, BTreeSet<NodeId>),
+    /// Since cluster version 7. Fails unless the promotion is now marked in the original's archive.
+    DeposeOriginal,
 }
 
 /// Each release has its own, so a leader shows no node the way to records that are too new for it.
@@ -56,6 +58,7 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
             StandbyOrder::Switch(cluster) => node.switch(cluster).map(drop),
             StandbyOrder::CheckCanSpare(nodes) => node.check_can_spare(&nodes),
             StandbyOrder::CheckKeptCanSpare(copy, nodes) => node.check_kept_can_spare(copy, &nodes),
+            StandbyOrder::DeposeOriginal => node.depose_original(),
             StandbyOrder::Hurry => {
                 node.hurry();
                 Ok(())

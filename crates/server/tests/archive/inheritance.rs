@@ -12,7 +12,7 @@ fn heirs_of(source: &Cluster) -> [Cluster; 2] {
     succeed(&mut archive(source));
     succeed(&mut follow(source, &standby));
     succeed(&mut tool("restore", &restored, "--from", &place(source)));
-    standby.run(&["promote"]);
+    standby.run(&["promote", "--rehearsal"]);
     [restored, standby]
 }
 

@@ -203,6 +203,10 @@ impl Sessions {
         }
     }
 
+    pub fn terminate_all(&self, why: &shardline_value::SqlError) {
+        self.all().into_iter().for_each(|backend| backend.terminate(why.clone()));
+    }
+
     /// Passes on a client's cancel request, which a load balancer may have sent to any node.
     pub async fn cancel(&self, pid: u32, secret: u32) {
         self.ask_all::<()>(self.nodes_for(Some(pid)), &Request::Cancel { pid, secret }).await;

@@ -5,6 +5,7 @@
 
 mod archiving;
 mod crossing;
+mod deposition;
 mod lifecycle;
 mod local;
 mod membership;
@@ -88,7 +89,8 @@ pub enum Command {
     Remove(NodeArgs),
     /// Ends an upgrade: has the cluster use the new release's formats. No node can go back after this.
     Finalize(TargetArgs),
-    /// Has a standby serve, and says up to when it has the commits. Fence the original first.
+    /// Has a standby serve, and says up to when it has the commits. The original stops serving if it
+    /// can reach its archive. Fence it too.
     Promote {
         #[command(flatten)]
         target: TargetArgs,
@@ -98,7 +100,13 @@ pub enum Command {
         /// Does not wait for the commits beyond a gap in the archive
         #[arg(long)]
         before_gap: bool,
+        /// Lets the original go on serving. Send no real client to the promoted cluster
+        #[arg(long)]
+        rehearsal: bool,
     },
+    /// Has a cluster serve again although its standby has been promoted. It ends its archiving. Stop
+    /// the promoted cluster first.
+    Reinstate(TargetArgs),
     /// Declares a dead node or zone gone for good, so that partitions stop waiting for it.
     Forget {
         #[command(flatten)]
@@ -138,9 +146,10 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain { target, nodes } => membership::drain(&open(target)?, &nodes),
         Command::Remove(NodeArgs { target, node }) => membership::remove(open(target)?, &node),
         Command::Finalize(target) => upgrade::finalize(&open(target)?),
-        Command::Promote { target, without, before_gap } => {
-            promotion::promote(&open(target)?, &without, before_gap)
+        Command::Promote { target, without, before_gap, rehearsal } => {
+            promotion::promote(&open(target)?, &without, before_gap, rehearsal)
         }
+        Command::Reinstate(target) => deposition::reinstate(&open(target)?),
         Command::Forget { target, nodes, accept_data_loss } => {
             membership::forget(open(target)?, &nodes, accept_data_loss)
         }

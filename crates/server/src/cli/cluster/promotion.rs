@@ -31,14 +31,21 @@ const HELD_BACK: Duration = GRACE.saturating_mul(2);
 pub const LAG: Duration = Duration::from_secs(2);
 
 /// It begins again if nodes start on another copy meanwhile, as they do after a reload that was cut short.
-pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<()> {
+pub fn promote(
+    target: &Target,
+    without: &[String],
+    before_gap: bool,
+    is_rehearsal: bool,
+) -> Result<()> {
     let copies = || {
         let roles = Roles::ask(&target.api, &target.survey());
         BTreeSet::from_iter(roles.reports().map(|(name, it)| (name.clone(), it.standby.0)))
     };
     loop {
         let before = copies();
-        let Err(error) = try_to_promote(target, without, &mut Crossing::new(before_gap)) else {
+        let Err(error) =
+            try_to_promote(target, without, &mut Crossing::new(before_gap), is_rehearsal)
+        else {
             return Ok(());
         };
         let patience = Deadline::after(PATIENCE);
@@ -51,7 +58,12 @@ pub fn promote(target: &Target, without: &[String], before_gap: bool) -> Result<
     }
 }
 
-fn try_to_promote(target: &Target, named: &[String], crossing: &mut Crossing) -> Result<()> {
+fn try_to_promote(
+    target: &Target,
+    named: &[String],
+    crossing: &mut Crossing,
+    is_rehearsal: bool,
+) -> Result<()> {
     let members = target.survey().require_answer()?.members.into_keys();
     let names = BTreeMap::from_iter(members.map(|name| (NodeId::named(&name), name)));
     let (mut without, mut is_afresh) = (named.to_vec(), true);
@@ -75,7 +87,11 @@ fn try_to_promote(target: &Target, named: &[String], crossing: &mut Crossing) ->
         };
         let verdict = match roles.promotion() {
             Some(promotion) => Ok(Verdict::Promoted(promotion.clone())),
-            None => decide(View { target, survey: &survey, left_out: &absent, roles }, crossing),
+            None => decide(
+                View { target, survey: &survey, left_out: &absent, roles },
+                crossing,
+                is_rehearsal,
+            ),
         };
         match verdict.or_else(|error| overtaken(error).map(Verdict::Promoted))? {
             Verdict::Promoted(promotion) => break (promotion, survey, absent),
@@ -157,7 +173,7 @@ fn leave_out(without: Vec<String>) -> Option<Verdict> {
     })
 }
 
-fn decide(mut view: View, crossing: &mut Crossing) -> Result<Verdict> {
+fn decide(mut view: View, crossing: &mut Crossing, is_rehearsal: bool) -> Result<Verdict> {
     let (View { target, survey, .. }, mut without) = (&view, view.left_out.clone());
     let (target, survey) = (*target, *survey);
     let tell_all = |order: StandbyOrder| {
@@ -190,6 +206,9 @@ fn decide(mut view: View, crossing: &mut Crossing) -> Result<Verdict> {
     tell_all(StandbyOrder::Hold { without: without.clone() })
         .into_iter()
         .collect::<Result<()>>()?;
+    if !is_rehearsal {
+        super::deposition::await_original(tell_all(StandbyOrder::DeposeOriginal));
+    }
 
     let mut point = common_point(target, survey)?;
     // Commits count for more than a node's replicas, which can be rebuilt.

@@ -28,9 +28,16 @@ pub fn start(shards: Vec<Remote>, monitor: Arc<Monitor>, spool: PathBuf) -> Resu
     Ok(())
 }
 
-struct Remotes(Vec<Remote>);
+pub(super) struct Remotes(pub Vec<Remote>);
 
 impl Remotes {
+    pub async fn on_first<T: Send + 'static>(
+        &self,
+        task: impl AsyncFnOnce(Client) -> T + Clone + Send + 'static,
+    ) -> T {
+        Remotes(self.0[..1].to_vec()).on_each(task).await.remove(0)
+    }
+
     /// Runs a task on every shard at once.
     async fn on_each<T: Send + 'static>(
         &self,

@@ -8,6 +8,7 @@ mod clients;
 mod cold_files;
 mod control_groups;
 pub mod cores;
+mod deposition;
 mod directory;
 pub mod disk;
 mod disk_space;
@@ -57,6 +58,7 @@ use crate::peers::Peers;
 use crate::peers::echo::ReplayResponder;
 use crate::tuning::affinity::Affinity;
 use crate::{http, ports};
+use deposition::Deposition;
 use disk::Disk;
 use disk_space::DiskWatch;
 use encryption::{Log, Storage};
@@ -72,6 +74,7 @@ pub struct Server {
     pub common: Arc<Common>,
     pub memory: MemoryWatch,
     pub archive: Arc<shardline_archive::Monitor>,
+    pub deposition: Arc<Deposition>,
     pub restorer: Arc<Restorer>,
     pub disk_space: DiskWatch,
     /// The command whose order to restart it last took.
@@ -166,6 +169,8 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     let all = Vec::from_iter((0..count).map(|_| Arc::default()));
     let inboxes = Arc::new(Inboxes { dealer: first.dealer(), all });
     let wakers = inboxes.all.iter().cloned().map(Waker::from).collect();
+    let deposition = Arc::<Deposition>::default();
+    let judge = deposition.clone();
     let options = shardline_postgres::Options {
         tls: credentials.clone().map(|it| Arc::new(move || it.current().public.clone()) as _),
         insecure: args.insecure,
@@ -174,6 +179,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         max_queue_wait: args.max_queue_wait.into(),
         roster: Arc::default(),
         has_feed_threads: true,
+        standing: Arc::new(move |setting| judge.standing(setting)),
     };
     let memory = MemoryWatch::new(memory_limit, count);
     let fittings = Fittings {
@@ -224,6 +230,8 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
     }
 
     archiving::start(remotes.clone(), archive.clone(), directory.archive_spool())?;
+    deposition.clone().start(archiving::Remotes(remotes.clone()))?;
+    standby::finish_deposing(args.dir.clone())?;
     let server = Rc::new(Server {
         shard: shard.clone(),
         peers,
@@ -231,6 +239,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         credentials: credentials.clone(),
         memory,
         archive,
+        deposition,
         restorer,
         restarted_by: Cell::default(),
         disk_space: DiskWatch::new(&directory.log())?,

@@ -7,6 +7,7 @@
 //! The first member that answers is the *leader*. Only it asks every node and reads every manifest, and
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
+mod deposing;
 mod files;
 mod gaps;
 mod kept;
@@ -34,6 +35,7 @@ use shardline_replication::{ClusterId, ClusterVersion, Config, Genesis, NodeId, 
 
 use tracing::info;
 
+pub use deposing::{NOTICE, finish_deposing};
 pub use kept::KeptCopy;
 pub use overruled::leave_if_overruled;
 pub use store::Store;

@@ -40,6 +40,9 @@ number at any `setval`. So there is a narrower `Definer::Definition`:
 **That the schema with the block's own changes is the one to compare.** A block that has dropped a table no longer has its name or its
 dependencies there. So the committed schemas are compared as well.
 
+**That a block's names were few.** Once changes of the schema added theirs, a block of 500 `COMMENT ON INDEX` in 500 schemas took 8.3 s
+in a debug build, against 2.9 s. Each step searched all indexes and namespaces for each name. It now makes one pass.
+
 ## Cost
 
 A one-shot payment is as before, unless a trigger is inlined. A block carries one more definer for each table: `ledger-block` sends 824

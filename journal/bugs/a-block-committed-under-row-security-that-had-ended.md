@@ -12,7 +12,7 @@ A block's validation compared grants, views, routines and types. It knew nothing
 
 ## Fix
 
-For each role and table that it has gone by, `Schema::polices_as` must hold. Owners and `ENABLE ROW LEVEL SECURITY` are part of a table's definition. See [the one rule](../recording-reads-of-the-schema.md).
+For each role and table that it has gone by, `Schema::polices_as` must hold. Owners and `ENABLE ROW LEVEL SECURITY` are part of a table's definition. A block that writes and then becomes read-only noted no rights at all, and now does. See [the one rule](../recording-reads-of-the-schema.md).
 
 ## Test
 

@@ -66,7 +66,9 @@ impl Race {
         let rng = &mut Rng::with_seed(seed);
         let themes =
             TEXT.lines().filter(|it| it.starts_with("theme ")).flat_map(|it| it.strip_suffix(':'));
-        let lines = section(pick(&Vec::from_iter(themes), rng));
+        let themes = Vec::from_iter(themes);
+        let count = 1 + usize::from(rng.u8(..4) == 0);
+        let lines = Vec::from_iter((0..count).flat_map(|_| section(pick(&themes, rng))));
         let count = 2 + usize::from(rng.u8(..4) == 0);
         let transactions = Vec::from_iter((1..=count).map(|it| transaction(&lines, it, rng)));
         // Mostly, every block does its work before any takes its number, so that they overlap.

@@ -142,6 +142,20 @@ fn a_change_of_policy_or_of_role_binds_open_transactions_and_snapshots() {
 }
 
 #[test]
+fn a_block_that_has_become_read_only_fails_once_other_policies_apply_to_it() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE ROLE staff;  CREATE POLICY all_cities ON wallets TO staff USING (true);
+        CREATE TABLE notes (id int);  GRANT ALL ON notes TO tenant";
+    admin.batch_execute(setup).unwrap();
+    let query = "SELECT holder FROM wallets WHERE id = 2";
+    tenant.batch_execute("BEGIN;  INSERT INTO notes VALUES (1)").unwrap();
+    tenant.batch_execute("SET TRANSACTION READ ONLY").unwrap();
+    assert_eq!(ask(&mut tenant, query), "");
+    admin.batch_execute("GRANT staff TO tenant").unwrap();
+    assert_eq!(ask(&mut tenant, query), "40001");
+}
+
+#[test]
 fn a_snapshot_never_shows_a_table_under_two_choices_of_policies() {
     let (_cluster, mut admin, mut tenant) = with_tenant();
     let setup = "CREATE ROLE staff;  CREATE ROLE other;

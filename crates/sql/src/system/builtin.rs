@@ -128,7 +128,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         }
         Builtin::PauseExpiry(is_paused) => {
             run.rely_on(Some(Definer::Anything));
-            Box::pin(crate::expiry::set_paused(run, relation(), is_paused)).await?;
+            run.traced(crate::expiry::set_paused(run, relation(), is_paused)).await?;
             "".into()
         }
         Builtin::TransactionId => run.transaction_id().await?.into(),

@@ -1,6 +1,6 @@
 //! Whether the names that an open transaction has used still mean the same objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_value::Value;
@@ -23,6 +23,9 @@ pub(crate) struct UsedNames {
     definers: Option<Rc<[u32]>>,
 }
 
+/// Objects, each with its namespace and its name.
+pub(super) type Named<'a> = BTreeMap<Oid, (Oid, &'a str)>;
+
 /// A name that would hide a used one, in a namespace on a role's path.
 struct Rival<'a> {
     role: Oid,
@@ -31,15 +34,14 @@ struct Rival<'a> {
     hidden: Option<(Oid, &'a str)>,
 }
 
-/// Its namespace and its name. Quicker than asking the schema, which looks through all relations.
-pub(super) fn named(schema: &Schema, id: Oid) -> Option<(Oid, &str)> {
+/// Its namespace and its name. Quicker than asking the schema, which also looks for indexes.
+fn named(schema: &Schema, id: Oid) -> Option<(Oid, &str)> {
     let Schema { tables, views, sequences, routines, types, .. } = schema;
     (tables.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| views.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| sequences.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| routines.get(&id).map(|it| (it.namespace, &it.name[..])))
         .or_else(|| types.get(&id).map(|it| (it.namespace, &it.name[..])))
-        .or_else(|| schema.index(id).map(|(table, it)| (table.namespace, &it.name[..])))
 }
 
 fn has_word(text: &str, word: &str) -> bool {
@@ -152,23 +154,34 @@ impl UsedNames {
         }
     }
 
-    fn rivals<'a>(&self, schema: &'a Schema) -> Vec<Rival<'a>> {
-        let mut rivals = Vec::new();
-        let objects = self.objects.iter().filter_map(|&id| Some((id, named(schema, id)?)));
-        let objects = Vec::from_iter(objects);
+    /// Those of its objects that have names, each with its namespace.
+    pub fn named_in<'a>(&self, schema: &'a Schema) -> Named<'a> {
+        let indexes = schema.indexes().filter(|(_, it)| self.objects.contains(&it.id));
+        let indexes = indexes.map(|(table, it)| (it.id, (table.namespace, &it.name[..])));
+        self.objects
+            .iter()
+            .filter_map(|&id| Some((id, named(schema, id)?)))
+            .chain(indexes)
+            .collect()
+    }
+
+    fn rivals<'a>(&self, schema: &Schema, objects: &Named<'a>) -> Vec<Rival<'a>> {
+        let (mut rivals, mut contents) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&id, &(namespace, name)) in objects {
+            contents.entry(namespace).or_default().push((id, name));
+        }
         for &(role, ref path) in self.paths.iter() {
             let path = names_on(schema, role, path);
             let rival =
                 |namespace: &String, hidden| Rival { role, namespace: namespace.clone(), hidden };
             rivals.extend(path.iter().map(|it| rival(it, None)));
-            for &(id, (namespace, name)) in &objects {
-                let own = path.iter().position(|it| schema.find_namespace(it) == Some(namespace));
-                // An overload may take a routine's calls from anywhere on the path.
-                let ahead =
-                    own.map(|at| if schema.routines.contains_key(&id) { path.len() } else { at });
-                rivals.extend(
-                    path[..ahead.unwrap_or(0)].iter().map(|it| rival(it, Some((id, name)))),
-                );
+            for (at, namespace) in path.iter().enumerate() {
+                let own = schema.find_namespace(namespace).and_then(|it| contents.get(&it));
+                for &(id, name) in own.into_iter().flatten() {
+                    // An overload may take a routine's calls from anywhere on the path.
+                    let ahead = if schema.routines.contains_key(&id) { path.len() } else { at };
+                    rivals.extend(path[..ahead].iter().map(|it| rival(it, Some((id, name)))));
+                }
             }
         }
         rivals
@@ -185,7 +198,8 @@ impl UsedNames {
     }
 
     fn definers_in(&self, schema: &Schema) -> Vec<u32> {
-        let rivals = self.rivals(schema);
+        let objects = self.named_in(schema);
+        let rivals = self.rivals(schema, &objects);
         let names = rivals.iter().map(|Rival { namespace, hidden, .. }| {
             match schema.find_namespace(namespace) {
                 Some(_) => Definer::Name { namespace, name: hidden.map(|(_, name)| name) },
@@ -193,8 +207,8 @@ impl UsedNames {
                 None => Definer::OnPath(namespace),
             }
         });
-        let homes = self.objects.iter().filter_map(|&id| named(schema, id));
-        let homes = homes.map(|(id, _)| schema.namespace_name(id));
+        let homes = BTreeSet::from_iter(objects.values().map(|it| it.0));
+        let homes = schema.all_namespaces().filter(|it| homes.contains(&it.0)).map(|it| it.1);
         let all = names.chain(homes.map(|namespace| Definer::Name { namespace, name: None }));
         all.map(Definer::number).collect()
     }
@@ -202,10 +216,11 @@ impl UsedNames {
     /// A name that means something else under a later schema.
     pub fn changed(&self, was: &Database, is: &Database) -> Option<String> {
         let (old, new) = (&was.schema, &is.schema);
-        let is_renamed = |&id: &Oid| {
-            let (namespace, name) = named(old, id)?;
-            let full = named(new, id).map(|(its, name)| (new.namespace_name(its), name));
-            (full != Some((old.namespace_name(namespace), name))).then_some(name)
+        let (objects, later) = (self.named_in(old), self.named_in(new));
+        let [homes, later_homes] = [old, new].map(|it| BTreeMap::from_iter(it.all_namespaces()));
+        let is_renamed = |(id, &(namespace, name)): (&Oid, &(Oid, &str))| {
+            let full = later.get(id).map(|&(its, name)| (later_homes.get(&its), name));
+            (full != Some((homes.get(&namespace), name))).then(|| name.to_owned())
         };
         let is_hidden = |rival: &Rival| {
             let is_routine = rival.hidden.is_none_or(|(id, _)| old.routines.contains_key(&id));
@@ -222,7 +237,7 @@ impl UsedNames {
         if self.uses_current && self.paths.iter().any(has_new_first) {
             return Some("current_schema".into());
         }
-        let renamed = self.objects.iter().find_map(is_renamed);
-        renamed.or_else(|| self.rivals(old).iter().find_map(is_hidden)).map(Into::into)
+        let renamed = objects.iter().find_map(is_renamed);
+        renamed.or_else(|| self.rivals(old, &objects).iter().find_map(is_hidden).map(Into::into))
     }
 }

@@ -37,6 +37,11 @@ pub struct UsedObjects {
     pub(super) definers: Rc<[u32]>,
 }
 
+/// A report has no commit to refuse, and follows the latest rights by itself.
+fn notes_rights(run: &Run) -> bool {
+    !(run.modes.read_only && run.txn.reads_snapshot())
+}
+
 impl UsedObjects {
     pub(super) fn none() -> Rc<UsedObjects> {
         NONE.with(Rc::clone)
@@ -64,9 +69,8 @@ impl UsedObjects {
             let numbers = BTreeSet::from_iter(numbers.iter().copied());
             let has = |definer: Definer| numbers.contains(&definer.number());
             let roles = schema.access.roles.values().map(|role| role.id);
-            let roles = Vec::from_iter(
-                roles.filter(|it| !run.modes.read_only && has(Definer::Object(*it))),
-            );
+            let roles =
+                Vec::from_iter(roles.filter(|it| notes_rights(run) && has(Definer::Object(*it))));
             // With no lock to show what has refused a value, any change of a relation may matter.
             let is_refused = has(Definer::Refusal) && !reads_snapshot;
             let objects = numbers.iter().map(|&number| Oid(number));
@@ -132,7 +136,7 @@ impl UsedObjects {
         let words = [self.number, database.number, run.database().number, roles];
         key.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
         key.extend_from_slice(&kind);
-        key.extend_from_slice(&[run.modes.read_only.into(), settings.search_path.is_some().into()]);
+        key.extend_from_slice(&[notes_rights(run).into(), settings.search_path.is_some().into()]);
         settings.search_path.iter().for_each(|path| key.put_bytes(path.as_bytes()));
         inputs.for_each(|input| key.extend_from_slice(&input.to_le_bytes()));
         run.engine.used_objects().get_or_make(&key, || Ok(make())).unwrap_or_else(|_| make())
@@ -186,7 +190,7 @@ impl UsedObjects {
             for beneath in definition.dependencies.iter().map(|it| it.oid()) {
                 if seen.insert(beneath) {
                     self.add_object(run, schema, beneath);
-                    if !run.modes.read_only {
+                    if notes_rights(run) {
                         self.add_right(owner, beneath);
                     }
                     // Its policies are read with the owner's rights too.

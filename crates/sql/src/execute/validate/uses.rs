@@ -9,7 +9,6 @@ use shardline_transaction::Catalog;
 use shardline_value::Result;
 
 use super::catalog_reads::CatalogReads;
-use super::names::named;
 use super::objects::UsedObjects;
 use crate::access::{Need, Privilege, Rights};
 use crate::bail;
@@ -28,17 +27,17 @@ pub(crate) struct Uses {
     committed: Rc<Catalog>,
 }
 
-/// Whether a role lacks a privilege on an object that it had, or may no longer look the object up.
-fn has_lost_privilege(was: &Database, is: &Database, (role, object): (Oid, Oid)) -> bool {
-    match (&*was.rights(role), &*is.rights(role)) {
+/// Whether a role lacks a privilege that it had on a used object, or may no longer look that up.
+fn has_lost_privilege(objects: &UsedObjects, was: &Database, is: &Database) -> bool {
+    let named = objects.names.named_in(&was.schema);
+    objects.rights.iter().any(|&(role, object)| match (&*was.rights(role), &*is.rights(role)) {
         (Rights::Granted(had), has) => {
             let own = had.range((object, Privilege::Select)..).take_while(|it| it.0 == object);
-            let usage =
-                named(&was.schema, object).and_then(|it| had.get(&(it.0, Privilege::Usage)));
+            let usage = named.get(&object).and_then(|it| had.get(&(it.0, Privilege::Usage)));
             own.chain(usage).any(|&need| !has.has(need))
         }
         (Rights::Superuser, has) => !matches!(has, Rights::Superuser),
-    }
+    })
 }
 
 impl Run {
@@ -180,13 +179,13 @@ impl Run {
         let (before, after, objects) = (before?, after?, &used.objects);
         let redefined = after.redefined_since(&before);
         let is_redefined = |it: Definer| redefined.contains(&it.number());
-        let is_lost = |&(role, object): &(Oid, Oid)| {
-            has_lost_privilege(&before, &after, (role, object))
-                || has_lost_privilege(&used.database, &now, (role, object))
-                || is_redefined(Definer::Right { object, role })
-                    && before.schema.access.role(object).is_some()
+        let has_left = |&(role, object): &(Oid, Oid)| {
+            is_redefined(Definer::Right { object, role })
+                && before.schema.access.role(object).is_some()
         };
-        let has_lost_right = objects.rights.iter().any(is_lost)
+        let has_lost_right = has_lost_privilege(objects, &before, &after)
+            || has_lost_privilege(objects, &used.database, &now)
+            || objects.rights.iter().any(has_left)
             || objects.empowered.iter().any(|&role| is_redefined(Definer::Attributes(role)));
         self.with_uses(|uses| uses.has_lost_right |= has_lost_right);
         let fact = objects.facts.iter().find(|(number, _)| redefined.contains(number));

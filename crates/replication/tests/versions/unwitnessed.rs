@@ -283,3 +283,18 @@ fn a_time_in_which_nothing_could_commit_does_not_count_towards_a_mark() {
     cluster.run_without(2, 140);
     assert!([0, 1].into_iter().all(|rank| !cluster.marks(rank).unwitnessed.is_empty()));
 }
+
+/// This is why the absent node stays the arbiter, though a crash then waits for its return.
+#[test]
+fn nodes_that_crash_in_turn_during_a_planned_restart_need_no_operator() {
+    let mut cluster = Cluster::filled_by(6, 3);
+    cluster.processes[2].node.plan_restart(Duration::from_secs(300)).unwrap();
+    cluster.run(Duration::from_secs(2));
+    cluster.run_without(2, 600);
+    let crashed = cluster.marks(1);
+    cluster.see_second_end();
+    for (rank, marks) in [cluster.marks(0), crashed, Marks::default()].into_iter().enumerate() {
+        cluster.start_with(rank, 6, |config| Config { marks: marks.clone(), ..config });
+    }
+    assert_eq!(cluster.served_soon(), 12);
+}

@@ -24,3 +24,5 @@ An object whose owner is missing used to stop the whole restore, since it would 
 | All of a table's policies in one transaction | A table without policies shows no rows, and that opens any other table whose policy says `NOT EXISTS` of it. It does nothing for triggers |
 | Privileges last of all, as in `pg_dump` | A check's function runs as the table's owner, and needs that role's privileges to be validated |
 | Guards, then privileges, then owners' code | Chosen. A table that lacks a guard gets no privileges, so a policy that reads it fails |
+
+The privileges that are alike go in one statement. With 100 tables on each of which 300 roles have four, that is 2 statements for 120,700, and a backup of 0.6 had not ended after 190 s.

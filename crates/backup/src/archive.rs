@@ -385,7 +385,8 @@ impl Archive {
         let (first, name) = (&self.manifest, &self.manifest.databases[at]);
         // Without digests, only its time can show that it is left over from an earlier backup.
         // A wrong clock could look the same, so the rest is still restored.
-        if first.database_sums.is_empty() && other.instant() < first.instant() {
+        let is_older = other.instant().is_some_and(|it| Some(it) < first.instant());
+        if first.database_sums.is_empty() && is_older {
             let (dir, taken_at) = (database_dir(&self.files.dir, at), &other.taken_at);
             let doubt = format!(
                 "The database {name} is left empty. {} is as of {taken_at}, before this backup began, \

@@ -28,7 +28,7 @@ impl Grant {
         })
     }
 
-    /// As few as give the same, since each statement takes time by the size of the whole schema.
+    /// One for all the roles that hold the same on a relation.
     pub fn merged(grants: impl Iterator<Item = Grant>) -> Vec<Grant> {
         let mut held = BTreeMap::<_, Vec<String>>::new();
         for Grant { privileges, relation, roles } in grants {
@@ -40,6 +40,23 @@ impl Grant {
         }
         let grant = |((relation, privileges), roles)| Grant { privileges, relation, roles };
         holders.into_iter().map(grant).collect()
+    }
+
+    /// As few as give the same, since each statement takes time by the size of the whole schema.
+    pub fn statements<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> Vec<String> {
+        let mut alike = BTreeMap::<_, Vec<&str>>::new();
+        for Grant { privileges, relation, roles } in grants {
+            alike.entry((privileges, roles)).or_default().push(relation);
+        }
+        let grant = |((privileges, roles), relations): ((&Vec<_>, &Vec<_>), Vec<_>)| {
+            Grant {
+                privileges: privileges.clone(),
+                relation: relations.join(", "),
+                roles: roles.clone(),
+            }
+            .sql()
+        };
+        alike.into_iter().map(grant).collect()
     }
 
     pub fn sql(&self) -> String {
@@ -106,14 +123,14 @@ impl<'a> Closed<'a> {
 
     /// The statements that open all the others.
     pub fn allowed(&self, grants: &[Grant]) -> Vec<String> {
-        grants.iter().filter(|it| self.root_of(&it.relation).is_none()).map(Grant::sql).collect()
+        Grant::statements(grants.iter().filter(|it| self.root_of(&it.relation).is_none()))
     }
 
     /// Tells the operator how to open each of them.
     pub fn report(&self, database: &str, grants: &[Grant]) {
         for &root in &self.roots {
             let withheld = grants.iter().filter(|it| self.root_of(&it.relation) == Some(root));
-            let opening = Vec::from_iter(withheld.map(Grant::sql));
+            let opening = Grant::statements(withheld);
             if !opening.is_empty() {
                 eprintln!(
                     "In the database {database}: {root} lacks a policy, a trigger or part of its \

@@ -25,6 +25,7 @@ use shardline_value::copy::{Decoder, Options};
 use shardline_value::{Context, Value, quote_literal};
 
 use crate::archive::{Archive, Manifest, Table};
+use crate::guards::Grant;
 use crate::loading::next_batch;
 use crate::statement::is_attempt;
 use crate::{FIRST_DATABASE, OLD_PATH, RESTORING, first_release, flaw, order};
@@ -171,7 +172,7 @@ impl Stage {
         left_out.extend(after.extract_if(.., &mut fails));
         left_out.extend(ending.rest.extract_if(.., &mut fails));
         ending.password.iter_mut().for_each(|sql| _ = fails(sql));
-        let grants = Vec::from_iter(ending.grants.iter().map(|it| it.sql()));
+        let grants = Grant::statements(&ending.grants);
         if self.run(&settings, &Vec::from_iter(grants.iter().map(String::as_str))).is_err() {
             for grant in &mut ending.grants {
                 let all = grant.clone();

@@ -8,6 +8,9 @@
 //! - `database`: the name of another database, which has a dump of its own;
 //! - `ask`: a query for such a statement, since only a sequence's counter knows where it stands.
 //!
+//! A restore puts off the privileges on tables, and then the validations, until the policies and the
+//! triggers are there.
+//!
 //! Each object is made after those that it depends on. Defaults and the bodies of functions
 //! may name anything, so they are added last. All is for an empty search path, on which no role's
 //! function can stand in for a built-in one.

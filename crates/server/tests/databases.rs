@@ -97,3 +97,25 @@ fn temporary_tables_go_with_their_session_or_its_node() {
     admin.batch_execute("CREATE TEMP TABLE u ()").unwrap();
     assert_eq!(count(&mut admin), "0");
 }
+
+#[test]
+fn hundreds_of_tenants_with_a_database_each_leave_room_for_rows() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--memory-limit", "300MiB"]);
+    let admin = &mut cluster.connect(0);
+    for first in (0..600).step_by(100) {
+        let tenants = (first..first + 100)
+            .map(|n| format!("CREATE ROLE t{n} LOGIN; CREATE DATABASE t{n} OWNER t{n};"));
+        admin.batch_execute(&String::from_iter(tenants)).unwrap();
+    }
+    for n in 0..600 {
+        let words =
+            format!("host=127.0.0.1 port={} user=shardline dbname=t{n}", cluster.sql_port(0));
+        postgres::Client::connect(&words, postgres::NoTls)
+            .unwrap()
+            .batch_execute("SELECT 1")
+            .unwrap();
+    }
+    admin.batch_execute("CREATE TABLE paid AS SELECT 1 AS id").unwrap();
+    let peak = cluster.memory_mib(0, "VmHWM");
+    assert!(peak < 250, "{peak} MiB");
+}

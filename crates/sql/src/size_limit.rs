@@ -102,13 +102,11 @@ fn limited_databases(engine: &SqlEngine, client: &Client) -> Result<BTreeMap<Oid
     let access = &engine.database(&catalog, DATABASE_ID)?.schema.access;
     for (id, limit) in access.databases.values().filter_map(|&id| Some((id, access.max_size(id)?)))
     {
-        let database = engine.database(&catalog, id)?;
-        let spaces = |is_reference| {
-            let tables = database.schema.tables.values();
-            tables.filter(move |it| it.is_reference() == is_reference).flat_map(|it| it.spaces())
-        };
-        let reference_bytes = spaces(true).map(|it| catalog.rows.tree(it).bytes()).sum();
-        all.insert(id, Limited { limit, reference_bytes, other_spaces: spaces(false).collect() });
+        let overview = engine.overview(&catalog)?;
+        let references = overview.get(&id).into_iter().flat_map(|it| &it.reference_spaces);
+        let reference_bytes = references.map(|&it| catalog.rows.tree(it).bytes()).sum();
+        let other_spaces = overview.get(&id).map(|it| it.other_spaces.clone()).unwrap_or_default();
+        all.insert(id, Limited { limit, reference_bytes, other_spaces });
     }
     Ok(all)
 }

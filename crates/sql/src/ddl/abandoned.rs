@@ -15,7 +15,6 @@ use shardline_transaction::{Abort, Client, PartitionId, SchemaLocks, SchemaPrior
 use shardline_value::Result;
 
 use super::{Backfill, BackfillStep, Editor};
-use crate::access::DATABASE_ID;
 use crate::catalog::{ForeignKey, Object, Oid};
 use crate::execute::{Flow, Run};
 use crate::parse::tree;
@@ -71,7 +70,7 @@ pub async fn drop_abandoned_indexes_for_ever(engine: SqlEngine, client: Client) 
 /// Each with its database, and its session's pid.
 fn builds(engine: &SqlEngine, client: &Client) -> Result<Vec<(Oid, Backfill, u32)>> {
     let (catalog, mut builds) = (client.catalog(), Vec::new());
-    for &id in engine.database(&catalog, DATABASE_ID)?.schema.access.databases.values() {
+    for (&id, _) in engine.overview(&catalog)?.iter().filter(|it| it.1.has_builds) {
         let schema = &engine.database(&catalog, id)?.schema;
         builds.extend(schema.builders.iter().filter_map(|(&object, &pid)| {
             Some((id, Backfill::of_unfinished(schema, object)?, pid))

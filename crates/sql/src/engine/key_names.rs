@@ -8,7 +8,7 @@ use shardline_transaction::Catalog;
 
 use super::{Coordinator, SqlEngine};
 use crate::Settings;
-use crate::access::{DATABASE_ID, Privilege};
+use crate::access::Privilege;
 use crate::cache::Database;
 use crate::catalog::Oid;
 
@@ -51,10 +51,12 @@ impl SqlEngine {
     }
 
     fn database_with(&self, catalog: &Catalog, space: Space) -> Option<Rc<Database>> {
-        let first = self.database(catalog, DATABASE_ID).ok()?;
-        let ids = first.schema.access.databases.values();
-        let mut all = ids.filter_map(|&id| self.database(catalog, id).ok());
-        all.find(|it| it.schema.table_with_space(space).is_some())
+        let overview = self.overview(catalog).ok()?;
+        let mut all = overview.iter();
+        let (&id, _) = all.find(|(_, it)| {
+            it.other_spaces.contains(&space) || it.reference_spaces.contains(&space)
+        })?;
+        self.database(catalog, id).ok()
     }
 
     #[inline(always)]

@@ -36,6 +36,7 @@ struct Caches {
     /// Connections that prepare the same statement share its text, which then stays in the CPU cache.
     prepared: Cache<Query>,
     databases: RefCell<Vec<Rc<Database>>>,
+    overview: RefCell<(Stamp, Rc<crate::catalog::Overview>)>,
     loads: RefCell<Vec<Weak<SharedLoad>>>,
     /// The last catalog seen and its stamp, which spares each job a lookup.
     latest: Cell<Option<(CatalogVersion, Stamp)>>,

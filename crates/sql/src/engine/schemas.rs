@@ -11,13 +11,17 @@ use shardline_value::Result;
 use super::SqlEngine;
 use crate::Settings;
 use crate::cache::{self, Database};
-use crate::catalog::{KeyHash, Load, Oid, Schema, Scope, Stamp};
+use crate::catalog::{KeyHash, Load, Oid, Overview, Schema, Scope, Stamp};
 
 /// How many schemas keep their plans. Each open change of the schema has its own.
 const SCHEMAS_KEPT: usize = 8;
 const STAMPS_KEPT: usize = 64;
 /// About how much bigger a schema is in memory than it is stored.
 const SCHEMA_EXPANSION: usize = 3;
+/// What each of its rows takes besides.
+const ROW_BYTES: usize = 64;
+/// However large: a draft, and what a few applications use.
+const LEAST_DATABASES: usize = 4;
 
 /// How many versions of something there is room for, given their sizes, the latest first.
 fn room_for(sizes: impl Iterator<Item = usize>) -> usize {
@@ -83,7 +87,8 @@ impl SqlEngine {
         let shared = self.join_load(catalog, stamp, id);
         shared.load.advance()?;
         let finish = || {
-            let bytes = SCHEMA_EXPANSION * Schema::stored_in(&catalog.rows).bytes();
+            let stored = Schema::stored_in(&catalog.rows);
+            let bytes = SCHEMA_EXPANSION * stored.bytes() + ROW_BYTES * stored.len();
             let schema = shared.load.take().in_scope(&Scope::default());
             self.keep_database(Rc::new(Database::new(stamp, schema, bytes)))
         };
@@ -110,7 +115,20 @@ impl SqlEngine {
         versions.dedup();
         versions.truncate(SCHEMAS_KEPT.min(room_for(versions.iter().map(|(_, bytes)| *bytes))));
         databases.retain(|database| versions.iter().any(|(kept, _)| *kept == database.stamp));
+        // Each has a copy of the whole cluster's schema.
+        let room = room_for(databases.iter().map(|it| it.schema_bytes));
+        databases.truncate(room.max(LEAST_DATABASES));
         database
+    }
+
+    pub(crate) fn overview(&self, catalog: &Catalog) -> Result<Rc<Overview>> {
+        let (stamp, known) = (self.stamp(catalog), self.0.overview.borrow().clone());
+        if known.0 == stamp {
+            return Ok(known.1);
+        }
+        let overview = Rc::new(Schema::overview(&catalog.rows)?);
+        self.0.overview.replace((stamp, overview.clone()));
+        Ok(overview)
     }
 
     pub(super) fn key_hash(&self, catalog: &Catalog, space: Space) -> Option<KeyHash> {

@@ -22,7 +22,7 @@ use super::{
     Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, Pause, PauseEdit, Work, has_permits,
     paused_during_sweep,
 };
-use crate::access::{DATABASE_ID, Role};
+use crate::access::Role;
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
 use crate::session::Slots;
@@ -260,7 +260,7 @@ async fn find_delivered(
 
 fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>> {
     let (catalog, mut tables) = (client.catalog(), Vec::new());
-    for &id in engine.database(&catalog, DATABASE_ID)?.schema.access.databases.values() {
+    for (&id, _) in engine.overview(&catalog)?.iter().filter(|it| it.1.has_expiry) {
         let schema = &engine.database(&catalog, id)?.schema;
         for table in schema.tables.values() {
             if let Some(expiry) = &table.expiry

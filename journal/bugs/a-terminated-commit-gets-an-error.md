@@ -17,7 +17,7 @@ So the connection looked for a termination between an Execute of `COMMIT` and it
 `session/parts.rs` has the one record: how many transactions the request has ended, whether it has committed, and whether work is left. Every error and every closing goes through it.
 
 - A Sync that only completes a commit is answered before a termination. The error then waits for the next request, or for a second.
-- Any other closing after a commit sends no error, which the client must take for doubt.
+- Any other closing after a commit sends the answers so far, and then `08007`. `a_terminated_session_hears_of_its_commit` had expected `57P01` there.
 - The id of an `08007` has the count, in simple queries, pipelines and procedures alike.
 
 In a pipeline, "work is left" goes by the messages that have arrived.
@@ -28,4 +28,4 @@ In `outcomes.rs`: `a_commit_is_answered_in_full_before_its_session_is_ended`, `a
 
 ## Cost
 
-A session that is ended late in a message with a `COMMIT` is not told why.
+A session that is ended late in a message with a `COMMIT` finds the reason only in the error's detail.

@@ -83,7 +83,7 @@ impl<'a> Connection<'a> {
         self.pipeline.session.discard_temporary();
         self.pipeline.session.note_for_audit(closed.code());
         self.pipeline.session.audit_failure();
-        if self.pipeline.session.parts.allows_fatal_error() { closed } else { Closed::Gone }
+        self.pipeline.session.parts.word_closing(closed)
     }
 
     async fn serve_messages(&mut self, working_set: &WorkingSet) -> Result<Infallible, Closed> {

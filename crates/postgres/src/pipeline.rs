@@ -257,7 +257,7 @@ impl<'a> Pipeline<'a> {
         let Session { frontend, transaction, parts, .. } = &self.session;
         frontend.is_closed()
             && !(is_in_statement || transaction.is_open() || transaction.has_statements)
-            && parts.allows_fatal_error()
+            && !parts.has_committed
     }
 
     /// Some drivers report an error that closely follows an answer in place of that answer, which may

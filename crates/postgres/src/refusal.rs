@@ -150,6 +150,13 @@ pub fn savepoint_lost(name: &str) -> SqlError {
         .with_detail("A deadlock, a failover or a cancellation ended the whole transaction.")
 }
 
+pub fn closing_after_commit(why: &SqlError) -> SqlError {
+    let message = "the session was ended after a commit, before the rest of its request";
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+        .with_detail(format!("The cause: {}.", why.message))
+        .with_hint("What the request has committed stays. The rest has not committed.")
+}
+
 /// For an 08007 after which the connection is closed.
 pub fn before_closing(error: SqlError) -> SqlError {
     let hint = error.hint.as_deref().unwrap_or_default();

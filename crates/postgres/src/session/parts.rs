@@ -8,6 +8,7 @@ use shardline_sql::RequestPart;
 use shardline_value::SqlError;
 
 use crate::refusal;
+use crate::wire::Closed;
 
 #[derive(Default)]
 pub struct Parts {
@@ -29,8 +30,11 @@ impl Parts {
         if self.has_committed { refusal::after_commit_in_query(error, is_in_doubt) } else { error }
     }
 
-    /// A last error would be taken for the answer to its commit, where a lost connection is only doubt.
-    pub fn allows_fatal_error(&self) -> bool {
-        !self.has_committed
+    /// The reason for closing could be taken for the answer to its commit.
+    pub fn word_closing(&self, closed: Closed) -> Closed {
+        match closed {
+            Closed::Fatal(why) if self.has_committed => refusal::closing_after_commit(&why).into(),
+            closed => closed,
+        }
     }
 }

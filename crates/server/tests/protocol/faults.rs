@@ -437,7 +437,7 @@ fn a_terminated_session_hears_of_its_commit() {
     client.await_query(&mut admin, DEBIT);
     ask(&mut admin, &format!("SELECT pg_terminate_backend({})", client.pid));
     let heard = client.hear();
-    assert!(heard.contains(&"COMMIT".into()) && error_in(&heard) == Some("57P01"), "{heard:?}");
+    assert!(heard.contains(&"COMMIT".into()) && error_in(&heard) == Some("08007"), "{heard:?}");
     assert_eq!(moved(&mut admin), [0, 64]);
 }
 

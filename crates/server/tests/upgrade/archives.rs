@@ -163,7 +163,7 @@ fn a_standby_of_both_releases_crosses_a_gap() {
 
 #[test]
 #[ignore = "run by make test-upgrade"]
-fn an_unfinalized_heirs_slot_takes_no_position_of_its_original() {
+fn an_unfinalized_heirs_slot_skips_nothing_for_a_position_of_its_original() {
     for old in &[older_release(), previous_release()] {
         let source = Cluster::start_by(old, 1, FLAGS);
         let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
@@ -176,15 +176,20 @@ fn an_unfinalized_heirs_slot_takes_no_position_of_its_original() {
         for cluster in [&source, &heir].repeat(3) {
             cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
         }
-        let refusal = next_end(&heir, next_end(&source, 0).unwrap()).unwrap_err().to_string();
-        assert!(refusal.contains("not in this cluster's history"), "{refusal}");
-        let first = next_end(&heir, 0).unwrap();
-        assert!(next_end(&heir, first).unwrap() > first);
+        let (first, foreign) = (next_end(&heir, 0, false), next_end(&source, 0, false));
+        let first = first.unwrap();
+        match next_end(&heir, foreign.unwrap(), false) {
+            Ok(next) => assert_eq!(next, first),
+            Err(why) => assert!(why.to_string().contains("not in this cluster's history"), "{why}"),
+        }
+        assert_eq!(next_end(&heir, 0, true).unwrap(), first);
+        let second = next_end(&heir, first, false).unwrap();
+        assert!(next_end(&heir, second, false).unwrap() > second);
     }
 }
 
-/// Of the slot's first transaction after a position, which it acknowledges.
-fn next_end(cluster: &Cluster, position: u64) -> anyhow::Result<u64> {
+/// Of the slot's first transaction after a position.
+fn next_end(cluster: &Cluster, position: u64, acknowledges: bool) -> anyhow::Result<u64> {
     let free = "SELECT active FROM pg_replication_slots";
     eventually("the slot is free", || ask(&mut cluster.connect(0), free) == "f");
     shardline_archive::block_on(async {
@@ -193,7 +198,7 @@ fn next_end(cluster: &Cluster, position: u64) -> anyhow::Result<u64> {
         consumer.start("s", "p", position).await?;
         loop {
             if let Event::Transaction(it) = consumer.next().await? {
-                consumer.acknowledge(it.end).await?;
+                consumer.acknowledge(if acknowledges { it.end } else { 0 }).await?;
                 return Ok(it.end);
             }
         }

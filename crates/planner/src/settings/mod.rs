@@ -179,6 +179,15 @@ impl Assignment {
             .any(|it| name.eq_ignore_ascii_case(it))
     }
 
+    /// Whether it gives this parameter a value.
+    pub fn changes(&self, name: &str) -> bool {
+        match self {
+            Assignment::User(_) if name == "role" => true,
+            Assignment::ResetAll => !["role", "session_authorization"].contains(&name),
+            _ => self.name() == name,
+        }
+    }
+
     pub fn name(&self) -> &str {
         match self {
             Assignment::Value(name, _) => name,
@@ -370,6 +379,15 @@ impl Settings {
             "role" => Assignment::Role(self.role.clone()),
             "session_authorization" => Assignment::User(self.user.clone()),
             _ => Assignment::Value(name.into(), self.values.get(name).cloned()),
+        }
+    }
+
+    /// Gives a parameter the value that it has in earlier settings, and changes no other.
+    pub fn restore(&mut self, name: &str, earlier: &Settings) {
+        let role = self.role.clone();
+        self.apply(&earlier.restoration(name));
+        if name != "role" {
+            self.role = role;
         }
     }
 
@@ -636,4 +654,11 @@ pub struct Assigned {
     pub current: Rc<Settings>,
     /// Those that are to outlast the transaction, in order.
     pub lasting: Vec<Assignment>,
+}
+
+impl Assigned {
+    pub fn add_lasting(&mut self, assignment: Assignment) {
+        self.lasting.retain(|earlier| earlier.name() != assignment.name());
+        self.lasting.push(assignment);
+    }
 }

@@ -1,6 +1,7 @@
 //! A job's session. The connection takes changes of its settings over from the reply.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::mem::take;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -97,22 +98,22 @@ pub struct Overridden<'a> {
 
 impl Drop for Overridden<'_> {
     fn drop(&mut self) {
-        let mut assigned = self.run.session.assigned.borrow().clone();
-        let has_own_path =
-            self.lent_path.as_ref().is_some_and(|it| *it != assigned.current.search_path);
-        for (name, _) in self.clauses.iter().filter(|it| !has_own_path || it.0 != "search_path") {
+        let Assigned { mut current, lasting } = self.run.session.assigned.borrow().clone();
+        let has_own_path = self.lent_path.as_ref().is_some_and(|it| *it != current.search_path);
+        let names = self.clauses.iter().map(|(name, _)| name.as_str());
+        // Setting the user has ended the role too.
+        let role = names.clone().any(|it| it == "session_authorization").then_some("role");
+        for name in names.chain(role).filter(|&it| !has_own_path || it != "search_path") {
             // A plain `SET` within the function outlasts it.
-            let latest = assigned.lasting.iter().find(|it| it.name() == name);
-            let latest = latest.filter(|it| !self.before.lasting.contains(it)).cloned();
-            let value = latest.unwrap_or_else(|| self.before.current.restoration(name));
-            Rc::make_mut(&mut assigned.current).apply(&value);
+            if !lasting.iter().any(|it| it.changes(name)) {
+                Rc::make_mut(&mut current).restore(name, &self.before.current);
+            }
         }
-        if !has_own_path
-            && assigned.lasting == self.before.lasting
-            && assigned.current.bytes() == self.before.current.bytes()
-        {
-            assigned.current = self.before.current.clone();
+        if !has_own_path && lasting.is_empty() && current.bytes() == self.before.current.bytes() {
+            current = self.before.current.clone();
         }
+        let mut assigned = Assigned { current, lasting: take(&mut self.before.lasting) };
+        lasting.into_iter().for_each(|it| assigned.add_lasting(it));
         self.run.replace_settings(assigned);
         self.run.session.callers_settings.borrow_mut().take_if(|_| self.is_outermost);
     }
@@ -206,8 +207,7 @@ impl Run {
         Rc::make_mut(&mut assigned.current).apply(&assignment);
         assigned.current.check_size()?;
         if !is_local {
-            assigned.lasting.retain(|earlier| earlier.name() != assignment.name());
-            assigned.lasting.push(assignment);
+            assigned.add_lasting(assignment);
             Settings::check_size_of(&assigned.lasting)?;
         }
         self.replace_settings(assigned);
@@ -244,7 +244,9 @@ impl Run {
         &'a self,
         clauses: &'a [(String, String)],
     ) -> Result<Option<Box<Overridden<'a>>>> {
-        let before = self.session.assigned.borrow().clone();
+        // The function's own lasting assignments are kept apart until it returns.
+        let before =
+            self.session.swap_assigned(Assigned { current: self.settings(), lasting: vec![] });
         let is_outermost = self.session.callers_settings.borrow().is_none();
         self.session.callers_settings.borrow_mut().get_or_insert_with(|| self.settings());
         let overridden = Overridden { run: self, clauses, before, is_outermost, lent_path: None };

@@ -2,10 +2,13 @@
 
 mod audit;
 mod audit_outcomes;
+mod columns;
 mod escalation;
 mod leaks;
 mod orders;
 mod policies;
+mod sessions;
+mod snapshot_tables;
 mod snapshots;
 mod woken;
 

@@ -150,6 +150,48 @@ fn snapshot_tables_cannot_be_written_locked_or_misnamed() {
 }
 
 #[test]
+fn no_change_of_a_snapshot_table_is_saved() {
+    let (_cluster, [mut job, ..]) = start();
+    let setup = "CREATE SCHEMA old; CREATE ROLE clerk;
+        CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";
+    assert_eq!(ask(&mut job, setup), "");
+    for sql in [
+        "SELECT create_distributed_table('wallets', 'city')",
+        "SELECT create_reference_table('wallets')",
+        "ALTER TABLE wallets RENAME TO former",
+        "ALTER TABLE wallets SET SCHEMA old",
+        "ALTER SCHEMA public RENAME TO former",
+        "ALTER TABLE wallets ADD CHECK (balance >= 0)",
+        "ALTER TABLE wallets ALTER city SET NOT NULL",
+        "ALTER TABLE wallets ENABLE ROW LEVEL SECURITY",
+        "ALTER TABLE wallets OWNER TO clerk",
+        "CREATE POLICY own ON wallets USING (true)",
+        "CREATE TRIGGER a BEFORE INSERT ON wallets EXECUTE FUNCTION nothing()",
+        "DROP TABLE wallets CASCADE",
+    ] {
+        assert_eq!(ask(&mut job, &format!("{FROM_SNAPSHOT}; {sql}; COMMIT")), "25006", "{sql}");
+        ask(&mut job, "ROLLBACK");
+    }
+    let renamed_first = "BEGIN; ALTER TABLE wallets RENAME TO former;
+        SET LOCAL shardline.snapshot_tables = former; CREATE TABLE wallets AS TABLE former";
+    assert_eq!(ask(&mut job, renamed_first), "25006");
+}
+
+#[test]
+fn a_new_column_is_filled_from_the_snapshot() {
+    let (_cluster, [mut job, mut payment, _]) = start();
+    let total =
+        "CREATE FUNCTION total() RETURNS int LANGUAGE sql AS 'SELECT sum(balance) FROM wallets'";
+    assert_eq!(ask(&mut job, total), "");
+    assert_eq!(ask(&mut job, &format!("{FROM_SNAPSHOT}; SELECT total()")), "2000");
+    assert_eq!(ask(&mut payment, PAY), "");
+    let fill = "ALTER TABLE agencies ADD total int DEFAULT total();
+        ALTER TABLE agencies ALTER balance TYPE bigint USING total(); TABLE agencies";
+    assert_eq!(ask(&mut job, fill), "1|2000|2000");
+    assert_eq!(ask(&mut job, "ALTER TABLE agencies ADD CHECK (total = total())"), "23514");
+}
+
+#[test]
 fn constraints_go_by_the_current_rows_of_snapshot_tables() {
     let (_cluster, [mut job, mut other, _]) = start();
     let cases = [

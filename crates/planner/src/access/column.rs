@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Grant, Privilege};
+use super::{Access, Grant, Need, Privilege};
 use crate::catalog::Oid;
 
 /// Since cluster version 6.
@@ -57,6 +57,11 @@ impl Access {
     pub fn has_column_grants(&self, object: Oid) -> bool {
         let first = Grant { object, privilege: ColumnUse::Select.on(0), role: String::new() };
         self.grants.range(first..).next().is_some_and(|it| it.object == object)
+    }
+
+    /// What a statement needs for one use of a column, besides [`Access::at_least`].
+    pub fn on_column(&self, object: Oid, how: ColumnUse, position: usize) -> Option<Need> {
+        self.has_column_grants(object).then(|| (object, how.on(position)))
     }
 
     /// What a statement needs of a relation besides its needs on the columns that it uses.

@@ -92,11 +92,17 @@ impl Access {
         let name = |role| self.role(role).map(|(name, _)| name.to_owned());
         let old = self.owners.get(&object).copied().and_then(name);
         let new = name(owner).filter(|_| owner != SUPERUSER_ID);
-        for &privilege in kind.privileges() {
-            let grant = |role: &String| Grant { object, privilege, role: role.clone() };
-            if old.as_ref().is_none_or(|old| self.grants.remove(&grant(old))) {
-                self.grants.extend(new.as_ref().map(grant));
+        let privileges = match old {
+            Some(old) => {
+                let first = Grant { object, privilege: Select, role: String::new() };
+                let all = first.clone()..Grant { object: Oid(object.0 + 1), ..first };
+                let held = self.grants.extract_if(all, |it| it.role == old);
+                held.map(|it| it.privilege).collect()
             }
+            None => kind.privileges().to_vec(),
+        };
+        for privilege in privileges {
+            self.grants.extend(new.clone().map(|role| Grant { object, privilege, role }));
         }
         match new {
             Some(_) => self.owners.insert(object, owner),

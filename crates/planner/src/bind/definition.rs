@@ -168,7 +168,8 @@ impl<'a> Binder<'a> {
     /// The columns of the table that an expression is over.
     pub(super) fn names_in_definition(&mut self, table: &Table, clause: &str) -> Vec<Name> {
         let name = self.layout(table.id).map_or(&table.name, |layout| &layout.name);
-        let names = scope::table_names(table, name);
+        let names =
+            scope::table_names(table, name).into_iter().map(Name::needing_nothing).collect();
         // What has been stored or placed by a whole row's old columns must go on by those.
         let names = match [INDEX_EXPRESSION, GENERATION, super::PARTITION_KEY].contains(&clause) {
             true => self.as_defined(table.id, names),

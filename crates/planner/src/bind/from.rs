@@ -39,6 +39,13 @@ impl Source {
         self
     }
 
+    /// For the rows of a view or a sequence.
+    fn granted(rows: Rows, id: Oid, name: &str) -> Source {
+        let Source { plan, names } = Source::new(rows, Some(name));
+        let names = names.into_iter().enumerate().map(|(at, it)| it.in_relation(id, at));
+        Source { plan, names: names.collect() }
+    }
+
     /// For a side of an outer join. A row that is left out must be told from one of NULLs.
     fn optional(mut self, schema: &Schema) -> Source {
         let marker = never_null_column(schema, &self.plan).unwrap_or(self.plan.width);
@@ -191,9 +198,9 @@ impl Binder<'_> {
         self.reads.push(id);
         self.needs.push(schema.access.at_least(id, Privilege::Select));
         let source = if let Some(view) = schema.views.get(&id) {
-            Source::new(self.view_rows(view)?, Some(name))
+            Source::granted(self.view_rows(view)?, id, name)
         } else if schema.sequences.contains_key(&id) {
-            Source::new(self.sequence_rows(id), Some(name))
+            Source::granted(self.sequence_rows(id), id, name)
         } else {
             let table = schema.table_to_use(id)?;
             if table.materialized.as_ref().is_some_and(|it| !it.is_populated)
@@ -215,22 +222,12 @@ impl Binder<'_> {
                 && !self.is_replaying()
             {
                 let saved = table.saved_derivations().into_iter();
-                names.extend(saved.filter(|it| table.columns[it.0].is_derived()).map(
-                    |(at, own)| {
-                        Name::new(
-                            Some(name),
-                            &own,
-                            Typed::new(Expr::Column(at), table.columns[at].ty),
-                        )
-                    },
-                ));
+                let hidden = saved.filter(|it| table.columns[it.0].is_derived());
+                names.extend(hidden.map(|(at, own)| Name::of_column(table, at, name, &own)));
             }
             Source { plan, names }
         };
-        let mut names = self.as_defined_in_from(id, source.names);
-        if schema.access.has_column_grants(id) {
-            names.iter_mut().for_each(|name| name.granted = name.origin);
-        }
+        let names = self.as_defined_in_from(id, source.names);
         Ok(Source { names, ..source }.of_relation(id))
     }
 
@@ -312,6 +309,8 @@ impl Binder<'_> {
         };
         if !tree::is_absent(sample.repeatable()) {
             refuse!("REPEATABLE");
+        } else if method == "keyed_partition" && !self.database.schema.is_restoring {
+            refuse!("keyed_partition, except in a backup,");
         } else if method == "keyed_partition" && self.is_defining() {
             // A restore makes up other keys, and an earlier release could not bind it.
             refuse!("keyed_partition in a definition");
@@ -323,11 +322,12 @@ impl Binder<'_> {
         match &mut source.plan.operator {
             Operator::Scan(scan) if number.is_steady() && !tables[&scan.table].is_reference() => {
                 scan.partition = Some(number);
+                let table = &tables[&scan.table];
+                let name = Name::of_column(table, table.key[0], "shardline_key", "first");
+                // A row's partition tells of that column.
+                self.needs.extend(name.need(&self.database.schema.access, ColumnUse::Select));
                 if method == "keyed_partition" {
-                    let (table, first) = (&tables[&scan.table], tables[&scan.table].key[0]);
-                    let value = Typed::new(Expr::Column(first), table.columns[first].ty);
-                    let name = Name::new(Some("shardline_key"), "first", value);
-                    source.names.push(Name { is_merged: true, ..name });
+                    source.names.push(Name { is_merged: true, relation: None, ..name });
                 }
             }
             _ => refuse!("TABLESAMPLE, except of a distributed table and with a plain number,"),
@@ -414,7 +414,9 @@ impl Binder<'_> {
         for column in shared_columns(join, &left, &right) {
             let (on_left, on_right) = names.split_at_mut(left.names.len());
             let sides = [merge(on_left, &column, "left")?, merge(on_right, &column, "right")?];
-            self.needs.extend(sides.iter().filter_map(|side| side.need(ColumnUse::Select)));
+            self.needs.extend(
+                sides.iter().filter_map(|side| side.need(&schema.access, ColumnUse::Select)),
+            );
             sides.iter().for_each(|side| self.use_column(side.origin, -1));
             let sides = Vec::from(sides.map(|side| side.value));
             conditions.push(self.binary("=", sides[0].clone(), sides[1].clone())?.expr);

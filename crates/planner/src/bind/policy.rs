@@ -8,7 +8,9 @@
 //! plans in such a database. A plan also [needs](Privilege::Identity) that role, so one that reaches
 //! another role by some mistake is refused.
 
+use std::cell::Cell;
 use std::mem::{replace, take};
+use std::rc::Rc;
 
 use pg_raw_parse::Node;
 use shardline_store::Mode;
@@ -44,6 +46,8 @@ pub(super) struct Policing {
     open: Vec<Oid>,
     /// A table that is read and written without its policies, for a foreign key's check or action.
     pub exempt: Option<Oid>,
+    /// See [`Binder::knows_role`]. The binders of the text's definitions share it.
+    knows_role: Rc<Cell<bool>>,
 }
 
 impl Policing {
@@ -92,6 +96,12 @@ impl<'a> Binder<'a> {
             );
         }
         Ok(Some(Policed { table, role }))
+    }
+
+    /// Whether a policy's `current_user` has become a constant. The plan then depends on who runs it,
+    /// though no call in it shows that.
+    pub fn knows_role(&self) -> bool {
+        self.policing.knows_role.get()
     }
 
     fn is_never_run(&self) -> bool {
@@ -311,6 +321,7 @@ impl<'a> Binder<'a> {
         let (name, may_be_missing) = match (builtin, &Vec::from_iter(constants)[..]) {
             _ if self.policing.open.is_empty() => return call,
             (Builtin::CurrentUser, _) => {
+                self.policing.knows_role.set(true);
                 return schema.access.role(schema.role).map_or(call, |it| Expr::constant(it.0));
             }
             (Builtin::CurrentSetting, [Value::Text(name)]) => (name, false),

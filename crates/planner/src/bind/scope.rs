@@ -9,7 +9,7 @@ use shardline_value::{Result, Type};
 
 use super::system::SYSTEM_COLUMNS;
 use super::{Binder, Typed};
-use crate::access::{ColumnUse, Need, Privilege};
+use crate::access::{Access, ColumnUse, Need, Privilege};
 use crate::catalog::{Binding, Oid, Table};
 use crate::parse::{QualifiedName, tree};
 use crate::plan::{Expr, Op, Plan, Slot};
@@ -80,7 +80,7 @@ pub struct Name {
     pub determinants: Vec<Expr>,
     /// The relation and the position of the column that it is, if it is one.
     pub origin: Option<(Oid, usize)>,
-    /// The same for the relation that the statement names, if that has grants on columns.
+    /// The same for the relation that the statement names, on whose column a use of it needs a privilege.
     pub granted: Option<(Oid, usize)>,
     /// In a definition, whose names are those that its relation then had: the whole row as it is now.
     pub current_row: Option<Rc<Typed>>,
@@ -144,6 +144,7 @@ pub fn without_domains(columns: &[Column]) -> Vec<Column> {
 }
 
 impl Name {
+    /// For a value that a query has worked out, and whose columns it has needed then.
     pub fn new(table: Option<&str>, name: &str, value: Typed) -> Name {
         let table = table.map(String::from);
         Name {
@@ -162,8 +163,36 @@ impl Name {
         }
     }
 
-    pub fn need(&self, how: ColumnUse) -> Option<Need> {
-        self.granted.map(|(relation, position)| (relation, how.on(position)))
+    /// For a stored column. Nothing else makes a name of one, so none comes without its need.
+    pub fn of_column(table: &Table, position: usize, alias: &str, name: &str) -> Name {
+        let value = Typed::new(Expr::Column(position), table.columns[position].ty);
+        Name::new(Some(alias), name, value).in_relation(table.id, position)
+    }
+
+    /// Makes it a column of a table, a view or a sequence.
+    pub fn in_relation(self, relation: Oid, position: usize) -> Name {
+        Name { relation: Some(relation), granted: Some((relation, position)), ..self }
+    }
+
+    /// For a policy, a check or the like, which reads its own table's row whoever runs it.
+    pub fn needing_nothing(self) -> Name {
+        Name { granted: None, ..self }
+    }
+
+    /// Whether it is over a relation's own row, and not over one that a function has returned.
+    pub fn is_stored(&self) -> bool {
+        self.granted.is_some()
+    }
+
+    /// `None` if the statement needs the privilege on all of the relation anyway.
+    pub fn need(&self, access: &Access, how: ColumnUse) -> Option<Need> {
+        let (relation, position) = self.granted?;
+        access.on_column(relation, how, position)
+    }
+
+    /// For reading more of its row than the columns that are named.
+    pub fn need_of_row(&self, access: &Access) -> Option<Need> {
+        self.need(access, ColumnUse::Select).map(|(relation, _)| (relation, Privilege::Select))
     }
 
     pub fn shifted(mut self, count: usize) -> Name {
@@ -191,9 +220,8 @@ impl Name {
 pub fn table_names(table: &Table, alias: &str) -> Vec<Name> {
     let key = table.primary_key().filter(|key| key.is_unique()).map_or(&[][..], |key| &key.columns);
     let names = table.visible_columns().map(|(position, column)| Name {
-        relation: Some(table.id),
         determinants: key.iter().copied().map(Expr::Column).collect(),
-        ..Name::new(Some(alias), &column.name, Typed::new(Expr::Column(position), column.ty))
+        ..Name::of_column(table, position, alias, &column.name)
     });
     names.collect()
 }
@@ -361,11 +389,11 @@ impl Binder<'_> {
         let mut fields = self.columns_at(depth, Some(table), -1);
         let mut row = match &names[..] {
             [only] if only.is_whole => return Ok(fields.remove(0).1),
-            [Name { current_row: Some(row), origin, granted, .. }, ..]
+            [first @ Name { current_row: Some(row), origin, .. }, ..]
                 if self.are_as_defined(&names) =>
             {
                 // It has the columns that were added since, too.
-                self.needs.extend(granted.map(|(relation, _)| (relation, Privilege::Select)));
+                self.needs.extend(first.need_of_row(&self.database.schema.access));
                 let value = self.taken_from(depth, Typed::clone(row));
                 Typed::new(value.expr, Type::composite(origin.unwrap_or_default().0.0))
             }
@@ -442,7 +470,7 @@ impl Binder<'_> {
                 (Some(only), None) => {
                     only.check_reach()?;
                     let value = only.value.clone();
-                    self.needs.extend(only.need(ColumnUse::Select));
+                    self.needs.extend(only.need(&self.database.schema.access, ColumnUse::Select));
                     // A policy's subquery may read its own table, whose columns are not the row's.
                     self.use_column(only.origin, if depth == 0 { location } else { -1 });
                     self.note_column(depth, table, name, location);
@@ -544,7 +572,8 @@ impl Binder<'_> {
         let names: Vec<Name> = names.cloned().collect();
         self.record_star(location, &names);
         self.note_star(depth, &names, location);
-        self.needs.extend(names.iter().filter_map(|name| name.need(ColumnUse::Select)));
+        let access = &self.database.schema.access;
+        self.needs.extend(names.iter().filter_map(|name| name.need(access, ColumnUse::Select)));
         names.iter().for_each(|name| self.use_column(name.origin, -1));
         names.into_iter().map(|name| (name.name, self.taken_from(depth, name.value))).collect()
     }

@@ -85,6 +85,8 @@ pub struct Planned {
     /// One that its plan does not use.
     pub free_slot: Slot,
     pub needs: Vec<Need>,
+    /// See [`Binder::knows_role`].
+    pub knows_role: bool,
     /// In the order of `text`.
     zoned_literals: Vec<ZonedLiteral>,
 }
@@ -310,6 +312,7 @@ fn plan(
     let domain_checks = binder.domain_checks(&declared)?;
     domain_checks.iter().for_each(|checks| footprint.add_plan(database, checks));
     binder.need_traced(trace);
+    let knows_role = binder.knows_role();
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;
@@ -353,6 +356,7 @@ fn plan(
         footprint,
         free_slot: binder.slots.take(),
         needs: binder.needs,
+        knows_role,
         zoned_literals: zoned_literals(database, text, binder.times),
     })
 }
@@ -595,9 +599,8 @@ impl Binder<'_> {
         let table = self.database.schema.table_named(tree::relation_name(copy.relation())?)?;
         let (access, positions) = (&self.database.schema.access, copied_columns(table, copy, &[])?);
         self.needs.push(access.at_least(table.id, Privilege::Select));
-        if access.has_column_grants(table.id) {
-            self.needs.extend(positions.iter().map(|&it| (table.id, ColumnUse::Select.on(it))));
-        }
+        let need = |&position| access.on_column(table.id, ColumnUse::Select, position);
+        self.needs.extend(positions.iter().filter_map(need));
         // This refuses a column that is named twice.
         self.filler(
             &Target::of_table(table),

@@ -6,7 +6,6 @@ use shardline_value::{Aggregate, Cast, Coercion, Result, Type, resolve_aggregate
 use super::row::record;
 use super::scope::{Name, Qualifier};
 use super::{Binder, Rows, Typed};
-use crate::access::Privilege;
 use crate::catalog::{Definition, Oid};
 use crate::plan::{Expr, Op, Operator, Plan};
 use crate::system::{Builtin, SystemTable, TABLES, layout_as_names};
@@ -58,13 +57,13 @@ impl Binder<'_> {
     ) -> Result<Option<Typed>> {
         let (level, schema) = (&self.levels[depth], &self.database.schema);
         let mut names = level.names.iter().filter(|it| it.is_in(qualifier) && it.origin.is_some());
-        let Some(Name { origin: Some((id, position)), value, table, relation, granted, .. }) =
+        let Some(first @ Name { origin: Some((id, position)), value, table, relation, .. }) =
             names.next()
         else {
             return Ok(None);
         };
         // `ctid` shows the key.
-        self.needs.extend(granted.map(|(relation, _)| (relation, Privilege::Select)));
+        self.needs.extend(first.need_of_row(&schema.access));
         let oid = Typed::new(Expr::constant(*id), Type::OID);
         if column == "tableoid" && id.is_built_in() {
             return Ok(Some(unless_missing(value.expr.clone(), oid)));
@@ -75,7 +74,8 @@ impl Binder<'_> {
         {
             return Ok(Some(Typed::new(xmax.clone(), Type::OID)));
         }
-        let table = schema.tables.get(id).filter(|it| it.partitioning.is_none());
+        let table =
+            schema.tables.get(id).filter(|it| it.partitioning.is_none() && first.is_stored());
         let (Some(table), Some(at), "tableoid" | "ctid", false) =
             (table, value.expr.as_column(), column, self.is_defining())
         else {

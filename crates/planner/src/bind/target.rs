@@ -158,21 +158,15 @@ impl<'a> Binder<'a> {
         (id, is_only): (Oid, bool),
         operation: Operation,
     ) -> Result<Target<'a>> {
-        let mut target =
-            self.target_beneath((id, is_only, self.policing.reader), operation, false)?;
-        if self.database.schema.access.has_column_grants(id) {
-            for (position, name) in target.exposed.iter_mut().enumerate() {
-                name.granted = Some(name.origin.unwrap_or((id, position)));
-            }
-        }
-        Ok(target)
+        self.target_beneath((id, is_only, self.policing.reader), operation, false)
     }
 
     /// Notes a use of some columns of the table that a write is aimed at.
     pub(super) fn need_columns(&mut self, target: &Target, how: ColumnUse, columns: &[usize]) {
         let is_used =
             |it: &&Name| it.value.expr.as_column().is_some_and(|at| columns.contains(&at));
-        self.needs.extend(target.exposed.iter().filter(is_used).filter_map(|it| it.need(how)));
+        let need = |it: &Name| it.need(&self.database.schema.access, how);
+        self.needs.extend(target.exposed.iter().filter(is_used).filter_map(need));
     }
 
     fn target_beneath(
@@ -219,10 +213,10 @@ impl<'a> Binder<'a> {
             true => expr.with_columns(|column| beneath[column].value.expr.clone()),
             false => expr,
         };
-        for (column, value) in view.columns.iter().zip(columns) {
+        for (position, (column, value)) in view.columns.iter().zip(columns).enumerate() {
             let value = Typed::new(lowered(value), column.ty);
             let name = Name::new(Some(&view.name), &column.name, value);
-            target.exposed.push(Name { relation: Some(id), ..name });
+            target.exposed.push(name.in_relation(id, position));
         }
         let conditions = Vec::from_iter(conditions.into_iter().map(lowered));
         if (is_checked || view.check_option.is_some()) && operation != Operation::Delete {

@@ -47,6 +47,8 @@ pub struct Footprint {
     pub changes_settings: bool,
     /// Whether it may do so in SQL that cannot be looked into.
     pub may_change_settings: bool,
+    /// The names that it gives `set_config`.
+    pub settings_changed: BTreeSet<SettingName>,
     /// Whether it may ask what a sequence last gave.
     pub reads_sequences: bool,
     /// Whether it asks the time of day, and so must not be deferred.
@@ -59,6 +61,16 @@ pub struct Footprint {
     pub ledger_use: LedgerUse,
 }
 
+/// `None` may be any.
+pub type SettingName = Option<String>;
+
+fn setting_named(argument: &Expr) -> SettingName {
+    match argument {
+        Expr::Constant(name) => name.as_str().map(String::from),
+        _ => None,
+    }
+}
+
 /// What its answers depend on that a `SET` can change.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SessionUse {
@@ -66,8 +78,8 @@ pub struct SessionUse {
     pub asks_role: bool,
     /// Whether it calls a function that uses its caller's rights.
     pub lends_rights: bool,
-    /// The names that it gives `current_setting`. `None` may be any.
-    pub settings: BTreeSet<Option<String>>,
+    /// The names that it gives `current_setting`.
+    pub settings: BTreeSet<SettingName>,
 }
 
 impl SessionUse {
@@ -240,10 +252,9 @@ impl Footprint {
                 }
                 self.session_use.asks_role |= builtin.asks_role();
                 if *builtin == Builtin::CurrentSetting {
-                    self.session_use.settings.insert(match &arguments[0] {
-                        Expr::Constant(name) => name.as_str().map(String::from),
-                        _ => None,
-                    });
+                    self.session_use.settings.insert(setting_named(&arguments[0]));
+                } else if *builtin == Builtin::SetConfig {
+                    self.settings_changed.insert(setting_named(&arguments[0]));
                 }
             }
             _ => {}
@@ -439,6 +450,7 @@ impl Footprint {
         self.reads_zone |= other.reads_zone;
         self.changes_settings |= other.changes_settings;
         self.may_change_settings |= other.may_change_settings;
+        self.settings_changed.extend(other.settings_changed.iter().cloned());
         self.reads_sequences |= other.reads_sequences;
         self.changes_rows |= other.changes_rows;
         self.session_use.asks_role |= other.session_use.asks_role;

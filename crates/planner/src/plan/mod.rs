@@ -40,6 +40,7 @@ mod repartition;
 mod repeats;
 mod scan;
 mod search;
+mod setting_order;
 mod simplify;
 mod slots;
 mod tag;
@@ -590,13 +591,19 @@ impl Operator {
     list_exprs!(exprs_mut, iter_mut, mut);
 }
 
-/// Takes the plan of a whole statement.
-pub fn optimize(database: &Database, slots: &mut Slots, mut plan: Plan) -> Result<Plan> {
+/// Takes the plan of a whole statement. With `knows_role`, its policies have the role's name as a constant.
+pub fn optimize(
+    database: &Database,
+    slots: &mut Slots,
+    mut plan: Plan,
+    knows_role: bool,
+) -> Result<Plan> {
     // What it reports on has been optimized already.
     if matches!(plan.operator, Operator::Report { .. }) {
         return Ok(plan);
     }
     repeats::keep_once(database, slots, &mut plan, Kept::CallsInFrom);
+    setting_order::guard_settings(database, &mut plan, knows_role);
     simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
     simplify::guard_joins(database, &mut plan);

@@ -309,7 +309,7 @@ pub fn canonical(subquery: &Expr) -> Plan {
     plan
 }
 
-fn slots_set_in(plan: &mut Plan) -> Vec<Slot> {
+pub(super) fn slots_set_in(plan: &mut Plan) -> Vec<Slot> {
     let mut slots = Vec::new();
     visit_slots(plan, &mut |slot, is_set| slots.extend(is_set.then_some(*slot)));
     slots

@@ -79,6 +79,8 @@ pub struct Unit {
     /// For `RETURN`: what makes its value one of the function's type, unless the plan does.
     pub cast: Option<Box<Expr>>,
     pub needs: Vec<Need>,
+    /// See [`Binder::knows_role`].
+    pub knows_role: bool,
     /// What DDL can see, since `CREATE TABLE AS` may use variables.
     pub environment: Option<Box<Environment>>,
 }
@@ -558,6 +560,7 @@ impl<'a> Compiler<'a> {
                 unset: None,
                 cast: None,
                 needs: Vec::new(),
+                knows_role: false,
                 environment: Some(Box::new(binder.environment())),
             });
         };
@@ -688,6 +691,7 @@ impl<'a> Compiler<'a> {
             stores,
             unset,
             cast,
+            knows_role: binder.knows_role(),
             needs: binder.needs,
             environment: None,
         })
@@ -719,6 +723,7 @@ impl<'a> Compiler<'a> {
             unset: None,
             cast: None,
             needs: Vec::new(),
+            knows_role: false,
         })
     }
 
@@ -887,6 +892,7 @@ impl<'a> Compiler<'a> {
                 footprint.ledger_use.lookups.add_repeats(&self.lookups_in(units, body.clone()));
             }
         }
+        footprint.session_use.asks_role |= units.iter().flatten().any(|unit| unit.knows_role);
         if footprint.writes {
             let plans = units.iter_mut().flatten().filter_map(|unit| unit.plan.as_mut());
             plans.for_each(|plan| fit_locks(&self.database.schema, plan, &footprint.touches));

@@ -10,6 +10,13 @@ WHERE relkind IN ('r', 'v', 'p') AND NOT pg_is_other_temp_schema(relnamespace) A
     OR has_table_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(_pg_viewer(), c.oid, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
+-- The same for their columns.
+CREATE VIEW information_schema._columns AS
+SELECT *
+FROM information_schema._relations JOIN pg_attribute ON attrelid = relid
+WHERE pg_has_role(_pg_viewer(), relowner, 'USAGE')
+    OR has_column_privilege(_pg_viewer(), relid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES');
+
 CREATE VIEW information_schema._constraints AS
 SELECT c.*, r.*, table_catalog AS constraint_catalog, table_schema AS constraint_schema,
     conname AS constraint_name
@@ -83,7 +90,7 @@ SELECT table_catalog, table_schema, table_name, attname AS column_name, attnum A
     CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
     CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
     pg_column_is_updatable(relid, attnum, false) AS is_updatable
-FROM information_schema._relations JOIN pg_attribute ON attrelid = relid
+FROM information_schema._columns
     JOIN information_schema._types ON typid = atttypid
     LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     LEFT JOIN (pg_depend JOIN pg_sequence ON seqrelid = objid AND deptype = 'i')
@@ -93,7 +100,7 @@ CREATE VIEW information_schema.element_types AS
 SELECT table_catalog AS object_catalog, table_schema AS object_schema, table_name AS object_name,
     'TABLE' AS object_type, attnum AS collection_type_identifier, data_type,
     udt_catalog, udt_schema, udt_name, 'a' || attnum AS dtd_identifier
-FROM information_schema._relations JOIN pg_attribute ON attrelid = relid
+FROM information_schema._columns
     JOIN pg_type t ON t.oid = atttypid JOIN information_schema._types ON typid = typelem;
 
 CREATE VIEW information_schema.domains AS
@@ -144,7 +151,8 @@ SELECT constraint_catalog, constraint_schema, constraint_name, table_catalog, ta
     array_position(indkey, confkey[place]) + 1 AS position_in_unique_constraint
 FROM information_schema._constraints JOIN pg_index ON indexrelid = conindid,
     LATERAL (SELECT unnest(conkey), generate_subscripts(conkey, 1)) key (number, place), pg_attribute
-WHERE (attrelid, attnum) = (conrelid, number) AND contype <> 'x';
+WHERE (attrelid, attnum) = (conrelid, number) AND contype <> 'x'
+    AND (attrelid, attnum) IN (SELECT attrelid, attnum FROM information_schema._columns);
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT constraint_catalog, constraint_schema, constraint_name,

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, ask};
 const OWN_CITY: &str = "city = current_setting('app.city')::int";
 
 /// With the superuser, and the tenant of city 1 on another node.
-fn with_tenant() -> (Cluster, Client, Client) {
+pub(super) fn with_tenant() -> (Cluster, Client, Client) {
     let cluster = Cluster::start_with(3, &["--partitions", "7"]);
     let mut admin = cluster.connect(0);
     let setup = format!(

@@ -87,6 +87,8 @@ impl Editor<'_> {
         }
         let _owner = self.run.restrict_to(self.schema.owner_of(id));
         let database = self.run.database();
+        let mut view = database.schema.tables[&id].materialized.iter();
+        view.try_for_each(|it| self.run.check_guards_in(&it.query))?;
         let mut binder = Binder::new(&database, Vec::new());
         let plan = binder.population(&database.schema.tables[&id])?;
         let plan = binder.optimize(plan)?;

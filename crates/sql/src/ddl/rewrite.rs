@@ -172,6 +172,8 @@ impl Editor<'_> {
     }
 
     async fn review(&self, table: Oid, consequence: Consequence) -> Flow<()> {
+        // A function may have named snapshot tables since the statement began.
+        let _current = self.run.txn.suspend_inputs();
         if let Consequence::CheckDetached(key, detached) = consequence {
             return Box::pin(self.check_detached(key, detached)).await;
         }
@@ -315,7 +317,10 @@ impl Editor<'_> {
         for share in self.run.shares(&old) {
             let mut rows = self.read_share(&old, &share).await?;
             for row in &mut rows.rows {
+                // The new values are the job's own work, and no check of a constraint.
+                let inputs = run.txn.resume_inputs();
                 *row = run.evaluate_all(&frame, &exprs, row).await?;
+                drop(inputs);
                 let converted = Vec::from_iter(retyped.iter().map(|&column| row[column].clone()));
                 relation.derive(&frame, row)?;
                 if retyped.iter().zip(&converted).any(|(&at, value)| !value.is_identical(&row[at]))

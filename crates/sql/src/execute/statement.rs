@@ -153,8 +153,13 @@ impl Run {
                 }
             }
             Some(_) => {
-                let left =
-                    Box::pin(self.open_cursor(&frame, plan, planned.free_slot, &mut keep)).await?;
+                let left = Box::pin(self.open_cursor(
+                    &frame,
+                    (plan, planned.knows_role),
+                    planned.free_slot,
+                    &mut keep,
+                ))
+                .await?;
                 if let Some(size) = size {
                     size.unfetched = Some(Box::new(left));
                 }

@@ -124,6 +124,18 @@ impl Txn {
         CurrentRows(self.with_selection(|it| it.suspensions += 1).map(|()| self))
     }
 
+    /// Lifts the innermost suspension, for as long as the result lives.
+    pub fn resume_inputs(&self) -> impl Sized + use<'_> {
+        let lifted = self.with_selection(|it| {
+            let lifted = it.suspensions.min(1);
+            it.suspensions -= lifted;
+            lifted
+        });
+        scopeguard::guard(lifted.unwrap_or(0), |it| {
+            _ = self.with_selection(|own| own.suspensions += it)
+        })
+    }
+
     pub fn is_input(&self, space: Space) -> bool {
         self.with_selection(|it| it.covers(space, Mode::Shared)) == Some(true)
     }

@@ -48,6 +48,8 @@ pub(crate) struct Opening {
 #[derive(Debug, Default)]
 struct Reliance {
     asks_role: bool,
+    /// See [`Binder::knows_role`](crate::bind::Binder::knows_role).
+    knows_role: bool,
     needs: FxHashSet<Need>,
 }
 
@@ -70,14 +72,20 @@ impl Reliance {
                 if !may_be_inlined && !routine.is_immutable {
                     self.needs.extend(callee.needs());
                 }
+                self.knows_role |= callee.units.iter().flatten().any(|unit| unit.knows_role);
                 callee.plans().for_each(|plan| self.add(database, plan, seen));
             }
             _ => {}
         });
     }
 
+    fn is_empty(&self) -> bool {
+        !(self.asks_role || self.knows_role) && self.needs.is_empty()
+    }
+
     fn is_met_by(&self, database: &Database, role: Oid) -> bool {
-        !self.asks_role && self.needs.iter().all(|&need| database.rights(role).has(need))
+        !(self.asks_role || self.knows_role)
+            && self.needs.iter().all(|&need| database.rights(role).has(need))
     }
 }
 
@@ -265,6 +273,7 @@ impl Run {
         let database = self.database();
         let mut opening = self.cursors.opening();
         let Some(Opening { taken, dynamic, .. }) = opening.as_deref_mut() else { return };
+        dynamic.knows_role |= planned.knows_role;
         // PostgreSQL may call it as it plans, with the opener's rights.
         if !routine.is_immutable {
             taken.needs.extend(planned.needs.iter());
@@ -298,7 +307,7 @@ impl Run {
     pub(super) async fn open_for_either(
         &self,
         frame: &Frame<'_>,
-        plan: &Plan,
+        (plan, knows_role): (&Plan, bool),
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let variables = frame.variables();
@@ -309,9 +318,14 @@ impl Run {
         let is_asked = self.cursors.opening().is_some_and(|it| it.asks_viewer);
         // Its plan does not show that dynamic SQL draws numbers.
         if drawn.has_effects || zone.is_none() && !(is_asked && self.opening_viewer() != own) {
-            return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
+            return Ok(Unfetched {
+                drawn,
+                presumed: self.presumed_by(plan, knows_role),
+                ..Default::default()
+            });
         }
-        let first = Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() };
+        let first =
+            Unfetched { drawn, presumed: self.presumed_by(plan, knows_role), ..Default::default() };
 
         let (plan, notices) = (with_literals_read(frame, plan), self.script.count_notices());
         let clauses = Vec::from_iter(zone.map(|zone| ("timezone".into(), zone)));
@@ -328,12 +342,16 @@ impl Run {
             Err(Stop::Error(error)) if !is_interruption(&error) => return Ok(first),
             outcome => outcome?,
         };
-        let second = Unfetched { drawn, presumed: self.presumed_by(&plan), ..Default::default() };
+        let second = Unfetched {
+            drawn,
+            presumed: self.presumed_by(&plan, knows_role),
+            ..Default::default()
+        };
         Ok(Unfetched { for_caller: Some(Box::new((rows.into_rows().collect(), second))), ..first })
     }
 
     /// Comes after the plan has run, since that may itself change a setting.
-    pub(super) fn presumed_by(&self, plan: &Plan) -> Option<Rc<Presumed>> {
+    pub(super) fn presumed_by(&self, plan: &Plan, knows_role: bool) -> Option<Rc<Presumed>> {
         // PostgreSQL too runs a write to its end.
         if plan.writes_anywhere() {
             return None;
@@ -341,20 +359,23 @@ impl Run {
         let (database, mut footprint) = (self.database(), Footprint::default());
         footprint.add_plan(&database, plan);
         let mut used = footprint.session_use;
+        used.asks_role |= knows_role;
         if footprint.reads_zone {
             used.settings.extend(["TimeZone", "DateStyle"].map(|it| Some(it.into())));
         }
-        let (mut reliance, mut needs_viewer) = (Reliance::default(), false);
+        let (mut reliance, mut needs_viewer) =
+            (Reliance { knows_role, ..Reliance::default() }, false);
         reliance.add(&database, plan, &mut FxHashSet::default());
         if let Some(Opening { taken, dynamic, asks_viewer, .. }) = self.cursors.opening().as_deref()
         {
             reliance.asks_role = (reliance.asks_role || dynamic.asks_role) && taken.asks_role;
+            reliance.knows_role |= dynamic.knows_role;
             reliance.needs.extend(&dynamic.needs);
             reliance.needs.retain(|need| taken.needs.contains(need));
             needs_viewer = *asks_viewer;
         }
         let viewer = needs_viewer.then(|| self.opening_viewer());
-        if used.is_empty() && !reliance.asks_role && reliance.needs.is_empty() && viewer.is_none() {
+        if used.is_empty() && reliance.is_empty() && viewer.is_none() {
             return None;
         }
         let (role, own, settings) = (self.current_role(), self.session_role(), self.settings());

@@ -290,17 +290,19 @@ impl Run {
                     rows: self.collect(frame, &source).await?.into_rows().collect(),
                     ahead: None,
                     recheck: None,
-                    presumed: self.presumed_by(&source),
+                    presumed: self.presumed_by(&source, planned.knows_role),
                     taken: 0,
                     given: 0,
                     charge: None,
                 }
             }
-            (None, None) => return self.run_ahead(frame, plan, asked, sink).await,
+            (None, None) => {
+                return self.run_ahead(frame, (plan, planned.knows_role), asked, sink).await;
+            }
         };
         if rest.intake == Intake::AllAtOnce && asked > 0 && rest.calls.rechecks() {
             frame.set(rest.slot, pack(&rest.rows));
-            return self.run_ahead(frame, &rest.calls, asked, sink).await;
+            return self.run_ahead(frame, (&rest.calls, planned.knows_role), asked, sink).await;
         }
         self.go_on(frame, rest, asked, sink).await
     }
@@ -309,18 +311,22 @@ impl Run {
     async fn run_ahead(
         &self,
         frame: &Frame<'_>,
-        plan: &Plan,
+        (plan, knows_role): (&Plan, bool),
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         let Some((source, recheck)) = cut_at_recheck(&self.database(), plan) else {
             let drawn = self.draw_ahead(frame, plan, asked, sink).await?;
-            return Ok(Unfetched { drawn, presumed: self.presumed_by(plan), ..Default::default() });
+            return Ok(Unfetched {
+                drawn,
+                presumed: self.presumed_by(plan, knows_role),
+                ..Default::default()
+            });
         };
         let mut rows = Buffer::default();
         let drawn = self.draw_ahead(frame, &source, asked, &mut |row| rows.keep(row)).await?;
         let rest = Suspended::detached(Vec::new(), recheck, Slot(0), rows);
-        let presumed = self.presumed_by(plan);
+        let presumed = self.presumed_by(plan, knows_role);
         self.go_on(frame, Suspended { ahead: Some(Rc::new(drawn)), presumed, ..rest }, asked, sink)
             .await
     }
@@ -329,19 +335,19 @@ impl Run {
     pub async fn open_cursor(
         &self,
         frame: &Frame<'_>,
-        plan: &Plan,
+        (plan, knows_role): (&Plan, bool),
         slot: Slot,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
         refuse_locks_at_each_fetch(plan)?;
-        let left = self.run_for_cursor(frame, plan, slot, sink).await?;
+        let left = self.run_for_cursor(frame, (plan, knows_role), slot, sink).await?;
         Ok(Unfetched { tables: CursorTables::of(&self.database(), plan), ..left })
     }
 
     async fn run_for_cursor(
         &self,
         frame: &Frame<'_>,
-        plan: &Plan,
+        (plan, knows_role): (&Plan, bool),
         slot: Slot,
         sink: Sink<'_>,
     ) -> Flow<Unfetched> {
@@ -353,13 +359,19 @@ impl Run {
         let parts = waits.then(|| cut(&database, plan, slot, intake));
         let Some((source, calls)) = parts.flatten() else {
             if !waits && !plan.writes_anywhere() {
-                return self.open_for_either(frame, plan, sink).await;
+                return self.open_for_either(frame, (plan, knows_role), sink).await;
             }
-            return self.run_ahead(frame, plan, 0, sink).await;
+            return self.run_ahead(frame, (plan, knows_role), 0, sink).await;
         };
         let (variables, rows) = (frame.variables(), self.collect(frame, &source).await?);
         let rest = Suspended::detached(variables, calls, slot, rows);
-        self.go_on(frame, Suspended { presumed: self.presumed_by(&source), ..rest }, 0, sink).await
+        self.go_on(
+            frame,
+            Suspended { presumed: self.presumed_by(&source, knows_role), ..rest },
+            0,
+            sink,
+        )
+        .await
     }
 
     /// Has a function's cursor work out the rows that a move needs.

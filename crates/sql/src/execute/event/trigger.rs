@@ -48,6 +48,7 @@ impl Run {
         if condition.waits() {
             self.check_trusts_condition(&firing.trigger)?;
         }
+        let _current = condition.waits().then(|| self.txn.suspend_inputs());
         let side = |row: Option<&[Value]>| {
             row.map_or(vec![Value::Null; width], |row| row[..width].to_vec())
         };

@@ -34,8 +34,10 @@ impl<'a> Machine<'a> {
                 let (unit, plan) = self.planned(&function, *query)?;
                 let mut rows = Buffer::default();
                 let mut keep = |row: &[Value]| rows.keep(row);
-                let left =
-                    self.run.open_cursor(&self.frame, plan, unit.free_slot, &mut keep).await?;
+                let left = self
+                    .run
+                    .open_cursor(&self.frame, (plan, unit.knows_role), unit.free_slot, &mut keep)
+                    .await?;
                 let rows = rows.into_rows().collect();
                 let (tag, columns) = (unit.tag.clone(), Some(unit.columns[..].into()));
                 return Ok(Some((Outcome { tag, columns, rows, notices: Vec::new() }, left)));

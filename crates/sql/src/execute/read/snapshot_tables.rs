@@ -43,6 +43,27 @@ pub fn wrote_snapshot_table() -> SqlError {
         .with_hint("Do that in a transaction of its own, or take the table out of the setting.")
 }
 
+/// Even a new name would let a job put its copy of the old rows in a table's place.
+fn check_unchanged(
+    mut tables: impl Iterator<Item = Oid>,
+    old: &Schema,
+    new: &Schema,
+) -> Result<()> {
+    let definition = |schema: &Schema, id: Oid| {
+        let table = schema.tables.get(&id)?;
+        let place = (schema.namespace_name(table.namespace), schema.family(id));
+        let security = (schema.access.secured.contains(&id), schema.security.forced.contains(&id));
+        let rules =
+            (Vec::from_iter(schema.policies_on(id)), Vec::from_iter(schema.triggers_on(id)));
+        let identity = schema.feed.identities.get(&id);
+        Some(job::encode(&(table, place, schema.owner_of(id), security, rules, identity)))
+    };
+    match tables.all(|id| definition(old, id) == definition(new, id)) {
+        true => Ok(()),
+        false => Err(wrote_snapshot_table()),
+    }
+}
+
 /// The names in a list, whose commas may be within quotes.
 fn names_in(list: &str) -> impl Iterator<Item = &str> {
     let commas = Lexer::new(list).filter(|it| it.is(",")).map(|it| it.start);
@@ -70,6 +91,10 @@ impl Run {
         for name in list.iter().filter(|it| **it != last_list).flat_map(|it| names_in(it)) {
             tables.extend(self.family_named(&database.schema, name)?);
         }
+        let committed =
+            self.engine.database(&self.txn.committed_catalog(), database.schema.database)?;
+        check_unchanged(tables.iter().copied(), &committed.schema, &database.schema)?;
+        let has_named_more = !tables.is_empty();
         let catalog = self.txn.catalog_of_inputs().await?;
         let at_cut = self.engine.database(&catalog, database.schema.database)?;
         let known = at_cut.schema.tables.values().filter(|it| known.contains(&it.space));
@@ -80,18 +105,22 @@ impl Run {
             let own = table.map(|it| (it.space, &it.columns, &it.indexes, &it.distribution));
             job::encode(&(own, place))
         };
-        if let Some(id) =
-            tables.iter().find(|&id| layout(&at_cut.schema, id) != layout(&database.schema, id))
-        {
-            let committed =
-                self.engine.database(&self.txn.committed_catalog(), database.schema.database)?;
-            if layout(&committed.schema, id) != layout(&database.schema, id) {
-                return Err(wrote_snapshot_table().into());
-            }
+        if tables.iter().any(|id| layout(&at_cut.schema, id) != layout(&database.schema, id)) {
             return Err(Abort::StaleCatalog.into());
         }
         let spaces = tables.iter().flat_map(|id| at_cut.schema.tables[id].spaces());
-        Ok(self.txn.select_inputs(list.unwrap_or(last_list), spaces.collect())?)
+        self.txn.select_inputs(list.unwrap_or(last_list), spaces.collect())?;
+        if has_named_more {
+            self.check_guards_in_use()?;
+        }
+        Ok(())
+    }
+
+    /// Every change of the schema passes here before it is saved, and so before it moves any row.
+    pub(crate) fn check_keeps_snapshot_tables(&self, old: &Schema, new: &Schema) -> Result<()> {
+        let Some((_, spaces)) = self.txn.inputs() else { return Ok(()) };
+        let tables = old.tables.values().filter(|it| spaces.contains(&it.space));
+        check_unchanged(tables.map(|it| it.id), old, new)
     }
 
     fn family_named(&self, schema: &Schema, name: &str) -> Result<Vec<Oid>> {

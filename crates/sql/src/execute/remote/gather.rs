@@ -465,6 +465,7 @@ impl Run {
         } else {
             self.rely_on([Definer::Object(function.routine.id)]);
         }
+        let _current = self.current_rows_for(&function.routine, function.firing.is_some());
         let confined = self.confine(&function.routine)?;
         // Its names then mean what they do to its owner.
         let function =
@@ -474,7 +475,11 @@ impl Run {
         if function.routine.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        let _overridden = self.override_settings(&function.routine)?;
+        let overridden = self.override_settings(&function.routine)?;
+        // Or a routine that it calls would be the first to take a clause's tables up, as its own choice.
+        if overridden.is_some() && self.has_snapshot_tables() {
+            Box::pin(self.follow_snapshot_tables()).await?;
+        }
         // Only now is it certain what names mean to it, as after `SET role = none`.
         let function = match function.routine.settings.is_empty() {
             true => function.clone(),
@@ -488,6 +493,8 @@ impl Run {
                 if self.is_coordinator
                     // Another partition would not know of the restriction.
                     && !self.view.is_restricted()
+                    // Nor would it check what reads the snapshot tables.
+                    && self.txn.inputs().is_none()
                     && !self.cursors.is_ahead()
                     && !self.opens_as_another()
                     && !self.has_reads_ahead()

@@ -7,6 +7,7 @@ pub(super) mod objects;
 mod rights;
 mod schema;
 mod settled;
+mod snapshot_guards;
 pub(super) mod uses;
 
 use std::cell::{Cell, OnceCell, Ref, RefCell};

@@ -295,6 +295,7 @@ impl Run {
             let required = database.require(role, needs);
             required.inspect_err(|error| self.note_refused_right(role, needs, error))?;
         }
+        self.check_guards(role, needs)?;
         match database.obsolete.replaced.is_empty() {
             true => Ok(()),
             false => self.check_borrowing(&database, role, needs),

@@ -209,6 +209,7 @@ impl Run {
         self.check_no_events(schema)?;
         self.check_commit_can_time_out()?;
         let old = &self.database().schema;
+        self.check_keeps_snapshot_tables(old, schema)?;
         let rows = old.changes_to(schema);
         self.lock_schema(Locks::of_change(old, schema, &rows, subjects)?, priority).await?;
         let mut changes = Batch::new();

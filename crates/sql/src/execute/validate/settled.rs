@@ -65,7 +65,8 @@ impl Run {
     }
 
     /// [Requires](Run::require) all of some code's certain needs at once, if the role has them. Not in
-    /// a block, which would fail for a change of what it has not really used.
+    /// a block, which would fail for a change of what it has not really used. Nor with snapshot
+    /// tables, for which each statement's guards are checked.
     pub(crate) fn settle(&self, code: &Code) -> bool {
         let Some(definers) = self.definers_if_allowed(code) else { return false };
         self.rely_on_all(definers);
@@ -116,7 +117,8 @@ impl Run {
     fn role_to_settle(&self, code: &Code) -> Option<Oid> {
         let is_current =
             self.view.unscoped().stamp == code.stamp && self.view.latest.borrow().is_none();
-        (is_current && !self.is_in_block()).then(|| self.current_role())
+        (is_current && !self.is_in_block() && self.txn.inputs().is_none())
+            .then(|| self.current_role())
     }
 
     #[inline]

@@ -134,6 +134,7 @@ impl Run {
         row: &'a [Value],
     ) -> Boxed<'a, ()> {
         Box::pin(async move {
+            let _current = self.txn.suspend_inputs();
             let conditions = plan.checks_for(kind).filter_map(RowCheck::condition);
             let run = async |conditions: Vec<&Condition>| {
                 for Condition { expr, violation, .. } in conditions {

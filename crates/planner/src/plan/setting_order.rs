@@ -1,0 +1,263 @@
+//! Refuses a statement that changes a setting which another of its parts reads, unless their order is certain.
+//!
+//! In `WITH c AS (SELECT set_config('app.city', …)) SELECT … FROM c, wallets`, the plan would decide
+//! which city's policy applies. A function may only seem to change a setting, or may put it back, so
+//! such a call is left to run, and fails if the setting then has another value.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardline_value::SqlError;
+
+use super::footprint::SettingName;
+use super::repeats::slots_set_in;
+use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot};
+use crate::cache::Database;
+use crate::system::Builtin;
+
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
+enum Name {
+    /// Whatever `current_user` depends on.
+    Role,
+    /// In lower case.
+    Known(String),
+    /// A parameter has it, as it has any literal of a client's.
+    Given(Slot),
+    Any,
+}
+
+type NameSet = BTreeSet<Name>;
+
+/// What a part of a statement does with settings.
+#[derive(Clone, Default)]
+struct Uses {
+    sets: NameSet,
+    reads: NameSet,
+    /// The reads that are made ahead of their place, by the variable or the `WITH` query that has them.
+    early: BTreeMap<Slot, NameSet>,
+    has_several_rows: bool,
+}
+
+struct Survey<'a> {
+    database: &'a Database,
+    knows_role: bool,
+    /// The variables that are not parameters.
+    own_slots: BTreeSet<Slot>,
+    variables: BTreeMap<Slot, Uses>,
+    /// The settings that one part may change and another reads, in no certain order.
+    contested: NameSet,
+}
+
+/// With `knows_role`, the plan's policies have the role's name as a constant.
+pub fn guard_settings(database: &Database, plan: &mut Plan, knows_role: bool) {
+    let (own_slots, variables, contested) = Default::default();
+    let mut survey = Survey { database, knows_role, own_slots, variables, contested };
+    let mut sets_any = false;
+    plan.visit_exprs(&mut |it| sets_any |= !survey.call(it).sets.is_empty());
+    if !sets_any {
+        return;
+    }
+    survey.own_slots.extend(slots_set_in(plan));
+    survey.plan(plan);
+    let mut guard = |call: &mut Expr| {
+        let sets = survey.call(call).sets;
+        for name in survey.contested.iter().filter(|name| sets.iter().any(|it| it.may_be(name))) {
+            *call = unless_changed(name, std::mem::replace(call, Expr::NULL));
+        }
+    };
+    plan.visit_plans_mut(&mut |plan| {
+        plan.operator.exprs_mut().into_iter().for_each(|it| it.visit_mut(&mut guard));
+    });
+}
+
+impl Name {
+    fn new(name: &SettingName) -> Name {
+        match name.as_deref().map(str::to_ascii_lowercase) {
+            Some(name) if name == "role" || name == "session_authorization" => Name::Role,
+            name => name.map_or(Name::Any, Name::Known),
+        }
+    }
+
+    fn is_known(&self) -> bool {
+        matches!(self, Name::Role | Name::Known(_))
+    }
+
+    fn may_be(&self, other: &Name) -> bool {
+        shardline_fiber::step(1);
+        self == other || !(self.is_known() && other.is_known())
+    }
+}
+
+/// The call's result, if the setting is the same after it as before.
+fn unless_changed(name: &Name, call: Expr) -> Expr {
+    let setting =
+        |name| Expr::Apply(Op::Builtin(Builtin::CurrentSetting), vec![name, Expr::constant(true)]);
+    let (read, what) = match name {
+        Name::Role => (Expr::Apply(Op::Builtin(Builtin::CurrentUser), Vec::new()), "the role"),
+        Name::Known(name) => (setting(Expr::constant(name.as_str())), name.as_str()),
+        Name::Given(slot) => (setting(Expr::Variable(*slot)), "a setting"),
+        Name::Any => return call,
+    };
+    let violation = SqlError::unsupported(format!(
+        "changing {what} in a statement whose policies, conditions or subqueries depend on it"
+    ))
+    .with_hint("Change it in an earlier statement. That can be part of the same message.");
+    let is_same = Expr::Apply(Op::IsDistinct, vec![Expr::Column(0), Expr::Column(2)]).negated();
+    let demand = Op::Constrain(DomainConstraint { condition: Expr::Column(0), violation }.into());
+    let result = vec![Expr::Apply(demand, vec![is_same]), Expr::Column(1), Expr::NULL];
+    Expr::Apply(Op::Template(Expr::Apply(Op::Case, result).into()), vec![read.clone(), call, read])
+}
+
+impl Uses {
+    fn add(&mut self, other: Uses) {
+        self.sets.extend(other.sets);
+        self.reads.extend(other.reads);
+        self.early.extend(other.early);
+        self.has_several_rows |= other.has_several_rows;
+    }
+}
+
+impl Survey<'_> {
+    fn name(&self, argument: &Expr) -> Name {
+        match argument {
+            Expr::Constant(name) => Name::new(&name.as_str().map(String::from)),
+            Expr::Variable(slot) if !self.own_slots.contains(slot) => Name::Given(*slot),
+            _ => Name::Any,
+        }
+    }
+
+    /// Without its arguments.
+    fn call(&self, call: &Expr) -> Uses {
+        let (mut sets, mut reads) = (NameSet::new(), NameSet::new());
+        match call {
+            Expr::Apply(Op::Setting(it), _) => reads.extend([Name::Known(it.name.clone())]),
+            Expr::Apply(Op::Builtin(builtin), arguments) => match builtin {
+                Builtin::SetConfig => sets.extend([self.name(&arguments[0])]),
+                Builtin::CurrentSetting => reads.extend([self.name(&arguments[0])]),
+                _ => reads.extend(builtin.asks_role().then_some(Name::Role)),
+            },
+            Expr::Apply(Op::Routine(id), _) => match self.database.function(*id) {
+                Ok(function) => {
+                    let own = &function.footprint;
+                    sets.extend(own.settings_changed.iter().map(Name::new));
+                    sets.extend(own.may_change_settings.then_some(Name::Any));
+                    reads.extend(own.session_use.settings.iter().map(Name::new));
+                    reads.extend(own.session_use.asks_role.then_some(Name::Role));
+                    // One that reads what it sets, as a cache does, sees to the order itself.
+                    reads.retain(|it| !(it.is_known() && sets.contains(it)));
+                }
+                Err(_) => sets.extend([Name::Any]),
+            },
+            _ => {}
+        }
+        Uses { sets, reads, ..Uses::default() }
+    }
+
+    fn contest(&mut self, sets: &NameSet, reads: &NameSet) {
+        for read in reads {
+            let shared = sets.iter().filter(|it| it.may_be(read));
+            self.contested
+                .extend(shared.map(|set| if *read == Name::Any { set } else { read }).cloned());
+        }
+    }
+
+    /// For two parts that may run in either order.
+    fn side_by_side(&mut self, one: &Uses, other: &Uses) {
+        self.contest(&one.sets, &other.reads);
+        self.contest(&other.sets, &one.reads);
+    }
+
+    /// A value that only reads is worked out before all that uses it.
+    fn define(&mut self, slot: Slot, mut uses: Uses) {
+        if uses.sets.is_empty() {
+            uses.early.insert(slot, uses.reads.clone());
+        }
+        self.variables.insert(slot, uses);
+    }
+
+    fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Uses {
+        let mut uses = Uses::default();
+        for expr in exprs {
+            expr.visit(&mut |part| {
+                uses.add(match part {
+                    Expr::Variable(slot) => self.variables.get(slot).cloned().unwrap_or_default(),
+                    Expr::Apply(Op::Subquery(subquery), _) => self.plan(&subquery.plan),
+                    _ => self.call(part),
+                })
+            });
+        }
+        Uses { has_several_rows: false, ..uses }
+    }
+
+    fn plan(&mut self, plan: &Plan) -> Uses {
+        match (&plan.operator, &plan.inputs[..]) {
+            (Operator::Let(variables), [body]) => {
+                for (slot, value) in variables {
+                    let uses = self.exprs([value]);
+                    self.define(*slot, uses);
+                }
+                let mut uses = self.plan(body);
+                variables.iter().for_each(|(slot, _)| _ = uses.early.remove(slot));
+                uses
+            }
+            // It runs whether or not it is read.
+            (Operator::With(slot), [query, body]) if query.writes() => {
+                let query = self.plan(query);
+                let rows = Uses { has_several_rows: query.has_several_rows, ..Uses::default() };
+                self.variables.insert(*slot, rows);
+                let mut uses = self.plan(body);
+                self.side_by_side(&query, &uses);
+                uses.add(query);
+                uses
+            }
+            (Operator::With(slot), [query, body]) => {
+                let query = self.plan(query);
+                self.define(*slot, query);
+                let mut uses = self.plan(body);
+                uses.early.remove(slot);
+                uses
+            }
+            (Operator::CommonTable(slot), _) => {
+                self.variables.get(slot).cloned().unwrap_or_default()
+            }
+            _ => self.operator(plan),
+        }
+    }
+
+    fn operator(&mut self, plan: &Plan) -> Uses {
+        let mut below = Uses::default();
+        for input in &plan.inputs {
+            let input = self.plan(input);
+            self.side_by_side(&below, &input);
+            below.add(input);
+        }
+        let mut own = self.exprs(plan.operator.exprs());
+        for reads in own.early.values() {
+            self.contest(&(&below.sets | &own.sets), reads);
+        }
+        let role = NameSet::from_iter(self.knows_role.then_some(Name::Role));
+        match &plan.operator {
+            // These evaluate their expressions in order, once they have their input's row.
+            Operator::Project(_) => {}
+            Operator::Values(rows) => own.has_several_rows = rows.len() > 1,
+            Operator::Expand(..) => own.has_several_rows = true,
+            Operator::Barrier(Some(_)) => own.reads = role,
+            Operator::Write(write) => {
+                self.contest(&own.sets, &(&below.reads | &own.reads));
+                // It checks its rows once it has them all.
+                if below.has_several_rows {
+                    let checks = self.exprs(&write.conditions);
+                    self.contest(&below.sets, &checks.reads);
+                }
+                self.contest(&(&below.sets | &own.sets), &role);
+            }
+            other => {
+                self.side_by_side(&below, &own);
+                self.contest(&own.sets, &own.reads);
+                own.has_several_rows = plan.inputs.is_empty()
+                    || matches!(other, Operator::Append | Operator::Recurse { .. });
+            }
+        }
+        below.add(own);
+        below
+    }
+}

@@ -1,0 +1,92 @@
+//! A policy goes by the role and the settings that hold as a row is given out, or the statement is refused.
+
+use super::policies::with_tenant;
+use crate::sessions::ask;
+
+const ENTER: &str = "set_config('app.city', '2', true)";
+
+#[test]
+fn a_statement_that_sets_its_tenant_never_goes_by_the_previous_one() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let functions = format!(
+        "CREATE FUNCTION enter() RETURNS text LANGUAGE sql AS $$ SELECT {ENTER} $$;
+         CREATE FUNCTION run(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE $1; RETURN ''; END $$;
+         CREATE FUNCTION city() RETURNS int STABLE LANGUAGE sql AS $$ SELECT current_setting('app.city')::int $$"
+    );
+    assert_eq!(ask(&mut admin, &functions), "");
+    let own = "current_setting('app.city')::int";
+    for city in [own, &format!("(SELECT {own})"), "city()"] {
+        ask(&mut admin, &format!("ALTER POLICY own ON wallets USING (city = {city})"));
+        for enter in [ENTER, "enter()", "run('SET LOCAL APP.city = 2')"] {
+            let with = format!("WITH c AS (SELECT {enter} AS entered)");
+            for sql in [
+                format!("{with} SELECT (SELECT sum(balance) FROM wallets) FROM c"),
+                format!("{with} SELECT balance FROM wallets, c"),
+                format!("{with}, w AS MATERIALIZED (TABLE wallets) SELECT balance FROM c, w"),
+                format!("{with} UPDATE wallets SET balance = 0 WHERE (TABLE c) IS NOT NULL"),
+                format!("{with} DELETE FROM wallets USING c"),
+                format!("SELECT balance FROM wallets, {enter}"),
+                format!("SELECT {enter}, (SELECT sum(balance) FROM wallets) FROM members"),
+                format!("SELECT (SELECT {own}) FROM {enter}"),
+                format!(
+                    "INSERT INTO wallets SELECT n, n - 2 FROM generate_series(3, 4) n WHERE n = 3 OR {enter} IS NOT NULL"
+                ),
+                format!("UPDATE wallets SET holder = {enter}"),
+            ] {
+                assert_eq!(ask(&mut tenant, &sql), "0A000", "{sql}, under {city}");
+            }
+        }
+        let if_plain = |answer| if city == own { answer } else { "0A000" };
+        // The order of these is certain, or makes no difference.
+        for (sql, answer) in [
+            (format!("SELECT {ENTER}, (SELECT sum(balance) FROM wallets)"), "2|777"),
+            (format!("WITH c AS (SELECT {ENTER}) SELECT {own} FROM c, members"), "2"),
+            (format!("SELECT {ENTER}, balance FROM wallets WHERE id = 1"), "2|10"),
+            (format!("INSERT INTO wallets SELECT 3, 2 FROM {ENTER} RETURNING id"), if_plain("3")),
+            (format!("INSERT INTO wallets SELECT 3, 1 FROM {ENTER}"), if_plain("42501")),
+            ("SELECT balance FROM wallets, set_config('app.note', '', true)".into(), "10"),
+            ("SELECT balance FROM wallets, run('SELECT')".into(), "10"),
+        ] {
+            assert_eq!(ask(&mut tenant, &format!("BEGIN; {sql}")), answer, "{sql}, under {city}");
+            ask(&mut tenant, "ROLLBACK");
+        }
+    }
+}
+
+#[test]
+fn rows_that_a_policy_chose_by_the_name_of_one_role_are_not_given_to_another() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE ROLE service; GRANT service TO tenant; GRANT ALL ON wallets TO service;
+        CREATE VIEW shown WITH (security_invoker) AS TABLE wallets; GRANT SELECT ON shown TO service;
+        CREATE FUNCTION listed() RETURNS SETOF wallets STABLE LANGUAGE sql AS 'TABLE wallets';
+        CREATE FUNCTION open(query text) RETURNS refcursor LANGUAGE plpgsql SECURITY DEFINER AS $$
+            DECLARE c refcursor := 'c'; BEGIN
+                IF query = '' THEN OPEN c FOR SELECT id FROM wallets; ELSE OPEN c FOR EXECUTE query; END IF;
+                RETURN c; END $$;
+        ALTER FUNCTION open OWNER TO service";
+    assert_eq!(ask(&mut admin, setup), "");
+    for (policy, answer) in [
+        ("holder = current_user OR current_user = 'service'", "0A000"),
+        ("current_user = 'tenant'", "0A000"),
+        ("id IN (SELECT city FROM members WHERE user <> 'tenant')", "0A000"),
+        ("city = 1", "1"),
+    ] {
+        let alter = "GRANT SELECT ON members TO service; ALTER POLICY own ON wallets USING";
+        assert_eq!(ask(&mut admin, &format!("{alter} ({policy})")), "");
+        let queries = ["SELECT id FROM wallets", "SELECT id FROM shown", "SELECT id FROM listed()"];
+        let declared = queries.map(|it| {
+            format!("SET LOCAL ROLE service; DECLARE c CURSOR FOR {it}; SET LOCAL ROLE tenant")
+        });
+        let returned = queries.iter().chain(&[""]).map(|it| format!("SELECT open('{it}')"));
+        // A function that is not inlined would be planned anew for the role that fetches.
+        for open in returned.chain(declared.into_iter().take(2)) {
+            ask(&mut tenant, &format!("BEGIN; {open}"));
+            assert_eq!(ask(&mut tenant, "FETCH ALL c"), answer, "{open}, under {policy}");
+            ask(&mut tenant, "ROLLBACK");
+        }
+        let switch = "SELECT id FROM set_config('role', 'service', true), wallets";
+        if answer == "0A000" {
+            assert_eq!(ask(&mut tenant, switch), answer, "{policy}");
+        }
+    }
+}

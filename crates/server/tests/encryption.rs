@@ -7,6 +7,8 @@ use postgres::error::SqlState;
 
 use crate::harness::{Cluster, Payments, ask, eventually, fail, shardline, succeed};
 
+mod erasure;
+
 const CARD: &str = "4111111111111111";
 const NO_FILES: [PathBuf; 0] = [];
 const OLD_KEY: &str = "11111111111111111111111111111111111111111111111111111111111111aa";

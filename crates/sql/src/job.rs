@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::FunctionId;
 use crate::catalog::Oid;
+use crate::erasure::Clearing;
 use crate::execute::Access;
 use crate::expiry::ExpiryStep;
 use crate::plan::Slot;
@@ -292,6 +293,8 @@ pub enum Step<'a> {
     /// The key of a statement that a block's client has been refused at Parse or Bind. It is only
     /// planned. Since cluster version 3. It needs no gate, since a block's step does not leave its node.
     Refused(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Since cluster version 7.
+    Clearing(Box<Clearing>),
 }
 
 /// Which part of the rows of a `COPY FROM` a step has.

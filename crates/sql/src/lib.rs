@@ -16,6 +16,7 @@ mod backup_room;
 mod commit_room;
 mod ddl;
 mod engine;
+mod erasure;
 mod execute;
 mod expiry;
 mod feed;

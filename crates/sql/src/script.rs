@@ -9,6 +9,7 @@ use shardline_value::{DateOrder, Result, Type, Value};
 use smallvec::SmallVec;
 
 use crate::bind::{Digest, Origin, count_parameters};
+use crate::erasure::Clearing;
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Step};
 use crate::{Backfill, BackfillStep, Column, Query, Session, SqlEngine, Tag};
@@ -146,6 +147,7 @@ pub(crate) enum Entry {
     Statement { query: Query, shape: Option<Digest>, values: Vec<Value>, piece: Option<CopyPiece> },
     Backfill(Box<(Backfill, BackfillStep)>),
     Expiry(Box<ExpiryStep>),
+    Clearing(Box<Clearing>),
     Refused(Query),
 }
 
@@ -171,6 +173,12 @@ impl Script {
     pub(crate) fn expiry(session: Session, step: ExpiryStep) -> Script {
         let mut script = Script { commits: true, ..Script::new(session) };
         script.entries.push(Entry::Expiry(Box::new(step)));
+        script
+    }
+
+    pub(crate) fn clearing(session: Session, batch: Clearing) -> Script {
+        let mut script = Script { commits: true, ..Script::new(session) };
+        script.entries.push(Entry::Clearing(Box::new(batch)));
         script
     }
 
@@ -244,7 +252,7 @@ impl Script {
     pub fn queries(&self, first: usize) -> impl Iterator<Item = &Query> {
         self.entries[first..].iter().filter_map(|entry| match entry {
             Entry::Statement { query, .. } => Some(query),
-            Entry::Backfill(_) | Entry::Expiry(_) | Entry::Refused(_) => None,
+            Entry::Backfill(_) | Entry::Expiry(_) | Entry::Clearing(_) | Entry::Refused(_) => None,
         })
     }
 
@@ -283,6 +291,7 @@ impl Script {
                     if piece.is_none() { out.push(0) } else { out.put_any(piece) }
                 }
                 Entry::Backfill(work) => out.put_any(&Step::Backfill(work.clone())),
+                Entry::Clearing(work) => out.put_any(&Step::Clearing(work.clone())),
                 Entry::Expiry(work) => out.put_any(&Step::Expiry(work.clone())),
                 Entry::Refused(query) => out.put_any(&Step::Refused(&query.source.key)),
             }

@@ -1,16 +1,17 @@
 //! A primary's part in `CHECKPOINT`: it logs whatever takes deleted rows and old values out of its
 //! partition's state. The replicas then [rewrite their logs](shardline_replication::ErasureStep).
 //!
-//! Three things outlast a delete: a prepared branch that has yet to apply it, a file of cold rows, and
-//! the saved reply of an earlier statement that returned the row.
+//! Four things outlast a delete: a prepared branch that has yet to apply it, a trimmed event that has
+//! yet to be swept, a file of cold rows, and the saved reply of an earlier statement that returned the row.
 
 use std::time::Duration;
 
-use shardline_replication::{Barrier, ErasureStep, PartitionId, Replication, Time};
+use shardline_replication::{Barrier, ErasureStep, Orders, PartitionId, Replication, Time};
 use shardline_store::Batch;
 
 use crate::coordinator::participants::Participant;
 use crate::coordinator::replies::SavedReplies;
+use crate::feed::Timestamp;
 use crate::ids::AttemptId;
 use crate::participant::branch::BranchState;
 use crate::participant::primary::Primary;
@@ -19,11 +20,20 @@ use crate::{Abort, Client, Txn};
 /// A request that is sent again after its reply has gone has an unknown outcome. This outlasts a failover.
 const REPLIES_SPARED_FOR: Duration = Duration::from_secs(2);
 
-pub(crate) struct Settling {
+#[derive(Default)]
+pub(crate) struct Erasure {
+    orders: Orders<Settling>,
+    /// How many rounds of purges have been begun. Each serves all the orders that were ready for it.
+    purges: u64,
+}
+
+struct Settling {
     began: Time,
     prepared: Vec<AttemptId>,
     replies: SavedReplies,
-    is_purging: bool,
+    trimmed: Timestamp,
+    /// The round of purges that it waits for.
+    purge: Option<u64>,
     last_record: Option<Barrier>,
 }
 
@@ -39,29 +49,44 @@ impl Primary {
             began: replication.now(),
             prepared: attempts.filter(|it| self.is_prepared(it)).collect(),
             replies: SavedReplies::of(self.rows(replication)),
-            is_purging: false,
+            trimmed: self.trimmed_through(replication),
+            purge: None,
             last_record: None,
         }
     }
 
-    fn settle(&mut self, replication: &mut Replication, work: &mut Settling) -> ErasureStep {
-        let blocked = |why| ErasureStep::Blocked(format!("partition {} {why}", self.partition.0));
+    /// A purge keeps its space's ordinary merges from starting, so it must not outlast the orders.
+    pub fn forget_ended_erasure(&mut self, now: Time) {
+        if self.erasure.take_if(|it| it.orders.are_over(now)).is_some() {
+            self.end_purges();
+        }
+    }
+
+    fn settle(
+        &mut self,
+        replication: &mut Replication,
+        work: &mut Settling,
+        purges: &mut u64,
+    ) -> ErasureStep {
+        let PartitionId(number) = self.partition;
+        let blocked = |why: &str| ErasureStep::Blocked(format!("partition {number} {why}"));
         work.prepared.retain(|it| self.is_prepared(it));
         if !work.prepared.is_empty() {
             return blocked("has a transaction that is still committing");
         } else if !replication.accepts_work(self.partition) || self.splitter().is_some() {
             return blocked("is being moved or split");
-        } else if self.is_purging() && !replication.has_cold_rows() {
-            return blocked("has files, but its node runs without cold rows");
-        } else if self.is_purge_locked_out(replication) {
-            return blocked("has cold rows that a transaction keeps locked");
+        } else if self.has_events_through(replication, work.trimmed) {
+            return ErasureStep::Working;
         }
-        if !std::mem::replace(&mut work.is_purging, true) {
+        let awaited = *work.purge.get_or_insert(*purges + 1);
+        if *purges < awaited && !self.is_purging() {
+            *purges += 1;
             self.begin_purges(replication);
         }
-        let spares_replies =
-            !work.replies.is_empty() && replication.now() < work.began + REPLIES_SPARED_FOR;
-        if self.is_purging() || spares_replies {
+        if *purges <= awaited && self.is_purging() {
+            let obstacle = self.obstacle_to_purges(replication);
+            return obstacle.map_or(ErasureStep::Working, |why| blocked(&why));
+        } else if !work.replies.is_empty() && replication.now() < work.began + REPLIES_SPARED_FOR {
             return ErasureStep::Working;
         }
         let last_record = *work.last_record.get_or_insert_with(|| {
@@ -70,9 +95,7 @@ impl Primary {
         });
         match replication.has_passed(self.partition, last_record) {
             true => ErasureStep::Done,
-            false => {
-                ErasureStep::Blocked(format!("partition {} has yet to commit", self.partition.0))
-            }
+            false => blocked("has yet to commit"),
         }
     }
 }
@@ -107,11 +130,12 @@ impl Client {
         let state = &mut *self.0.state();
         let settle = |partition| {
             let primary = state.primaries.get_mut(&partition).expect("it is led");
-            let mut orders = primary.erasure.take().unwrap_or_default();
-            let work = orders.work_for(order);
-            let work = work.get_or_insert_with(|| primary.begin_settling(&state.replication));
-            let step = primary.settle(&mut state.replication, work);
-            primary.erasure = Some(orders);
+            let mut erasure = primary.erasure.take().unwrap_or_default();
+            let (Erasure { orders, purges }, replication) = (&mut *erasure, &mut state.replication);
+            let work =
+                orders.work_for(order, replication.now(), || primary.begin_settling(replication));
+            let step = primary.settle(replication, work, purges);
+            primary.erasure = Some(erasure);
             (partition, step)
         };
         led.into_iter().map(settle).collect()
@@ -131,6 +155,10 @@ impl Client {
     /// See [`Replication::renew_log`].
     pub fn renew_log(&self, order: u64) -> (ErasureStep, Option<String>) {
         self.0.state().replication.renew_log(order)
+    }
+
+    pub fn files_kept_by_renewal(&self) -> Vec<String> {
+        self.0.state().replication.files_kept_by_renewal()
     }
 
     pub fn name_of(&self, node: shardline_replication::NodeId) -> String {

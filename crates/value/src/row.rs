@@ -54,6 +54,8 @@ const RECORD: u8 = 249;
 const RANGE: u8 = 250;
 const CITEXT: u8 = 251;
 
+pub const RAW_NULL: &[u8] = &[NULL];
+
 /// How many bytes follow each tag below `TEXT`.
 const LENGTHS: [u8; TEXT as usize] = {
     let mut lengths = [0; TEXT as usize];

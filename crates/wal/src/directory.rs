@@ -73,6 +73,11 @@ impl Directory {
         self.path.join("seal")
     }
 
+    /// A segment that is being thinned.
+    pub fn draft(&self) -> PathBuf {
+        self.path.join("thinned")
+    }
+
     /// An operator makes this file to have the log taken as it is, whatever the seal says.
     pub fn waiver(&self) -> PathBuf {
         self.path.join("ignore-seal")
@@ -93,6 +98,14 @@ impl Directory {
         }
         numbers.sort_unstable();
         Ok(numbers)
+    }
+
+    /// A crash may have left it, and no renewal would erase its batches.
+    pub fn delete_draft(&self) -> Result<()> {
+        match fs::remove_file(self.draft()) {
+            Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result.context("delete", &self.draft()).and_then(|()| self.sync()),
+        }
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -59,6 +59,7 @@ impl Log {
         let seal = Seal::check(&directory, &manifest, next_position)?;
         manifest.has_seal |= seal.exists();
         manifest.adopt_files(&directory)?;
+        directory.delete_draft()?;
 
         let last_used = extents.iter().rposition(|extent| extent.length > 0).unwrap_or(0);
         let mut ready = VecDeque::new();

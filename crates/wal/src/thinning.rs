@@ -43,7 +43,7 @@ impl Thinning {
 
     /// Gives `thin` the batches again, and stores what it returns.
     pub fn rewrite(mut self, mut thin: impl FnMut(&[u8]) -> Vec<u8>) -> Result<()> {
-        let draft = self.directory.path().join("thinned");
+        let draft = self.directory.draft();
         _ = fs::remove_file(&draft);
         self.free_what_is_unused()?;
         self.manifest.save_without_details(&self.directory)?;

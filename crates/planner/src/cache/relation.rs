@@ -325,6 +325,17 @@ impl Relation {
         bytes.extend_from_slice(&uncopied[..uncopied.len() - reader.rest().len()]);
     }
 
+    /// A stored row with NULL in its dropped columns, unless it has that already.
+    pub fn without_dropped(&self, old: &[u8]) -> Option<Vec<u8>> {
+        let columns = || {
+            let mut reader = row::Reader::new(old);
+            self.stored.iter().map_while(move |&it| Some((self.types[it].1, reader.next_raw()?)))
+        };
+        columns().find(|&(is_dropped, value)| is_dropped && value != row::RAW_NULL)?;
+        let values = columns().map(|(is_dropped, it)| if is_dropped { row::RAW_NULL } else { it });
+        Some(Vec::from_iter(values).concat())
+    }
+
     /// Fills in the columns that are `wanted`, and leaves the other values as they are.
     pub fn decode(
         &self,

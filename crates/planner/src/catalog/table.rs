@@ -10,6 +10,9 @@ use shardline_value::{Result, Type, Value};
 use super::{BucketWidth, Definition, Oid, PartitionOf, Partitioning, Placement, Unit, View};
 use crate::{Column, error};
 
+/// The name of a dropped column that no user ever saw. Any other dropped column has none.
+const ONCE_HIDDEN: &str = "\0hidden";
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Table {
     pub id: Oid,
@@ -269,8 +272,15 @@ impl Attribute {
         self.presence == Presence::Visible && self.derivation.is_some()
     }
 
+    /// Whether it is or was a user's. Only those have a number, and count towards a table's limit.
+    pub fn is_numbered(&self) -> bool {
+        self.presence == Presence::Visible
+            || self.presence == Presence::Dropped && self.name != ONCE_HIDDEN
+    }
+
     pub fn retire(&mut self) {
-        *self = Attribute { presence: Presence::Dropped, ..Attribute::new("", self.ty) };
+        let name = if self.is_numbered() { "" } else { ONCE_HIDDEN };
+        *self = Attribute { presence: Presence::Dropped, ..Attribute::new(name, self.ty) };
     }
 }
 

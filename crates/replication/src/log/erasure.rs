@@ -8,7 +8,8 @@
 //!
 //! Each step is polled until it is done. All this state is soft, so after a restart the order begins again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardline_store::FileId;
@@ -16,10 +17,12 @@ use shardline_store::FileId;
 use crate::control::Control;
 use crate::ids::Time;
 use crate::log::RedoPoint;
+use crate::log::queue::Queue;
 use crate::timeouts::FAILOVER;
 use crate::{CopyState, LogQueue, Lsn, MARK, PartitionId, Replication, WriteNumber};
 
-const ORDERS_REMEMBERED: usize = 1000;
+/// An order that has not been polled for so long has ended. If it has not, its step begins again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
 /// Since cluster version 6.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -31,26 +34,40 @@ pub enum ErasureStep {
     Failed(String),
 }
 
-/// The work for the latest order. That began after every earlier order was given, so it serves them too.
-#[derive(Default)]
-pub struct Orders<T> {
-    known: VecDeque<u64>,
-    work: T,
-}
+/// The work for each order, and when that was last polled. None sets another back, so each ends
+/// however many follow it.
+pub struct Orders<T>(BTreeMap<u64, (Time, T)>);
 
 #[derive(Default)]
 pub(crate) struct Erasure {
     shedding: Orders<Shedding>,
     /// Which of the node's renewals is awaited.
-    renewal: Orders<Option<u64>>,
+    renewal: Orders<u64>,
     /// When this shard was last asked to shed.
     polled_at: Option<Time>,
+    /// How far the node's disk had got when this shard last saw it get further, and when that was.
+    progress: (u64, Time),
 }
 
 impl Erasure {
     /// Whether an order waits for this shard. A retired replica has old rows, so it must go early.
     pub fn is_shedding(&self, now: Time) -> bool {
         self.polled_at.is_some_and(|at| now - at < FAILOVER)
+    }
+
+    /// For a step that waits for checkpoints to be written, or for old files to be freed.
+    fn await_disk(&mut self, queue: &Queue, now: Time) -> ErasureStep {
+        let bytes = queue.checkpoint_bytes + queue.renewals.freed_bytes;
+        if bytes != self.progress.0 {
+            self.progress = (bytes, now);
+        }
+        if queue.unsynced.front().is_some_and(|&issued| issued + FAILOVER < now) {
+            ErasureStep::Blocked("its disk takes no writes, and may be full".into())
+        } else if now - self.progress.1 > FAILOVER {
+            ErasureStep::Blocked("its log is not being rewritten".into())
+        } else {
+            ErasureStep::Working
+        }
     }
 }
 
@@ -77,16 +94,29 @@ pub(super) struct Renewals {
     /// What has an older redo point is in the old files.
     pub began_at: RedoPoint,
     key: Option<String>,
+    /// By all renewals so far.
+    freed_bytes: u64,
+    kept_files: Vec<String>,
 }
 
-impl<T: Default> Orders<T> {
-    pub fn work_for(&mut self, order: u64) -> &mut T {
-        if !self.known.contains(&order) {
-            self.known.push_front(order);
-            self.known.truncate(ORDERS_REMEMBERED);
-            self.work = T::default();
-        }
-        &mut self.work
+impl<T> Default for Orders<T> {
+    fn default() -> Self {
+        Orders(BTreeMap::new())
+    }
+}
+
+impl<T> Orders<T> {
+    pub fn work_for(&mut self, order: u64, now: Time, begin: impl FnOnce() -> T) -> &mut T {
+        self.are_over(now);
+        let (polled_at, work) = self.0.entry(order).or_insert_with(|| (now, begin()));
+        *polled_at = now;
+        work
+    }
+
+    /// Forgets those that have ended, and says whether that was all.
+    pub fn are_over(&mut self, now: Time) -> bool {
+        self.0.retain(|_, (polled_at, _)| now - *polled_at < ABANDONED_AFTER);
+        self.0.is_empty()
     }
 }
 
@@ -108,6 +138,15 @@ impl LogQueue {
         queue.renewals.began_at = queue.end;
     }
 
+    pub fn note_freed(&self, bytes: u64) {
+        self.lock().renewals.freed_bytes += bytes;
+    }
+
+    /// Those that have rows, but that the renewal which is about to end may not delete.
+    pub fn note_kept_files(&self, paths: Vec<String>) {
+        self.lock().renewals.kept_files = paths;
+    }
+
     /// Takes the id of the key that now encrypts the log, or else why it could not be renewed.
     pub fn end_renewal(&self, number: u64, outcome: Result<Option<String>, String>) {
         let renewals = &mut self.lock().renewals;
@@ -119,8 +158,13 @@ impl LogQueue {
 impl Replication {
     pub fn shed(&mut self, order: u64) -> ErasureStep {
         let mut erasure = std::mem::take(&mut self.checkpointer.erasure);
-        let step = self.consult(|node| erasure.shedding.work_for(order).advance(node));
-        erasure.polled_at = Some(self.local.now);
+        let now = self.local.now;
+        let work = erasure.shedding.work_for(order, now, Shedding::default);
+        let step = match self.consult(|node| work.advance(node)) {
+            ErasureStep::Working => erasure.await_disk(&self.local.log.queue.lock(), now),
+            step => step,
+        };
+        erasure.polled_at = Some(now);
         self.checkpointer.erasure = erasure;
         step
     }
@@ -130,16 +174,23 @@ impl Replication {
         // The disk's thread looks at its work only after a write.
         self.local.log.begin_write();
         let queue = &mut *self.local.log.queue.lock();
-        let renewals = &mut queue.renewals;
-        let awaited = *self.checkpointer.erasure.renewal.work_for(order).get_or_insert_with(|| {
+        let (erasure, now) = (&mut self.checkpointer.erasure, self.local.now);
+        let awaited = *erasure.renewal.work_for(order, now, || {
+            let renewals = &mut queue.renewals;
             (renewals.wanted, renewals.after) = (renewals.wanted + 1, queue.issued);
             renewals.wanted
         });
+        let renewals = &queue.renewals;
         let step = match renewals.is_offered && renewals.ended < awaited {
-            true => ErasureStep::Working,
+            true => erasure.await_disk(queue, now),
             false => renewals.failure.clone().map_or(ErasureStep::Done, ErasureStep::Failed),
         };
         (step, renewals.key.clone())
+    }
+
+    /// See [`LogQueue::note_kept_files`].
+    pub fn files_kept_by_renewal(&self) -> Vec<String> {
+        self.local.log.queue.lock().renewals.kept_files.clone()
     }
 }
 

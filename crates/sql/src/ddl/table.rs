@@ -119,7 +119,7 @@ impl Editor<'_> {
         if table.find_column(&column.name).is_some() {
             bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", column.name);
         }
-        if table.columns.len() >= MOST_COLUMNS {
+        if table.columns.iter().filter(|it| it.is_numbered()).count() >= MOST_COLUMNS {
             bail!(TOO_MANY_COLUMNS, "tables can have at most {MOST_COLUMNS} columns");
         }
         table.columns.push(column);

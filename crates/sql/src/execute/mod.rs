@@ -39,7 +39,7 @@ pub use read::local_index::TermCounts;
 pub use read::scan::AFTER_ALL;
 pub use read::snapshot_tables::{check_snapshot_tables, wrote_snapshot_table};
 pub use read::upgrades::Upgrades;
-pub use remote::access::Access;
+pub use remote::access::{Access, Place, Verb};
 pub(crate) use remote::edits::Edits;
 pub use remote::gather::stop;
 pub use sequence::SequenceBlocks;

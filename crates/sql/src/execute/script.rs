@@ -502,7 +502,7 @@ impl Run {
     /// With no step, it does the work that comes before the commit.
     async fn other_step(&self, script: &mut Progress, step: Option<&mut Step<'_>>) -> Flow<()> {
         self.script.times_rest.set(script.number + 1 < script.count);
-        if let Some(Step::Backfill(_) | Step::Expiry(_)) = step {
+        if let Some(Step::Backfill(_) | Step::Expiry(_) | Step::Clearing(_)) = step {
             self.txn.take_no_long_turn();
         }
         let Outcome { tag, columns, rows, .. } = match step {
@@ -517,6 +517,7 @@ impl Run {
                 self.audit.get_or_init(Box::default).is_backfill.set(true);
                 Box::pin(work.0.run(self, work.1.clone())).await?
             }
+            Some(Step::Clearing(work)) => Box::pin(work.run(self)).await?,
             Some(Step::Expiry(work)) => Box::pin(work.clone().run(self)).await?,
             None => {
                 Box::pin(self.finish_deferred()).await?;

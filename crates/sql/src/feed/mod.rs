@@ -33,6 +33,7 @@ pub(crate) use merge::invalidated;
 pub(crate) use outbox::Delivery;
 pub(crate) use outbox::{Operation, Written};
 pub use outbox::{snapshot_job, snapshot_position};
+pub(crate) use retention::trim_for_erasure;
 pub use retention::{FeedMetrics, retain_for_ever, trim_feed};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;

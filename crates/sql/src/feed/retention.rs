@@ -19,13 +19,16 @@ use super::outbox::Losses;
 use super::{Operation, lsn};
 use crate::access::DATABASE_ID;
 use crate::catalog::{Oid, Published, Schema};
+use crate::erasure::{POLL, Patience};
 use crate::expiry::tidy_permissions;
 use crate::session::{Slot, Slots};
-use crate::{Sessions, SqlEngine, error};
+use crate::{Sessions, Severity, SqlEngine, error};
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// While there is no slot. Such a round takes a snapshot, which holds up commits for an instant.
 const IDLE_PERIOD: Duration = Duration::from_secs(6);
+/// A partition spares what an unacknowledged addition may have overtaken, until its slots move on.
+const MOST_ROUNDS_FOR_ERASURE: u32 = 20;
 const PARTITIONS_AT_ONCE: usize = 64;
 
 /// Of the whole cluster, on the node that trims. Elsewhere they are zero.
@@ -60,13 +63,7 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
     let first = guard(|| engine.database(&client.catalog(), DATABASE_ID))??;
     let has_events = !first.schema.feed.history.is_empty();
     let slots = Slots::new(sessions, None);
-    let mut all = slots.list_settled().await?;
-    let mut spare = None;
-    if has_events && all.iter().all(|it| it.is_lost) {
-        // A slot that is made after the list is read again begins after this.
-        spare = Some(Operation::now(client).await?);
-        all = slots.list_settled().await?;
-    }
+    let (all, needless) = survey(client, &slots, has_events).await?;
     for slot in &all {
         let has_database = |schema: &Schema| {
             schema.is_newer(slot.database)
@@ -76,20 +73,17 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
             slots.swap(&slot.name, Some(slot), None).await?;
         }
     }
-    let mut valid = Vec::from_iter(all.iter().filter(|it| !it.is_lost));
-    valid.sort_by_key(|it| it.position);
-    let oldest = valid.iter().find_map(|it| it.position).map(lsn::time_of);
+    let valid = Vec::from_iter(all.iter().filter(|it| !it.is_lost));
+    let oldest = valid.iter().filter_map(|it| it.position).min().map(lsn::time_of);
     let lag = oldest.map_or(0, |it| (Context::default().clock() - it).max(0) as u64);
     let (lost_slots, lag) = (all.len() - valid.len(), Duration::from_micros(lag));
     engine.feed_metrics().set(FeedMetrics { slots: all.len(), lost_slots, lag });
 
-    // A slot that is being made has no position yet, and may need anything.
-    let needs = |slot: &Slot| slot.position.map(lsn::timestamp_before);
-    let Some(through) = valid.first().map_or(spare, |it| needs(it)) else { return Ok(()) };
-    let (trimmed, dropped) = trim(client, through).await;
+    let Some(through) = needless else { return Ok(()) };
+    let Trimmed { furthest, dropped, .. } = trim(client, through).await;
     for &slot in &valid {
         let Some(start) = needs(slot) else { continue };
-        let is_lost = Some(start) < trimmed
+        let is_lost = Some(start) < furthest
             || has_missed(client, slot, start, &dropped).await.is_ok_and(|it| it);
         if !is_lost {
             continue;
@@ -99,6 +93,69 @@ async fn retain(engine: &SqlEngine, client: &Client, sessions: &Rc<Sessions>) ->
         }
     }
     Ok(())
+}
+
+/// A slot that is being made has no position yet, and may need anything.
+fn needs(slot: &Slot) -> Option<Timestamp> {
+    slot.position.map(lsn::timestamp_before)
+}
+
+fn slowest(slots: &[Slot]) -> Option<&Slot> {
+    slots.iter().filter(|it| !it.is_lost).min_by_key(|it| it.position)
+}
+
+/// All the slots, and how far none of them needs the events.
+async fn survey(
+    client: &Client,
+    slots: &Slots<'_>,
+    has_events: bool,
+) -> Result<(Vec<Slot>, Option<Timestamp>)> {
+    let (mut all, mut spare) = (slots.list_settled().await?, None);
+    if has_events && slowest(&all).is_none() {
+        // A slot that is made after the list is read again begins after this.
+        spare = Some(Operation::now(client).await?);
+        all = slots.list_settled().await?;
+    }
+    let needless = slowest(&all).map_or(spare, needs);
+    Ok((all, needless))
+}
+
+/// Trims all that the slots have acknowledged by now. Returns what to say of the changes that are left.
+pub(crate) async fn trim_for_erasure(
+    client: &Client,
+    sessions: &Rc<Sessions>,
+) -> Result<Option<(Severity, SqlError)>> {
+    let (slots, patience) = (Slots::new(sessions, None), Patience::new());
+    let (mut goal, mut rounds) = (None, 0);
+    loop {
+        let Ok((all, Some(through))) = survey(client, &slots, true).await else {
+            patience.wait(client, "the positions of the replication slots are not known").await?;
+            continue;
+        };
+        let Some(least) = trim(client, through).await.least else {
+            patience.wait(client, "a partition cannot trim its change feed").await?;
+            continue;
+        };
+        rounds += 1;
+        if least < *goal.get_or_insert(through) && rounds < MOST_ROUNDS_FOR_ERASURE {
+            client.rest(POLL).await;
+            continue;
+        }
+        let since = lsn::time_of(lsn::position_after(least));
+        let seconds = (Context::default().clock() - since).max(0) / 1_000_000 + 1;
+        let message = format!("the change feed keeps the changes of the last {seconds} s");
+        return Ok(match slowest(&all) {
+            _ if Some(least) < goal => {
+                let message = format!("{message}, since later additions may depend on them");
+                Some((Severity::Warning, error!(WARNING, "{message}")))
+            }
+            Some(Slot { name, .. }) => {
+                let message = format!("{message}, for the replication slot \"{name}\"");
+                Some((Severity::Notice, error!(SUCCESSFUL_COMPLETION, "{message}")))
+            }
+            None => None,
+        });
+    }
 }
 
 /// Whether a table that has lost events was in one of a slot's publications at the time. A slot that
@@ -147,16 +204,21 @@ pub async fn trim_feed(client: &Client, position: Lsn) {
     trim(client, lsn::timestamp_before(position)).await;
 }
 
-/// Returns the furthest that any partition has trimmed all its events, and those of each table.
-async fn trim(
-    client: &Client,
-    through: Timestamp,
-) -> (Option<Timestamp>, BTreeMap<Oid, Timestamp>) {
+struct Trimmed {
+    /// How far every partition has trimmed, if all have answered.
+    least: Option<Timestamp>,
+    /// The furthest that any partition has trimmed all its events, and those of each table.
+    furthest: Option<Timestamp>,
+    dropped: BTreeMap<Oid, Timestamp>,
+}
+
+async fn trim(client: &Client, through: Timestamp) -> Trimmed {
     let trim = async |partition| -> Option<Losses> {
         Operation::TrimAndList(through).submit(client, partition).await.ok()?
     };
     let partitions = stream::iter(0..client.partition_count()).map(PartitionId);
     let answers: Vec<_> = partitions.map(trim).buffer_unordered(PARTITIONS_AT_ONCE).collect().await;
+    let least = answers.iter().map(|it| Some(it.as_ref()?.0)).min().flatten();
     let (mut trimmed, mut dropped) = (None, BTreeMap::new());
     for (whole, tables) in answers.into_iter().flatten() {
         trimmed = trimmed.max(Some(whole));
@@ -165,5 +227,5 @@ async fn trim(
             *furthest = through.max(*furthest);
         }
     }
-    (trimmed, dropped)
+    Trimmed { least, furthest: trimmed, dropped }
 }

@@ -1,9 +1,10 @@
 //! `CHECKPOINT`: every node rewrites what it stores, without deleted rows and under its newest key.
 //!
-//! The session polls every shard through three steps. If a node restarts or joins meanwhile, it begins again.
+//! The session first [deletes what nobody can read](crate::erasure). It then polls every shard through three
+//! steps. If a node restarts or joins meanwhile, those begin again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
@@ -13,12 +14,9 @@ use shardline_transaction::replication::{
 
 use super::Sessions;
 use super::registry::Request;
+use crate::erasure::{PATIENCE, POLL, delete_unreadable, held_up};
 use crate::execute::{Flow, Run};
 use crate::{Severity, bail, error};
-
-const POLL: Duration = Duration::from_millis(100);
-/// It gives up once it has been blocked for so long without a break.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Since cluster version 6.
 #[derive(Clone, Copy, Deserialize, Eq, PartialEq, Serialize)]
@@ -84,6 +82,7 @@ pub async fn checkpoint(run: &Run) -> Flow<()> {
             .with_hint("Commit, and then send CHECKPOINT by itself.");
         return Err(error.into());
     }
+    Box::pin(delete_unreadable(run)).await?;
     let sessions = run.sessions()?;
     let keys = loop {
         let (id, processes, keys) = (rand::random(), BTreeMap::new(), BTreeMap::new());
@@ -95,6 +94,15 @@ pub async fn checkpoint(run: &Run) -> Flow<()> {
             break order.keys;
         }
     };
+    for &node in keys.keys() {
+        let kept: Option<Vec<String>> = sessions.ask_node(node, &Request::KeptFiles).await;
+        let name = sessions.client.name_of(node);
+        for path in kept.into_iter().flatten() {
+            let warning = error!(WARNING, "{name} keeps {path}, which may still have erased rows")
+                .with_hint("Delete it once you are sure that you will not need it.");
+            run.notify(Severity::Warning, warning)?;
+        }
+    }
     let mut by_key = BTreeMap::<_, Vec<_>>::new();
     keys.into_iter().for_each(|(node, key)| by_key.entry(key).or_default().push(node));
     let describe = |(key, nodes): (&Option<String>, &Vec<NodeId>)| {
@@ -140,9 +148,7 @@ impl Order<'_> {
                     let error = error!(ADMIN_SHUTDOWN, "{message}");
                     return Err(error.with_hint("Send it again after the restart.").into());
                 }
-                Some(why) if unblocked_at.elapsed() > PATIENCE => {
-                    bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "CHECKPOINT could not finish: {why}")
-                }
+                Some(why) if unblocked_at.elapsed() > PATIENCE => return Err(held_up(why).into()),
                 Some(_) => {}
             }
             self.run.sleep(POLL).await?;
@@ -165,10 +171,10 @@ impl Order<'_> {
                 let earlier = self.processes.insert(node, report.incarnation);
                 (stage == Stage::Settle || earlier == Some(report.incarnation)).then_some(())?;
                 led.extend(report.partitions);
+                let locate = |why| format!("on {}, {why}", client.name_of(node));
                 steps.extend(report.steps.into_iter().map(|step| match step {
-                    ErasureStep::Failed(why) => {
-                        ErasureStep::Failed(format!("on {}, {why}", client.name_of(node)))
-                    }
+                    ErasureStep::Failed(why) => ErasureStep::Failed(locate(why)),
+                    ErasureStep::Blocked(why) => ErasureStep::Blocked(locate(why)),
                     step => step,
                 }));
             }

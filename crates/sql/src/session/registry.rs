@@ -125,6 +125,8 @@ pub(crate) enum Request {
     CountPassword(super::lockout::PasswordAttempt),
     /// Answered by the wrong passwords that still count. Since cluster version 6.
     PastFailures,
+    /// Answered by the files with rows that the node's last `CHECKPOINT` has left. Since cluster version 7.
+    KeptFiles,
 }
 
 impl Sessions {
@@ -187,6 +189,10 @@ impl Sessions {
     pub(crate) async fn current_catalog(&self) -> Result<Rc<Catalog>> {
         let catalog = self.client.fresh_catalog().await;
         catalog.map_err(|_| error!(SERIALIZATION_FAILURE, "could not check the role's rights"))
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
     }
 
     pub fn count(&self) -> usize {
@@ -383,6 +389,7 @@ impl Sessions {
             Request::Checkpoint(order, stage) => {
                 return job::encode(&self.take_checkpoint_step(order, stage));
             }
+            Request::KeptFiles => return job::encode(&self.client.files_kept_by_renewal()),
             Request::CountShards => return job::encode(&self.client.shard_count()),
             Request::Waits(most) => return job::encode(&self.own_waits(most)),
             Request::Identify(attempts) => return job::encode(&self.identify(&attempts)),

@@ -56,6 +56,7 @@ impl State {
             if !primary.may_run_jobs(replication) {
                 continue;
             }
+            primary.forget_ended_erasure(replication.now());
             primary.cancel_orphans(replication);
             primary.give_up_lost_files(replication);
             purges.extend(primary.advance_purges(replication));
@@ -229,7 +230,12 @@ impl Shared {
                         return Some(());
                     }
                     Some(Ok(_)) => unreachable!("each work has its own result"),
-                    Some(Err(error)) => break error,
+                    Some(Err(error)) => {
+                        let (primary, _) = state.primary_of_job(job)?;
+                        let cold = primary.cold.iter_mut().filter(|it| it.purges.has(job.space));
+                        cold.for_each(|it| it.purges.failure = Some(error.to_string()));
+                        break error;
+                    }
                     None => {}
                 }
             }

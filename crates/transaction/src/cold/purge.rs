@@ -10,7 +10,11 @@ use crate::participant::primary::Primary;
 use crate::split::copy::{is_engines, original_of};
 
 #[derive(Default)]
-pub(super) struct Purges(FxHashMap<Space, Purge>);
+pub(super) struct Purges {
+    by_space: FxHashMap<Space, Purge>,
+    /// Why a job has failed, if none of a purge has finished since.
+    pub failure: Option<String>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Purge {
@@ -25,14 +29,16 @@ fn is_cold(view: &View) -> bool {
 
 impl Purges {
     pub fn has(&self, space: Space) -> bool {
-        self.0.contains_key(&space)
+        self.by_space.contains_key(&space)
     }
 
     pub fn on_finished(&mut self, space: Space, job: JobId) {
-        if let Some(purge) = self.0.get_mut(&space).filter(|it| it.job == Some(job))
-            && std::mem::replace(&mut purge.is_flushed, true)
-        {
-            self.0.remove(&space);
+        let Some(purge) = self.by_space.get_mut(&space).filter(|it| it.job == Some(job)) else {
+            return;
+        };
+        self.failure = None;
+        if std::mem::replace(&mut purge.is_flushed, true) {
+            self.by_space.remove(&space);
         }
     }
 }
@@ -46,16 +52,32 @@ impl Primary {
             .filter(|&(space, view)| is_engines(original_of(space)) && is_cold(view));
         let purges = FxHashMap::from_iter(views.map(|(space, _)| (space, Purge::default())));
         if !purges.is_empty() {
-            self.cold.get_or_insert_default().purges = Purges(purges);
+            self.cold.get_or_insert_default().purges = Purges { by_space: purges, failure: None };
         }
     }
 
     pub fn is_purging(&self) -> bool {
-        self.cold.as_ref().is_some_and(|it| !it.purges.0.is_empty())
+        self.cold.as_ref().is_some_and(|it| !it.purges.by_space.is_empty())
+    }
+
+    pub fn end_purges(&mut self) {
+        self.cold.iter_mut().for_each(|it| it.purges = Purges::default());
+    }
+
+    /// What may keep them from ever ending.
+    pub fn obstacle_to_purges(&self, replication: &Replication) -> Option<String> {
+        if !replication.has_cold_rows() {
+            Some("has files, but its node runs without cold rows".into())
+        } else if self.is_purge_locked_out(replication) {
+            Some("has cold rows that a transaction keeps locked".into())
+        } else {
+            let failure = self.cold.as_ref()?.purges.failure.as_ref()?;
+            Some(format!("could not write its cold rows: {failure}"))
+        }
     }
 
     /// Whether a purge's flush waits for a lock on a range, which an idle transaction may keep for ever.
-    pub fn is_purge_locked_out(&self, replication: &Replication) -> bool {
+    fn is_purge_locked_out(&self, replication: &Replication) -> bool {
         self.next_purge().is_some_and(|(space, purge)| {
             let view = self.rows(replication).view(space);
             !purge.is_flushed
@@ -66,7 +88,7 @@ impl Primary {
 
     /// One space at a time, so that its merge needs the least room on the disk.
     fn next_purge(&self) -> Option<(Space, Purge)> {
-        let (&space, &purge) = self.cold.as_ref()?.purges.0.iter().min_by_key(|it| it.0)?;
+        let (&space, &purge) = self.cold.as_ref()?.purges.by_space.iter().min_by_key(|it| it.0)?;
         Some((space, purge))
     }
 
@@ -87,7 +109,7 @@ impl Primary {
             self.candidate(space, view, self.is_mapped(replication)).is_ready().then_some(())?;
             Some((false, Some(self.begin_job(replication, space, None))))
         };
-        let purges = &mut self.cold.as_mut()?.purges.0;
+        let purges = &mut self.cold.as_mut()?.purges.by_space;
         purges.remove(&space);
         let (is_flushed, job) = next?;
         purges.insert(space, Purge { is_flushed, job: job.as_ref().map(|it| it.id) });

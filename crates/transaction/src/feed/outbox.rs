@@ -83,7 +83,7 @@ pub(super) fn trimmed_in(rows: &Rows) -> Timestamp {
     Timestamp::stored_in(rows, TRIMMED).unwrap_or_default()
 }
 
-/// Spares the commits that later ones may have overtaken, since their values depend on them.
+/// Spares the commits that later additions may have overtaken, since their values depend on them.
 fn trimmable(rows: &Rows, delivered: Timestamp) -> Timestamp {
     let (mut through, mut last) = (delivered, Timestamp(u64::MAX));
     for (timestamp, _, commit) in commits_from(rows, &commit_key(delivered, u128::MAX)) {
@@ -92,7 +92,9 @@ fn trimmable(rows: &Rows, delivered: Timestamp) -> Timestamp {
         } else if commit.resolved >= delivered {
             last = last.min(commit.applied_at);
         }
-        through = through.min(commit.resolved);
+        if !commit.additions.is_empty() {
+            through = through.min(commit.resolved);
+        }
     }
     through
 }
@@ -328,6 +330,14 @@ impl Primary {
 
     fn droppable_bytes(&self, replication: &Replication) -> usize {
         self.outbox_bytes(replication).saturating_sub(self.outbox.shared_bytes)
+    }
+
+    pub fn trimmed_through(&self, replication: &Replication) -> Timestamp {
+        trimmed_in(self.rows(replication))
+    }
+
+    pub fn has_events_through(&self, replication: &Replication, through: Timestamp) -> bool {
+        oldest_in(self.rows(replication)).is_some_and(|oldest| oldest <= through)
     }
 
     /// Deletes some of the trimmed commits.

@@ -14,7 +14,7 @@ use std::rc::Weak;
 use std::task::Waker;
 
 use shardline_replication::{
-    Address, Barrier, ByPartition, EpochNumber, Lsn, Orders, PartitionId, Replication, Time,
+    Address, Barrier, ByPartition, EpochNumber, Lsn, PartitionId, Replication, Time,
 };
 use shardline_store::{Batch, Rows, Space};
 
@@ -36,7 +36,7 @@ use crate::coordinator::decision::Decisions;
 use crate::coordinator::replies::Slots;
 use crate::coordinator::request::Answer;
 use crate::counter::owner::Counters;
-use crate::erasure::Settling;
+use crate::erasure::Erasure;
 use crate::feed::Timestamp;
 use crate::feed::clock::Clock;
 use crate::feed::outbox::Outbox;
@@ -105,7 +105,7 @@ pub(crate) struct Primary {
     pub tail: Weak<Tail>,
     /// None while all its rows have been in memory.
     pub cold: Option<Box<ColdRows>>,
-    pub erasure: Option<Box<Orders<Option<Settling>>>>,
+    pub erasure: Option<Box<Erasure>>,
     pub waiting_move: Option<WaitingMove>,
     /// Whether any branch may be logged for a move.
     pub(super) has_carried: bool,

@@ -22,16 +22,10 @@ pub const CLASS_DEFAULTS: &str =
 pub const ATTRIBUTE_DEFAULTS: &str = "attstattarget=-1 attcacheoff=-1 attislocal=t";
 pub const INDEX_DEFAULTS: &str = "indisready=t indislive=t";
 
-/// Clients expect a table's columns to be numbered without gaps, dropped ones included. The hidden
-/// ones get no number.
-fn is_numbered(column: &Attribute) -> bool {
-    matches!(column.presence, Presence::Visible | Presence::Dropped)
-}
-
 /// `attnum`, for the column at a position.
 pub fn column_number(schema: &Schema, relation: Oid, position: usize) -> usize {
     match schema.tables.get(&relation) {
-        Some(table) => table.columns[..=position].iter().filter(|it| is_numbered(it)).count(),
+        Some(table) => table.columns[..=position].iter().filter(|it| it.is_numbered()).count(),
         None => position + 1,
     }
 }
@@ -40,14 +34,14 @@ pub fn column_number(schema: &Schema, relation: Oid, position: usize) -> usize {
 pub fn column_at(schema: &Schema, relation: Oid, number: i64) -> Option<usize> {
     let before = usize::try_from(number - 1).ok()?;
     let Some(table) = schema.tables.get(&relation) else { return Some(before) };
-    (0..table.columns.len()).filter(|&at| is_numbered(&table.columns[at])).nth(before)
+    (0..table.columns.len()).filter(|&at| table.columns[at].is_numbered()).nth(before)
 }
 
 /// The columns of any relation, by their numbers.
 pub fn columns_of(schema: &Schema, relation: Oid) -> Vec<Cow<'_, Attribute>> {
     let plain = |name: &str, ty| Cow::Owned(Attribute::new(name, ty));
     if let Some(table) = schema.tables.get(&relation) {
-        table.columns.iter().filter(|it| is_numbered(it)).map(Cow::Borrowed).collect()
+        table.columns.iter().filter(|it| it.is_numbered()).map(Cow::Borrowed).collect()
     } else if let Some(view) = schema.views.get(&relation) {
         view.columns.iter().map(|it| plain(&it.name, it.ty)).collect()
     } else if schema.sequences.contains_key(&relation) {

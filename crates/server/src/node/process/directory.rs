@@ -16,6 +16,8 @@ use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use shardline_replication::NodeId;
 
+use super::row_files::BEFORE_RESTORE;
+
 pub const LOG: &str = "log";
 /// A restored log, which is to take the place of that one.
 pub const NEXT_LOG: &str = "log-next";
@@ -95,7 +97,7 @@ impl Directory {
         if self.log().exists() {
             let kept =
                 Some(self.path.join(LEAVING)).filter(|it| it.exists()).map(|it| it.join(LOG));
-            let names = (1..).map(|it| self.path.join(format!("log-before-restore-{it}")));
+            let names = (1..).map(|it| self.path.join(format!("{BEFORE_RESTORE}{it}")));
             let mut names = kept.into_iter().chain(names);
             rename_durably(&self.log(), &names.find(|it| !it.exists()).expect("they never end"))?;
         }

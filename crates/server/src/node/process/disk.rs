@@ -227,7 +227,7 @@ fn write_groups(
         if let Some(keep) = latest_first.find_map(|(write, later)| Some(write.keep? + later)) {
             log.files.trim(keep);
         }
-        renewer.advance(&mut log, queue, last);
+        renewer.advance(&mut log, directory, queue, last);
         let bytes = group.iter().map(|write| write.bytes.len() as u64).sum();
         progress.syncs.fetch_add(1, Ordering::Relaxed);
         progress.sync_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);

@@ -25,6 +25,7 @@ mod renewal;
 mod replay;
 mod replay_watch;
 pub mod restoring;
+mod row_files;
 mod set_aside;
 mod setup;
 pub mod standby;

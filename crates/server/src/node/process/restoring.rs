@@ -24,11 +24,11 @@ use shardline_store::{File, Rows, clock_header};
 use super::Storage;
 use super::cold_files::IdleFiles;
 use super::directory::{LOG, NEXT_LOG, rename_durably};
+use super::row_files::RESTORING;
 use super::standby::Store;
 use crate::certs::NodeCredentials;
 use crate::http::admin::MAX_PARTITIONS;
 
-const DRAFT: &str = "log-restoring";
 /// Followed by the id of the cluster that it is for.
 const READY: &str = "log-restored-";
 pub const WRITES_AN_FSYNC: usize = 8;
@@ -100,7 +100,7 @@ impl Restorer {
             _ = fs::write("/proc/self/comm", "shardline");
         }
         // A crash may have left it.
-        _ = fs::remove_dir_all(site.directory.join(DRAFT));
+        _ = fs::remove_dir_all(site.directory.join(RESTORING));
         Restorer { site, job: Mutex::new(None) }
     }
 
@@ -122,7 +122,7 @@ impl Restorer {
             let (progress, failure) = &*shared;
             let written = catch_unwind(AssertUnwindSafe(|| site.write_log(plan, progress)));
             if let Err(error) = written.unwrap_or_else(|_| Err(anyhow!("it failed on a bug"))) {
-                _ = fs::remove_dir_all(site.directory.join(DRAFT));
+                _ = fs::remove_dir_all(site.directory.join(RESTORING));
                 _ = failure.set(format!("{error:#}"));
             }
         })?;
@@ -190,7 +190,7 @@ impl Site {
             ensure!(archive.founded_with() == plan.founded_with, "the plan has no such partitions");
             Index::read(&archive).await
         })?;
-        let (genesis, draft) = (plan.genesis(), self.directory.join(DRAFT));
+        let (genesis, draft) = (plan.genesis(), self.directory.join(RESTORING));
         let version = index.version_at(plan.point.clock);
         let log = Mutex::new(self.storage.open(&draft)?);
         let (point, memory_limit) = (plan.point, self.memory_limit);

@@ -1,9 +1,11 @@
-//! Deletes damaged logs once no partition can need them, if they take a good part of the disk's room.
+//! Deletes damaged logs once no partition can need them, if they take a good part of the disk's room
+//! or a `CHECKPOINT` comes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shardline_replication::timeouts::FAILOVER;
 use tokio::task::spawn_blocking;
@@ -13,6 +15,8 @@ use super::Server;
 
 /// An earlier one may be all that is left of another cluster, so only an operator deletes it.
 pub static BY_THIS_START: OnceLock<PathBuf> = OnceLock::new();
+/// Whether every partition has gone on from that one.
+static IS_OUTLIVED: AtomicBool = AtomicBool::new(false);
 
 /// Takes each log with its size, and watches them until all have gone. An operator may move any away.
 pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)>) {
@@ -26,7 +30,9 @@ pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)
         if logs.is_empty() {
             return;
         }
-        let is_needless = large.is_some() && server.shard.node().has_outlived_earlier_logs();
+        let is_outlived = own.is_some() && server.shard.node().has_outlived_earlier_logs();
+        IS_OUTLIVED.store(is_outlived, Relaxed);
+        let is_needless = large.is_some() && is_outlived;
         let needless = own.take_if(|_| is_needless);
         if is_needless {
             disk.reclaimable.set(0);
@@ -39,6 +45,11 @@ pub async fn free_when_needless(server: Rc<Server>, mut logs: Vec<(PathBuf, u64)
         logs = spawn_blocking(review).await.expect("a panic aborts");
         tokio::time::sleep(FAILOVER).await;
     }
+}
+
+pub fn delete_needless() {
+    let needless = BY_THIS_START.get().filter(|it| IS_OUTLIVED.load(Relaxed) && it.exists());
+    needless.into_iter().for_each(|path| delete(path));
 }
 
 fn delete(path: &Path) {

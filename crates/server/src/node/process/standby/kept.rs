@@ -14,10 +14,9 @@ use shardline_replication::ClusterId;
 
 use super::Store;
 use crate::node::process::directory::{LEAVING, LOG, NEXT_LOG, rename_durably, write_durably};
+use crate::node::process::row_files::STANDBY_COPY;
 use crate::node::restoring::Plan;
 
-/// Followed by the copy's id.
-const KEPT: &str = "standby-copy-";
 const SUMMARY: &str = "summary.json";
 
 /// It can be promoted to any instant from `applied` to `fetched`.
@@ -54,7 +53,7 @@ impl KeptCopies {
         let paths = Vec::from_iter(fs::read_dir(directory)?.flatten().map(|it| it.path()));
         let is_copy = |path: &&PathBuf| {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            name == LEAVING || name.starts_with(KEPT)
+            name == LEAVING || name.starts_with(STANDBY_COPY)
         };
         for path in paths.iter().filter(is_copy) {
             match summary_in(path) {
@@ -70,7 +69,7 @@ impl KeptCopies {
     }
 
     fn path_of(&self, standby: ClusterId) -> PathBuf {
-        self.directory.join(format!("{KEPT}{standby}"))
+        self.directory.join(format!("{STANDBY_COPY}{standby}"))
     }
 
     /// A reload may have changed the nodes or the archive since.

@@ -25,4 +25,4 @@ A policy's text also gained a pair of brackets in each round of `pg_dump`.
 
 ## Cost
 Such an expression is bound two to six times as it is printed. A policy that comes back within a subquery cannot route by its key.
-A backup that 0.6 has taken has the wrong text, and nothing in it shows that. Views and routines' bodies are not compared: 46 forms under 14 migrations came back right.
+A backup that 0.6 has taken has the wrong text in the first two cases, and nothing in it shows that. In the third its text is right, and a restore now accepts it. Views and routines' bodies are not compared: 46 forms under 14 migrations came back right.

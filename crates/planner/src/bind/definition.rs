@@ -212,6 +212,25 @@ impl<'a> Binder<'a> {
         Some(usize::try_from(location).ok().and_then(|offset| definition.bindings.get(&offset)))
     }
 
+    /// The table that an expression is over, if a column at `location` has it and its namespace for a
+    /// qualifier. A backup of release 0.6 has that even where an item of a policy's subquery hides it.
+    pub(super) fn own_table_named(&self, parts: &[&str], location: i32) -> Option<Oid> {
+        let schema = &self.database.schema;
+        (parts.len() == 2 && self.levels.len() > 1).then_some(())?;
+        match (&self.naming, self.recall(location).flatten()) {
+            (_, Some(&Binding::Column(table, _))) => Some(table),
+            // No new text is printed so.
+            (Naming::Recording(recorder), _)
+                if schema.is_restoring && self.references.is_none() =>
+            {
+                schema
+                    .find_relation(QualifiedName::new(parts).ok()?)
+                    .filter(|&it| recorder.row == Some(it))
+            }
+            _ => None,
+        }
+    }
+
     /// Release 0.2 took `namespace.table.column` for the nearest item of that name, which is `found`.
     /// Namespaces may have been renamed since, so only the definition's own words can show the mistake.
     pub(super) fn check_replayed_qualifier(

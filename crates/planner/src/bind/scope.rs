@@ -339,7 +339,10 @@ impl Binder<'_> {
         let Some((&name, table)) = parts.split_last() else {
             bail!(SYNTAX_ERROR, "a name is missing")
         };
-        let item = self.item_named(table, reference.location)?;
+        let item = match (table, self.own_table_named(table, reference.location)) {
+            (&[_, name], relation @ Some(_)) => Some((0, Qualifier { name, relation })),
+            _ => self.item_named(table, reference.location)?,
+        };
         let variable = match self.composite_variable(&parts) {
             // A column of the name that has been blanked out would have come first.
             _ if item.is_some() && self.is_replaying() && super::field_probe::is_blank(name) => {

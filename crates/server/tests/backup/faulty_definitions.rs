@@ -99,6 +99,28 @@ fn a_call_that_an_overload_has_made_ambiguous_is_restored_from_an_older_backup()
 }
 
 #[test]
+fn a_policy_whose_subquery_hides_its_table_is_restored_from_an_older_backup() {
+    let [source, first, second] = [small(), small(), small()];
+    let setup = "CREATE ROLE app;  CREATE TABLE cards AS SELECT generate_series(1, 3) id;
+        CREATE TABLE blocked AS SELECT 2 number, 2 id;  GRANT SELECT ON cards, blocked TO app;
+        ALTER TABLE cards ENABLE ROW LEVEL SECURITY;  CREATE POLICY own ON cards USING (id = 0)";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    spoil(
+        &dir,
+        "(id = 0)",
+        "(NOT EXISTS (SELECT FROM public.blocked cards WHERE number = public.cards.id))",
+    );
+    succeed(&mut restore(&first, &dir));
+    succeed(&mut backup(&first, &first.dir().join("backup")));
+    succeed(&mut restore(&second, &first.dir().join("backup")));
+    for cluster in [&first, &second] {
+        assert_eq!(ask_as(cluster, "app", "SELECT sum(id) FROM cards"), "4");
+    }
+}
+
+#[test]
 fn a_table_that_lacks_a_guard_stays_closed() {
     let setup = "CREATE ROLE app;
         CREATE TABLE cards AS SELECT 1 id;  ALTER TABLE cards ENABLE ROW LEVEL SECURITY;

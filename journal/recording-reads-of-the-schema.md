@@ -51,7 +51,19 @@ bytes, under a ceiling of 940. A shard compares two schemas once, for all its op
 The new definers are announced only by nodes of 0.7. While a cluster has both releases, a change through an old node is noticed at a
 block's next statement, but by its commit or by a one-shot only as far as 0.6 would have.
 
+## Races
+
+`schema_races` ran 6,600 races, of which the last 5,000 were on the final code. Each had a serial order. Of those 5,000, PostgreSQL
+confirmed 4,974, and in 3,952 of these several transactions had committed. The other 26 differ from PostgreSQL even with no race, mostly by an error's
+code or by `0A000`, so Shardline itself confirmed their order. Every tenth catalog was backed up and restored.
+
+The code of 0.6 failed 3 of 360 races, and none of the 60 that CI runs. So the known forms are in `serial_order.rs`, and a change of
+this code deserves a long run.
+
 ## Left as it was
+
+`ALTER SEQUENCE` neither waits for a block that has drawn from the sequence nor fails it. Two schemas do not show whether it or a `setval`
+has come between them.
 
 An error that something is missing is still matched to the catalog by the words of its message (`bearers_in`), and a one-shot then
 relies on `Anything`. That errs only towards a needless abort.

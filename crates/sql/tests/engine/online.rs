@@ -126,6 +126,17 @@ fn a_constraint_is_validated_in_batches_and_no_row_slips_past() {
 }
 
 #[test]
+fn the_end_of_a_build_fails_no_block_that_uses_its_table() {
+    let node = TestNode::start(PARTITIONS);
+    node.run("CREATE TABLE t (id int PRIMARY KEY, v int)");
+    let backfill = begin(&node, "CREATE INDEX CONCURRENTLY i ON t (v)");
+    let mut block = open(&node, "SELECT FROM t WHERE id = 1");
+    assert_eq!(finish(&node, backfill, || ()), None);
+    assert_eq!(node.wait(node.step(&mut block, "INSERT INTO t VALUES (1, 1)")).error, None);
+    node.wait(block.commit()).unwrap();
+}
+
+#[test]
 fn a_failed_index_is_dropped_without_waiting_for_those_who_use_its_table() {
     let node = TestNode::start(PARTITIONS);
     node.run(

@@ -63,6 +63,13 @@ impl Clock {
     }
 }
 
+/// The node pairs it with its turn's start. It errs only on the early side, since a timestamp that is ahead of
+/// the time of day leaves its commit out of an instant that it came before.
+fn time_of_day_at(instant: Instant) -> u64 {
+    let now = shardline_sql::feed_clock();
+    now.saturating_sub(instant.elapsed().as_micros() as u64 + 1)
+}
+
 pub struct Driver {
     pub node: Node,
     clock: Clock,
@@ -167,12 +174,12 @@ impl Driver {
                 host.start_file_work(work);
             }
             if instant >= next_maintenance {
+                node.set_wall_clock(time_of_day_at(instant));
                 let elapsed = instant - next_maintenance + peers::MAINTENANCE_INTERVAL;
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
                 host.maintain(instant, starvation.check(node, elapsed));
                 polling.check(elapsed, ThreadTimes::read);
                 port.report();
-                node.set_wall_clock(shardline_sql::feed_clock());
             }
 
             let pause: Duration = (next_turn - now).min(next_maintenance - instant);
@@ -292,5 +299,17 @@ impl Endpoint for Driver {
 
     fn on_vacant_address(&self, node: NodeId) {
         self.node.on_vacant_address(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_turn_does_not_put_the_time_of_day_ahead() {
+        let (instant, by_then) = (Instant::now(), shardline_sql::feed_clock());
+        std::thread::sleep(Duration::from_millis(50));
+        assert!(time_of_day_at(instant) <= by_then);
     }
 }

@@ -64,6 +64,11 @@ impl Api {
         self.get(address, admin::STATUS).map(StatusReply::into_status)
     }
 
+    /// It is also while the node replays its log.
+    pub fn is_alive(&self, address: &str) -> bool {
+        accepted(self.authorize(self.agent.get(self.url(address, "/healthz"))).call()).is_ok()
+    }
+
     pub fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T> {
         let request = self.authorize(self.agent.get(self.url(address, path)));
         let json = accepted(request.call())?.with_config().limit(256 << 20).read_to_vec()?;

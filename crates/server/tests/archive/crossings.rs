@@ -179,3 +179,45 @@ fn no_node_is_given_a_decision_that_the_first_does_not_take() {
     standby.run(&["promote"]);
     assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
 }
+
+/// A named pipe stands for a mount that hangs, which reports no error.
+#[test]
+fn a_promotion_gives_up_on_a_silent_store_when_too_few_nodes_have_crossed() {
+    let (source, standby) = with_cards(3);
+    (0..2).for_each(|node| standby.kill(node));
+    super::stop_archiving(&source, 1);
+    run(&source, "DELETE FROM cards WHERE id > 400");
+    sleep(Duration::from_secs(2));
+    succeed(&mut super::archive(&source));
+    eventually("one has crossed", || standby.messages(2).matches("standing by").count() == 2);
+    source.run(&["stop"]);
+    let [pipe, label] = ["pipe", "label"].map(|it| super::place(&source).join(it));
+    succeed(std::process::Command::new("mkfifo").arg(&pipe));
+    std::fs::rename(pipe, label).unwrap();
+    (0..2).for_each(|node| standby.restart(node));
+    let said = standby.run(&["promote", "--timeout", "90"]);
+    assert!(said.contains("may have later commits"), "{said}");
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "500");
+}
+
+#[test]
+fn a_promotion_names_a_node_that_dies_as_it_restarts_on_a_copy_that_needs_it() {
+    let ((bucket, standby), mirror) = (at_a_gap(), Bucket::start());
+    mirror.mirror(&bucket, "bases", Some(Fault::Refuse(503)));
+    (0..2).for_each(|node| super::stragglers::start(&mirror, &standby, node));
+    let began = std::time::Instant::now();
+    let said = std::thread::scope(|scope| {
+        let mut command = standby.command(&["promote", "--without", "2", "--timeout", "120"]);
+        let command = scope.spawn(move || crate::harness::fail(&mut command));
+        // It will restart into a directory that it cannot claim.
+        std::fs::write(standby.node_dir(1).join("name"), other_name()).unwrap();
+        mirror.mirror(&bucket, "", None);
+        command.join().unwrap()
+    });
+    assert!(said.contains("name it with --without"), "{said}");
+    assert!(began.elapsed() < Duration::from_secs(120), "it waited until its timeout");
+}
+
+fn other_name() -> String {
+    format!("other\n{}\n", shardline_replication::NodeId::named("other"))
+}

@@ -15,7 +15,7 @@ use super::survey::Survey;
 use super::target::Target;
 use crate::http::client::for_all;
 use crate::http::standby::{STANDBY, StandbyOrder};
-use crate::node::standby::{KeptCopy, Report};
+use crate::node::standby::{KeptCopy, Report, TOO_FAR_AHEAD, Task};
 
 /// A node cannot cross a gap if so many of its loads fail.
 const CROSSINGS: u32 = 4;
@@ -23,6 +23,11 @@ const CROSSINGS: u32 = 4;
 const INABILITY: Duration = Duration::from_secs(10);
 /// Once enough nodes have crossed, the others are waited for so long, to spare them a rebuild.
 const STRAGGLING: Duration = Duration::from_secs(10);
+
+/// A node that restarts opens its port within so long, if only to say that it replays its log.
+const RESTART: Duration = Duration::from_secs(15);
+/// A request that hangs reports no error. One reading has several listings in turn, which count no bytes.
+const SILENCE: Duration = PATIENCE.saturating_mul(2);
 
 /// What the nodes of a standby said at about one moment.
 pub struct View<'a> {
@@ -93,6 +98,11 @@ impl View<'_> {
         following.max_by_key(|it| it.fetched.clock).map(|it| it.standby)
     }
 
+    /// Whether a node's process runs, though it may be too busy to report.
+    fn is_running(&self, name: &str) -> bool {
+        self.survey.address_of(name).is_some_and(|it| self.target.api.is_alive(it))
+    }
+
     fn names_where(&self, holds: impl Fn(&Report) -> bool) -> impl Iterator<Item = &String> {
         self.roles.reports().filter(move |it| holds(it.1)).map(|it| it.0)
     }
@@ -116,8 +126,11 @@ pub struct Crossing {
     failed_before: BTreeMap<String, u32>,
     /// The nodes that say that they cannot load, each with when to believe it.
     unable: BTreeMap<String, Deadline>,
-    /// The nodes that were about to restart when they last answered, with the copy for that.
-    restarting: BTreeMap<String, ClusterId>,
+    /// The nodes that were about to restart when they last answered, with the copy for that, and when to take
+    /// them for dead.
+    restarting: BTreeMap<String, (ClusterId, Deadline)>,
+    /// A count that changes whenever the store answers some node, and when to give up if it does not.
+    heard: Option<(u64, Deadline)>,
     /// The copies that turned out to have no instant as late as another's.
     given_up: BTreeSet<ClusterId>,
 }
@@ -141,6 +154,16 @@ impl Crossing {
         answering.map(|it| it.0).chain(self.restarting.keys())
     }
 
+    fn is_store_heard(&mut self, view: &View) -> bool {
+        // One that has no room to fetch asks nothing of the store.
+        let reports = || view.roles.reports().map(|it| it.1);
+        let waits = |it: &Report| it.errors.get(&Task::Fetch).is_some_and(|it| it == TOO_FAR_AHEAD);
+        let following = reports().filter(|it| is_following(it));
+        let count = following.map(|it| it.received + it.readings).sum();
+        self.heard.take_if(|it| it.0 != count || reports().any(waits));
+        !self.heard.get_or_insert_with(|| (count, Deadline::after(SILENCE))).1.has_passed()
+    }
+
     fn prospect(&mut self, view: &View) -> Prospect {
         for (name, report) in view.roles.reports() {
             self.failed_before.entry(name.clone()).or_insert(report.failed_crossings);
@@ -149,10 +172,19 @@ impl Crossing {
                 false => _ = self.unable.remove(name),
             }
             match report.loading.filter(|_| report.is_switching) {
-                Some((standby, _)) => self.restarting.insert(name.clone(), standby),
+                Some((copy, _)) => {
+                    self.restarting.insert(name.clone(), (copy, Deadline::after(RESTART)))
+                }
                 None => self.restarting.remove(name),
             };
         }
+        self.restarting.retain(|name, (_, deadline)| {
+            if view.is_running(name) {
+                *deadline = Deadline::after(RESTART);
+            }
+            !deadline.has_passed()
+        });
+        let is_store_heard = self.is_store_heard(view);
         let reports = || view.roles.reports().map(|it| it.1);
         let Some(any) = reports().next().map(|it| it.standby) else {
             return if self.restarting.is_empty() { Prospect::None } else { Prospect::Loading };
@@ -167,12 +199,14 @@ impl Crossing {
             return Prospect::Following(copy);
         }
         // Those that have loaded need the store no more.
-        let has_loaded = |&copy: &ClusterId| {
-            let restarting = self.restarting.iter().filter(|it| *it.1 == copy).map(|it| it.0);
+        let has_loaded = |&(copy, _): &(ClusterId, Deadline)| {
+            let restarting = self.restarting.iter().filter(|it| it.1.0 == copy).map(|it| it.0);
             view.is_whole(any, view.names_where(|it| it.standby == copy).chain(restarting))
         };
-        let has_store = reports()
-            .any(|it| it.beyond_gap.is_some() || leading.is_some_and(|copy| copy != it.standby));
+        let leading_if_heard = leading.filter(|_| is_store_heard);
+        let has_store = reports().any(|it| {
+            it.beyond_gap.is_some() || leading_if_heard.is_some_and(|copy| copy != it.standby)
+        });
         match has_store && view.is_whole(leading.unwrap_or(any), self.hopefuls(view))
             || self.restarting.values().any(has_loaded)
         {

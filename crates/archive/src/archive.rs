@@ -136,6 +136,32 @@ impl Archive {
         self.label.founded_with
     }
 
+    /// The nodes hold the key in memory, and would go on writing what nobody can read once it is destroyed.
+    pub(crate) fn check_key_is_in(&self, source: &Source) -> Result<()> {
+        let (Some(key), Some(keys)) = (&self.key, source.keys()?) else { return Ok(()) };
+        ensure!(
+            keys.iter().any(|it| it.id() == key.id()),
+            "the key file no longer lists the key {}, without which {} cannot be restored. Put it \
+             back, or stop the archive and begin one in a new place",
+            key.id(),
+            self.place
+        );
+        Ok(())
+    }
+
+    /// For an operator who begins to archive, and so expects the file's first key to be used.
+    pub fn check_key_is_first_in(&self, source: &Source) -> Result<()> {
+        let (Some(key), Some(keys)) = (&self.key, source.keys()?) else { return Ok(()) };
+        ensure!(
+            keys.first().id() == key.id(),
+            "{} is under the key {} for life, which is not the first in the key file. To use the \
+             first, give a new place. To go on with the old key, give a file that lists it first",
+            self.place,
+            key.id()
+        );
+        Ok(())
+    }
+
     /// Writes would succeed in a directory that has been emptied, or is no longer mounted.
     pub(crate) async fn check_presence(&self) -> Result<()> {
         self.require_id(read_label(&self.client, &self.place, self.patience).await?.id)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId, RecordId};
@@ -13,6 +14,7 @@ use crate::format::manifest::{Annex, Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS, Segment};
 use crate::format::{FLOORS, number_in};
 use crate::lineage::{Lineage, closed_by_peers, without_strays};
+use crate::rivals::RIVALS;
 use crate::timeline::{LOGICAL_BITS, PRECISION, Timeline};
 use crate::{Archive, Lost, Moment};
 
@@ -149,7 +151,9 @@ impl Index {
                 Err(flaw) => missing.push((volume, flaw)),
             }
         }
-        index.floor = archive.list(FLOORS, number_in).await?.into_iter().max().unwrap_or(0);
+        let (floors, rival) =
+            try_join(archive.list(FLOORS, number_in), archive.first_rival()).await?;
+        index.floor = floors.into_iter().max().unwrap_or(0);
         for (volume, flaw) in missing {
             let names = archive.list(&segment::folder(volume), |it| Some(it.to_owned())).await?;
             match index.are_below_floor(archive, &names).await? {
@@ -164,7 +168,16 @@ impl Index {
             index.flaws.push(format!(
                 "{place} has two histories after {time}, from copies of the same disks"
             ));
+        } else if let Some(clock) = rival {
+            let time = Timeline::of(archive, &index).time_at(clock).await;
+            let place = &archive.place;
+            index.flaws.push(format!(
+                "{place} may have a test cluster's commits after {time}, since a copy of the same \
+                 disks has been shut out of it. If that copy is not the real cluster, stop it and \
+                 delete {place}/{RIVALS}"
+            ));
         }
+        index.fork = index.fork.into_iter().chain(rival).min();
         Ok(index)
     }
 

@@ -22,7 +22,9 @@ mod place;
 mod promotion;
 mod prune;
 mod reading;
+mod rivals;
 mod ship;
+mod staging;
 mod timeline;
 
 use std::panic::AssertUnwindSafe;

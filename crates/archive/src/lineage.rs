@@ -4,7 +4,7 @@
 //! cut. Only the archive can show that the original went on.
 //!
 //! - In one partition, the two logs contradict each other: see [`fork`]. A shipper stores nothing that
-//!   contradicts what it found there, and a reader goes no further than a contradiction.
+//!   contradicts what it found there, and a reader goes no further than a contradiction. See also `rivals`.
 //! - A partition that the original had not shipped past the snapshot shows nothing. So a volume counts
 //!   only once its own cluster has been heard from in every partition: see [`without_strays`].
 //! - A clone that has dropped its first records contradicts nothing, and looks like the far side of a gap.
@@ -47,7 +47,11 @@ impl Lineage {
     }
 
     pub fn admits(&self, partition: PartitionId, more: &Landmarks) -> bool {
-        self.0.get(&partition).is_none_or(|known| fork([&known[..], &more.0].concat()).is_none())
+        self.fork_with(partition, more).is_none()
+    }
+
+    pub fn fork_with(&self, partition: PartitionId, more: &Landmarks) -> Option<u64> {
+        fork([&self.0.get(&partition)?[..], &more.0].concat())
     }
 
     /// If they are of two histories, a clock up to which those are the same.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use shardline_replication::{PartitionId, restored_runs};
@@ -23,6 +23,19 @@ const SEGMENTS_AT_ONCE: usize = 8;
 const FILES_AT_ONCE: usize = 2;
 /// A piece of a base counts for as much progress as so many of a partition's parts.
 const PIECE_STEPS: u64 = 100;
+/// Each new try after [`NoRoom`] holds so many times fewer partitions at once.
+const NARROWING: usize = 8;
+
+#[derive(Debug)]
+struct NoRoom;
+
+impl std::fmt::Display for NoRoom {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the rows would not fit within the memory limit")
+    }
+}
+
+impl std::error::Error for NoRoom {}
 
 #[derive(Default)]
 pub struct Progress {
@@ -132,18 +145,47 @@ fn length((_, span): &(u64, Span)) -> u64 {
 
 impl Reading<'_> {
     /// Gives each partition's rows to `take`, on one of so many threads.
+    ///
+    /// The bases may have far more rows than are left at the instant. So if they do not fit together, it
+    /// reads fewer at a time.
     pub fn run(
         &self,
-        (source, index): (&Source, &Index),
+        from: (&Source, &Index),
         partitions: &[PartitionId],
         threads: usize,
         take: impl Fn(PartitionId, Rows) -> Result<()> + Sync,
     ) -> Result<BTreeMap<PartitionId, Bookmark>> {
-        let bookmarks = Mutex::new(BTreeMap::new());
+        let row_bytes = &self.progress.row_bytes;
+        let (bookmarks, kept) =
+            (Mutex::new(BTreeMap::new()), AtomicI64::new(row_bytes.load(Relaxed)));
         let take = |read: Replay| {
             bookmarks.lock().insert(read.partition, read.bookmark);
+            kept.fetch_add(read.counted_bytes, Relaxed);
             take(read.partition, read.rows)
         };
+        let (mut left, mut at_once) = (partitions.to_vec(), partitions.len());
+        while !left.is_empty() {
+            at_once = at_once.min(left.len());
+            match self.run_together(from, &left[..at_once], threads, &take) {
+                Err(error) if error.is::<NoRoom>() && at_once > 1 => {
+                    row_bytes.store(kept.load(Relaxed), Relaxed);
+                    at_once = at_once.div_ceil(NARROWING);
+                }
+                outcome => outcome?,
+            }
+            left.retain(|it| !bookmarks.lock().contains_key(it));
+        }
+        Ok(bookmarks.into_inner())
+    }
+
+    /// After [`NoRoom`], each partition has been taken whole or not at all.
+    fn run_together(
+        &self,
+        (source, index): (&Source, &Index),
+        partitions: &[PartitionId],
+        threads: usize,
+        take: &(impl Fn(Replay) -> Result<()> + Sync),
+    ) -> Result<()> {
         let (mut routes, failure) = (self.routes(index, partitions)?, Mutex::new(None));
         // Those that one node has shipped go to one thread, which then fetches its segments once.
         routes.sort_by_key(|it| it.spans.iter().max_by_key(|span| length(span)).map(|span| span.0));
@@ -152,8 +194,12 @@ impl Reading<'_> {
             let all = self.progress.block_on(read);
             let taken = all.and_then(|all| all.into_iter().try_for_each(take));
             if let Err(error) = taken {
-                failure.lock().get_or_insert(error);
-                self.progress.cancel();
+                let (is_final, failure) = (!error.is::<NoRoom>(), &mut *failure.lock());
+                failure.take_if(|it: &mut Error| it.is::<NoRoom>());
+                failure.get_or_insert(error);
+                if is_final {
+                    self.progress.cancel();
+                }
             }
         };
         std::thread::scope(|scope| {
@@ -164,7 +210,7 @@ impl Reading<'_> {
             }
             anyhow::Ok(())
         })?;
-        failure.into_inner().map_or(Ok(bookmarks.into_inner()), Err)
+        failure.into_inner().map_or(Ok(()), Err)
     }
 
     /// Copies the files that some rows name. It blocks, so `take` can call it.
@@ -281,7 +327,7 @@ impl Reading<'_> {
         let growth = rows.bytes() as i64 + records.0.len() as i64 - *counted_bytes;
         *counted_bytes += growth;
         let held = (row_bytes.fetch_add(growth, Relaxed) + growth) as u64;
-        ensure!(held <= self.memory_limit, "the rows would not fit within the memory limit");
+        ensure!(held <= self.memory_limit, NoRoom);
         ensure!(!is_canceled.load(Relaxed), CALLED_OFF);
         Ok(())
     }

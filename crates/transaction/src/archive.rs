@@ -126,6 +126,12 @@ impl Client {
         self.archive_setting()
     }
 
+    /// One that was current at some instant of the call. None also if that cannot be learned.
+    pub async fn confirmed_archive_setting(&self) -> Option<Vec<u8>> {
+        self.fresh_catalog().await.ok()?;
+        self.archive_setting().1
+    }
+
     /// The cluster must be at version 4 or later.
     pub async fn set_archive(&self, setting: Option<Vec<u8>>) -> Result<(), Failure> {
         let row = setting.map(|it| Bytes(encode(&(ClusterId(self.cluster_id()), it))));

@@ -9,6 +9,7 @@
 //! | `lists/PARTITION/CLOCK-ID` | Which of those a base names. A partition without files has none |
 //! | `manifests/VOLUME` | What is in those segments, and the bases that the node has finished |
 //! | `floors/CLOCK` | Nothing. What only an earlier instant would need may have been deleted |
+//! | `rivals/CLOCK` | Nothing. A cluster that parted from this history there has been shut out |
 //! | `promotion` | Nothing. A standby has been promoted, so the cluster must not serve |
 //!
 //! A *volume* is what one process writes over some hours and at one cluster version, under a random id.

@@ -97,6 +97,8 @@ impl Setting {
 pub trait Shards {
     /// By the latest catalog that any has. If that has none, they stop keeping records.
     fn setting(&self) -> impl Future<Output = Option<Vec<u8>>>;
+    /// One that was current at some instant of the call. None also if the cluster cannot be reached.
+    fn confirmed_setting(&self) -> impl Future<Output = Option<Vec<u8>>>;
     /// One from each, of about `room` bytes in all.
     fn shipments(
         &self,

@@ -20,6 +20,7 @@ use crate::format::base::Base;
 use crate::format::manifest::Manifest;
 use crate::format::segment::{self, Part, Sample};
 use crate::lineage::Lineage;
+use crate::rivals::doubtful_parting;
 use crate::{Cache, Index, Moment};
 
 const SEGMENT_BYTES: RangeInclusive<usize> = 2 << 20..=16 << 20;
@@ -115,6 +116,18 @@ impl<S: Shards> Shipper<'_, S> {
             *found = Some(persist(self.monitor, read).await);
         }
         let fits = |part: &Part| found.iter().all(|it| it.admits(part.partition, &part.landmarks));
+        if !parts.iter().all(fits) {
+            let object = async || {
+                let mut cache = Cache::default();
+                let index = Index::refresh(self.archive, &mut cache).await?;
+                let all = Vec::from_iter(cache.manifests().chain(&index.manifests).cloned());
+                match doubtful_parting(&all, parts) {
+                    Some(parting) => self.archive.mark_rival(parting).await,
+                    None => Ok(()),
+                }
+            };
+            persist(self.monitor, object).await;
+        }
         let check = async || {
             ensure!(
                 parts.iter().all(fits),

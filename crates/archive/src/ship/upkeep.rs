@@ -10,9 +10,9 @@ use shardline_replication::PartitionId;
 use tokio::time::sleep;
 
 use super::monitor::Task;
-use super::{Contents, PERIOD, Shipper};
+use super::{Contents, PERIOD, Setting, Shards, Shipper};
 use crate::prune::prune;
-use crate::{Cache, Index, Moment};
+use crate::{Cache, Index, Moment, staging};
 
 /// It rests for so many times as long as it took to read the manifests.
 const REST: u32 = 20;
@@ -31,7 +31,7 @@ struct Pruning {
     failure: RefCell<Option<String>>,
 }
 
-impl<S> Shipper<'_, S> {
+impl<S: Shards> Shipper<'_, S> {
     pub(super) async fn keep_up(&self) -> Infallible {
         let pruning = &Pruning::default();
         tokio::select! {
@@ -44,7 +44,14 @@ impl<S> Shipper<'_, S> {
         loop {
             sleep(PERIOD / 4).await;
             let Some(index) = pruning.index.take() else { continue };
-            let outcome = prune(self.archive, &index, self.setting.keep, Moment::now()).await;
+            // A node that is cut off still takes itself for the leader, and misses any later setting.
+            let (keep, now) = (self.setting.keep, Moment::now());
+            let confirmed = self.shards.confirmed_setting().await;
+            if confirmed.as_deref().and_then(Setting::decode).as_ref() != Some(self.setting) {
+                continue;
+            }
+            let outcome = (prune(self.archive, &index, keep, now).await)
+                .and(staging::delete_abandoned(&self.archive.place, keep).await);
             drop(index);
             pruning.failure.replace(outcome.as_ref().err().map(|error| format!("{error:#}")));
             if outcome.is_ok() {
@@ -75,6 +82,7 @@ impl<S> Shipper<'_, S> {
                 outcome = outcome.and(self.audit(&mut cache).await);
                 audited_at = Instant::now();
             }
+            let outcome = self.archive.check_key_is_in(&self.setting.source).and(outcome);
             self.monitor.note(Task::Upkeep, outcome);
             sleep((REST * began.elapsed()).clamp(PERIOD / 2, LONGEST_REST)).await;
         }

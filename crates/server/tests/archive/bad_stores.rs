@@ -207,6 +207,10 @@ fn a_clone_that_cannot_read_one_manifest_does_not_take_the_archive_over() {
     }
     bucket.heal();
     let target = bucket.cluster(1, &[]);
+    // Both have started from the same disks, so the operator must say which is real.
+    let refusal = crate::harness::fail(&mut bucket.tool("restore", &target, &[]));
+    assert!(refusal.contains("may have a test cluster's commits"), "{refusal}");
+    bucket.contents.objects.lock().retain(|name, _| !name.starts_with("rivals/"));
     succeed(&mut bucket.tool("restore", &target, &[]));
     assert_eq!(ask(&mut target.connect(0), COUNT), "400");
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::process::Signal;
 use shardline_wal::{Log, Route};
 
 use super::{
@@ -23,6 +24,10 @@ fn copy_files(from: &Path, to: &Path) {
 
 pub fn stop_and_snapshot(cluster: &Cluster, name: &str) {
     cluster.run(&["stop"]);
+    snapshot(cluster, name);
+}
+
+fn snapshot(cluster: &Cluster, name: &str) {
     let directories = (0..NODES).map(|node| cluster.node_dir(node));
     directories.for_each(|it| copy_files(&it.join("log"), &it.join(name)));
 }
@@ -46,6 +51,8 @@ fn a_clone_stores_nothing_in_its_originals_archive() {
     let source = start(NODES);
     run(&source, CARDS);
     succeed(&mut archive(&source));
+    let shared = lull();
+    await_success(&mut check(&source, lull()));
     stop_and_snapshot(&source, "snapshot");
     succeed(&mut source.start_command());
     run(&source, "DELETE FROM cards WHERE id > 400");
@@ -55,8 +62,10 @@ fn a_clone_stores_nothing_in_its_originals_archive() {
 
     start_from(&source, "snapshot");
     run(&source, "DELETE FROM cards WHERE id <= 50");
+    let rivals = place(&source).join("rivals");
     eventually("every node refuses", || {
-        assert_eq!(files(&place(&source)), archived);
+        let stored = files(&place(&source)).into_iter().filter(|it| !it.starts_with(&rivals));
+        assert_eq!(Vec::from_iter(stored), archived);
         (0..NODES).all(|node| gauge(&source, node, "failing") == Some(1))
     });
     assert!(source.run(&["status"]).contains("has another history of this cluster"));
@@ -64,12 +73,35 @@ fn a_clone_stores_nothing_in_its_originals_archive() {
     succeed(tool("backup", &source, "--to", &source.dir().join("own")).arg("--continuous"));
     source.run(&["stop"]);
 
+    // Both have started from the same disks, so only the operator knows which is real.
+    let refusal = fail(tool("restore", &source, "--from", &place(&source)).arg("--check"));
+    assert!(refusal.contains("may have a test cluster's commits"), "{refusal}");
+    succeed(&mut check(&source, shared));
+    fs::remove_dir_all(rivals).unwrap();
     start_from(&source, "original");
     run(&source, "DELETE FROM cards WHERE id > 300");
     let (time, target) = (lull(), start(1));
     await_success(&mut check(&source, time));
     succeed(&mut restore(&source, &target, time));
     assert_eq!(ask(&mut target.connect(0), COUNT), "300");
+}
+
+/// The original has run on through the snapshot, so it is surely the real one.
+#[test]
+fn a_clone_of_a_running_cluster_casts_no_doubt_on_its_archive() {
+    let source = start(NODES);
+    run(&source, CARDS);
+    succeed(&mut archive(&source));
+    await_success(&mut check(&source, lull()));
+    (0..NODES).for_each(|node| source.signal(node, Signal::STOP));
+    snapshot(&source, "snapshot");
+    (0..NODES).for_each(|node| source.signal(node, Signal::CONT));
+    eventually("it serves", || source.connect(0).batch_execute("DELETE FROM cards").is_ok());
+    await_success(&mut check(&source, lull()));
+    source.run(&["stop"]);
+    start_from(&source, "snapshot");
+    eventually("it is shut out", || source.run(&["status"]).contains("has another history"));
+    succeed(tool("restore", &source, "--from", &place(&source)).arg("--check"));
 }
 
 /// As if both had started at the same moment, so that neither found the other's records.

@@ -67,6 +67,10 @@ impl Shards for Remotes {
         self.on_each(look).await.into_iter().max()?.1
     }
 
+    async fn confirmed_setting(&self) -> Option<Vec<u8>> {
+        self.on_first(async |client: Client| client.confirmed_archive_setting().await).await
+    }
+
     async fn shipments(&self, marks: Arc<ArchiveMarks>, room: usize) -> Vec<Shipment> {
         let room = room / self.0.len();
         self.on_each(async move |client: Client| client.next_shipment(&marks, room).await).await

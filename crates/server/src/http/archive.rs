@@ -76,11 +76,19 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
     match order {
         ArchiveOrder::Prepare(source) => {
             let partitions = node.ask(|it| it.shard.node().client().founding_partitions()).await;
+            let confirm = |server: &Server| {
+                let client = server.shard.node().client();
+                spawn_local(async move { client.confirmed_archive_setting().await })
+            };
+            let current = node.ask(confirm).await.await?.as_deref().and_then(Setting::decode);
             let create = async move || {
                 let (archive, place) =
                     (Archive::create(&source, cluster, partitions).await?, &source.place);
                 let is_closed = archive.has_promotion().await?;
                 ensure!(!is_closed, "a standby of {place} has been promoted. Give a new place");
+                if current.is_none_or(|it| it.archive != archive.id()) {
+                    archive.check_key_is_first_in(&source)?;
+                }
                 Ok(archive.id())
             };
             Ok(spawn_blocking(move || shardline_archive::block_on(create())).await??.to_string())
@@ -128,15 +136,19 @@ async fn restore(node: Handle, order: RestoreOrder) -> Result<()> {
             if is_free => {}
         RestoreOrder::Load(_) | RestoreOrder::Install(_) => check_replaceable(&node).await?,
     }
-    restorer(&node, |it| obey_restore(it, order)).await
+    restorer(&node, |it| obey_restore(it, order, |cluster| it.install(cluster))).await
 }
 
-pub fn obey_restore(restorer: &Restorer, order: RestoreOrder) -> Result<()> {
+pub fn obey_restore(
+    restorer: &Restorer,
+    order: RestoreOrder,
+    install: impl FnOnce(ClusterId) -> Result<()>,
+) -> Result<()> {
     match order {
         RestoreOrder::Discard => restorer.discard(),
         RestoreOrder::Load(plan) => restorer.load(plan),
         RestoreOrder::Install(cluster) => {
-            restorer.install(cluster)?;
+            install(cluster)?;
             info!(%cluster, "starting again, as a node of the restored cluster");
             super::after_reply(|| start_again());
             Ok(())

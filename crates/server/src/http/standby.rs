@@ -69,7 +69,8 @@ pub fn routes(standby: Arc<Standby>) -> Routes {
     let stage =
         async |State(node): Node| answer(blocking(move || node.restorer.stage()).await.map(Json));
     let reload = async |State(node): Node, Json(order)| {
-        answer(blocking(move || obey_restore(&node.restorer, order)).await)
+        let obey = move || obey_restore(&node.restorer, order, |it| node.install_reload(it));
+        answer(blocking(obey).await)
     };
     let step = async |State(node): Node, Json((peer, from))| {
         answer(blocking(move || node.step_for(peer, &from)).await.map(Json))

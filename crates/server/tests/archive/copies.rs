@@ -204,3 +204,65 @@ fn play(seed: u64) {
     );
     assert!((least..=gaps.len()).contains(&crossed), "not {least}");
 }
+
+/// The old copy follows the archive while the next is loaded. The store is lost as the nodes start on that.
+#[test]
+fn a_copy_is_kept_until_the_next_has_passed_it() {
+    use super::promotions::post;
+    for (path, order) in [("restore", json!({"install": 7})), ("standby", json!({"switch": 7}))] {
+        let (source, standby) = super::standby::with_cards(3);
+        let load = json!({"load": [7, reports(&standby)[0]["fetched"]]});
+        // Unless it is told to, a node takes up a copy only after a peer has.
+        for node in 0..3 {
+            assert!(post(&standby, node, "standby", load.clone()));
+            let ready = standby.node_dir(node).join("log-restored-0000000000000007");
+            eventually("it has loaded", || ready.exists());
+        }
+        run(&source, "DELETE FROM cards WHERE id > 400");
+        super::standby::catch_up(&standby);
+        source.run(&["stop"]);
+        fs::remove_dir_all(super::place(&source)).unwrap();
+        (0..3).for_each(|node| _ = post(&standby, node, path, order.clone()));
+        eventually("all use it", || reports(&standby).iter().all(|it| it["standby"] == 7));
+        // They look for needless copies once a second.
+        sleep(Duration::from_secs(4));
+        standby.run(&["promote"]);
+        assert_eq!(ask(&mut standby.connect(0), COUNT), "400", "{order}");
+    }
+}
+
+#[test]
+fn the_old_copy_is_promoted_after_a_reload_that_has_replaced_a_disk() {
+    let bucket = Bucket::start();
+    let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(3, &[]));
+    run(&source, CARDS);
+    succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
+    succeed(&mut bucket.tool("standby", &standby, &[]));
+    standby.kill(2);
+    fs::remove_dir_all(standby.node_dir(2)).unwrap();
+    let slow = Bucket::start();
+    slow.mirror(&bucket, "bases", Some(Fault::Refuse(503)));
+    start(&slow, &standby, 2);
+    let mut reload = bucket.with_access(crate::harness::shardline());
+    let address = format!("127.0.0.1:{}", standby.http_port(0));
+    reload.args(["standby", "--timeout", "15", "--reload", &address, "--from", "s3://bucket"]);
+    let outcome = std::thread::scope(|scope| {
+        let command = scope.spawn(|| reload.output().unwrap());
+        let is_ready = |node| {
+            let mut names = fs::read_dir(standby.node_dir(node)).unwrap().flatten();
+            names.any(|it| it.file_name().to_string_lossy().starts_with("log-restored-"))
+        };
+        eventually("the others have loaded", || (0..2).all(is_ready));
+        run(&source, "DELETE FROM cards WHERE id > 400");
+        super::standby::catch_up(&standby);
+        lose(&[&bucket]);
+        slow.mirror(&bucket, "", None);
+        command.join().unwrap()
+    });
+    lose(&[&slow]);
+    // The new copy cannot catch up.
+    assert!(!outcome.status.success());
+    eventually("all have started", || reports(&standby).iter().all(|it| it["kept"].is_array()));
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}

@@ -72,6 +72,9 @@ pub fn standby(args: Standby) -> Result<()> {
     let plan = plan(&survey, instant, purpose)?;
     replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let survey = Survey::take(&target.api, &survey.addresses());
+    target.deadline.wait("catching up with the old rows", || {
+        Ok(Roles::ask(&target.api, &survey).behind_kept_copies())
+    })?;
     Roles::ask(&target.api, &survey).describe(&survey).iter().for_each(|line| println!("{line}"));
     Ok(())
 }
@@ -113,6 +116,16 @@ impl Roles {
     /// The node that has fetched least.
     pub fn slowest(&self) -> Option<(&String, &Report)> {
         self.reports().min_by_key(|(_, report)| report.fetched.clock)
+    }
+
+    /// The nodes whose copy in use lacks commits that some kept one has.
+    fn behind_kept_copies(&self) -> Vec<String> {
+        let kept = self.reports().flat_map(|(_, report)| &report.kept);
+        let goal = kept.map(|it| it.fetched.clock).max();
+        let behind = self.reports().filter(|(_, report)| Some(report.fetched.clock) < goal);
+        behind
+            .map(|(name, it)| format!("{name} has the commits up to {}", it.fetched.time))
+            .collect()
     }
 
     /// The members that could take no part in a promotion.

@@ -4,10 +4,10 @@
 //! no leader for that: a node loads the latest copy that a peer has, or else the earliest that one is loading,
 //! or else the end of the archive. It switches as soon as it has loaded, and waits for nobody.
 //!
-//! That is safe because it keeps its old copy until every node has the next, and a promotion takes the latest
-//! copy that is whole on the nodes that answer.
+//! That is safe because it keeps its old copy until the next has passed that on every node, and a promotion takes
+//! the latest copy that is whole on the nodes that answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,8 +40,8 @@ pub struct Crossing {
     failure: Option<String>,
     /// How many peers it has asked. A large standby's are asked in turns.
     asked: usize,
-    /// The nodes that have been seen to have an instant in common with this one, in the same copy.
-    in_step: BTreeSet<NodeId>,
+    /// For each node, the latest clock that it has been seen to have in common with this one, in the same copy.
+    in_step: BTreeMap<NodeId, u64>,
 }
 
 impl Crossing {
@@ -104,7 +104,9 @@ impl Standby {
             (it.standby, it.is_held) == (own.standby, false)
                 && applied.clock.max(it.applied.clock) <= own.fetched.clock.min(it.fetched.clock)
         });
-        crossing.in_step.extend(in_step.map(|it| it.0.profile.id()));
+        let common = |it: &Report| it.fetched.clock.min(own.fetched.clock);
+        crossing.in_step.extend(in_step.map(|(member, it)| (member.profile.id(), common(it))));
+        crossing.in_step.insert(self.restorer.site.node, own.fetched.clock);
 
         let resumes_at = own.beyond_gap.map_or(0, |_| self.resumes_at.load(Relaxed));
         let wanted = choose(&own, peers.iter().map(|it| &it.1), resumes_at)
@@ -136,19 +138,23 @@ impl Standby {
         ClusterId(rustc_hash::FxBuildHasher.hash_one(key).max(1))
     }
 
-    /// The earlier copies go once every node has the present one. If the disk `lacks_room`, it is enough that
-    /// the present one is whole, since to keep them would cost the commits that the node could not fetch.
-    fn delete_needless_copies(&self, in_step: &BTreeSet<NodeId>, lacks_room: bool) -> Result<()> {
-        let peers = self.plan.members.iter().map(|it| it.profile.id());
-        let lacking = peers.filter(|it| *it != self.restorer.site.node && !in_step.contains(it));
-        let (lacking, kept) = (BTreeSet::from_iter(lacking), &mut *self.kept.lock());
-        if kept.has_earlier()
-            && (lacking.is_empty() || lacks_room && self.genesis.is_whole_without(&lacking))
-        {
-            self.report.lock().kept.clear();
-            kept.delete_earlier()?;
-        }
-        Ok(())
+    /// A kept copy goes once the present one has passed it on every node. If the disk `lacks_room`, it is enough
+    /// that the present one is whole, since to keep it would cost the commits that the node could not fetch.
+    fn delete_needless_copies(
+        &self,
+        in_step: &BTreeMap<NodeId, u64>,
+        lacks_room: bool,
+    ) -> Result<()> {
+        let members = self.plan.members.iter().map(|it| it.profile.id());
+        let lacking = BTreeSet::from_iter(members.filter(|it| !in_step.contains_key(it)));
+        let passed = match lacks_room && self.genesis.is_whole_without(&lacking) {
+            true => Some(u64::MAX),
+            false => in_step.values().copied().min().filter(|_| lacking.is_empty()),
+        };
+        let Some(passed) = passed else { return Ok(()) };
+        let kept = &mut *self.kept.lock();
+        self.report.lock().kept.retain(|it| it.fetched.clock > passed);
+        kept.delete_through(passed)
     }
 
     /// Takes one step towards the `wanted` copy. An error means that a load has failed.
@@ -256,6 +262,16 @@ impl Standby {
             info!(%cluster, "starting again, on the copy from beyond the gap");
         }
         start_again()
+    }
+
+    /// The same for a copy that an operator has had loaded. It returns, so that the order can be answered, and
+    /// the node must then start again.
+    pub fn install_reload(&self, cluster: ClusterId) -> Result<()> {
+        let (store, kept) = (self.store.lock(), self.kept.lock());
+        kept.keep(store.as_ref().context(PROMOTED)?, || self.restorer.install(cluster))?;
+        // Or the log would move on from its summary.
+        std::mem::forget(store);
+        Ok(())
     }
 
     /// Finishes a reload that was cut short, if a peer has started on a copy that is ready here.

@@ -1,4 +1,4 @@
-//! The copies that a standby's node has left, and keeps on its disk until every node has the next.
+//! The copies that a standby's node has left, and keeps on its disk until the next has passed them on every node.
 //!
 //! Each is a directory with a log, and a summary that tells a promotion what the log has without a replay.
 //! The node makes `standby-leaving` with the summary, and restarts. The start that takes up the next log
@@ -72,13 +72,9 @@ impl KeptCopies {
         self.directory.join(format!("{STANDBY_COPY}{standby}"))
     }
 
-    /// A reload may have changed the nodes or the archive since.
+    /// A reload may have changed the archive since. The old one had ended before that.
     fn is_promotable(&self, Summary { plan, .. }: &Summary) -> bool {
-        plan.point.archive == self.plan.point.archive && plan.members == self.plan.members
-    }
-
-    fn is_later(&self, summary: &Summary) -> bool {
-        self.is_promotable(summary) && summary.plan.point.clock > self.plan.point.clock
+        plan.point.archive == self.plan.point.archive
     }
 
     pub fn promotable(&self) -> impl Iterator<Item = KeptCopy> {
@@ -87,11 +83,8 @@ impl KeptCopies {
 
     /// If so, a promotion has taken the node back to an earlier copy.
     pub fn has_later(&self) -> bool {
-        self.all.iter().any(|it| self.is_later(it))
-    }
-
-    pub fn has_earlier(&self) -> bool {
-        self.all.iter().any(|it| !self.is_later(it))
+        let is_later = |it: &&Summary| it.plan.point.clock > self.plan.point.clock;
+        self.all.iter().filter(is_later).any(|it| self.is_promotable(it))
     }
 
     pub fn plan_of(&self, standby: ClusterId) -> Option<&Plan> {
@@ -99,9 +92,13 @@ impl KeptCopies {
         found.map(|it| &it.plan)
     }
 
-    /// A later one has commits that the copy in use lacks, so only an operator deletes it.
-    pub fn delete_earlier(&mut self) -> Result<()> {
-        while let Some(index) = self.all.iter().position(|it| !self.is_later(it)) {
+    /// Deletes those that have no commit beyond a clock. When a copy was loaded says nothing of that, since
+    /// the old one goes on following while the next is loaded.
+    pub fn delete_through(&mut self, clock: u64) -> Result<()> {
+        let is_needless = |all: &KeptCopies, it: &Summary| {
+            !all.is_promotable(it) || it.copy.fetched.clock <= clock
+        };
+        while let Some(index) = self.all.iter().position(|it| is_needless(self, it)) {
             let standby = self.all.remove(index).copy.standby;
             // First, so that a part of the log can never pass for a copy.
             let path = self.path_of(standby);

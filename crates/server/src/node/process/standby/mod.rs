@@ -226,7 +226,8 @@ pub fn await_promotion(
     port.close_soon();
     is_new.set(standby.was_asked_to_hold.load(Relaxed));
     std::thread::spawn(move || {
-        standby.restorer.discard().and(standby.kept.lock().delete_earlier())
+        let clock = standby.promotion.get().map_or(0, |it| it.point.clock);
+        standby.restorer.discard().and(standby.kept.lock().delete_through(clock))
     });
     Ok(promoted)
 }
@@ -330,8 +331,10 @@ impl Standby {
     }
 
     pub fn check_kept_can_spare(&self, copy: ClusterId, nodes: &BTreeSet<NodeId>) -> Result<()> {
-        let genesis = self.kept.lock().plan_of(copy).context("it has no such copy")?.genesis();
-        check_can_spare(&genesis, nodes)
+        let plan = self.kept.lock().plan_of(copy).context("it has no such copy")?.clone();
+        // The asker does not know of those that a reload has removed since.
+        let ids = |plan: &Plan| BTreeSet::from_iter(plan.members.iter().map(|it| it.profile.id()));
+        check_can_spare(&plan.genesis(), &(nodes | &(&ids(&plan) - &ids(&self.plan))))
     }
 
     /// The first phase of a promotion.

@@ -312,7 +312,7 @@ impl Standby {
         if has_instant && is_included {
             return self.promote(promotion);
         }
-        self.kept.lock().delete_earlier()?;
+        self.kept.lock().delete_through(promotion.point.clock)?;
         join_empty(site).map(drop)
     }
 }

@@ -54,4 +54,4 @@ So the manual states the condition: a slot serves one consumer.
 
 ## Tests
 
-`no_position_of_a_relative_skips_a_commit`, `an_unfinalized_heirs_slot_skips_nothing_until_a_consumer_has_acknowledged`, and the checker with `--standby --beside feed`, whose consumer moves to the promoted cluster.
+`no_position_of_a_relative_skips_a_commit`, `the_heir_of_a_cluster_below_version_6_has_a_gap_in_its_lsns`, and the checker with `--standby --beside feed`, whose consumer moves to the promoted cluster.

@@ -22,6 +22,7 @@ mod expiry;
 mod feed;
 mod full;
 mod job;
+mod lost_numbers;
 mod reply;
 mod request_part;
 mod script;
@@ -51,6 +52,7 @@ pub use feed::{
 };
 pub use full::set_uncommitted_bytes;
 pub use job::CopyPiece;
+pub use lost_numbers::skip_lost_numbers;
 pub use parse::{
     Control, Copy, CursorCommand, CursorOptions, Direction, Modes, Query, ReplicationCommand,
     SlotSnapshot, Statement, boolean,

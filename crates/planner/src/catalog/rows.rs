@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_fiber as fiber;
 use shardline_store::{Batch, FIRST_ENGINE_SPACE, Space, Tree};
-use shardline_value::{Result, SqlError};
+use shardline_value::{Result, SqlError, Type};
 
-use super::{Feed, Oid, Policy, RowSecurity, Schema, Scope, Table, Tables};
+use super::{Feed, Oid, Policy, RowSecurity, Schema, Scope, Sequence, Table, Tables};
 use crate::access::Access;
 use crate::{bail, codec};
 
@@ -407,6 +407,26 @@ impl Schema {
             all.entry(database).or_default().insert(table.id);
         }
         all
+    }
+
+    /// The key and the new row of each sequence of every database. `change` is told the type of its column.
+    pub fn with_sequences_changed(
+        catalog: &shardline_store::Rows,
+        change: impl Fn(&mut Sequence, Option<Type>),
+    ) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let tables = Schema::stored_tables(catalog).map(|(database, table)| {
+            ((database, table.id), Vec::from_iter(table.columns.iter().map(|it| it.ty)))
+        });
+        let types = BTreeMap::from_iter(tables);
+        let changed = Schema::stored_in(catalog).range(&[], None).filter_map(|(key, row)| {
+            let Ok(((database, Part::Sequence), _)) = split_key(key) else { return None };
+            let mut sequence: Sequence = codec::decode(row).expect("it is as it was written");
+            let column = (sequence.owner)
+                .and_then(|(table, column)| types.get(&(database, table))?.get(column).copied());
+            change(&mut sequence, column);
+            Some((key.to_vec(), codec::encode(&sequence)))
+        });
+        changed.collect()
     }
 
     fn stored_tables(catalog: &shardline_store::Rows) -> impl Iterator<Item = (Oid, Table)> {

@@ -16,6 +16,7 @@ use super::{AUTHORITY, parse, read_certificates, read_file, read_pem};
 
 pub type CurrentRules = Arc<dyn Fn() -> Arc<LoginRules> + Send + Sync>;
 
+#[derive(Clone)]
 pub struct RuleFiles {
     pub rules: PathBuf,
     /// Those that sign clients' certificates.
@@ -40,7 +41,7 @@ impl RuleFiles {
         Ok(Arc::new(move || current.read().clone()))
     }
 
-    fn load(&self) -> Result<LoginRules> {
+    pub fn load(&self) -> Result<LoginRules> {
         let verifier = self.authorities.as_deref().map(|it| self.verifier(it)).transpose()?;
         let abilities =
             Abilities { has_tls: self.certs.is_some(), verifies_clients: verifier.is_some() };

@@ -56,7 +56,7 @@ pub fn routes() -> Router<Handle> {
     Router::new()
         .route(PATH, post(obey))
         .route(LEASE_PATH, post(grant))
-        .route(PROGRAM_PATH, post(async || installed_program().await.map(drop)))
+        .route(PROGRAM_PATH, post(async |State(node)| installed_program(&node).await.map(drop)))
 }
 
 type Refused = (StatusCode, String);
@@ -75,7 +75,8 @@ async fn obey(
     State(node): State<Handle>,
     Json(Order { command, stage, grace }): Json<Order>,
 ) -> Result<String, Refused> {
-    let program = if stage == Stage::Execute { Some(installed_program().await?) } else { None };
+    let program =
+        if stage == Stage::Execute { Some(installed_program(&node).await?) } else { None };
     let grace = grace.min(LONGEST_RESTART);
     let plan = node.ask(move |server| {
         let node = server.shard.node();
@@ -133,8 +134,11 @@ fn program_path() -> std::io::Result<PathBuf> {
     Ok(replaced.map_or(running.clone(), PathBuf::from))
 }
 
-/// It is run once, since a node that has replaced itself with a broken file cannot go back.
-async fn installed_program() -> Result<PathBuf, Refused> {
+/// It is run once, and the files that it will need are read, since a node that has replaced itself cannot go back.
+async fn installed_program(node: &Handle) -> Result<PathBuf, Refused> {
+    let site = node.ask(|server| server.restorer.site.clone()).await;
+    let checked = tokio::task::spawn_blocking(move || site.check_can_restart()).await;
+    checked.map_err(refuse)?.map_err(|error| refuse(format!("{error:#}")))?;
     let path = program_path().map_err(refuse)?;
     let try_out = move || match Command::new(&path).arg("--version").output() {
         Ok(output) if output.stdout.starts_with(b"shardline ") => Ok(path),

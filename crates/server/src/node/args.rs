@@ -11,6 +11,7 @@ use shardline_replication::{Profile, Release};
 use shardline_wal::Route;
 
 use super::process::cores;
+use crate::certs::RuleFiles;
 use crate::ports;
 
 #[derive(clap::Args)]
@@ -192,6 +193,15 @@ pub struct Sockets {
 impl Args {
     pub fn log_route(&self) -> Route {
         if self.no_direct_io { Route::PageCache } else { Route::Direct }
+    }
+
+    pub fn rule_files(&self) -> Option<RuleFiles> {
+        self.hba_file.clone().map(|rules| RuleFiles {
+            rules,
+            authorities: self.ssl_ca_file.clone(),
+            revocations: self.ssl_crl_file.clone(),
+            certs: self.certs.clone(),
+        })
     }
 
     pub fn sockets(&self) -> Result<Sockets> {

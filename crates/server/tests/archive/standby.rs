@@ -320,3 +320,27 @@ fn the_alert_rules_name_metrics_that_a_cluster_or_its_standby_has() {
         });
     }
 }
+
+#[test]
+fn a_promoted_cluster_repeats_no_number_that_was_drawn_in_the_lost_seconds() {
+    let (source, standby) = with_cards(2);
+    let sequences = "CREATE TABLE receipts (id bigserial); CREATE SEQUENCE plain;
+        CREATE SEQUENCE small AS smallint; CREATE SEQUENCE down INCREMENT -3 CACHE 10;
+        CREATE SEQUENCE round MAXVALUE 100000 CYCLE";
+    run(&source, sequences);
+    catch_up(&standby);
+    stop_archiving(&source, 1);
+    let draw = |cluster: &Cluster, name: &str, count: u32| -> i64 {
+        let sql = format!("SELECT max(abs(nextval('{name}'))) FROM generate_series(1, {count})");
+        cluster.connect(0).query_one(&sql, &[]).unwrap().get(0)
+    };
+    let names = ["cards_id_seq", "receipts_id_seq", "plain", "small", "down"];
+    let given = names.map(|name| draw(&source, name, 200));
+    source.run(&["stop"]);
+    standby.run(&["promote"]);
+    for (name, given) in names.into_iter().zip(given) {
+        assert!(draw(&standby, name, 1) > given, "{name}");
+    }
+    assert!(draw(&standby, "small", 1) < 1000 && draw(&standby, "plain", 1) < 1 << 30);
+    assert_eq!(draw(&standby, "round", 1), 1);
+}

@@ -346,3 +346,14 @@ fn a_node_holds_its_directory_while_a_restore_restarts_it() {
     assert!(cluster.messages(0).contains("starting again"));
     assert_eq!(times_free, 0);
 }
+
+/// Its original gives the same LSNs otherwise.
+#[test]
+fn the_heir_of_a_cluster_below_version_6_has_a_gap_in_its_lsns() {
+    let unbroken = Cluster::start(1);
+    for heir in [Kept::restore_archive, Kept::promote] {
+        let lsn = answer(&heir(5).cluster, "SELECT pg_current_wal_lsn()");
+        let sql = format!("SELECT shardline_lsn_time('{lsn}') > now() + '7 days'");
+        assert_eq!(answer(&unbroken, &sql), "t");
+    }
+}

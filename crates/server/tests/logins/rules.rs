@@ -150,6 +150,27 @@ fn a_bad_file_leaves_the_old_rules_and_stops_a_node_that_starts() {
     }
 }
 
+#[test]
+fn a_node_does_not_restart_itself_into_files_that_it_cannot_load() {
+    let (files, [used, other]) = (Files::new(), ["a1", "b2"].map(|it| it.repeat(32)));
+    files.write("keys", &used);
+    let [certs, rules, keys] =
+        ["", "hba.conf", "keys"].map(|it| files.path(it).display().to_string());
+    let flags = ["--certs", &certs, "--", "--hba-file", &rules, "--key-file", &keys];
+    let cluster = Cluster::start_with(3, &flags);
+    let refusal = || {
+        let (mut command, port) = (shardline(), cluster.http_port(0));
+        command.args(["cluster", "restart", "--node", "0", "--notice", "0", "--timeout", "20"]);
+        fail(command.arg(format!("--address=127.0.0.1:{port}")).arg("--certs").arg(files.0.path()))
+    };
+    files.write("keys", &other);
+    assert!(refusal().contains("no longer lists the key"), "{}", refusal());
+    files.write("keys", &used);
+    files.write("hba.conf", "host all all all ldap");
+    assert!(refusal().contains("could not start again"), "{}", refusal());
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT 1"), "1");
+}
+
 fn second_node(files: &Files, cluster: &Cluster) -> Command {
     let mut node = shardline();
     node.current_dir(&files.0).args(["node", "--certs", ".", "--hba-file", "hba.conf"]);

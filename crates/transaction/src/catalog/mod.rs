@@ -137,6 +137,11 @@ impl Catalog {
         system.tree(CATALOG).range(&[], None).for_each(|(key, row)| unpack(key, row, &mut rows));
         Catalog::new(Pointer::stored_in(system).version, rows, None)
     }
+
+    /// Changes one of those rows under the same version, which is only right before any node has loaded it.
+    pub fn put_stored(system: &mut Batch, space: Space, key: &[u8], row: &[u8]) {
+        system.put(CATALOG, &[&space.0.to_be_bytes(), key].concat(), row);
+    }
 }
 
 /// A partition's record of the current version, and of what the latest ones have altered.

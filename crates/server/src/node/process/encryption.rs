@@ -54,7 +54,18 @@ impl Storage {
 
     /// The key file may have been spoiled since it was read.
     pub fn check_key_file(&self) -> Result<()> {
-        self.key_file.as_deref().map(Keyring::read).transpose().map(drop)
+        self.read_keys().map(drop)
+    }
+
+    fn read_keys(&self) -> Result<Option<Keyring>> {
+        let (Some(path), Some(used)) = (&self.key_file, self.key()) else { return Ok(None) };
+        let keys = Keyring::read(path)?;
+        ensure!(
+            keys.iter().any(|it| it.id() == used),
+            "{} no longer lists the key {used}, which the log needs until it has been rewritten",
+            path.display()
+        );
+        Ok(Some(keys))
     }
 
     pub fn key(&self) -> Option<KeyId> {
@@ -156,13 +167,7 @@ impl Log {
 
     /// Later writes are encrypted with the key that the file now lists first.
     pub fn read_keys_again(&mut self) -> Result<()> {
-        let (Some(path), Some(used)) = (&self.storage.key_file, self.key()) else { return Ok(()) };
-        let keys = Keyring::read(path)?;
-        ensure!(
-            keys.iter().any(|it| it.id() == used),
-            "{} no longer lists the key {used}, which the log needs until it has been rewritten",
-            path.display()
-        );
+        let Some(keys) = self.storage.read_keys()? else { return Ok(()) };
         *self.storage.keys.lock() = Some(keys);
         self.codec = self.storage.codec();
         Ok(())

@@ -132,6 +132,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         memory_limit,
         threads: cores.get().into(),
         certs: args.certs.clone(),
+        rule_files: args.rule_files(),
     }));
     let watch = ReplayWatch::start(&directory.log(), sockets.http, credentials.clone())?;
     // If the port cannot be used, that is reported below.

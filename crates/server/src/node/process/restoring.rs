@@ -26,7 +26,7 @@ use super::cold_files::IdleFiles;
 use super::directory::{LOG, NEXT_LOG, rename_durably};
 use super::row_files::RESTORING;
 use super::standby::Store;
-use crate::certs::NodeCredentials;
+use crate::certs::{NodeCredentials, RuleFiles};
 use crate::http::admin::MAX_PARTITIONS;
 
 /// Followed by the id of the cluster that it is for.
@@ -79,6 +79,7 @@ pub struct Site {
     pub memory_limit: u64,
     pub threads: usize,
     pub certs: Option<PathBuf>,
+    pub rule_files: Option<RuleFiles>,
 }
 
 /// Its methods may block.
@@ -165,10 +166,14 @@ impl Restorer {
 }
 
 impl Site {
-    /// It may be running on certificates or keys whose files have since been spoiled.
+    /// It may be running on certificates, keys or rules whose files have since been spoiled.
     pub fn check_can_restart(&self) -> Result<()> {
-        let loaded = self.certs.as_deref().map(NodeCredentials::load).transpose();
-        loaded.and_then(|_| self.storage.check_key_file()).context("the node could not start again")
+        let load = || {
+            self.certs.as_deref().map(NodeCredentials::load).transpose()?;
+            self.rule_files.as_ref().map(RuleFiles::load).transpose()?;
+            self.storage.check_key_file()
+        };
+        load().context("the node could not start again")
     }
 
     fn ready_log(&self, cluster: ClusterId) -> PathBuf {
@@ -202,8 +207,7 @@ impl Site {
         let write = |partition, mut rows: Rows| {
             reading.copy_files(&plan.source, (partition, &rows), &files)?;
             if plan.purpose == Purpose::Restore {
-                let change =
-                    first_change_after_restore(&rows, plan.point.clock, (plan.cluster, version));
+                let change = first_change_after_restore(&rows, plan.point.clock, plan.cluster);
                 let (clock, pauses) =
                     (clock_header(plan.point.clock_by_now()), pause_expiry_after_restore(&rows));
                 rows.apply(&[&clock, change.as_bytes(), pauses.as_bytes()].concat());

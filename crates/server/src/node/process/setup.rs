@@ -29,13 +29,7 @@ impl Setup {
     pub fn claim(args: Args) -> Result<Setup> {
         let sockets = args.sockets()?;
         let credentials = Credentials::follow(args.certs.as_deref())?;
-        let rule_files = args.hba_file.clone().map(|rules| RuleFiles {
-            rules,
-            authorities: args.ssl_ca_file.clone(),
-            revocations: args.ssl_crl_file.clone(),
-            certs: args.certs.clone(),
-        });
-        let login_rules = rule_files.map(RuleFiles::follow).transpose()?;
+        let login_rules = args.rule_files().map(RuleFiles::follow).transpose()?;
         let storage = Storage::new(args.log_route(), args.key_file.clone())?;
         let directory = Directory::claim(&args.dir, &storage)?;
         let profile = args.profile(args.name.clone().or_else(|| directory.name()), &sockets);

@@ -2,7 +2,7 @@
 //!
 //! A consumer's position may come from the original, and must not pass over a change from here. A
 //! [`Timeline`] sees to that for all that the original gives in its next week. It cannot for another cluster
-//! from the same original, or in a cluster that began before version 6. So a start that would pass over
+//! from the same original, or in one that an earlier release began below version 6. So a start that would pass over
 //! changes is also refused, unless this cluster can have given its position.
 //!
 //! It can have given none until a stream has sent a change. Till then the slot's holder is no session, and is
@@ -51,15 +51,11 @@ impl Slot {
 }
 
 /// What a new cluster applies to a partition's rows, which are as of this reading of its original's clock.
-pub fn first_change_after_restore(
-    rows: &Rows,
-    clock: u64,
-    (cluster, version): (ClusterId, ClusterVersion),
-) -> Batch {
+pub fn first_change_after_restore(rows: &Rows, clock: u64, cluster: ClusterId) -> Batch {
     let mut batch = Node::first_change_after_restore();
     let instant = feed::position_after(Timestamp(clock));
     // LSNs last for some 30 years, so none are spent where no consumer can come back.
-    if version >= ClusterVersion::RELEASE_0_6 && slots_in(rows).next().is_some() {
+    if slots_in(rows).next().is_some() {
         let key = rows::timeline_key();
         let stored = rows.get(SPACE, &key).map(job::decode::<Timeline>);
         let mut timeline = stored.transpose().expect("it is as it was written").unwrap_or_default();

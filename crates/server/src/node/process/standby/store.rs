@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_archive::{Advance, Point, Position, Records};
 use shardline_replication::{ClusterVersion, Draft, NodeId, PartitionId, Replay};
-use shardline_sql::first_change_after_restore;
+use shardline_sql::{first_change_after_restore, skip_lost_numbers};
 use shardline_wal::OVERHEAD_BYTES;
 
 use crate::node::process::Log;
@@ -189,8 +189,15 @@ impl Store {
         self.draft.version = version.unwrap_or(self.version());
         self.move_rows_to(*point)?;
         let genesis = self.plan.genesis().promoted(*cluster, point.partitions, without);
-        let heir = (*cluster, self.draft.version);
-        let change = |rows: &_| first_change_after_restore(rows, point.clock, heir);
+        // Both replicas must do the same, and until then one may run a release that does not.
+        let skips_numbers = self.draft.version >= ClusterVersion::RELEASE_0_7;
+        let change = |rows: &_| {
+            let mut change = first_change_after_restore(rows, point.clock, *cluster);
+            if skips_numbers {
+                skip_lost_numbers(rows, &mut change);
+            }
+            change
+        };
         self.draft.finish(&genesis, node, point.clock_by_now(), change);
         self.log.append_sealed(&self.draft.take_writes())?;
         Ok((self.draft.into_replay(), self.log))

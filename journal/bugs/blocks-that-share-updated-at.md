@@ -14,7 +14,7 @@ Found by testers of commits and of hot rows, and by a review: commit-6, commit-7
 
 ## Tests
 `sql/tests/engine/timestamps.rs` has the three deadlocks. commit-7 has no test of its own, since no lock is now taken after the votes.
-`transaction/src/tests/amendments.rs` applies an amendment that was logged before a failover.
+`transaction/src/tests/logged.rs` applies an amendment that was logged before a failover.
 
 ## Cost
 Such blocks hold the row for about 15 steps of the bill a commit, and not 0.15.

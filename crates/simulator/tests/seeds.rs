@@ -135,7 +135,7 @@ fn a_group_survives_a_fault_at_every_step() {
 
 #[test]
 fn blocks_that_stamp_a_row_commit_in_one_order() {
-    run_theme(FIRST_STAMP_SEED, 40, &["step interrupted", "lock_wait"]);
+    run_theme(FIRST_STAMP_SEED, 40, &["step interrupted", "lock_wait", "step_run_again"]);
 }
 
 #[test]

@@ -12,7 +12,8 @@ use tracing::error;
 
 use super::shard::Driver;
 
-/// The crates that keep the data safe. A panic in one is fatal even if a statement called it.
+/// The crates that keep the data safe. A panic in one is fatal even if a statement called it,
+/// unless `#[track_caller]` puts it down to that caller.
 const FAIL_STOP_CRATES: [&str; 4] = ["wal", "store", "replication", "transaction"];
 
 /// These threads own none of the node's data. A panic there ends only its task.

@@ -263,6 +263,7 @@ impl Plan {
             payments: 0.0,
             ledgers: 0.0,
             stamps: 0.0,
+            drops_jobs: has_stamps,
             catalog_work: 0.0,
             pipelined: 0.0,
             own_reads: 0.0,

@@ -65,6 +65,7 @@ impl Scenario {
             payments: 0.0,
             ledgers: 0.0,
             stamps: 0.0,
+            drops_jobs: false,
             catalog_work: 0.0,
             pipelined: 0.0,
             own_reads: 0.0,

@@ -54,6 +54,8 @@ pub struct Repertoire {
     pub ledgers: f64,
     /// The share that move money to or from a hot account, and stamp it.
     pub stamps: f64,
+    /// Whether jobs are now and then dropped while they wait, as SQL's are when their definitions change.
+    pub drops_jobs: bool,
     /// The share that change the schema or a reference row, or read one.
     pub catalog_work: f64,
     /// The share of the steps of blocks whose results the client does not look at yet.

@@ -1,7 +1,9 @@
 //! The simulator's [`Engine`]: runs programs on a real node's transactions, as SQL does in the server.
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::rc::Rc;
+use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -34,7 +36,7 @@ impl Engine for Interpreter {
     fn run(&self, txn: Txn, job: Vec<u8>) -> Task<Result<Vec<u8>, Halt>> {
         let Job { id, steps } = decode(&job);
         let workload = self.0.clone();
-        Box::pin(async move {
+        let mut job = Box::pin(async move {
             // Often untrue, which the node must notice.
             let is_short = matches!(steps[..], [_] | [Step::UseDefinition, _])
                 && !matches!(steps[..], [Step::Follow { .. }]);
@@ -58,6 +60,15 @@ impl Engine for Interpreter {
                 Err(Stop::Error) => Err(Halt::Error(encode(&run.report))),
                 Err(Stop::Abort(abort)) => Err(Halt::Abort(abort)),
             }
+        });
+        let (workload, mut has_begun) = (self.0.clone(), false);
+        // This abort leaves a block's branch alive, with whatever the job has left in it.
+        Box::pin(async move {
+            poll_fn(|cx| match std::mem::replace(&mut has_begun, true) && workload.drops_job() {
+                true => Poll::Ready(Err(Abort::StaleCatalog.into())),
+                false => job.as_mut().poll(cx),
+            })
+            .await
         })
     }
 

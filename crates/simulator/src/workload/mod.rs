@@ -45,6 +45,8 @@ pub struct Workload {
     hurried: Cell<u32>,
     resting: RefCell<Vec<oneshot::Sender<()>>>,
     last_id: Cell<u32>,
+    /// How often jobs have been woken.
+    wakings: Cell<u32>,
 }
 
 impl Workload {
@@ -62,6 +64,7 @@ impl Workload {
             hurried: Cell::new(0),
             resting: RefCell::default(),
             last_id: Cell::new(0),
+            wakings: Cell::new(0),
         }
     }
 
@@ -85,6 +88,13 @@ impl Workload {
         self.hurried.set(self.hurried.get().saturating_sub(1));
         self.agenda.sleep(Some(host), rng.span(micros(5), micros(1000))).await;
         !self.closed.get()
+    }
+
+    /// For a job that is about to go on from an `await`.
+    fn drops_job(&self) -> bool {
+        const ONE_IN: u32 = 29;
+        self.wakings.update(|it| it.wrapping_add(1));
+        self.repertoire.drops_jobs && self.wakings.get().is_multiple_of(ONE_IN)
     }
 
     fn new_id(&self) -> TxnId {

@@ -38,10 +38,10 @@ impl Txn {
     /// Returns the hottest of its own candidates, and the best that has it registered or can be got to.
     async fn choose_agent(&self) -> Result<(Candidate, Registration), Abort> {
         let mut registrations = self.registrations()?;
-        let hottest = *registrations.iter().max_by_key(|it| it.own).expect("one is speculative");
+        let hottest = *registrations.iter().max_by_key(|it| it.own).ok_or(Abort::Diverged)?;
         let best = match registrations[..] {
             [only] if !only.is_in_use => only.own,
-            _ => registrations.iter().map(|it| it.best).max().expect("some branch is speculative"),
+            _ => registrations.iter().map(|it| it.best).fold(hottest.best, Ord::max),
         };
         let is_best = |it: &&Registration| it.own.partition == best.partition;
         if !registrations.iter().any(|it| is_best(&it)) {
@@ -169,7 +169,7 @@ impl Txn {
             None => Batch::with_capacity(250),
         };
         // The outcome brings the writes, so the record needs only the locks.
-        self.with_branch(|branch| branch.writes.clear())?;
+        self.with_branch(|branch| branch.writes.forget_run())?;
         let barrier = self.prepare(agent, batch)?;
         self.shared.state().replication.count("prepared_for_last_agent");
         // To ask the agent would erase the registration.

@@ -164,7 +164,11 @@ impl Primary {
     /// Adds to the record that ends a prepared branch.
     pub fn end_loans(&self, replication: &Replication, lent: &[Key], batch: &mut Batch) {
         for key in lent {
-            let loan = Loan::of(self.rows(replication), key).expect("a lent key has its loan");
+            let Some(loan) = Loan::of(self.rows(replication), key) else {
+                // The branch is in the log, so a panic would end each of its primaries.
+                tracing::error!("on a bug, a lent row has no loan");
+                continue;
+            };
             match loan.holders - 1 {
                 0 => batch.delete(LOANS, key.packed()),
                 holders => batch.put(LOANS, key.packed(), &encode(&Loan { holders, ..loan })),
@@ -218,7 +222,7 @@ impl Txn {
             }
             let branch = primary.branch(self.attempt);
             branch.make_rare().last_agent.lent = lent;
-            branch.writes.clear();
+            branch.writes.forget_run();
             Ok(batch)
         })?
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
-use shardline_store::{Batch, Rows, is_valid};
+use shardline_store::{Batch, Change, Rows, changes, is_valid};
 
 use super::group::Committed;
 use super::group::copies::{Common, LateKey};
@@ -173,10 +173,19 @@ impl Shadow {
         !self.is_of_group(key) && self.locks.iter().any(|it| it.0.contains(key))
     }
 
-    /// In a group. The batch makes its rows there what the run is to see.
-    pub fn add_lock(&mut self, target: Target, mode: Mode, rows: &Batch) {
+    /// In a group. The batch makes its rows there what the run is to see. It must take none from under the
+    /// run's own writes.
+    pub fn add_lock(&mut self, target: Target, mode: Mode, rows: &Batch) -> Result<(), Abort> {
+        let loses_written_row = |change| {
+            matches!(change, Change::Delete(space, key)
+                if self.rows.get(space, key).is_some() && self.writes.get(&Key::new(space, key)).is_some())
+        };
+        if changes(rows.as_bytes()).any(loses_written_row) {
+            return Err(Abort::Diverged);
+        }
         self.locks.push((target, mode.into(), Vec::new()));
         self.rows.apply(rows.as_bytes());
+        Ok(())
     }
 
     /// Whether a write of this key is committed by the group, and not by a branch of the member's.
@@ -355,7 +364,7 @@ impl Txn {
             primary.borrowed.trim(replication);
             let skipped = primary.end_speculation(self.attempt);
             let branch = primary.branch(self.attempt);
-            branch.writes.clear();
+            branch.writes.forget_run();
             let hot_rows = std::mem::replace(&mut branch.policy.hot_rows, HotRows::Lock);
             let has_group = primary.groups.have_any(&skipped);
             (skipped, hot_rows, primary.locks.targets_of(self.attempt).len(), has_group)
@@ -365,7 +374,7 @@ impl Txn {
             Ok(Some(finished)) => Ok(Ran::Alone(finished)),
             Ok(None) => {
                 self.with_primary(|primary, _| {
-                    primary.branch(self.attempt).writes.clear();
+                    primary.branch(self.attempt).writes.forget_run();
                     primary.unlock_after(self.attempt, held);
                 })?;
                 Box::pin(self.join_group(delegation, &skipped)).await.map(Ran::InGroup)

@@ -30,15 +30,15 @@ pub(crate) enum Change {
 pub(crate) type Deltas = SmallVec<[(u16, i128); 1]>;
 
 impl Change {
+    /// An addition's lock keeps its row. If that has failed, and the row is gone, the addition counts as
+    /// having come before the delete. It may be in the log, and a panic would end each of its primaries.
     pub fn applied_to(&self, row: Option<&[u8]>, engine: &dyn Engine) -> Option<Row> {
         match self {
             Change::Put(row) => Some(Row::from_slice(row)),
             Change::Delete => None,
-            Change::Add(deltas) => Some(Row::from_vec(
-                add(row.expect("a claimed row stays"), deltas, engine).into_owned(),
-            )),
+            Change::Add(deltas) => Some(Row::from_vec(add(row?, deltas, engine).into_owned())),
             Change::Amend(amendment) => {
-                let row = add(row.expect("a claimed row stays"), &amendment.0, engine);
+                let row = add(row?, &amendment.0, engine);
                 Some(Row::from_vec(engine.amend(&row, &amendment.1)))
             }
         }
@@ -245,6 +245,13 @@ impl Writes {
         ) = Default::default();
     }
 
+    /// For a branch whose job is to be run again. What others have dropped meanwhile must still be emptied.
+    pub fn forget_run(&mut self) {
+        let dropped = std::mem::take(&mut self.dropped);
+        self.clear();
+        self.dropped = dropped;
+    }
+
     pub fn event_bytes(&self) -> usize {
         self.event_bytes
     }
@@ -434,7 +441,9 @@ impl Writes {
             Some(Change::Put(row)) => Some(Cow::Borrowed(row)),
             Some(Change::Delete) => None,
             Some(Change::Add(deltas)) => {
-                Some(add(self.base(rows, key).expect("a claimed row stays"), deltas, engine))
+                let row = self.base(rows, key);
+                debug_assert!(row.is_some(), "a claimed row stays");
+                Some(add(row?, deltas, engine))
             }
             Some(change @ Change::Amend(_)) => {
                 change.applied_to(self.base(rows, key), engine).map(|row| row.into_vec().into())
@@ -642,13 +651,18 @@ impl Writes {
                 }
                 Change::Put(row) => batch.put(key.space(), key.bytes(), row),
                 Change::Delete => batch.delete(key.space(), key.bytes()),
-                Change::Add(deltas) => {
-                    let row = rows.get(key.space(), key.bytes()).expect("a claimed row stays");
-                    batch.put(key.space(), key.bytes(), &add(row, deltas, engine));
-                }
-                Change::Amend(_) => {
-                    let row = change.applied_to(rows.get(key.space(), key.bytes()), engine);
-                    batch.put(key.space(), key.bytes(), &row.expect("it deletes nothing"));
+                Change::Add(_) | Change::Amend(_) => {
+                    match (rows.get(key.space(), key.bytes()), change) {
+                        (Some(row), Change::Add(deltas)) => {
+                            batch.put(key.space(), key.bytes(), &add(row, deltas, engine));
+                        }
+                        (row, _) => match change.applied_to(row, engine) {
+                            Some(row) => batch.put(key.space(), key.bytes(), &row),
+                            None => tracing::error!(
+                                "on a bug, a row was deleted beside an addition to it"
+                            ),
+                        },
+                    }
                 }
             }
         }

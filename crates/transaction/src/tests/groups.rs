@@ -1,8 +1,10 @@
 //! A group's numbers are drawn before its members run, and must still follow what those lock.
 
+use std::cell::Cell;
+
 use shardline_store::Batch;
 
-use super::cluster::{Cluster, SPACE, add, millis, put};
+use super::cluster::{Cluster, INDEX, SPACE, add, millis, put};
 use super::counters::{OWNER, counter};
 use crate::{Claim, Drawer, Mode, PartitionId, Txn};
 
@@ -173,4 +175,30 @@ fn a_member_does_not_draw_under_an_escrow_lock_whose_turn_another_has() {
     assert!(!member.is_done());
     cluster.commit(block).unwrap();
     assert!(!cluster.wait(millis(2000), member).unwrap().is_empty());
+}
+
+/// The space is dropped between its first run's write and its prepare for the last agent.
+#[test]
+fn a_space_that_is_discarded_beside_a_first_run_stays_empty() {
+    let cluster = &mut Cluster::start();
+    let [agent, home] = [1, 2].map(|it| cluster.partition_on(it));
+    cluster.hot.push((agent, b"hot"));
+    let (hot, is_first) = (cluster.putter(b"hot", &[0]), Cell::new(true));
+    let writer = cluster.job(async move |txn| {
+        txn.get(INDEX, b"entry", Mode::Exclusive).await?;
+        txn.put(INDEX, b"entry", b"");
+        if is_first.take() {
+            txn.sleep(millis(100)).await?;
+        }
+        txn.call(agent, hot.clone()).await
+    });
+    let writer = cluster.submit(home, writer);
+    cluster.run(millis(10));
+    let discard = cluster.job(async |txn| Ok(txn.discard_space(INDEX).map(|()| Vec::new())?));
+    cluster.transact(PartitionId::SYSTEM, discard);
+    cluster.wait(millis(1000), writer).unwrap();
+    assert_eq!((cluster.count("commit_by_last_agent"), cluster.count("rerun")), (1, 1));
+    let is_there = cluster
+        .job(async |txn| Ok(vec![txn.get(INDEX, b"entry", Mode::Shared).await?.is_some().into()]));
+    assert_eq!(cluster.transact(home, is_there), [0]);
 }

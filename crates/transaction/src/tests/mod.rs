@@ -1,7 +1,6 @@
 //! Scripted runs of a few nodes in one thread, for what takes a certain order of events. Time moves only
 //! in steps, so each test does the same every time.
 
-mod amendments;
 mod barriers;
 mod blocks;
 mod bulk;
@@ -18,6 +17,7 @@ mod give_way;
 mod groups;
 mod hot_rows;
 mod key_locks;
+mod logged;
 mod long_turns;
 mod losses;
 mod many_nodes;

@@ -260,10 +260,12 @@ impl Txn {
     }
 
     /// For a row that is locked exclusively.
+    #[track_caller]
     pub fn put_row(&self, row: &RowHandle, bytes: &[u8]) {
         self.write(&row.key, Some(bytes), Some(row.mode));
     }
 
+    #[track_caller]
     pub fn delete_row(&self, row: &RowHandle) {
         self.write(&row.key, None, Some(row.mode));
     }
@@ -274,6 +276,7 @@ impl Txn {
     }
 
     /// `held` is a mode in which the key is known to have been locked.
+    #[track_caller]
     pub(super) fn write(&self, key: &Key, row: Option<&[u8]>, held: Option<Mode>) {
         let command = self.command();
         let change = || row.map_or(Change::Delete, |row| Change::Put(Row::from_slice(row)));
@@ -301,7 +304,8 @@ impl Txn {
                     .then(|| branch.writes.set_by(command, key.clone(), change()))
             }),
         };
-        // If the branch is gone, the job hears of it at its next read or at its commit.
+        // If the branch is gone, the job hears of it at its next read or at its commit. A panic here is the
+        // caller's, and nothing has been changed, so it fails only the statement.
         assert!(!matches!(is_locked, Ok(None)), "a write needs its lock");
     }
 

@@ -7,7 +7,7 @@ use shardline_store::{Rows, Space, Tree, View};
 
 use super::source::RowSource;
 use crate::ids::{Key, Row};
-use crate::locks::Target;
+use crate::locks::{Target, join};
 use crate::participant::big_replies::part_bytes;
 use crate::snapshot::pin::SharedPin;
 use crate::{Abort, Claim, Mode, RowCursor, Txn};
@@ -64,7 +64,8 @@ impl Txn {
         to: Option<&[u8]>,
         mode: Mode,
     ) -> Result<RowCursor, Abort> {
-        assert!(mode == Mode::Shared || mode.is_exclusive(), "claims are made on single keys");
+        // Claims are made on single keys.
+        let mode = join(mode, Mode::Shared);
         self.run_deferred_here().await?;
         let mut cursor = RowCursor::over(Tree::new(), space, from, to);
         let Some((from, to)) = cursor.ends() else { return Ok(cursor) };
@@ -205,10 +206,12 @@ impl Txn {
     }
 
     /// Writes a key that `get` or `scan` has locked exclusively. `Update` is enough if it is present.
+    #[track_caller]
     pub fn put(&self, space: Space, key: &[u8], row: &[u8]) {
         self.write(&Key::new(space, key), Some(row), None);
     }
 
+    #[track_caller]
     pub fn delete(&self, space: Space, key: &[u8]) {
         self.write(&Key::new(space, key), None, None);
     }

@@ -91,7 +91,7 @@ impl Common {
 
     /// A stronger mode never changes what the run has been shown, since its additions rest on that. If the
     /// group has locked the row ahead in too weak a mode, the run is wrong, and the next group knows better.
-    fn add_late_key(&self, shadow: &mut Shadow, key: &Key, mode: Mode) {
+    fn add_late_key(&self, shadow: &mut Shadow, key: &Key, mode: Mode) -> Result<(), Abort> {
         let (target, mut batch) = (Target::Key(key.clone()), Batch::new());
         let place = shadow.late.iter().position(|it| it.key == *key).unwrap_or_else(|| {
             let follows_draw = self.numbers.borrow().has_run_drawn;
@@ -109,7 +109,7 @@ impl Common {
             late.is_read |= row.is_some();
             set(&mut batch, key, row);
         }
-        shadow.add_lock(target, mode, &batch);
+        shadow.add_lock(target, mode, &batch)
     }
 }
 
@@ -145,7 +145,7 @@ impl Txn {
         let Some(group) = group else { return Err(self.leave_to_group()) };
         let has_room = |it: &Shadow| it.late.len() < MOST_LOCKS;
         self.with_shadow(|it| has_room(it).then(|| group.add_late_key(it, key, mode)))?
-            .ok_or(Abort::Diverged)
+            .ok_or(Abort::Diverged)?
     }
 
     /// It does not wait, since the whole group would.
@@ -181,7 +181,7 @@ impl Txn {
             group.numbers.borrow_mut().spoil();
         }
         group.copy_written(self.partition(), target, &mut batch);
-        self.with_shadow(|it| it.add_lock(target.clone(), mode, &batch))
+        self.with_shadow(|it| it.add_lock(target.clone(), mode, &batch))?
     }
 
     /// For reference rows that no shadow has locked. A lock in any partition will do, so a member takes it

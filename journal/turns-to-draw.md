@@ -18,6 +18,8 @@ Only the first was ever built, for [ledgers that search](bugs/an-addition-lets-a
 ## What the turn needed
 
 - **One order.** A block takes its turns a partition at a time, by number and then by key. [Amendments](amendments.md) took theirs all at once, and deadlocked. A whole transaction does take them at once, with its deferred jobs, since it can be run again unseen.
+  **A wrong guess:** that this order was enough. A block that draws between two additions has its turns in the order of those. Beside blocks that drew last, 2 of 919 got `40P01`, though all added in one order.
+  So a block that is in a deadlock gives back the turns that it has just taken, and waits without them.
 - **Groups.** A turn that is held through two-phase commit allows one commit in two round trips. So a whole transaction that waits for a turn counts as a conflict on its row. The row turns hot, and the payments commit in groups, which hold it alone.
   An addition does not keep a row hot, so one that is followed by a draw now counts as a write.
 - **A member's other accounts.** Its first run takes their turns before it leaves the draw to the group. If the real run draws under an escrow lock that has no turn, it is given back.

@@ -1,5 +1,6 @@
 //! An addition keeps its account's entries in the order of their ids, as its lock does in PostgreSQL.
 
+use futures::future::join;
 use shardline_transaction::{Abort, Failure};
 
 use crate::catalog_changes::{A_WHILE, ask, open, shop, value};
@@ -148,4 +149,25 @@ fn a_reader_that_follows_a_busy_ledger_by_id_misses_no_entry() {
     let stored = ask(&node, &format!("SELECT count(*) FROM spread WHERE id <= {last}"));
     assert_eq!(stored, seen.len().to_string());
     assert!(node.count("turn_to_draw_awaited") > 0 && node.count("commit_in_group") > 0);
+}
+
+/// Both add to the accounts in one order. One draws after each addition, and the other only after both.
+#[test]
+fn blocks_that_add_in_one_order_do_not_deadlock_wherever_they_draw() {
+    let node = ledger();
+    ask(&node, "INSERT INTO a SELECT generate_series(3, 20), 0");
+    let add = |id| format!("UPDATE a SET n = n + 1 WHERE id = {id}");
+    for (one, other) in (2..=20).flat_map(|id| [(1, id), (id, 1)]) {
+        let mut early = open(&node, &format!("{}; {DRAW}", add(one)));
+        let mut late = open(&node, &format!("{}; {}", add(one), add(other)));
+        let mut drawing = Box::pin(node.step(&mut late, DRAW));
+        assert!(node.wait_at_most(A_WHILE / 10, &mut drawing).is_none());
+        let rest = async {
+            let reply = node.step(&mut early, &format!("{}; {DRAW}", add(other))).await;
+            assert_eq!((reply.error, early.commit().await), (None, Ok(())));
+        };
+        assert_eq!(node.wait(join(rest, drawing)).1.error, None);
+        node.wait(late.commit()).unwrap();
+    }
+    assert!(node.count("turns_given_back") > 0);
 }

@@ -60,11 +60,13 @@ pub(crate) enum Upgrade {
     AfterDraw,
     /// Only as far as [`super::turns`].
     Turns,
+    /// The same, for one that has just taken turns elsewhere, and can give those back.
+    MoreTurns,
 }
 
 impl Upgrade {
     pub fn of(targets: &[Target], mode: Mode) -> Option<Upgrade> {
-        let all = [Upgrade::BeforeDraw, Upgrade::AfterDraw, Upgrade::Turns];
+        let all = [Upgrade::BeforeDraw, Upgrade::AfterDraw, Upgrade::Turns, Upgrade::MoreTurns];
         all.into_iter().find(|it| targets.is_empty() && it.mode() == mode)
     }
 
@@ -77,6 +79,7 @@ impl Upgrade {
             Upgrade::BeforeDraw => Mode::KeyShare,
             Upgrade::AfterDraw => Mode::Escrow,
             Upgrade::Turns => Mode::Exists,
+            Upgrade::MoreTurns => Mode::Update,
         }
     }
 }
@@ -238,8 +241,8 @@ impl Txn {
         kind: Upgrade,
         timeout: Option<Duration>,
     ) -> Result<(), Abort> {
-        if kind == Upgrade::Turns {
-            return self.take_turns_here(timeout).await;
+        if matches!(kind, Upgrade::Turns | Upgrade::MoreTurns) {
+            return self.take_turns_here(timeout, kind == Upgrade::MoreTurns).await;
         }
         let schema = self.shared.state().engine.schema_space();
         let keys = self.with_primary(|primary, replication| {

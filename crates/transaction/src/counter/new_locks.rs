@@ -59,6 +59,13 @@ impl Primary {
         }
     }
 
+    /// Once what the last one did may have been undone.
+    pub fn reopen_review(&mut self, attempt: AttemptId, review: Review) {
+        if let Some(rare) = self.branch(attempt).rare_mut() {
+            rare.new_locks.0[review as usize] = None;
+        }
+    }
+
     /// Once it has dealt with all of those.
     pub(super) fn end_review(&mut self, attempt: AttemptId, review: Review) {
         let has_many = self.locks.targets_of(attempt).len() > FEW_LOCKS;

@@ -19,8 +19,8 @@ use shardline_replication::{PartitionId, Time};
 use super::adders::Upgrade;
 use super::new_locks::Review;
 use crate::ids::{AttemptId, Key, LOANS};
-use crate::locks::{Grant, IfBlocked, LockMode, Target};
-use crate::message::HotRows;
+use crate::locks::{LockMode, Target};
+use crate::message::{HotRows, Op};
 use crate::participant::primary::Primary;
 use crate::{Abort, Mode, Txn};
 
@@ -82,7 +82,7 @@ impl Txn {
         let (due, takes_escrow, keeps_order) = self.with_attempt(|attempt, _| {
             let is_done = |id, ops| done.borrow().get(&id) == Some(&(self.attempt, ops));
             let due = attempt.participants.iter().filter(|&(&id, it)| !is_done(id, it.ops));
-            let due = Vec::from_iter(due.map(|(&id, it)| (id, it.ops, it.may_write())));
+            let due = Vec::from_iter(due.map(|(&id, it)| (id, it.may_write())));
             let hot_rows = attempt.policy.hot_rows;
             let takes_escrow =
                 hot_rows != HotRows::SpeculateWithoutEscrow && !attempt.is_snapshot();
@@ -91,31 +91,55 @@ impl Txn {
         if !takes_escrow {
             return Ok(());
         }
-        let mut partitions = Vec::from_iter(due.iter().map(|&(id, _, writes)| (writes, id)));
-        partitions.extend(self.here().map(|it| (true, it)));
-        partitions.sort_unstable();
-        // A block cannot be run again after a deadlock, so it takes its turns in one order, as all others do.
-        let (mut calls, mut result) = (Vec::new(), Ok(()));
-        for (writes, partition) in partitions {
-            let call = self.do_op(partition, Upgrade::Turns.op(self.lock_timeout()));
-            if !(writes && keeps_order) {
-                calls.push(call);
-            } else if let Err(why) = call.done().await {
-                result = Err(why);
-                break;
-            }
-        }
+        // A block cannot be run again after a deadlock. A partition that it has only read seldom has a turn.
+        let (in_order, at_once): (Vec<_>, Vec<_>) = (due.into_iter())
+            .chain(self.here().map(|it| (it, true)))
+            .partition(|&(_, writes)| writes && keeps_order);
+        let take = |(id, _)| self.do_op(id, Upgrade::Turns.op(self.lock_timeout()));
+        let calls = Vec::from_iter(at_once.into_iter().map(take));
+        let mut result =
+            self.take_turns_in_order(in_order.into_iter().map(|it| it.0).collect()).await;
         // All are awaited, since the job may catch a timeout and go on.
         for call in calls {
             result = result.and(call.done().await);
         }
         result?;
-        done.borrow_mut().extend(due.into_iter().map(|(id, ops, _)| (id, (self.attempt, ops + 1))));
+        self.with_attempt(|attempt, _| {
+            let all = attempt.participants.iter().map(|(&id, it)| (id, (self.attempt, it.ops)));
+            done.borrow_mut().extend(all);
+        })?;
         are_due.set(job_adds.get());
         Ok(())
     }
 
-    pub(super) async fn take_turns_here(&self, timeout: Option<Duration>) -> Result<(), Abort> {
+    /// All go by the partitions' numbers. But another may have drawn between two additions, and so have its
+    /// turns in their order. In a deadlock, this gives back those that it has just taken, and waits without them.
+    async fn take_turns_in_order(&self, mut partitions: Vec<PartitionId>) -> Result<(), Abort> {
+        partitions.sort_unstable();
+        let mut next = 0;
+        while let Some(&partition) = partitions.get(next) {
+            let kind = if next == 0 { Upgrade::Turns } else { Upgrade::MoreTurns };
+            match self.do_op(partition, kind.op(self.lock_timeout())).done().await {
+                Ok(()) => next += 1,
+                Err(Abort::LockTimeout) if next > 0 => {
+                    self.shared.state().replication.count("turns_given_back");
+                    for &earlier in &partitions[..next] {
+                        self.do_op(earlier, Op::Unlock).done().await?;
+                    }
+                    partitions.rotate_left(std::mem::take(&mut next));
+                }
+                Err(why) => return Err(why),
+            }
+        }
+        Ok(())
+    }
+
+    /// With `gives_way` it times out rather than be in a deadlock. `Op::Unlock` can undo it.
+    pub(super) async fn take_turns_here(
+        &self,
+        timeout: Option<Duration>,
+        gives_way: bool,
+    ) -> Result<(), Abort> {
         let schema = self.shared.state().engine.schema_space();
         let mut rows = self.with_primary(|primary, node| {
             primary.keep_added_rows_hot(node, self.attempt);
@@ -123,24 +147,27 @@ impl Txn {
         })?;
         rows.retain(|(_, mode)| *mode == LockMode::Escrow);
         rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-        for (row, _) in rows {
-            let turn = turn_of(&row);
-            if self.request_lock(&turn, LockMode::Exclusive, IfBlocked::Refuse)? == Grant::Refused {
-                self.with_primary(|primary, node| {
-                    node.count("turn_to_draw_awaited");
-                    if !primary.branch(self.attempt).policy.hot_rows.are_locked() {
-                        primary.hot_keys.count_conflict(&row, node);
-                    }
-                })?;
-                let locked = self.lock(turn, Mode::Exclusive, timeout).await;
-                if locked == Err(Abort::Deadlock) {
-                    self.with_primary(|it, node| {
-                        it.counters.upgraded.note(&row, true, node.now())
-                    })?;
-                }
-                locked?;
+        let turns = Vec::from_iter(rows.iter().map(|(row, _)| turn_of(row)));
+        let awaited = self.with_primary(|primary, node| {
+            let is_taken = |turn: &Target| {
+                primary.locks.writer_of(turn.start()).is_some_and(|it| it != self.attempt)
+            };
+            let mut pairs = rows.into_iter().zip(&turns);
+            let ((row, _), _) = pairs.find(|(_, turn)| is_taken(turn))?;
+            node.count("turn_to_draw_awaited");
+            if !primary.branch(self.attempt).policy.hot_rows.are_locked() {
+                primary.hot_keys.count_conflict(&row, node);
             }
-        }
-        self.with_primary(|primary, _| primary.end_review(self.attempt, Review::Turns))
+            Some(row)
+        })?;
+        let locked = self.lock_all(turns, Mode::Exclusive, timeout, gives_way).await;
+        self.with_primary(|primary, node| match (locked, awaited) {
+            (Ok(()), _) => primary.end_review(self.attempt, Review::Turns),
+            (Err(Abort::Deadlock), Some(row)) => {
+                primary.counters.upgraded.note(&row, true, node.now())
+            }
+            (Err(_), _) => {}
+        })?;
+        locked
     }
 }

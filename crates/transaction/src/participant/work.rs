@@ -14,6 +14,7 @@ use super::primary::{Primary, Then};
 use super::step::Step;
 
 use crate::counter::adders::Upgrade;
+use crate::counter::new_locks::Review;
 
 use crate::ids::AttemptId;
 use crate::message::{Done, Finish, HotRows, Message, Op, Report, ToCoordinator, Work, encode};
@@ -370,10 +371,10 @@ impl Txn {
                 }
             })?,
             Op::Lock(targets, mode, timeout) => {
-                if let Some(kind) = Upgrade::of(&targets, mode) {
-                    Box::pin(self.upgrade_escrow_here(kind, timeout)).await?;
+                match Upgrade::of(&targets, mode) {
+                    Some(kind) => Box::pin(self.upgrade_escrow_here(kind, timeout)).await?,
+                    None => Box::pin(self.lock_all(targets.clone(), mode, timeout, false)).await?,
                 }
-                Box::pin(self.lock_all(targets.clone(), mode, timeout, false)).await?;
                 self.note_reads(&targets)?;
                 return Ok(self.with_primary(|primary, _| encode(&primary.catalog.version))?);
             }
@@ -404,6 +405,7 @@ impl Txn {
                 self.take_turn_if_wide().await?;
                 self.with_primary(|primary, _| {
                     primary.undo_lock_op(self.attempt);
+                    primary.reopen_review(self.attempt, Review::Turns);
                     primary.lift_barriers(self.attempt);
                 })?;
             }

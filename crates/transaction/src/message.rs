@@ -655,7 +655,7 @@ pub(crate) enum Op {
     SetWideCatalog(Box<CatalogChange>, Box<crate::catalog::wide::SpaceRuns>),
     /// From a last agent's group; see `last_agent::group::late`. Since cluster version 6.
     LockLate(Box<crate::last_agent::group::late::LateLocks>),
-    /// Before a prepare; see `participant::amendments`. Since cluster version 6.
+    /// Release 0.6 then locks the rows that it has amended, as no later one does. Since cluster version 6.
     TakeTurns,
     /// For the jobs that follow; see `snapshot::inputs`. Since cluster version 6.
     ReadInputs(Box<crate::snapshot::inputs::InputSpaces>),

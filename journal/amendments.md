@@ -40,7 +40,8 @@ Testers found [four bugs](bugs/blocks-that-share-updated-at.md) in this, with fo
 | Let a block amend only in its last statement | That is not known either |
 | **Take it out** | Chosen. The queue is slower, and right |
 
-**The cost.** By the figures above, a block that sets a hot row's `updated_at` is back at 15 steps a commit, from 0.15. That was not measured again, and the bill's case `ledger-touch` is gone with its fast path.
+**The cost.** A block that sets a hot row's `updated_at` is back at 15.0 steps a commit, from 0.15. It takes 38 messages, where one that only adds takes 11, and 178 allocations against 95.
+Those are the bill's `ledger-touch` and `ledger-block`, in a debug build. The ceilings of the first were raised to fit.
 Sent as one call, the same payment still commits in a group. Without the timestamp it still shares an escrow lock.
 
 **What stays,** for logs and nodes of 0.6:

@@ -39,15 +39,16 @@ const STATEMENTS: [(&str, &str); 14] = [
     ("shuffle", include_str!("../blocks/shuffle.sql")),
 ];
 /// These all update one row. `ledger` is the fast path, since its client gives the entry's id.
-const ON_HOT_ROW: [(&str, &str); 7] = [
+const ON_HOT_ROW: [(&str, &str); 8] = [
     ("ledger", "SELECT post($2)"),
     ("ledger-serial", "SELECT post_serial($2)"),
     ("ledger-wallet", "SELECT pay_serial($1, $2)"),
     ("ledger-clock", "SELECT post_timed($2)"),
     ("ledger-balance", "SELECT post_ranked($2)"),
     ("ledger-index", "UPDATE scores SET points = points + 1 WHERE id = 0 AND $2 > 0"),
-    // This is sent a statement at a time.
+    // These are sent a statement at a time, and the first is their fast path.
     ("ledger-block", include_str!("../blocks/credit.sql")),
+    ("ledger-touch", include_str!("../blocks/credit-and-touch.sql")),
 ];
 const SCHEMA_OF_HOT_ROW: &str = include_str!("../blocks/ledgers.sql");
 const SCHEMA_OF_BLOCKS: &str = include_str!("../blocks/schema.sql");

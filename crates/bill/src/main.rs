@@ -42,7 +42,7 @@ struct Args {
     /// Each is tap, pay, transfer, wallet, read, update, block, new-order, payment, shuffle, wholesale-order, wholesale-payment or a default,
     /// with perhaps :VARIANT, one of pgbench's protocols (+prepared, +extended or +simple), +tenant or +policies, and +archive
     #[arg(default_values = ["tap", "pay", "tap:production", "pay:production", "ledger", "ledger-serial",
-        "ledger-wallet", "ledger-clock", "ledger-balance", "ledger-index", "ledger-block"])]
+        "ledger-wallet", "ledger-clock", "ledger-balance", "ledger-index", "ledger-block", "ledger-touch"])]
     cases: Vec<String>,
     /// Count instructions too, and leave a profile of each case here, for callgrind_annotate
     #[arg(long, value_name = "DIR")]

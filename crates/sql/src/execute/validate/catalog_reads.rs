@@ -41,7 +41,7 @@ enum Subject {
     Name(String, Option<String>),
     /// What a role has needed, and did not all have.
     Rights(Oid, Vec<Need>),
-    /// A role that has not had the rights of an object's owner.
+    /// A role that has not had the rights of an object's owner. Since cluster version 7.
     Ownership { role: Oid, object: Oid },
 }
 

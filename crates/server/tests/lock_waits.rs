@@ -4,6 +4,23 @@ use crate::harness::{Cluster, eventually};
 use crate::sessions::{ask, log_in, wait_in};
 
 #[test]
+fn a_monitor_sees_no_key_of_a_table_whose_policies_bind_it() {
+    let cluster = Cluster::start(2);
+    let setup = "CREATE TABLE cards (id int PRIMARY KEY); INSERT INTO cards VALUES (7);
+        ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE USER on_call PASSWORD 'pw' IN ROLE pg_monitor";
+    let mut admin = cluster.connect(0);
+    assert_eq!(ask(&mut admin, setup), "");
+    let mut on_call = log_in(&cluster, "on_call");
+    assert_eq!(ask(&mut admin, "BEGIN; DELETE FROM cards WHERE id = 7"), "");
+    let delete = "DELETE FROM cards WHERE id = 7";
+    let waiter = wait_in(cluster.connect(1), delete, "tuple", &mut on_call);
+    let waits = "SELECT table_name, key FROM shardline_lock_waits";
+    assert_eq!([ask(&mut on_call, waits), ask(&mut admin, waits)], ["cards|", "cards|id = 7"]);
+    ask(&mut admin, "ROLLBACK");
+    waiter();
+}
+
+#[test]
 fn a_role_that_is_no_superuser_finds_a_rows_holder_and_ends_it() {
     let cluster = Cluster::start(3);
     let setup = "CREATE TABLE cards (id int PRIMARY KEY, owner text); INSERT INTO cards VALUES (7, 'a');

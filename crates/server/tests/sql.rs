@@ -128,6 +128,25 @@ fn what_would_mean_something_else_after_a_detach_is_not_stored() {
 }
 
 #[test]
+fn updates_in_one_statement_that_call_for_different_statement_triggers_are_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let schema = "CREATE TABLE t (k int PRIMARY KEY, a int, b int, c int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER a BEFORE UPDATE OF a, b ON t EXECUTE FUNCTION note()";
+    client.batch_execute(schema).unwrap();
+    for (other, answer) in [
+        ("UPDATE t SET c = 1", "0A000"),
+        ("INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET c = 1", "0A000"),
+        ("UPDATE t SET b = 1", ""),
+        ("DELETE FROM t", ""),
+    ] {
+        let sql = format!("WITH w AS ({other}) UPDATE t SET a = 1");
+        assert_eq!(crate::sessions::ask(&mut client, &sql), answer, "{sql}");
+    }
+}
+
+#[test]
 fn changes_of_schema_that_would_lose_data_are_refused() {
     let cluster = Cluster::start(2);
     let mut client = cluster.connect(0);

@@ -318,6 +318,7 @@ impl Binder<'_> {
                 // A function's result has no precision or length.
                 let columns = arguments.values.iter().map(|array| {
                     let ty = self.with_domain_of(array.ty.element()?.base(), array.declared());
+                    let ty = self.regained_domain(array.declared()).unwrap_or(ty);
                     Some(Column { name: name.into(), ty })
                 });
                 let columns =

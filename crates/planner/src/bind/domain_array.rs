@@ -19,6 +19,11 @@ impl Binder<'_> {
         Some(domain.base.in_domain(id))
     }
 
+    /// That domain, if the array has lost it and a new table's column is to have it again.
+    pub(super) fn regained_domain(&self, array: Type) -> Option<Type> {
+        self.domain_of_elements(array).filter(|_| self.describes_table && array.has_lost_domain())
+    }
+
     /// Converts a value, or each element of one, to the domain of an array's elements. Its type stays.
     /// A NULL passes, since it may be an outer join's. It is checked if it is stored as the domain.
     pub(super) fn held_to_elements_of(&mut self, value: Typed, array: Type) -> Result<Expr> {

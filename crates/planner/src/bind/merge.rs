@@ -38,10 +38,8 @@ impl Binder<'_> {
         // A joined row has the target's columns, whether they matched, the source's, and its choice.
         let width = target.columns.len();
         let is_matched = Expr::Apply(Op::IsNull, vec![Expr::Column(width)]).negated();
-        let marked = (0..width).map(Expr::Column).chain([Expr::constant(true)]);
-        self.need(target, &[Privilege::Select])?;
-        let rows = self.rows_of(target, PolicyCommand::Select)?.project(marked.collect());
         let source = self.source(merge.source_relation())?;
+        self.level().first_named = None;
         let theirs = Vec::from_iter(source.names.into_iter().map(|name| name.shifted(width + 1)));
         let own =
             target.names(merge.relation().and_then(RangeVar::alias).and_then(|it| it.aliasname()));
@@ -61,12 +59,7 @@ impl Binder<'_> {
         let conditions =
             self.seeing(&both, |binder| binder.conditions("JOIN/ON", merge.join_condition()))?;
         let clauses = Vec::from_iter(merge.merge_when_clauses());
-        let joined = match clauses.iter().all(|clause| clause.match_kind == MERGE_WHEN_MATCHED) {
-            true => rows.join(Join::new(JoinKind::Inner, conditions), source.plan),
-            false => super::from::right_join(rows, conditions, source.plan),
-        };
-
-        let (slot, choice) = (self.slots.take(), joined.width);
+        let (slot, choice) = (self.slots.take(), width + 1 + source.plan.width);
         let (mut cases, mut writes, mut privileges) = (Vec::new(), Vec::new(), Vec::new());
         for (number, clause) in clauses.iter().enumerate() {
             let is_alike = |it: &&MergeWhenClause| it.match_kind == clause.match_kind;
@@ -107,6 +100,19 @@ impl Binder<'_> {
             })?;
         }
         self.share_assigned_columns(target, &mut writes);
+        // As in PostgreSQL, only one that reads its target is under the `SELECT` policies.
+        let rows = if self.level().first_named.is_some_and(|column| column < width) {
+            self.need(target, &[Privilege::Select])?;
+            self.rows_of(target, PolicyCommand::Select)?
+        } else {
+            self.all_rows_of(target)?
+        };
+        let rows =
+            rows.project((0..width).map(Expr::Column).chain([Expr::constant(true)]).collect());
+        let joined = match clauses.iter().all(|clause| clause.match_kind == MERGE_WHEN_MATCHED) {
+            true => rows.join(Join::new(JoinKind::Inner, conditions), source.plan),
+            false => super::from::right_join(rows, conditions, source.plan),
+        };
         cases.push(Expr::NULL);
         let exprs = (0..choice).map(Expr::Column).chain([Expr::Apply(Op::Case, cases)]);
         let mut joined = joined.project(exprs.collect());
@@ -132,6 +138,10 @@ impl Binder<'_> {
                 inputs: vec![plan, written.project(Vec::new())],
                 width: 0,
             };
+        }
+        // Even one that does nothing locks its rows.
+        if privileges.is_empty() {
+            privileges.push(Privilege::Select);
         }
         self.need(target, &privileges)?;
         let mut plan =

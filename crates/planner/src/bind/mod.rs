@@ -79,6 +79,7 @@ use crate::cache::Database;
 use crate::catalog::{Attribute, Definer, Oid, Presence, Trace};
 use crate::parse::tree;
 use crate::plan::{self, Expr, Op, Plan, Slot, Slots};
+use crate::system::Builtin;
 use crate::{Column, bail, error};
 
 /// Plans are dropped and encoded by recursion that has no checkpoint, and passes over them are
@@ -120,6 +121,9 @@ pub struct Binder<'a> {
     is_stored: bool,
     /// The types, without their domains, of which an `ARRAY` has been made from a domain's values.
     domain_items: Vec<Type>,
+    /// It only finds the types of a new table's columns, where every element of such an array can
+    /// have its domain. See [`Binder::as_element`].
+    pub describes_table: bool,
     /// The strings that have been read as dates or times, each with its place and its type.
     times: Vec<(usize, String, Type)>,
     /// What the names of columns and rows have meant, if that is asked for.
@@ -248,6 +252,7 @@ impl<'a> Binder<'a> {
             is_inlining: false,
             is_stored: false,
             domain_items: Vec::new(),
+            describes_table: false,
             times: Vec::new(),
             references: None,
             reads: Vec::new(),
@@ -354,7 +359,15 @@ impl<'a> Binder<'a> {
         let mut domains = self.database.schema.domains_of(column.ty);
         let inherited = || domains.find_map(|(_, domain)| domain.default.as_ref());
         let value = match column.default.as_ref().or_else(inherited) {
-            Some(default) => self.stored(default, None, "DEFAULT expressions")?,
+            Some(default) => {
+                let mut value = self.stored(default, None, "DEFAULT expressions")?;
+                value.expr.visit_mut(&mut |part| {
+                    if let Expr::Apply(Op::Builtin(Builtin::NextValue), arguments) = part {
+                        arguments.push(Expr::constant(true));
+                    }
+                });
+                value
+            }
             None if column.presence == Presence::RowId => {
                 self.scalar_function("gen_random_uuid", Vec::new())?
             }

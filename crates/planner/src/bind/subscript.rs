@@ -120,6 +120,7 @@ impl Binder<'_> {
             return self.binary("#>", value, Typed::new(path, Type::TEXT.array()));
         };
         let element = value.declared().element_with_domain().unwrap_or(element);
+        let element = self.regained_domain(value.declared()).unwrap_or(element);
         let arguments = [value].into_iter().chain(subscripts).map(|it| it.expr).collect();
         Ok(Typed::new(Expr::apply(Op::Subscript, arguments), element))
     }

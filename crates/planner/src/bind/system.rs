@@ -72,7 +72,10 @@ impl Binder<'_> {
         } else if column == "xmax"
             && let Some(xmax) = &level.xmax
         {
-            return Ok(Some(Typed::new(xmax.clone(), Type::OID)));
+            let xmax = Typed::new(xmax.clone(), Type::OID);
+            // It counts as a read of the target, though it is made of none of its columns.
+            self.levels[depth].first_named = Some(0);
+            return Ok(Some(xmax));
         }
         let table =
             schema.tables.get(id).filter(|it| it.partitioning.is_none() && first.is_stored());

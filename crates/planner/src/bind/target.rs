@@ -286,6 +286,11 @@ impl<'a> Binder<'a> {
         Ok(rows.filter(pending))
     }
 
+    /// Those of a table, whatever its policies are.
+    pub(super) fn all_rows_of(&mut self, table: &Target) -> Result<Plan> {
+        self.visible_rows((table, table.is_only), None, PolicyCommand::Select, Mode::Exclusive)
+    }
+
     /// The caller needs these on the relation that it names, and each view's owner on the next.
     pub(super) fn need(&mut self, target: &Target, privileges: &[Privilege]) -> Result<()> {
         let (schema, on) =

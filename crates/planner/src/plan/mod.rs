@@ -602,6 +602,7 @@ pub fn optimize(
     if matches!(plan.operator, Operator::Report { .. }) {
         return Ok(plan);
     }
+    trigger::check_updates_agree(&database.schema, &plan)?;
     repeats::keep_once(database, slots, &mut plan, Kept::CallsInFrom);
     setting_order::guard_settings(database, &mut plan, knows_role);
     simplify::remove_fences(&mut plan);

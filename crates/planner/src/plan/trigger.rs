@@ -1,9 +1,13 @@
 //! The triggers of a write, as its plan knows them.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use shardline_value::Result;
 
 use super::{Operator, Plan};
-use crate::catalog::{Oid, Operation};
+use crate::catalog::{Oid, Operation, Schema};
+use crate::refuse;
 
 /// Triggers in the order in which they fire, each with the operation that it fires for.
 pub type Triggers = Vec<(Operation, Oid)>;
@@ -54,6 +58,28 @@ impl StatementTriggers {
         self.after.sort_by_key(|it| std::cmp::Reverse(rank(it)));
         write.then(Operator::Triggers(Box::new(self)))
     }
+}
+
+/// PostgreSQL takes a statement's updates of one table for one. The columns of whichever runs first
+/// decide on its `BEFORE` triggers with `UPDATE OF`, and those of the last on the `AFTER` ones.
+pub(super) fn check_updates_agree(schema: &Schema, plan: &Plan) -> Result<()> {
+    let (mut first, mut differ) = (BTreeMap::new(), false);
+    plan.visit_plans(&mut |plan| {
+        if let Operator::Write(write) = &plan.operator
+            && write.operations().contains(&Operation::Update)
+        {
+            let all =
+                schema.triggers_for(write.table, Operation::Update, |it| write.assigns_any(&[it]));
+            let own = Vec::from_iter(all.iter().filter(|it| !it.is_for_each_row).map(|it| it.id));
+            differ |= *first.entry(write.table).or_insert_with(|| own.clone()) != own;
+        }
+    });
+    if differ {
+        refuse!(
+            "updating a table twice in a statement, if only one update fires a statement trigger,"
+        );
+    }
+    Ok(())
 }
 
 impl Operator {

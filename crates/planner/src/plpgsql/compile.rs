@@ -626,6 +626,16 @@ impl<'a> Compiler<'a> {
                 } else {
                     rows = converted(&mut binder, rows, &types, convert)?;
                 }
+                // As in PostgreSQL, `RETURN NEXT` keeps a NULL as a row of NULLs.
+                if let (true, &[ty]) = (fragment.is_whole && self.routine.returns_set, &types[..])
+                    && let (Kind::Composite, Some(id)) = (ty.kind(), ty.user_oid())
+                {
+                    let fields = self.database.schema.fields_of(Oid(id))?;
+                    let nulls = Expr::apply(Op::Array, vec![Expr::NULL; fields.len()]);
+                    let either =
+                        vec![Expr::Column(0), Expr::apply(Op::Record(fields), vec![nulls])];
+                    rows.plan = rows.plan.project(vec![Expr::Apply(Op::Coalesce, either)]);
+                }
             }
             (Purpose::Store(_), _) if !bound.returns_rows => {
                 bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")

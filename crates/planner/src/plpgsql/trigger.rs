@@ -95,7 +95,9 @@ impl Firing {
             let fields: Arc<[Value]> = self.columns.iter().map(field).collect();
             Ok(Record::new(self.row_type.clone(), fields)?.into())
         };
-        Ok([record(new, &self.pending)?, record(old, &[])?])
+        // An inserted row has NULLs there anyway, unless it comes from another table partition.
+        let pending = if old.is_some() { &self.pending[..] } else { &[] };
+        Ok([record(new, pending)?, record(old, &[])?])
     }
 
     /// Puts a row that the function has returned in place of the table's.

@@ -15,6 +15,7 @@ pub enum Builtin {
     SessionUser,
     CurrentSetting,
     SetConfig,
+    /// In a column's default it has a second argument, which is true.
     NextValue,
     CurrentValue,
     LastValue,

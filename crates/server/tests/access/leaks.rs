@@ -112,6 +112,19 @@ fn a_monitor_sees_no_password_in_a_statement_that_is_cut_short() {
 }
 
 #[test]
+fn a_monitor_sees_no_value_of_a_row_that_cannot_expire() {
+    let (_cluster, mut admin, mut guest) = with_guest(2);
+    let setup = "GRANT pg_monitor TO guest;
+        CREATE TABLE passes (until text); INSERT INTO passes VALUES ('secret');
+        ALTER TABLE passes SET (ttl_expiration_expression = 'until::timestamptz')";
+    admin.batch_execute(setup).unwrap();
+    let shown = "SELECT max(error) FROM shardline_expiry";
+    crate::harness::eventually("a sweep has failed", || ask(&mut admin, shown).contains("secret"));
+    let error = ask(&mut guest, shown);
+    assert!(error.contains("22007") && !error.contains("secret"), "{error}");
+}
+
+#[test]
 fn other_users_can_read_nothing_that_is_written_to_directories_which_existed() {
     let cluster = Cluster::start(1);
     let vault = cluster.dir().join("vault");

@@ -66,6 +66,7 @@ impl Editor<'_> {
         }
         let before = self.run.database();
         let mut describer = binder(&before, variables);
+        describer.describes_table = true;
         let bound = describer.statement(Tree::parse(query)?.root())?;
         let columns = bound.map_or_else(Vec::new, |it| describer.with_domains(it.rows).columns);
         if columns.iter().any(|column| column.ty.is_domain_array()) {

@@ -50,7 +50,7 @@ impl SqlEngine {
         Some(format!("{}.{namespace}.{}", schema.database_name(), table.name))
     }
 
-    fn database_with(&self, catalog: &Catalog, space: Space) -> Option<Rc<Database>> {
+    pub(crate) fn database_with(&self, catalog: &Catalog, space: Space) -> Option<Rc<Database>> {
         let overview = self.overview(catalog).ok()?;
         let mut all = overview.iter();
         let (&id, _) = all.find(|(_, it)| {

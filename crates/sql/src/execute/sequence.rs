@@ -261,9 +261,9 @@ impl Run {
         self.context().random().wrapping_add(own).wrapping_add(made.replace(made.get() + 1))
     }
 
-    pub async fn next_value(&self, sequence: &Sequence) -> Flow<i64> {
+    pub async fn next_value(&self, sequence: &Sequence, is_default: bool) -> Flow<i64> {
         self.check_writable("nextval()")?;
-        self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update])?;
+        self.require_on_sequence(sequence.id, &[Privilege::Usage, Privilege::Update], is_default)?;
         if let Some(number) = self.txn.recall(sequence.counter) {
             self.note_draw(sequence);
             self.remember(sequence, number);
@@ -438,7 +438,7 @@ impl Run {
         let last = drawn.iter().rfind(|(id, _)| wanted.is_none_or(|wanted| wanted.id == *id));
         let last = last.filter(|(id, _)| database.schema.sequences.contains_key(id));
         if let Some(id) = wanted.map(|wanted| wanted.id).or(last.map(|(id, _)| *id)) {
-            self.require_on_sequence(id, &[Privilege::Usage, Privilege::Select])?;
+            self.require_on_sequence(id, &[Privilege::Usage, Privilege::Select], true)?;
         }
         match (last, name) {
             (Some((_, number)), _) => Ok(*number),
@@ -460,7 +460,7 @@ fn draws_evenly(plan: &Plan) -> bool {
         match expr {
             Expr::Apply(Op::Cast(_), arguments) => arguments.iter().all(is_draw),
             Expr::Apply(Op::Builtin(Builtin::NextValue), arguments) => {
-                matches!(arguments[..], [Expr::Constant(_)])
+                matches!(arguments[..], [Expr::Constant(_), ..])
             }
             _ => false,
         }

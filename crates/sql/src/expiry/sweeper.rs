@@ -77,6 +77,8 @@ pub(crate) struct Progress {
     /// Of the last sweep: how many rows it could not test or delete, and the last error.
     pub failed: u64,
     pub error: Option<SqlError>,
+    /// Whether that came of the owner's SQL, and so may quote any row that the owner can read.
+    pub may_quote_rows: bool,
     /// Where the last sweep gave up.
     from: ByteBuf,
     /// The rows that there were when that began, and those that had been deleted by then.
@@ -332,7 +334,13 @@ impl<'a> Sweep<'a> {
             baseline: (last.rows_ever.unwrap_or(rows_ever), last.deleted),
             is_dense: false,
             now,
-            progress: Progress { failed: 0, error: None, rows_ever: Some(rows_ever), ..last },
+            progress: Progress {
+                failed: 0,
+                error: None,
+                may_quote_rows: false,
+                rows_ever: Some(rows_ever),
+                ..last
+            },
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             most_held_bytes: room.max(bytes / HELD_OF_TABLE),
             undeleted: 0,
@@ -465,6 +473,7 @@ impl<'a> Sweep<'a> {
 
     fn fail(&mut self, rows: u64, error: SqlError) {
         (self.progress.failed, self.progress.error) = (self.progress.failed + rows, Some(error));
+        self.progress.may_quote_rows = true;
         self.sweeps.totals.update(|it| ExpiryMetrics { failed: it.failed + rows, ..it });
     }
 
@@ -482,7 +491,8 @@ impl<'a> Sweep<'a> {
         let reply = match select(request, pin!(self.client.rest(LONGEST_TRANSACTION))).await {
             Either::Left((Ok(reply) | Err(Failure::Error(reply)), _)) => reply,
             Either::Left(_) | Either::Right(_) => {
-                self.fail(0, error!(QUERY_CANCELED, "a transaction could not finish in time"));
+                let error = error!(QUERY_CANCELED, "a transaction could not finish in time");
+                (self.progress.error, self.progress.may_quote_rows) = (Some(error), false);
                 return None;
             }
         };

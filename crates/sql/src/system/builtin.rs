@@ -81,13 +81,13 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             run.follow_snapshot_tables().await?;
             run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
         }
-        Builtin::NextValue => run.next_value(sequence()?).await?.into(),
+        Builtin::NextValue => run.next_value(sequence()?, flag(1).is_some()).await?.into(),
         Builtin::CurrentValue => run.current_value(Some(sequence()?))?.into(),
         Builtin::LastValue => run.current_value(None)?.into(),
         Builtin::SetValue => {
             let value = arguments[1].as_int().unwrap_or_default();
             let sequence = sequence()?.id;
-            run.require_on_sequence(sequence, &[Privilege::Update])?;
+            run.require_on_sequence(sequence, &[Privilege::Update], false)?;
 
             ddl::set_sequence(run, sequence, value, flag(2).unwrap_or(true)).await?;
             value.into()
@@ -108,7 +108,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
             Value::Array([last.into(), 0.into(), is_called.into()].into())
         }
         Builtin::SequenceLastValue => {
-            run.require_on_sequence(sequence()?.id, &[Privilege::Select, Privilege::Usage])?;
+            run.require_on_sequence(sequence()?.id, &[Privilege::Select, Privilege::Usage], false)?;
             let (last, is_called) = run.sequence_state(sequence()?).await?;
             is_called.then_some(last).into()
         }

@@ -8,6 +8,7 @@ use shardline_transaction::replication::NodeId;
 use shardline_value::{Interval, Value};
 
 use super::table::{Record, record};
+use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::expiry::Progress;
 
@@ -97,7 +98,7 @@ pub fn in_doubt(run: &Run) -> Vec<Record> {
 pub fn hot_rows(run: &Run) -> Vec<Record> {
     let activity = run.txn.activity();
     let rows = activity.hot_rows.iter().map(|row| {
-        let (table, key) = describe(run, row.space, &row.key);
+        let (table, key) = describe(run, &run.database().schema, row.space, &row.key);
         record! {
             partition: activity.partition.0, table_name: table, key: key,
             meetings_per_second: row.meetings_per_second,
@@ -110,18 +111,42 @@ pub fn expiry(run: &Run) -> Vec<Record> {
     let (schema, Some(here)) = (&run.database().schema, run.txn.here()) else { return Vec::new() };
     let rows = schema.tables.values().filter(|table| table.expiry.is_some()).map(|table| {
         let progress = run.engine.sweeps().progress.borrow().get(&(table.id, here)).cloned();
-        let Progress { swept_at, deleted, failed, error, .. } = progress.unwrap_or_default();
+        let Progress { swept_at, deleted, failed, error, may_quote_rows, .. } =
+            progress.unwrap_or_default();
+        let is_owner = |role| schema.access.has_rights_of(role, schema.owner_of(table.id));
+        let error =
+            error.map(|error| match may_quote_rows && !readers(run).into_iter().all(is_owner) {
+                true => format!(
+                    "error {}, whose text only the table's owner may see",
+                    error.code.as_str()
+                ),
+                false => error.message.clone(),
+            });
         record! {
             partition: here.0, schema_name: schema.namespace_name(table.namespace),
             table_name: table.name, swept_at: swept_at.map(Value::TimestampTz), deleted: deleted,
-            failed: failed, error: error.map(|error| error.message.clone()),
+            failed: failed, error: error,
         }
     });
     rows.collect()
 }
 
-fn describe(run: &Run, space: Space, key: &[u8]) -> (Option<String>, Option<String>) {
-    run.database().schema.describe_key(space, key).unzip()
+/// A definer's rows go to its caller.
+fn readers(run: &Run) -> [Oid; 2] {
+    [run.current_role(), run.session_role()]
+}
+
+/// The table or the index, and the key unless policies may hide its row.
+pub(super) fn describe(
+    run: &Run,
+    schema: &Schema,
+    space: Space,
+    key: &[u8],
+) -> (Option<String>, Option<String>) {
+    let (name, key) = schema.describe_key(space, key).unzip();
+    let is_open =
+        |table: &Table| !readers(run).iter().any(|&it| schema.hides_rows_from(table.id, it));
+    (name, key.filter(|_| schema.table_with_space(space).is_some_and(is_open)))
 }
 
 pub(super) fn interval(micros: u64) -> Interval {

@@ -8,7 +8,7 @@ use futures_util::future::join;
 use shardline_transaction::{Blocked, LockWait, Mode, PartitionId};
 use shardline_value::Value;
 
-use super::cluster::interval;
+use super::cluster::{describe, interval};
 use super::table::{Record, record};
 use crate::execute::{Flow, Run};
 use crate::session::{Activity, Waits};
@@ -70,7 +70,9 @@ pub async fn blocking_pids(run: &Run, pid: u32) -> Flow<Value> {
 }
 
 fn wait_record(run: &Run, partition: PartitionId, wait: &LockWait) -> Record {
-    let (table, key) = run.engine.describe_key(&run.txn.catalog(), wait.space, &wait.key).unzip();
+    let (table, key) = (run.engine.database_with(&run.txn.catalog(), wait.space))
+        .map(|it| describe(run, &it.schema, wait.space, &wait.key))
+        .unwrap_or_default();
     record! {
         partition: partition.0, attempt: wait.attempt, table_name: table, key: key,
         mode: mode_name(wait.mode), waited: interval(wait.waited_micros),

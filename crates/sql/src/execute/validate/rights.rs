@@ -358,9 +358,14 @@ impl Run {
             && self.require_superuser("").is_ok()
     }
 
-    /// Any of the privileges will do. Whoever may insert into a table has `USAGE` on the sequences
-    /// of its columns.
-    pub fn require_on_sequence(&self, sequence: Oid, privileges: &[Privilege]) -> Result<()> {
+    /// Any of the privileges will do. For a column's default, and the number that it has given, so
+    /// will the right to insert into the sequence's table.
+    pub fn require_on_sequence(
+        &self,
+        sequence: Oid,
+        privileges: &[Privilege],
+        is_for_insert: bool,
+    ) -> Result<()> {
         let role = self.current_role();
         self.rely_on([Definer::Object(sequence), Definer::Right { object: sequence, role }]);
         let may_insert = || {
@@ -370,7 +375,7 @@ impl Run {
             owner.filter(|&(table, _)| self.may(table, Privilege::OnAnyColumn(ColumnUse::Insert)))
         };
         if privileges.iter().any(|&privilege| self.may(sequence, privilege))
-            || privileges.contains(&Privilege::Usage) && may_insert().is_some()
+            || is_for_insert && may_insert().is_some()
         {
             return Ok(());
         }

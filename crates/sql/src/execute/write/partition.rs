@@ -107,13 +107,16 @@ impl Run {
         let (input, width) =
             (self.handed_over(frame, &relation, (leaf, write), rows).await?, relation.width());
         let (mut staying, mut leaving) = (Batch::default(), BTreeMap::<_, Vec<_>>::new());
-        for change in self.propose(frame, write, &relation, input).await?.take() {
-            let [Some(old), Some(new)] = &change else { continue };
-            let whole = |row| handed_back(parent, leaf, width, row);
-            let new = whole(new);
-            match self.leaf_for(frame, parent, leaves, &new).await? {
+        for mut change in self.propose(frame, write, &relation, input).await?.take() {
+            let [Some(old), Some(new)] = &mut change else { continue };
+            let whole = |row: &[Value]| handed_back(parent, leaf, width, row);
+            match self.leaf_for(frame, parent, leaves, &whole(new)).await? {
                 to if to == at => staying.push(change),
-                to => leaving.entry(to).or_default().push((whole(old), new)),
+                to => {
+                    // The `BEFORE` triggers of the next leaf see them.
+                    relation.fill_in(frame, &plan.generated, new, |_| false)?;
+                    leaving.entry(to).or_default().push((whole(old), whole(new)));
+                }
             }
             breathe!(self);
         }

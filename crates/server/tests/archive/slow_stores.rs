@@ -156,3 +156,29 @@ fn a_store_is_found_to_be_there_during_a_long_upload() {
     let (_bucket, source) = with_rows(1);
     eventually("the shards know", || has_counted(&source, 1, "archive_store_is_only_slow"));
 }
+
+/// Each writes a few bytes, and is logged with its whole row.
+#[test]
+fn additions_to_a_large_row_wait_as_bulk_writes_do() {
+    let (bucket, source) = with_rows(1);
+    run(
+        &source,
+        "CREATE TABLE docs (id int PRIMARY KEY, n int, body text);
+        INSERT INTO docs VALUES (1, 0, repeat('x', 1000000))",
+    );
+    let client = &mut source.connect(0);
+    std::thread::scope(|scope| {
+        let add = "UPDATE docs SET n = n + 1 WHERE id = 1";
+        scope.spawn(|| (0..200).for_each(|_| client.batch_execute(add).unwrap()));
+        let added = || ask(&mut source.connect(0), "SELECT n FROM docs").parse::<u32>().unwrap();
+        eventually("it stands still", || {
+            let before = added();
+            std::thread::sleep(Duration::from_secs(1));
+            added() == before && has_counted(&source, 1, "waited_for_archive")
+        });
+        let count = added();
+        bucket.heal();
+        assert!(count < 90, "{count} MB wait for the store, where bulk writers stop at 50");
+    });
+    assert_no_gap(&bucket, &source);
+}

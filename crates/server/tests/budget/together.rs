@@ -316,19 +316,44 @@ fn additions_to_large_rows() {
     let cluster = small_cluster(3, MEMORY_LIMIT_MIB);
     let client = &mut cluster.connect(0);
     client.batch_execute("CREATE TABLE docs (id int PRIMARY KEY, n int, body text)").unwrap();
-    for id in 0..40 {
+    for id in 0..30 {
         client
-            .batch_execute(&format!("INSERT INTO docs VALUES ({id}, 0, repeat('x', 500000))"))
+            .batch_execute(&format!("INSERT INTO docs VALUES ({id}, 0, repeat('x', 1000000))"))
             .unwrap();
     }
     let added: usize = std::thread::scope(|scope| {
-        let threads = clients(&cluster, 600).into_iter().zip(0..).map(|(mut client, number)| {
-            let sql = format!("UPDATE docs SET n = n + 1 WHERE id = {}", number % 40);
-            scope.spawn(move || (0..10).filter(|_| code_of(&mut client, &sql) == "ok").count())
+        let threads = clients(&cluster, 300).into_iter().zip(0..).map(|(mut client, number)| {
+            let sql = format!("UPDATE docs SET n = n + 1 WHERE id = {}", number % 30);
+            scope.spawn(move || (0..60).filter(|_| code_of(&mut client, &sql) == "ok").count())
         });
         Vec::from_iter(threads).into_iter().map(|it| it.join().unwrap()).sum()
     });
     check_peaks(&cluster);
     let total = || crate::harness::ask(&mut cluster.connect(0), "SELECT sum(n) FROM docs");
     eventually("the additions are there", || added > 0 && total() == added.to_string());
+}
+
+/// Each event is a few bytes, but is filed with the whole row.
+#[test]
+fn additions_to_a_large_row_beside_a_slot_that_nobody_reads() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2", "--", "--max-feed-bytes", "8MiB"]);
+    let client = &mut cluster.connect(0);
+    for sql in [
+        "CREATE TABLE docs (id int PRIMARY KEY, n int, body text)",
+        "INSERT INTO docs VALUES (1, 0, repeat('x', 200000))",
+        "CREATE PUBLICATION p FOR TABLE docs",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+    ] {
+        client.batch_execute(sql).unwrap();
+    }
+    let row_bytes = || {
+        let metrics = cluster.metrics(0);
+        let line = metrics.lines().find_map(|it| it.strip_prefix("shardline_row_bytes "));
+        line.unwrap().parse::<u64>().unwrap()
+    };
+    let additions = "UPDATE docs SET n = n + 1 WHERE id = 1";
+    for _ in 0..8 {
+        (0..25).for_each(|_| client.batch_execute(additions).unwrap());
+        assert!(row_bytes() <= 24 << 20, "{} bytes", row_bytes());
+    }
 }

@@ -15,6 +15,7 @@ use shardline_replication::{
 
 use crate::ids::AttemptId;
 use crate::message::Message;
+use crate::participant::writes::Writes;
 use crate::state::State;
 use crate::timeouts::{FAILOVER, POLL};
 use crate::{Abort, Txn};
@@ -27,6 +28,8 @@ const LARGE_BYTES: usize = 16 << 10;
 const BYTES_A_MILLISECOND: usize = 8;
 /// About what a commit logs besides its writes.
 const RECORD_BYTES: usize = 128;
+/// A payment's additions claim no more, and mostly for what is not logged.
+const SLIGHT_CLAIM_BYTES: usize = 1 << 10;
 /// Full backlogs take in this much less than is shipped of them. Writes may be logged twice.
 const INTAKE: usize = 4;
 /// What they take in before that, so that one big commit does not stop payments for a round.
@@ -53,6 +56,11 @@ struct Toll {
     partition: PartitionId,
     /// Never for a bulk writer, which waits for as long as there is congestion.
     paid_at: Time,
+}
+
+/// An addition is logged with its whole row.
+fn logged_bytes(writes: &Writes) -> usize {
+    writes.bytes() + writes.claimed_bytes.saturating_sub(SLIGHT_CLAIM_BYTES)
 }
 
 impl Throttle {
@@ -93,7 +101,7 @@ impl State {
             return true;
         };
         let all = self.primaries.values().filter_map(|it| it.branches.get(&attempt));
-        let bytes: usize = all.map(|it| it.writes.bytes()).sum();
+        let bytes: usize = all.map(|it| logged_bytes(&it.writes)).sum();
         let shards = usize::from(self.replication.shard_count());
         let is_bulk = bytes > BULK_BYTES / shards;
         // All would wait behind a change of the catalog, which may be the order to stop archiving.
@@ -108,7 +116,7 @@ impl State {
             if is_bulk || self.throttle.spent >= allowance {
                 return false;
             }
-            self.throttle.spent += branch.writes.bytes() + RECORD_BYTES;
+            self.throttle.spent += logged_bytes(&branch.writes) + RECORD_BYTES;
         }
         let wait = Duration::from_millis((bytes / BYTES_A_MILLISECOND) as u64);
         let paid_at = if is_bulk { Time::NEVER } else { self.now() + wait };

@@ -166,7 +166,7 @@ impl Txn {
             return Ok(None);
         }
         let (new, own) =
-            self.with_branch(|it| (it.writes.take_new_event_bytes(), it.writes.event_bytes()))?;
+            self.with_branch(|it| (it.writes.take_bytes_to_file(), it.writes.event_bytes()))?;
         let state = &mut *self.shared.state();
         let left = state.feed.unchecked_events;
         // So the transaction is small even if it has as many in each of the shard's partitions.
@@ -206,7 +206,7 @@ impl Txn {
                 // The other half is for what commits while the readers fetch this.
                 let fits = own <= limit / 2;
                 // Payments have room of their own, however far bulk writes have passed the limit.
-                let is_small = own <= limit / SMALL_SHARE;
+                let is_small = own.max(new) <= limit / SMALL_SHARE;
                 if held <= limit.saturating_mul(2) {
                     state.feed.events_over_limit = 0;
                 }
@@ -253,6 +253,14 @@ impl Txn {
 }
 
 impl Writes {
+    /// Of the events since this was last asked. An addition is filed with its whole row, which only the claims have weighed.
+    #[inline]
+    fn take_bytes_to_file(&mut self) -> usize {
+        let new = self.take_new_event_bytes();
+        let adds = new > 0 && self.published.as_ref().is_some_and(|it| !it.is_empty());
+        if adds { new + self.claimed_bytes } else { new }
+    }
+
     /// A row that was added to and then replaced is locked exclusively, so what it was is known before
     /// the commit. Its events take that with them, as a lent row's do, and it can go into a slice.
     pub fn settle_replaced_additions(&mut self, rows: &Rows) {

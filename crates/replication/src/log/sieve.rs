@@ -112,8 +112,8 @@ impl Sieve {
         for (entry, bytes) in Entry::all_in(write).map(|it| it.expect("it has been surveyed")) {
             let is_needed =
                 |it| !self.dropped.contains(&it) && self.needed[&it].has(&entry, self.thinned);
-            let is_given_up = self.drops_backlogs && matches!(entry, Entry::Backlog(..));
-            if entry.history_of().is_none_or(is_needed) && !is_given_up {
+            let is_forgone = self.drops_backlogs && matches!(entry, Entry::Backlog(..));
+            if entry.history_of().is_none_or(is_needed) && !is_forgone {
                 kept.extend_from_slice(bytes);
             }
             self.thinned.1 += 1;

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId, RecordId};
 
-use crate::format::base::Base;
+use crate::format::base::{Base, PIECE_BYTES};
 use crate::format::manifest::{Annex, Extent, MANIFESTS, Manifest, Span};
 use crate::format::segment::{self, SEGMENTS, Segment};
 use crate::format::{FLOORS, number_in};
@@ -328,6 +328,14 @@ impl Index {
     pub fn version_at(&self, clock: u64) -> ClusterVersion {
         let begun = self.manifests.iter().filter(|it| it.first_clock() <= clock);
         begun.map(|it| it.annex.version).fold(Annex::default().version, Ord::max)
+    }
+
+    /// Roughly how large each partition is at a point, by its last base.
+    pub fn sizes_at(&self, point: Point) -> Vec<u64> {
+        let pieces = |it| self.route(PartitionId(it), point.clock).map_or(0, |it| it.base.pieces);
+        Vec::from_iter(
+            (0..point.partitions).map(|it| u64::from(pieces(it).max(1)) * PIECE_BYTES as u64),
+        )
     }
 
     pub(crate) fn partitions_at(&self, clock: u64) -> u32 {

@@ -53,6 +53,10 @@ impl Instant {
         self.index.version_at(self.point.clock)
     }
 
+    pub fn partition_sizes(&self) -> Vec<u64> {
+        self.index.sizes_at(self.point)
+    }
+
     /// Reads all that a restore would, and keeps none of it.
     pub fn check(&self) -> Result<()> {
         self.read("checking", false, |reading, partition, rows| {

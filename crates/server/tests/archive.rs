@@ -9,6 +9,7 @@ mod copies;
 mod crossings;
 mod deposed;
 mod faults;
+mod fitting;
 mod inheritance;
 mod promotions;
 mod rescues;

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use crate::Archive;
 
 pub const BASES: &str = "bases";
-const PIECE_BYTES: usize = 8 << 20;
+pub const PIECE_BYTES: usize = 8 << 20;
 const PIECES_AT_ONCE: usize = 2;
 
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]

@@ -15,7 +15,7 @@ use crate::files::archived::drop_held_files;
 use crate::net::packet::encode;
 use crate::{
     ClusterId, ClusterVersion, Epoch, EpochNumber, EpochState, Lsn, Member, MemberState, NodeId,
-    PartitionId, Peer, RecordId, first_placements,
+    PartitionId, Peer, Placement, RecordId, first_placements,
 };
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -56,6 +56,22 @@ impl Genesis {
         // Nobody has chosen this number of partitions for these nodes, so they split if they are too few.
         let founding = Founding { partitions: founded_with, nodes: 1 };
         Genesis(Delta { cluster: Some(cluster), founding, members, replicated })
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        Vec::from_iter(self.0.replicated.iter().map(|(_, it)| it.placement()))
+    }
+
+    /// Places the partitions otherwise, on its members. One that a later doubling has added stays with its source.
+    pub fn placed(mut self, placements: &[Placement]) -> Genesis {
+        let members = self.0.members.iter();
+        let incarnations = BTreeMap::from_iter(members.map(|it| (it.profile.id(), it.incarnation)));
+        let peer = |node| Peer { node, incarnation: incarnations[&node] };
+        for ((_, epoch), at) in self.0.replicated.iter_mut().zip(placements.iter().cycle()) {
+            (epoch.primary, epoch.backup) = (peer(at.primary), at.backup.map(peer));
+            epoch.arbiter = at.arbiter.map(peer);
+        }
+        self
     }
 
     /// That of a standby which began as this one, has since doubled, and goes on without some nodes.

@@ -100,21 +100,3 @@ fn an_archive_does_not_stay_under_an_old_key_unnoticed() {
     assert!(refusal.contains("give a new place"), "{refusal}");
     succeed(&mut begin(&(old + &new)));
 }
-
-#[test]
-fn an_instant_that_fits_is_restored_even_if_its_bases_do_not() {
-    let source = crate::harness::Cluster::start_with(1, &["--partitions", "16"]);
-    let flags = ["--partitions", "2", "--", "--memory-limit", "96MiB", "--cores", "1"];
-    let target = crate::harness::Cluster::start_with(1, &flags);
-    run(&source, CARDS);
-    run(&source, "CREATE TABLE big (n int PRIMARY KEY, padding text)");
-    run(&source, "INSERT INTO big SELECT n, repeat('x', 4000) FROM generate_series(1, 32000) n");
-    succeed(&mut archive(&source));
-    let full = lull();
-    run(&source, "DROP TABLE big");
-    let time = lull();
-    await_success(&mut check(&source, time));
-    assert!(fail(&mut super::restore(&source, &target, full)).contains("would not fit"));
-    succeed(&mut super::restore(&source, &target, time));
-    assert_eq!(ask(&mut target.connect(0), super::COUNT), "500");
-}

@@ -6,6 +6,7 @@
 mod archiving;
 mod crossing;
 mod deposition;
+mod fitting;
 mod lifecycle;
 mod local;
 mod membership;

@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shardline_archive::{Moment, Source};
 use shardline_backup::Instant;
-use shardline_replication::{ClusterId, Member, MemberState, NodeId};
+use shardline_replication::{ClusterId, ClusterVersion, Member, MemberState, NodeId};
 
 use super::archiving::{HEADING, source};
+use super::fitting;
 use super::progress::Deadline;
 use super::standby::Roles;
 use super::survey::Survey;
@@ -75,7 +76,7 @@ pub fn restore(args: Restore) -> Result<()> {
     shardline_backup::require_empty(&dump.target)?;
     let mut target = Target::at(shardline_backup::http_addresses(&dump.target)?, &common)?;
     let survey = target.survey().require_answer()?;
-    let plan = plan(&survey, instant, Purpose::Restore)?;
+    let plan = plan(&target.api, &survey, instant, Purpose::Restore)?;
     let check = |_: &Target| shardline_backup::require_empty(&dump.target);
     replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let Source { place, .. } = plan.source;
@@ -120,8 +121,9 @@ fn require_all(survey: &Survey) -> Result<()> {
     }
 }
 
-pub fn plan(survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan> {
+pub fn plan(api: &Api, survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan> {
     require_all(survey)?;
+    let (version, sizes) = (instant.version(), instant.partition_sizes());
     let Instant { source, point, founded_with, origin, .. } = instant;
     let present = survey.members.values().filter(|member| member.is_present());
     let members = present.filter_map(|it| {
@@ -129,7 +131,7 @@ pub fn plan(survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan>
         Some(Member { profile, version: 1, state: MemberState::Active, ..it.clone() })
     });
     let cluster = ClusterId(getrandom::u64()?.max(1));
-    Ok(Plan {
+    let mut plan = Plan {
         source,
         point,
         cluster,
@@ -137,7 +139,13 @@ pub fn plan(survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan>
         founded_with,
         purpose,
         origin: Some(origin),
-    })
+        placements: Vec::new(),
+    };
+    // An earlier release would ignore them, and reads no such archive.
+    if version >= ClusterVersion::RELEASE_0_7 {
+        plan.placements = fitting::placements(api, survey, &plan, &sizes);
+    }
+    Ok(plan)
 }
 
 fn tell_all(api: &Api, addresses: &[String], order: &RestoreOrder) -> Result<()> {

@@ -69,7 +69,7 @@ pub fn standby(args: Standby) -> Result<()> {
             fetched.time
         );
     }
-    let plan = plan(&survey, instant, purpose)?;
+    let plan = plan(&target.api, &survey, instant, purpose)?;
     replace_logs(&mut target, &survey, &plan, common.timeout, check)?;
     let survey = Survey::take(&target.api, &survey.addresses());
     target.deadline.wait("catching up with the old rows", || {

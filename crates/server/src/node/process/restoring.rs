@@ -3,7 +3,7 @@
 //! Beside its own log, it writes the one that it would have in the restored cluster. That reads every
 //! piece it needs, and changes nothing. Once all nodes have done so, each is told to start again on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use shardline_archive::{
     Archive, FileStore, Index, Keep, Point, Position, Progress, Reading, Source, THREAD,
 };
-use shardline_replication::{ClusterId, Genesis, Member, NodeId, PartitionId};
+use shardline_replication::{ClusterId, Genesis, Member, NodeId, PartitionId, Placement};
 use shardline_sql::{first_change_after_restore, pause_expiry_after_restore};
 use shardline_store::{File, Rows, clock_header};
 
@@ -46,6 +46,9 @@ pub struct Plan {
     pub purpose: Purpose,
     /// The cluster that the archive is of. Release 0.4 leaves it out.
     pub origin: Option<ClusterId>,
+    /// Since cluster version 7. Where the partitions go, unless that is as in any new cluster.
+    #[serde(default)]
+    pub placements: Vec<Placement>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq, Deserialize, Serialize)]
@@ -60,6 +63,7 @@ pub enum Purpose {
 impl Plan {
     pub fn genesis(&self) -> Genesis {
         Genesis::new(self.cluster, self.members.clone(), self.founded_with, self.point.partitions)
+            .placed(&self.placements)
     }
 }
 
@@ -109,6 +113,9 @@ impl Restorer {
     pub fn load(&self, plan: Plan) -> Result<()> {
         let is_member = plan.members.iter().any(|it| it.profile.id() == self.site.node);
         ensure!(is_member, "the plan omits this node");
+        let members = BTreeSet::from_iter(plan.members.iter().map(|it| it.profile.id()));
+        let mut placed = plan.placements.iter().flat_map(|it| it.nodes());
+        ensure!(placed.all(|it| members.contains(&it)), "the plan has no such node");
         self.site.check_can_restart()?;
         ensure!(
             (1..=MAX_PARTITIONS).contains(&plan.point.partitions),

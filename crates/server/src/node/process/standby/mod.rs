@@ -101,6 +101,8 @@ pub struct Report {
     pub is_switching: bool,
     #[serde(default)]
     pub kept: Vec<KeptCopy>,
+    /// Release 0.6 leaves it out.
+    pub memory_limit: Option<u64>,
 }
 
 /// An operator's decision. Each node keeps it in a file, to tell those that have missed it.
@@ -190,6 +192,7 @@ pub fn await_promotion(
         loading: None,
         is_switching: false,
         kept: kept.promotable().collect(),
+        memory_limit: Some(restorer.site.memory_limit),
     };
     info!(place = %report.place, as_of = %report.fetched.time, "standing by");
     let standby = Arc::new(Standby {

@@ -22,4 +22,4 @@ A node whose disk is too full to fetch still gives its old copies up once the ne
 
 ## Tests and cost
 
-`a_copy_is_kept_until_the_next_has_passed_it` and `the_old_copy_is_promoted_after_a_reload_that_has_replaced_a_disk`. A reload returns later, and old copies stay on disk for longer.
+`a_copy_is_kept_until_the_next_has_passed_it`, and the two tests `the_old_copy_is_promoted_after_a_reload_…`. A reload returns later, and old copies stay on disk for longer.

@@ -233,13 +233,37 @@ fn a_copy_is_kept_until_the_next_has_passed_it() {
 
 #[test]
 fn the_old_copy_is_promoted_after_a_reload_that_has_replaced_a_disk() {
+    let standby = reloaded_as_the_store_is_lost(3, |standby| {
+        fs::remove_dir_all(standby.node_dir(2)).unwrap();
+        Vec::new()
+    });
+    standby.run(&["promote"]);
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+#[test]
+fn the_old_copy_is_promoted_after_a_reload_that_has_removed_a_node() {
+    let standby = reloaded_as_the_store_is_lost(4, |standby| {
+        standby.kill(3);
+        vec!["--without", "node-3"]
+    });
+    let mut promote = crate::harness::shardline();
+    promote.args(["cluster", "promote", "--timeout", "60", "--address"]);
+    let refusal = crate::harness::fail(promote.arg(format!("127.0.0.1:{}", standby.http_port(0))));
+    assert!(refusal.contains("node-3 does not answer"), "{refusal}");
+    succeed(promote.args(["--without", "node-3"]));
+    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+}
+
+/// The old copy has 400 cards, and the new one 500. `change` runs while node 2 is down, and gives the flags.
+fn reloaded_as_the_store_is_lost(nodes: u16, change: fn(&Cluster) -> Vec<&str>) -> Cluster {
     let bucket = Bucket::start();
-    let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(3, &[]));
+    let (source, standby) = (bucket.cluster(1, &[]), bucket.cluster(nodes, &[]));
     run(&source, CARDS);
     succeed(&mut bucket.tool("backup", &source, &["--continuous"]));
     succeed(&mut bucket.tool("standby", &standby, &[]));
     standby.kill(2);
-    fs::remove_dir_all(standby.node_dir(2)).unwrap();
+    let flags = change(&standby);
     let slow = Bucket::start();
     slow.mirror(&bucket, "bases", Some(Fault::Refuse(503)));
     start(&slow, &standby, 2);
@@ -247,7 +271,7 @@ fn the_old_copy_is_promoted_after_a_reload_that_has_replaced_a_disk() {
     let address = format!("127.0.0.1:{}", standby.http_port(0));
     reload.args(["standby", "--timeout", "15", "--reload", &address, "--from", "s3://bucket"]);
     let outcome = std::thread::scope(|scope| {
-        let command = scope.spawn(|| reload.output().unwrap());
+        let command = scope.spawn(|| reload.args(flags).output().unwrap());
         let is_ready = |node| {
             let mut names = fs::read_dir(standby.node_dir(node)).unwrap().flatten();
             names.any(|it| it.file_name().to_string_lossy().starts_with("log-restored-"))
@@ -263,6 +287,5 @@ fn the_old_copy_is_promoted_after_a_reload_that_has_replaced_a_disk() {
     // The new copy cannot catch up.
     assert!(!outcome.status.success());
     eventually("all have started", || reports(&standby).iter().all(|it| it["kept"].is_array()));
-    standby.run(&["promote"]);
-    assert_eq!(ask(&mut standby.connect(0), COUNT), "400");
+    standby
 }

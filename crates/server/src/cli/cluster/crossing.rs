@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use shardline_archive::Point;
 use shardline_replication::{ClusterId, NodeId};
 
@@ -310,6 +310,13 @@ impl Crossing {
         if !keepers.is_empty() {
             println!("The latest copy that is whole is one that some nodes have kept.");
             start_on(view, copy, &keepers)?;
+            // The command then begins again, and must account for the nodes that a reload had removed.
+            let View { target, survey, left_out, .. } = view;
+            let is_known = |it: &String| {
+                survey.members.contains_key(it) || left_out.contains(&NodeId::named(it))
+            };
+            let members = Survey::take(&target.api, &survey.addresses()).members;
+            ensure!(members.keys().all(is_known), "that copy has other nodes. Repeat this");
         }
         let lacking = view.roles.0.keys().filter(|&name| parts.iter().all(|it| it.name != name));
         Ok(lacking.cloned().collect())

@@ -11,7 +11,7 @@ The binder notes that it has put the name in, and statements and routines keep t
 A mark on the scan would not do: a policy that comes to `false` leaves no scan.
 
 ## Test
-`access::sessions::rows_that_a_policy_chose_by_the_name_of_one_role_are_not_given_to_another`.
+`access::sessions::rows_that_a_policy_chose_by_the_name_of_one_role_are_not_given_to_another`, and the next test for portals.
 
 ## Cost
 That fetch is refused, where PostgreSQL gives the fetcher's rows.

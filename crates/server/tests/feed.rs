@@ -136,6 +136,23 @@ fn a_stream_gives_no_row_that_policies_could_hide_from_its_role() {
 }
 
 #[test]
+fn a_stream_gives_no_row_that_was_written_under_the_policies_of_a_former_parent() {
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF t DEFAULT; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE PUBLICATION p FOR TABLE part; CREATE USER reader REPLICATION";
+    client.batch_execute(setup).unwrap();
+    create_slot(client, "p");
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    client.batch_execute("ALTER TABLE t DETACH PARTITION part").unwrap();
+    let mut reader = Reader::connect(&cluster, 1);
+    reader.query("SET SESSION AUTHORIZATION reader").unwrap();
+    reader.start("p", 0).unwrap();
+    assert_eq!(reader.next().err().as_deref(), Some("42501"));
+}
+
+#[test]
 fn each_kind_of_write_arrives_as_it_was_made() {
     let cluster = Cluster::start_with(3, &["--partitions", "5"]);
     let client = &mut cluster.connect(0);

@@ -313,6 +313,7 @@ fn plan(
     domain_checks.iter().for_each(|checks| footprint.add_plan(database, checks));
     binder.need_traced(trace);
     let knows_role = binder.knows_role();
+    footprint.session_use.asks_role |= knows_role;
     let settle = |ty| if ty == Type::UNKNOWN { Type::TEXT } else { ty };
     let parameters: Vec<Type> = binder.parameters.into_iter().map(settle).collect();
     let needs_reading = |&i: &usize| declared[i] == Type::UNKNOWN && parameters[i] != Type::TEXT;

@@ -33,7 +33,7 @@ pub struct Decoding {
 
 pub struct Chunk {
     pub messages: Output,
-    /// The tables whose rows those have, each with whether it had row security.
+    /// The tables whose rows those had, partitioned ones too, each with whether it had row security.
     pub tables: BTreeSet<(u32, bool)>,
     /// That of a consumer who has dealt with them.
     pub position: Lsn,
@@ -90,10 +90,12 @@ impl Decoding {
         let mut tables = BTreeSet::new();
         loop {
             let batch = feed.next_batch()?;
-            tables.extend(batch.messages.iter().filter_map(|(_, message)| match message {
-                FeedMessage::Row { relation, .. } => Some((relation.id, relation.was_secured)),
-                _ => None,
-            }));
+            for (_, message) in &batch.messages {
+                if let FeedMessage::Row { relation, .. } = message {
+                    tables.insert((relation.id, false));
+                    tables.extend(relation.secured.iter().map(|&id| (id, true)));
+                }
+            }
             guard(|| {
                 batch.messages.iter().for_each(|(lsn, it)| encoder.write(&mut output, *lsn, it))
             })?;

@@ -181,6 +181,25 @@ fn a_snapshot_never_shows_a_table_under_two_choices_of_policies() {
     }
 }
 
+#[test]
+fn a_snapshot_does_not_go_on_with_a_policys_function_that_has_been_replaced() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let define = |name, body| {
+        format!(
+            "CREATE OR REPLACE FUNCTION {name}(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN {body}; END'"
+        )
+    };
+    for replaced in ["is_own", "is_listed"] {
+        let [inner, outer] = [define("is_listed", "true"), define("is_own", "is_listed($1)")];
+        let setup = format!("{inner}; {outer}; ALTER POLICY own ON wallets USING (is_own(city))");
+        admin.batch_execute(&setup).unwrap();
+        assert_eq!(ask(&mut tenant, "BEGIN READ ONLY;  SELECT count(*) FROM wallets"), "2");
+        admin.batch_execute(&define(replaced, "false")).unwrap();
+        assert_eq!(ask(&mut tenant, "SELECT count(*) FROM wallets"), "40001", "{replaced}");
+        tenant.batch_execute("ROLLBACK").unwrap();
+    }
+}
+
 /// A function in SQL is planned before it runs, and so for the role that calls it.
 #[test]
 fn a_plan_that_reaches_another_role_is_refused() {

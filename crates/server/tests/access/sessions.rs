@@ -90,3 +90,18 @@ fn rows_that_a_policy_chose_by_the_name_of_one_role_are_not_given_to_another() {
         }
     }
 }
+
+#[test]
+fn a_portal_does_not_go_on_under_another_role_than_its_policy_has_named() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE ROLE service; GRANT service TO tenant; GRANT ALL ON wallets TO service;
+        ALTER POLICY own ON wallets USING (current_user = 'service')";
+    assert_eq!(ask(&mut admin, setup), "");
+    let mut block = tenant.transaction().unwrap();
+    block.batch_execute("SET LOCAL ROLE service").unwrap();
+    let portal = block.bind("SELECT id FROM wallets", &[]).unwrap();
+    assert_eq!(block.query_portal(&portal, 1).unwrap().len(), 1);
+    block.batch_execute("SET LOCAL ROLE tenant").unwrap();
+    let error = block.query_portal(&portal, 1).unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "0A000");
+}

@@ -46,8 +46,8 @@ pub struct FeedRelation {
     /// As in `pg_class.relreplident`.
     pub identity: u8,
     pub columns: Vec<FeedColumn>,
-    /// Whether its rows were under row security when they were changed.
-    pub was_secured: bool,
+    /// Those of it and the tables above it that had row security when its rows were changed.
+    pub secured: Vec<u32>,
 }
 
 #[derive(PartialEq)]
@@ -258,7 +258,9 @@ impl Sent {
             name,
             identity: schema.replica_identity(keyed.id).letter().as_bytes()[0],
             columns: columns.collect(),
-            was_secured: schema.ancestry(table).any(|it| schema.access.secured.contains(&it.id)),
+            secured: (schema.ancestry(table).filter(|it| schema.access.secured.contains(&it.id)))
+                .map(|it| it.id.0)
+                .collect(),
         };
         let columns = listed.into_iter().map(stored_as).collect::<Option<_>>();
         let named = relation.columns.iter().enumerate().filter(|(_, it)| it.has_names);

@@ -304,14 +304,17 @@ impl Run {
 
     /// With another's rights, a snapshot uses nothing that has been replaced, unless that is its own.
     /// A view's functions run as its user, so any call that follows the use of a view may be one.
+    /// The same holds for a policy's.
     #[cold]
     fn check_borrowing(&self, database: &Database, role: Oid, needs: &[Need]) -> Result<()> {
         let (schema, obsolete) = (&database.schema, &database.obsolete);
         let is_other = |role| !schema.access.has_rights_of(self.session_role(), role);
         let lends = |&(id, privilege): &Need| {
-            privilege != Privilege::Nothing
-                && schema.views.get(&id).is_some_and(|it| !it.is_invoker)
-                && is_other(schema.owner_of(id))
+            let is_lent = || {
+                schema.views.get(&id).is_some_and(|it| !it.is_invoker)
+                    && is_other(schema.owner_of(id))
+            };
+            privilege != Privilege::Nothing && (is_lent() || schema.is_policed(id, role))
         };
         self.view.has_used_view.update(|has| has || needs.iter().any(lends));
         let (is_acting, is_under_view) = (is_other(role), self.view.has_used_view.get());

@@ -178,3 +178,24 @@ fn the_nodes_own_certificate_lets_nobody_in_once_most_clocks_say_that_it_has_exp
     hang_up(&cluster, 3, "reloaded");
     assert!(is_let_in());
 }
+
+#[test]
+fn a_certificate_is_replaced_only_by_one_that_the_nodes_would_trust() {
+    let [own, other] = [(); 2].map(|()| TempDir::new().unwrap());
+    let dir = own.path();
+    [dir, other.path()].iter().for_each(|it| _ = succeed(&mut certs(it, &[])));
+    let company = rcgen::generate_simple_self_signed(["company".to_owned()]).unwrap();
+    let authorities =
+        [fs::read_to_string(other.path().join("ca.pem")).unwrap(), company.cert.pem()];
+    let keys = || ["node.pem", "node.key", "ca.key"].map(|it| fs::read(dir.join(it)).unwrap());
+    let before = keys();
+    for authority in authorities {
+        fs::write(dir.join("ca.pem"), authority).unwrap();
+        assert!(fail(&mut certs(dir, &[])).contains("were left as they are"));
+        fs::remove_file(dir.join("admin.token")).unwrap();
+        assert!(succeed(&mut certs(dir, &[])).contains("The certificate stays as it is"));
+        assert!(dir.join("admin.token").exists());
+    }
+    assert!(fail(&mut certs(dir, &["--new-authority"])).contains("move it away"));
+    assert_eq!(keys(), before);
+}

@@ -7,9 +7,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, bail, ensure};
 use base64::prelude::*;
 use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::CertificateDer;
 use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 
@@ -18,18 +19,62 @@ use super::{
     end_of, parse, read, read_certificates,
 };
 
+const AUTHORITY_NAME: &str = "Shardline cluster authority";
 const AUTHORITY_DAYS: u32 = 3650;
 pub(super) const PUBLIC: u32 = 0o644;
 pub(super) const SECRET: u32 = 0o600;
 
 /// Gives the nodes a new key and certificate, and makes whatever else is missing. With no hosts, the
-/// certificate names those of the one that it replaces.
-pub fn make(dir: &Path, mut hosts: Vec<String>, lifetime: Duration) -> Result<()> {
+/// certificate names those of the one that it replaces. If it can make only tokens, it returns why.
+pub fn make(dir: &Path, hosts: Vec<String>, lifetime: Duration) -> Result<Option<Error>> {
     fs::create_dir_all(dir).with_context(|| format!("could not create {}", dir.display()))?;
     if !dir.join(AUTHORITY).exists() {
+        ensure!(
+            !is_foreign(dir, NODE)?,
+            "{NODE} is from another authority, so put that in {AUTHORITY}"
+        );
         add_authority(dir, lifetime)?;
     }
-    let authority = Issuer::new(authority(), KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?)?);
+    let has_new_tokens = make_missing_tokens(dir)?;
+    match signer(dir) {
+        Ok(signer) => certify(dir, hosts, lifetime, signer).map(|()| None),
+        Err(why) if has_new_tokens && hosts.is_empty() => Ok(Some(why)),
+        Err(why) => Err(why.context(format!("{NODE} and {NODE_KEY} were left as they are"))),
+    }
+}
+
+fn is_own(certificate: &CertificateDer) -> Result<bool> {
+    Ok(parse(certificate)?.issuer.to_string() == format!("CN={AUTHORITY_NAME}"))
+}
+
+/// Whether a file begins with a certificate that this command has not made.
+fn is_foreign(dir: &Path, name: &str) -> Result<bool> {
+    Ok(dir.join(name).exists() && !is_own(&read_certificates(dir, name)?[0])?)
+}
+
+/// The authority's key and its end, provided that nodes would trust what it signs.
+fn signer(dir: &Path) -> Result<(KeyPair, SystemTime)> {
+    ensure!(
+        !is_foreign(dir, AUTHORITY)?,
+        "{AUTHORITY} is your own authority's, so renew the certificate there"
+    );
+    let key = KeyPair::from_pem(&read(dir, AUTHORITY_KEY)?)?;
+    for authority in read_certificates(dir, AUTHORITY)? {
+        let public = parse(&authority)?.subject_public_key_info.subject_public_key;
+        if public.raw_bytes() == key.public_key_raw() && is_own(&authority)? {
+            return Ok((key, end_of(&authority)?));
+        }
+    }
+    bail!("{AUTHORITY_KEY} is not the key of an authority in {AUTHORITY}")
+}
+
+fn certify(
+    dir: &Path,
+    mut hosts: Vec<String>,
+    lifetime: Duration,
+    (authority_key, last): (KeyPair, SystemTime),
+) -> Result<()> {
+    let authority = Issuer::new(authority(), authority_key);
     if hosts.is_empty() && dir.join(NODE).exists() {
         hosts = certified_hosts(dir)?;
     }
@@ -41,19 +86,20 @@ pub fn make(dir: &Path, mut hosts: Vec<String>, lifetime: Duration) -> Result<()
     params.use_authority_key_identifier_extension = true;
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let last = end_of(&read_certificates(dir, AUTHORITY)?[0])?;
     params.not_after = (SystemTime::now() + lifetime).min(last).into();
     let key = KeyPair::generate()?;
     write(dir, NODE, &params.signed_by(&key, &authority)?.pem(), PUBLIC)?;
-    write(dir, NODE_KEY, &key.serialize_pem(), SECRET)?;
-    make_missing_tokens(dir)
+    write(dir, NODE_KEY, &key.serialize_pem(), SECRET)
 }
 
-fn make_missing_tokens(dir: &Path) -> Result<()> {
-    for token in [TOKEN, MONITOR_TOKEN].into_iter().filter(|it| !dir.join(it).exists()) {
+/// Returns whether any was.
+fn make_missing_tokens(dir: &Path) -> Result<bool> {
+    let missing =
+        Vec::from_iter([TOKEN, MONITOR_TOKEN].into_iter().filter(|it| !dir.join(it).exists()));
+    for token in &missing {
         write(dir, token, &(new_token()? + "\n"), SECRET)?;
     }
-    Ok(())
+    Ok(!missing.is_empty())
 }
 
 pub(super) fn new_token() -> Result<String> {
@@ -64,7 +110,7 @@ pub(super) fn new_token() -> Result<String> {
 
 pub(super) fn authority() -> CertificateParams {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Shardline cluster authority");
+    params.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
@@ -72,12 +118,16 @@ pub(super) fn authority() -> CertificateParams {
 
 /// Puts a new authority before those that are trusted already. It signs from now on.
 pub fn add_authority(dir: &Path, least_lifetime: Duration) -> Result<()> {
+    ensure!(
+        !(dir.join(AUTHORITY_KEY).exists() && is_foreign(dir, AUTHORITY)?),
+        "{AUTHORITY_KEY} may be the key of your own authority, so move it away first"
+    );
     let older = if dir.join(AUTHORITY).exists() { read(dir, AUTHORITY)? } else { String::new() };
     let (mut params, key) = (authority(), KeyPair::generate()?);
     params.not_after = (SystemTime::now() + least_lifetime.max(AUTHORITY_DAYS * DAY)).into();
     write(dir, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
     write(dir, AUTHORITY, &(params.self_signed(&key)?.pem() + &older), PUBLIC)?;
-    make_missing_tokens(dir)
+    make_missing_tokens(dir).map(drop)
 }
 
 /// Keeps only the newest, which must have signed the nodes' certificate.
@@ -107,6 +157,6 @@ fn certified_hosts(dir: &Path) -> Result<Vec<String>> {
 pub(super) fn write(dir: &Path, name: &str, text: &str, mode: u32) -> Result<()> {
     let path = dir.join(name);
     let file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .with_context(|| format!("could not write {}", path.display()))
 }

@@ -58,8 +58,12 @@ fn issue(Args { dir, hosts, days, new_authority, retire_authorities, .. }: Args)
         certs::add_authority(&dir, days * DAY)?;
     } else if retire_authorities {
         certs::retire_authorities(&dir)?;
-    } else {
-        certs::make(&dir, hosts, days * DAY)?;
+    } else if let Some(why) = certs::make(&dir, hosts, days * DAY)? {
+        println!(
+            "Made the missing tokens in {}. The certificate stays as it is: {why:#}.",
+            dir.display()
+        );
+        return Ok(());
     }
     println!("Wrote {}. Who needs what:", dir.display());
     println!(

@@ -3,6 +3,7 @@
 //! Temporary ones expire within hours, and a process's environment cannot be changed. So a file is read
 //! again for each request.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -33,20 +34,37 @@ impl Credentials {
     fn current(&self) -> Result<Arc<AwsCredential>> {
         let (path, profile) = match self {
             Credentials::Fixed(credential) => return Ok(credential.clone()),
-            Credentials::File { path, profile } => (path, format!("[{profile}]")),
+            Credentials::File { path, profile } => (path, profile),
         };
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("could not read {}", path.display()))?;
-        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-        let section = lines.skip_while(|it| *it != profile).skip(1);
-        let pairs =
-            section.take_while(|it| !it.starts_with('[')).filter_map(|it| it.split_once('='));
-        let value = |name: &str| {
-            let (_, value) = pairs.clone().find(|it| it.0.trim().eq_ignore_ascii_case(name))?;
-            Some(value.trim().to_owned()).filter(|it| !it.is_empty())
-        };
-        from_values(value, &format!("{profile} of {}", path.display()))
+        let bytes =
+            std::fs::read(path).with_context(|| format!("could not read {}", path.display()))?;
+        let text = String::from_utf8_lossy(&bytes).replace("\r\n", "\n");
+        let values = section(text.trim_start_matches('\u{feff}'), profile)
+            .with_context(|| format!("could not use {}", path.display()))?;
+        let value = |name: &str| values.get(name).filter(|it| !it.is_empty()).map(|&it| it.into());
+        from_values(value, &format!("[{profile}] of {}", path.display()))
     }
+}
+
+/// Its values by their names in capitals. No error quotes a line, which may have a secret.
+fn section<'a>(text: &'a str, profile: &str) -> Result<BTreeMap<String, &'a str>> {
+    let (mut values, mut is_inside, mut was_found) = (BTreeMap::new(), false, false);
+    for (line, number) in text.split(['\n', '\r']).map(str::trim).zip(1..) {
+        if let Some(heading) = line.strip_prefix('[') {
+            let (name, _comment) =
+                heading.split_once(']').with_context(|| format!("line {number} lacks its ]"))?;
+            is_inside = name.trim() == profile;
+            ensure!(!(is_inside && was_found), "line {number} repeats [{profile}]");
+            was_found |= is_inside;
+        } else if is_inside && !line.is_empty() && !line.starts_with(['#', ';']) {
+            let (name, value) = (line.split_once(['=', ':']))
+                .with_context(|| format!("line {number} is not a name, = and a value"))?;
+            let earlier = values.insert(name.trim().to_ascii_uppercase(), value.trim());
+            ensure!(earlier.is_none(), "line {number} repeats a name");
+        }
+    }
+    ensure!(was_found, "it has no [{profile}] in UTF-8");
+    Ok(values)
 }
 
 fn from_values(value: impl Fn(&str) -> Option<String>, origin: &str) -> Result<Arc<AwsCredential>> {
@@ -79,6 +97,18 @@ impl CredentialProvider for Credentials {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_was_edited_by_hand_is_read_or_its_fault_is_named() {
+        let key = |text| section(text, "default").map(|it| it["KEY"]).map_err(|it| it.to_string());
+        assert_eq!(key("[default] # production\n; old\nkey: a=b\n[other]\nkey = c"), Ok("a=b"));
+        assert_eq!(
+            key("[default]\nkey = old\n[default]\nkey = new"),
+            Err("line 3 repeats [default]".into())
+        );
+        assert_eq!(key("[default]\nkey = old\nKey = new"), Err("line 3 repeats a name".into()));
+        assert!(key("[default]\nkey secret").is_err_and(|it| it.starts_with("line 2")));
+    }
 
     #[test]
     fn a_file_is_read_again_for_each_request() {

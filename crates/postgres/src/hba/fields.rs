@@ -31,6 +31,12 @@ pub fn lines(text: &str) -> Vec<(usize, String)> {
     lines
 }
 
+/// Whether it would become part of a name unseen, or as if it were a quote. The rule would match nobody.
+fn is_misleading(c: char) -> bool {
+    let has_no_width = matches!(c, '\u{AD}' | '\u{200B}'..='\u{200F}' | '\u{202A}'..='\u{202E}' | '\u{2060}'..='\u{206F}' | '\u{FEFF}');
+    c.is_control() || c.is_whitespace() || has_no_width || ('\u{2018}'..='\u{201F}').contains(&c)
+}
+
 pub fn fields(line: &str) -> Result<Vec<Field>, String> {
     let (mut fields, mut in_list) = (Vec::<Field>::new(), false);
     let mut rest = line.chars().peekable();
@@ -42,8 +48,8 @@ pub fn fields(line: &str) -> Result<Vec<Field>, String> {
             match c {
                 '"' if in_quotes && rest.next_if_eq(&'"').is_some() => text.push('"'),
                 '"' => in_quotes = !in_quotes,
-                // It would become part of a name unseen, and the rule would match nobody.
-                _ if !in_quotes && (c.is_control() || c.is_whitespace() || c == '\u{FEFF}') => {
+                char::REPLACEMENT_CHARACTER => return Err("it is not in UTF-8".into()),
+                _ if !in_quotes && is_misleading(c) => {
                     return Err(format!("unexpected character {}", c.escape_unicode()));
                 }
                 _ => text.push(c),
@@ -58,5 +64,16 @@ pub fn fields(line: &str) -> Result<Vec<Field>, String> {
             None => fields.push(vec![token]),
         }
         in_list = rest.peek() == Some(&',');
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_has_no_unseen_character_or_curly_quote_unless_it_is_quoted() {
+        for name in ["ann\u{200B}", "\u{201C}ann\u{201D}", "\u{2018}ann\u{2019}"] {
+            assert!(super::fields(&format!("host all {name} all reject")).is_err(), "{name}");
+            assert!(super::fields(&format!("host all \"{name}\" all reject # {name}")).is_ok());
+        }
     }
 }

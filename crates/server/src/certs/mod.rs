@@ -60,6 +60,11 @@ fn read_certificates(dir: &Path, name: &str) -> Result<Vec<CertificateDer<'stati
 fn read_token(dir: &Path, name: &str) -> Result<String> {
     let token = read(dir, name)?.trim().to_owned();
     ensure!(
+        !token.contains(char::REPLACEMENT_CHARACTER),
+        "{} is not in UTF-8",
+        dir.join(name).display()
+    );
+    ensure!(
         token.len() >= SHORTEST_TOKEN,
         "{} is too short to be a secret",
         dir.join(name).display()

@@ -147,7 +147,9 @@ pub fn withdraw_token(dir: &Path, name: &str) -> Result<()> {
 fn replace_named(dir: &Path, text: &str) -> Result<()> {
     let draft = format!("{NAMED_TOKENS}.new");
     write(dir, &draft, text, SECRET)?;
-    Ok(fs::rename(dir.join(draft), dir.join(NAMED_TOKENS))?)
+    fs::rename(dir.join(draft), dir.join(NAMED_TOKENS))?;
+    // A power cut must not bring a withdrawn token back.
+    Ok(fs::File::open(dir)?.sync_all()?)
 }
 
 fn remove_folder(folder: &Path) -> Result<()> {
@@ -168,6 +170,8 @@ mod tests {
         let secret = read_token(&add_token(dir, "ada", Right::Admin).unwrap(), TOKEN).unwrap();
         let line = fs::read_to_string(&file).unwrap().trim().replace(' ', "\t");
         fs::write(&file, format!("\u{FEFF}# On call\r\n\r\n{line} # until May")).unwrap();
+        assert!(Tokens::load(dir).unwrap().find(&secret).is_some());
+        fs::write(&file, [b"# On call at the caf\xE9\r", line.as_bytes(), b"\r"].concat()).unwrap();
         add_token(dir, "bob", Right::Monitor).unwrap();
         assert_eq!(Tokens::load(dir).unwrap().find(&secret).unwrap().name, "ada");
         assert!(add_token(dir, "ada", Right::Monitor).is_err());

@@ -103,11 +103,12 @@ pub async fn serve(
     app: Router,
 ) {
     loop {
-        let (socket, from) = ports::accept(&listener, Callers::Clients).await;
+        let (mut socket, from) = ports::accept(&listener, Callers::Clients).await;
         let (closed, app) = (strangers.admit(from.ip()).await, app.clone());
         let acceptor =
             credentials.as_ref().map(|it| TlsAcceptor::from(it.current().public.config.clone()));
         let conversation = async move {
+            let Ok(()) = crate::node::skip_any_header(&mut socket, from.ip()).await else { return };
             let Some(tls) = acceptor else { return converse(socket, from, app).await };
             if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
                 converse(socket, from, app).await;

@@ -25,6 +25,7 @@ use tracing::error;
 
 pub use args::{Args, zone_label};
 pub use audit_log::is_audit_failing;
+pub use process::proxies::skip_any_header;
 pub use process::{
     Directory, Handle, ReplayProgress, Server, StoredFiles, default_limit, restoring, standby,
 };
@@ -39,6 +40,7 @@ pub fn run(args: Args) -> ExitCode {
     umask(umask(Mode::RWXO) | Mode::RWXO);
     crate::ports::reserve_descriptors(args.max_connections);
     messages::start(&args);
+    process::proxies::name_proxies(args.proxy_protocol.clone());
     let audit_log = args.audit_log.then(|| audit_log::start(args.dir.join("audit")));
     panics::install_hook();
 

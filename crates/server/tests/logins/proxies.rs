@@ -1,6 +1,6 @@
 //! The PROXY protocol. The proxy here is 127.0.0.2.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
 
 use socket2::{Domain, Socket, Type};
@@ -119,4 +119,22 @@ fn headers_that_stall_keep_nobody_out_and_are_given_up() {
     for mut wire in stalled {
         assert_eq!(wire.stream.read(&mut [0]).unwrap(), 0);
     }
+}
+
+#[test]
+fn a_named_proxys_health_check_may_have_a_header() {
+    let cluster = Cluster::start_with(1, &["--", "--proxy-protocol", "127.0.0.2"]);
+    let status = |from: [u8; 4], header: &[u8]| {
+        let mut socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+        socket.connect(&SocketAddr::from(([127, 0, 0, 1], cluster.http_port(0))).into()).unwrap();
+        socket.write_all(&[header, b"GET /healthz HTTP/1.0\r\n\r\n"].concat()).unwrap();
+        let mut line = [0; 12];
+        socket.read_exact(&mut line).unwrap();
+        String::from_utf8_lossy(&line[9..]).into_owned()
+    };
+    for header in [&b""[..], V1, &v2([0x21, 0x11], &[1; 12]), &v2([0x20, 0x11], &[])] {
+        assert_eq!(status([127, 0, 0, 2], header), "200", "{header:?}");
+    }
+    assert_eq!(status([127, 0, 0, 3], V1), "400");
 }

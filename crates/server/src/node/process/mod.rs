@@ -19,7 +19,7 @@ mod guards;
 mod handle;
 mod host;
 mod memory;
-mod proxies;
+pub mod proxies;
 mod raise;
 mod renewal;
 mod replay;

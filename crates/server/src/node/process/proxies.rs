@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io::{Error, ErrorKind, Result};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use proxy_header::{ParseConfig, Protocol, ProxyHeader};
@@ -14,12 +15,37 @@ use shardline_postgres::Network;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const HEADER_TIME_MAX: Duration = Duration::from_secs(5);
+/// How one of version 2 begins if the proxy speaks for itself.
+const LOCAL_HEADER: &[u8] = b"\r\n\r\n\0\r\nQUIT\n\x20";
 const HEADER_BYTES_MAX: usize = 4096;
 /// A header that has not come is given up once so many later connections have.
 const AWAITED_MAX: usize = 1024;
+
+/// The process opens its HTTP port in several of its phases.
+static NAMED: OnceLock<Vec<Network>> = OnceLock::new();
+
+pub fn name_proxies(named: Vec<Network>) {
+    _ = NAMED.set(named);
+}
+
+/// For the HTTP port, where some proxies send a header with their health checks, and others do not.
+pub async fn skip_any_header(stream: &mut TcpStream, from: IpAddr) -> Result<()> {
+    if !NAMED.get().into_iter().flatten().any(|it| it.contains(from)) {
+        return Ok(());
+    }
+    let skip = async {
+        let mut start = [0; 2];
+        while stream.peek(&mut start).await? == 1 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        // No request that this port serves begins so, and no handshake.
+        if matches!(&start, b"PR" | b"\r\n") { read_header(stream).await.map(drop) } else { Ok(()) }
+    };
+    timeout(HEADER_TIME_MAX, skip).await?
+}
 
 pub struct Proxies {
     named: Vec<Network>,
@@ -76,6 +102,10 @@ async fn read_header(stream: &mut TcpStream) -> Result<Option<SocketAddr>> {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         seen.extend(&part[..count]);
+        // The format says to ignore its family, but the parser would ask for addresses.
+        if seen.starts_with(LOCAL_HEADER) {
+            seen.get_mut(LOCAL_HEADER.len()).into_iter().for_each(|family| *family = 0);
+        }
         match ProxyHeader::parse(&seen, ParseConfig::default()) {
             Ok((header, length)) => {
                 stream.read_exact(&mut part[..length.saturating_sub(taken)]).await?;

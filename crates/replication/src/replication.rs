@@ -348,6 +348,11 @@ impl Replication {
         }
     }
 
+    /// While it is, it loses its roles as a slow node does.
+    pub fn set_unfit(&mut self, is_unfit: bool) {
+        self.node().common.monitor.is_unfit = is_unfit;
+    }
+
     /// The least time between writes that the node's driver asks for on its links.
     pub fn set_link_gap(&mut self, gap: std::time::Duration) {
         self.node().common.monitor.gap = gap;

@@ -724,6 +724,11 @@ impl Node {
         self.shared.state().feed.set_event_limit(bytes);
     }
 
+    /// See [`Replication::set_unfit`].
+    pub fn set_unfit(&self, is_unfit: bool) {
+        self.shared.state().replication.set_unfit(is_unfit);
+    }
+
     /// The share of the time for which something other than its own work keeps it from running.
     pub fn set_cpu_steal(&self, share: f32) {
         self.shared.state().replication.set_cpu_steal(share);

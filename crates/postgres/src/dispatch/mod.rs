@@ -65,6 +65,10 @@ impl Dispatch<'_, '_> {
         }
         let Some(backfill) = reply.backfill else { return };
         if reply.error.is_none() {
+            if backfill.outlasts_failure() {
+                self.session.adopt_audited_events(reply);
+                self.session.audit_commit();
+            }
             reply.error = backfill::backfill(self, backfill).await.err();
         } else if self.session.transaction.is_outcome_unknown() {
             // If the index has been declared, it is dropped as abandoned.

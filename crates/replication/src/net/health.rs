@@ -104,6 +104,8 @@ pub(crate) struct HealthMonitor {
     /// milliseconds, which is not worth a failover: open transactions would be lost, and one replica would be
     /// incomplete until its rows were copied. So it only makes the node marginal, and the driver may move its roles.
     pub is_robbed: bool,
+    /// Whether it must refuse some work that other nodes could do, however quick it is.
+    pub is_unfit: bool,
     starving_since: Option<Time>,
     /// When it was last short of CPU, and until when it takes that to be so of the whole cluster.
     starved_at: Option<Time>,
@@ -548,8 +550,8 @@ impl HealthMonitor {
         self.starving_since = self.starving_since.or(Some(now)).filter(|_| stolen > SLOW_STEAL);
         let is_starving = stolen > 2 * SLOW_STEAL
             || self.starving_since.is_some_and(|since| now - since >= LASTING);
-        self.health = if is_at_fault || is_starving {
-            if !self.was_recently_degraded(now) {
+        self.health = if is_at_fault || is_starving || self.is_unfit {
+            if !self.was_recently_degraded(now) && !self.is_unfit {
                 tracing::warn!(
                     ?syncs,
                     ?rtts,

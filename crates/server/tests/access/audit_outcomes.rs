@@ -224,3 +224,28 @@ fn a_commit_in_doubt_is_called_neither_committed_nor_rolled_back() {
     assert_eq!(in_doubt, answers.iter().filter(|it| *it == "08007").count());
     assert!(in_doubt > 0);
 }
+
+#[test]
+fn an_index_that_outlasts_its_failed_build_is_logged_as_committed() {
+    let (cluster, mut admin) = audited_cluster();
+    let rows = "INSERT INTO stops SELECT i, i / 2 FROM generate_series(2, 9) i";
+    admin.batch_execute(rows).unwrap();
+    let seen = &mut 0;
+    outcomes(&cluster, seen);
+    assert_eq!(ask(&mut admin, "CREATE UNIQUE INDEX CONCURRENTLY ON stops (taps)"), "23505");
+    assert_eq!(outcomes(&cluster, seen), "ddl 00000 committed");
+}
+
+#[test]
+fn a_node_that_cannot_audit_gives_its_partitions_to_those_that_can() {
+    let (cluster, mut admin) = audited_cluster();
+    cluster.wait();
+    let folder = cluster.node_dir(2).join("audit");
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::write(&folder, "").unwrap();
+    let mut ids = 0..;
+    eventually("no insert is refused", || {
+        let insert = |id| ask(&mut admin, &format!("INSERT INTO cards VALUES ({id})"));
+        ids.by_ref().take(60).map(insert).all(|it| it.is_empty())
+    });
+}

@@ -85,6 +85,11 @@ impl Backfill {
         matches!(self.kind, BackfillKind::Index | BackfillKind::NewForeignKey)
     }
 
+    /// Whether its statement's first transaction stays in force after a failure.
+    pub fn outlasts_failure(&self) -> bool {
+        self.kind == BackfillKind::ConcurrentIndex
+    }
+
     /// From a batch's reply.
     pub fn batch_done(reply: &Reply) -> BatchDone {
         let row = reply.outcomes.first().and_then(|it| it.rows.first()).map(Vec::as_slice);

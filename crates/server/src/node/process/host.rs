@@ -119,6 +119,8 @@ impl Host for ShardHost {
         };
         if let Some(server) = &self.server {
             node.set_cpu_steal(worst);
+            // A statement is logged where its rows are, whichever node its client has.
+            node.set_unfit(crate::node::is_audit_failing());
             server.peers.maintain(now);
             node.set_link_gap(server.peers.network.pacing.gap());
             server.memory.check(disk.synced(), memory.usage());

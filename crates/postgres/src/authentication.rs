@@ -153,7 +153,10 @@ impl Startup<'_> {
         let proof = self.challenge(&verifier).await?;
         let refusal_time = Instant::now() + REFUSAL_DELAY;
         let lockout = match &role {
-            Some(role) => self.frontend.sessions.count_password(role, proof.is_some()).await?,
+            Some(role) => {
+                let counted = self.frontend.sessions.count_password(role, proof.is_some()).await;
+                counted.map_err(|it| self.fail(user, "its failures could not be counted", it))?
+            }
             None => Lockout::Open,
         };
         if let (Some(proof), Lockout::Open) = (proof, lockout) {

@@ -154,6 +154,26 @@ fn a_lock_and_the_failures_before_it_outlast_a_restart_of_each_node_in_turn() {
 }
 
 #[test]
+fn failures_a_lock_and_its_lifting_each_outlast_an_outage_of_all_nodes() {
+    let cluster = Cluster::start(3);
+    cluster.connect(0).batch_execute(SETUP).unwrap();
+    let cut_the_power = || {
+        (0..3).for_each(|node| cluster.kill(node));
+        succeed(&mut cluster.start_command());
+        cluster.wait();
+    };
+    guess(&cluster, &[0, 1]);
+    cut_the_power();
+    assert!(is_let_in(&cluster, 0));
+    guess(&cluster, &[2]);
+    cut_the_power();
+    assert!((0..3).all(|node| !is_let_in(&cluster, node)));
+    assert_eq!(ask(&mut cluster.connect(0), "SELECT shardline_unlock_role('ann')"), "t");
+    cut_the_power();
+    assert!(is_let_in(&cluster, 1));
+}
+
+#[test]
 fn the_settings_are_checked_and_survive_a_dump_and_a_backup() {
     let [source, dumped, restored] = [(); 3].map(|()| Cluster::start(1));
     let mut admin = source.connect(0);

@@ -2,25 +2,29 @@
 //!
 //! Only the primary of the system partition counts, so to guess on many nodes gains nothing. It is asked
 //! after a proof has been checked and before the client is answered, so neither does guessing in
-//! parallel. The counts are in memory, so a failed login writes nothing. Any shard may be the next primary,
-//! so each is told of every failure that counts, and one that starts asks the other nodes for theirs.
+//! parallel. A role's failures are a row there, and guesses at a locked role write nothing.
+//!
+//! Before cluster version 7 the counts are in memory. Any shard may be the next primary, so each is told of
+//! every failure that counts, and one that starts asks the other nodes for theirs.
 //!
 //! A right password resets no count. Otherwise each login of an application would buy more guesses.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Sub;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use shardline_transaction::Client;
 use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::{Client, Mode};
 use shardline_value::Result;
 
-use super::rows::Operation;
+use super::rows::{Operation, Rows, failures_key};
 use super::{Request, Sessions};
 use crate::access::Role;
 use crate::catalog::Oid;
+use crate::execute::Flow;
 use crate::expiry::neighbourhood;
 use crate::{SqlEngine, error};
 
@@ -68,11 +72,14 @@ pub(super) struct Lockouts {
     lifts: BTreeMap<Oid, Instant>,
 }
 
-impl Lockouts {
-    pub fn count(&mut self, attempt: PasswordAttempt, now: Instant) -> Lockout {
-        let PasswordAttempt { id, role, is_right, most_failures, lock_time } = attempt;
-        let failures = self.failures.entry(role).or_default();
-        let is_recent = |(_, time): &(u64, Instant)| now - *time < lock_time;
+impl PasswordAttempt {
+    /// `failures` has ids and times, the oldest first. None is later than `now`.
+    fn count<T>(self, failures: &mut VecDeque<(u64, T)>, now: T) -> Lockout
+    where
+        T: Copy + Sub<Output = Duration>,
+    {
+        let PasswordAttempt { id, is_right, most_failures, lock_time, .. } = self;
+        let is_recent = |(_, time): &(u64, T)| now - *time < lock_time;
         let is_full = |failures: &VecDeque<_>| failures.len() >= most_failures as usize;
         // Those that were recalled may include some that the primary had dropped as too old.
         if let Some(&(_, last)) = failures.back() {
@@ -86,6 +93,32 @@ impl Lockouts {
             failures.push_back((id, now));
         }
         if is_full(failures) { Lockout::Begun } else { Lockout::Open }
+    }
+
+    pub(super) async fn count_in(self, rows: &Rows<'_>, sessions: &Sessions) -> Flow<Lockout> {
+        // It may have been locked before the cluster was finalized.
+        let look = PasswordAttempt { is_right: true, ..self };
+        if sessions.lockouts.borrow_mut().count(look, Instant::now()) == Lockout::Locked {
+            return Ok(Lockout::Locked);
+        }
+        let (key, mode) =
+            (failures_key(self.role), if self.is_right { Mode::Shared } else { Mode::Exclusive });
+        let mut failures: VecDeque<(u64, Duration)> =
+            rows.get(&key, mode).await?.unwrap_or_default();
+        let now = Duration::from_micros(super::backend::now().max(0) as u64);
+        // Another primary's clock may have been ahead.
+        let now = failures.back().map_or(now, |last| last.1.max(now));
+        let lockout = self.count(&mut failures, now);
+        if !self.is_right {
+            rows.set(&key, Some(&failures)).await?;
+        }
+        Ok(lockout)
+    }
+}
+
+impl Lockouts {
+    pub fn count(&mut self, attempt: PasswordAttempt, now: Instant) -> Lockout {
+        attempt.count(self.failures.entry(attempt.role).or_default(), now)
     }
 
     pub fn lift(&mut self, role: Oid) {
@@ -152,7 +185,9 @@ impl Sessions {
         }
         let attempt =
             PasswordAttempt { id: rand::random(), role, is_right, most_failures, lock_time };
-        let lockout = self.submit(Operation::CountPassword(attempt)).await.map_err(|_| {
+        let is_stored = self.stores_failures();
+        let count = if is_stored { Operation::StorePassword } else { Operation::CountPassword };
+        let lockout = self.submit(count(attempt)).await.map_err(|_| {
             error!(
                 CANNOT_CONNECT_NOW,
                 "could not check the password because the cluster is unavailable"
@@ -161,7 +196,7 @@ impl Sessions {
         if lockout != Lockout::Open {
             self.lockouts.borrow_mut().refusals.insert(role, asked_at);
         }
-        if !is_right && lockout != Lockout::Locked {
+        if !is_stored && !is_right && lockout != Lockout::Locked {
             // The client's answer does not wait for this, or its time would show that the role exists.
             let sessions = self.clone();
             self.spawn(async move {
@@ -172,10 +207,17 @@ impl Sessions {
         Ok(lockout)
     }
 
-    /// Tells every shard, since any may have been the primary. Returns how many nodes did not answer.
-    pub(crate) async fn lift_lockout(&self, role: Oid) -> usize {
+    fn stores_failures(&self) -> bool {
+        self.client.cluster_version() >= ClusterVersion::RELEASE_0_7
+    }
+
+    /// Tells every shard, since any may remember the lock. Returns how many nodes did not answer.
+    pub(crate) async fn lift_lockout(self: &Rc<Self>, role: Oid) -> Result<usize> {
+        if self.stores_failures() {
+            self.submit::<()>(Operation::ForgetFailures(role)).await?;
+        }
         let answers = self.ask_all::<()>(self.nodes_for(None), &Request::LiftLockout(role)).await;
-        answers.iter().filter(|it| it.is_none()).count()
+        Ok(answers.iter().filter(|it| it.is_none()).count())
     }
 }
 

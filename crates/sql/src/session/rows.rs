@@ -1,4 +1,4 @@
-//! The rows behind advisory locks, notifications, slots and expiry's pauses and permits, and the jobs that read
+//! The rows behind advisory locks, notifications, slots, lockouts and expiry's pauses and permits, and the jobs that read
 //! and write them.
 //!
 //! They are ordinary rows in a space that no table has, so they are replicated, locked and moved
@@ -61,6 +61,8 @@ enum Key<'a> {
     SlotChanges,
     /// Since cluster version 6.
     Timeline,
+    /// A role's latest wrong passwords. Since cluster version 7.
+    Failures(Oid),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -126,6 +128,10 @@ pub enum Operation {
     PeekTimeline,
     /// Answered by a [`super::Lockout`]. It touches no row. Since cluster version 6.
     CountPassword(super::lockout::PasswordAttempt),
+    /// The same, by the role's row. Since cluster version 7.
+    StorePassword(super::lockout::PasswordAttempt),
+    /// Deletes that row. Since cluster version 7.
+    ForgetFailures(Oid),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -142,6 +148,10 @@ pub struct Sync {
 
 /// The rows of a mailbox, each of one transaction.
 pub type Mail = Vec<(Vec<u8>, Vec<Notification>)>;
+
+pub(super) fn failures_key(role: Oid) -> Vec<u8> {
+    job::encode(&Key::Failures(role))
+}
 
 pub(super) fn timeline_key() -> Vec<u8> {
     job::encode(&Key::Timeline)
@@ -231,6 +241,13 @@ impl Operation {
             Operation::CountPassword(attempt) => {
                 let Some(sessions) = engine.sessions() else { refuse!("a node without sessions") };
                 job::encode(&sessions.lockouts.borrow_mut().count(attempt, Instant::now()))
+            }
+            Operation::StorePassword(attempt) => {
+                let Some(sessions) = engine.sessions() else { refuse!("a node without sessions") };
+                job::encode(&attempt.count_in(&rows, &sessions).await?)
+            }
+            Operation::ForgetFailures(role) => {
+                job::encode(&rows.delete(&failures_key(role)).await?)
             }
             Operation::PeekTimeline => job::encode(&rows.peek::<Timeline>(Key::Timeline).await?),
             Operation::PeekStarts => job::encode(&rows.peek::<(String, Lsn)>(Key::Starts).await?),
@@ -327,7 +344,7 @@ fn every_channel() -> Vec<u8> {
     job::encode(&Key::Listeners(""))[..1].to_vec()
 }
 
-struct Rows<'a>(&'a Txn);
+pub(super) struct Rows<'a>(&'a Txn);
 
 impl Rows<'_> {
     /// These rows soon go, and work that frees memory may need them. So a full node takes a few.
@@ -343,11 +360,11 @@ impl Rows<'_> {
         Ok(())
     }
 
-    async fn get<T: DeserializeOwned>(&self, key: &[u8], mode: Mode) -> Flow<Option<T>> {
+    pub(super) async fn get<T: DeserializeOwned>(&self, key: &[u8], mode: Mode) -> Flow<Option<T>> {
         Ok(self.0.get(SPACE, key, mode).await?.map(|row| job::decode(&row)).transpose()?)
     }
 
-    async fn set(&self, key: &[u8], value: Option<&impl Serialize>) -> Flow<()> {
+    pub(super) async fn set(&self, key: &[u8], value: Option<&impl Serialize>) -> Flow<()> {
         let (old, new) = (self.0.get(SPACE, key, Mode::Exclusive).await?, value.map(job::encode));
         match new {
             _ if old.as_deref() == new.as_deref() => {}

@@ -127,7 +127,7 @@ async fn unlock_role(run: &Run, name: &str) -> Flow<bool> {
     let id = id_in(&run.database().schema.access).ok_or_else(|| no_such_role(name))?;
     let (settings, pid) = (run.settings(), run.backend()?.pid);
     let action = crate::AuditedAction::begin(("role_unlocked", name), None, &settings, pid)?;
-    let silent = run.sessions()?.lift_lockout(id).await;
+    let silent = run.sessions()?.lift_lockout(id).await?;
     if silent == 0 {
         action.end(None);
     }

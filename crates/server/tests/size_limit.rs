@@ -166,3 +166,47 @@ fn the_limit_outlasts_a_failover_and_goes_with_dumps_and_backups() {
     assert_eq!(ask(&mut log_in(&restored, 0, "lyon"), "SELECT count(*) FROM taps"), "3100");
     await_refusals(&restored);
 }
+
+#[test]
+fn many_shards_together_hardly_pass_the_limit() {
+    for write in
+        ["INSERT INTO cards VALUES (-ID, 0, TEXT)", "UPDATE cards SET note = TEXT WHERE id = ID"]
+    {
+        let (cluster, _admin, mut owner) = limited_cluster();
+        // Two rounds, after which every shard has heard of the limit.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        let writers = Vec::from_iter((0..9).map(|it| (it, log_in(&cluster, it % 3, "lyon"))));
+        std::thread::scope(|scope| {
+            for (number, mut writer) in writers {
+                scope.spawn(move || {
+                    for id in (1..100).skip(number.into()).step_by(9) {
+                        let sql = write.replace("ID", &id.to_string());
+                        ask(&mut writer, &sql.replace("TEXT", "repeat('x', 200000)"));
+                    }
+                });
+            }
+        });
+        let size = size(&mut owner);
+        assert!((LIMIT / 4..LIMIT / 4 * 5).contains(&size), "{write}: {size}");
+    }
+}
+
+#[test]
+fn a_resend_is_a_duplicate_in_a_full_database_too() {
+    let (cluster, mut admin, mut owner) = limited_cluster();
+    let setup = "CREATE TABLE paid (id serial PRIMARY KEY, request int UNIQUE);
+        CREATE FUNCTION pay(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO paid (request) VALUES ($1);  RETURN 'paid';
+        EXCEPTION WHEN unique_violation THEN RETURN 'paid before'; END $$;
+        SELECT pay(i) FROM generate_series(1, 9) i";
+    owner.batch_execute(&format!("{setup}; {}", insert("1001, 3000"))).unwrap();
+    admin.batch_execute("ALTER DATABASE lyon SET shardline.max_size = '1MB'").unwrap();
+    await_refusals(&cluster);
+    for id in 1..10 {
+        assert_eq!(ask(&mut owner, &format!("SELECT pay({id})")), "paid before");
+        assert_eq!(ask(&mut owner, &format!("INSERT INTO cards VALUES ({id})")), "23505");
+        assert_eq!(ask(&mut owner, &format!("SELECT pay(-{id})")), FULL);
+    }
+    assert_eq!(ask(&mut owner, "INSERT INTO stops VALUES (1)"), "23505");
+    assert_eq!(ask(&mut owner, "SELECT count(*) FROM paid"), "9");
+}

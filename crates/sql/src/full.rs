@@ -2,7 +2,7 @@
 
 use shardline_fiber::Tally;
 use shardline_transaction::Txn;
-use shardline_value::SqlError;
+use shardline_value::{SqlError, SqlState};
 
 use crate::error;
 
@@ -36,4 +36,8 @@ pub(crate) fn no_room_for(what: &str, txn: &Txn) -> SqlError {
             .with_detail(format!("The node that would hold {what} is at its memory limit."))
             .with_hint("Add nodes, or delete rows.")
     }
+}
+
+pub(crate) fn is_about_room(error: &SqlError) -> bool {
+    [SqlState::DISK_FULL, SqlState::OUT_OF_MEMORY].contains(&error.code)
 }

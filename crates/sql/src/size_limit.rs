@@ -1,13 +1,15 @@
 //! Keeps a database within its `shardline.max_size`.
 //!
-//! One shard adds up the sizes of the limited databases about once a second, and tells all the others.
-//! A shard refuses a write if that size, and all that it has itself let in since, leave no room. So a
-//! write costs no message, and the limit can be passed by what the other shards have let in meanwhile.
+//! One shard, the *leader*, adds up the sizes of the limited databases about once a second, and tells all
+//! the others. A shard refuses a write if that size, and all that it has itself let in since, leave no room.
+//! Each also gets a small *share* of the room, which it uses without a message. A job that writes more asks
+//! the leader before it ends. So the limit can be passed only by the shares, however many shards there are.
 //! The size has the growth of open transactions too, or one of them could fill the nodes unseen.
 //!
-//! Nothing here is saved. A shard that has not been told a size takes the database for empty.
+//! Nothing here is saved. A shard that has not been told a size takes the database for empty, and one whose
+//! leader does not answer goes by the last size alone.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,13 +17,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::guard;
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
+use shardline_transaction::replication::{ClusterVersion, NodeId, ShardId};
 use shardline_transaction::{AttemptId, Client, PartitionId};
 use shardline_value::{Result, SqlError};
 
 use crate::access::DATABASE_ID;
 use crate::catalog::Oid;
-use crate::execute::Run;
+use crate::execute::{Flow, Run};
 use crate::session::Request;
 use crate::settings::MAX_SIZE;
 use crate::{Sessions, SqlEngine, error};
@@ -32,6 +34,9 @@ const SHARDS_A_PERIOD: usize = 1000;
 /// A full database may grow by this part of its limit, or by this much, in [`Growth::Slight`].
 const SLACK_PART: u64 = 16;
 const LEAST_SLACK: u64 = 1 << 20;
+/// All the shares together are at most this part of the limit.
+const SHARES_PART: u64 = 16;
+const LONGEST_ASKING: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Growth {
@@ -47,9 +52,44 @@ pub(crate) struct Measurement {
     sizes: BTreeMap<Oid, u64>,
 }
 
+/// What a round has found. Since cluster version 7.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Round {
+    sizes_and_limits: BTreeMap<Oid, (u64, u64)>,
+    leader: (NodeId, ShardId),
+    shards: u64,
+}
+
+/// Bytes that the known size lacks. Since cluster version 7.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub(crate) struct Uncounted {
+    /// The round that is under way will have these.
+    measured: u64,
+    later: u64,
+}
+
+impl Uncounted {
+    fn begin_round(&mut self) {
+        self.measured += std::mem::take(&mut self.later);
+    }
+}
+
 /// What a shard knows of each limited database.
 #[derive(Default)]
-pub(crate) struct SizeLimits(RefCell<FxHashMap<Oid, Usage>>);
+pub(crate) struct SizeLimits {
+    usages: RefCell<FxHashMap<Oid, Usage>>,
+    /// The last round's, and how many shards that had.
+    leader: Cell<Option<((NodeId, ShardId), u64)>>,
+    /// Only on the leader.
+    ledger: RefCell<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    sizes_and_limits: BTreeMap<Oid, (u64, u64)>,
+    granted: BTreeMap<Oid, Uncounted>,
+    is_measuring: bool,
+}
 
 #[derive(Default)]
 struct Usage {
@@ -61,6 +101,14 @@ struct Usage {
     open: FxHashMap<AttemptId, u64>,
     /// The least size since it was last within its limit. The slack counts from there.
     least_while_full: Option<u64>,
+    /// What is left of its share.
+    share: u64,
+    /// What open transactions have written beyond the share, and have yet to ask for.
+    overdrafts: FxHashMap<AttemptId, Uncounted>,
+}
+
+fn share_of(size: u64, limit: u64, shards: u64) -> u64 {
+    limit.saturating_sub(size).min(limit / SHARES_PART) / shards.max(1)
 }
 
 impl Usage {
@@ -79,6 +127,7 @@ impl Usage {
 
     fn learn(&mut self, size: u64, limit: u64) {
         self.size = size;
+        self.overdrafts.values_mut().for_each(|it| it.measured = 0);
         let least = self.least_while_full.map_or(size, |it| it.min(size));
         self.least_while_full = (size > limit).then_some(least);
     }
@@ -114,13 +163,14 @@ fn limited_databases(engine: &SqlEngine, client: &Client) -> Result<BTreeMap<Oid
 impl SizeLimits {
     pub fn measure(&self, client: &Client, databases: &BTreeMap<Oid, Vec<Space>>) -> Measurement {
         self.forget_ended(client);
-        let (partitions, mut all) = (client.led_partitions(), self.0.borrow_mut());
+        let (partitions, mut all) = (client.led_partitions(), self.usages.borrow_mut());
         all.retain(|id, _| databases.contains_key(id));
         let sizes = databases.iter().map(|(&id, spaces)| {
             let in_all =
                 |&space| partitions.iter().map(move |&it| client.size_of(it, space).1 as u64);
             let usage = all.entry(id).or_default();
             usage.size += std::mem::take(&mut usage.added);
+            usage.overdrafts.values_mut().for_each(Uncounted::begin_round);
             (id, spaces.iter().flat_map(in_all).chain(usage.open.values().copied()).sum())
         });
         Measurement { sizes: sizes.collect(), partitions: partitions.len() as u32 }
@@ -128,23 +178,50 @@ impl SizeLimits {
 
     /// Also called apart from the rounds, so that a shard which they miss keeps no entry for ever.
     fn forget_ended(&self, client: &Client) {
-        let mut all = self.0.borrow_mut();
+        let mut all = self.usages.borrow_mut();
         if all.values().any(|it| !it.open.is_empty()) {
             let running = client.open_attempts();
-            all.values_mut().for_each(|it| it.open.retain(|attempt, _| running.contains(attempt)));
+            for Usage { open, overdrafts, .. } in all.values_mut() {
+                open.retain(|attempt, _| running.contains(attempt));
+                overdrafts.retain(|attempt, _| running.contains(attempt));
+            }
         }
     }
 
     pub fn learn(&self, sizes_and_limits: BTreeMap<Oid, (u64, u64)>) {
         for (id, (size, limit)) in sizes_and_limits {
-            self.0.borrow_mut().entry(id).or_default().learn(size, limit);
+            self.usages.borrow_mut().entry(id).or_default().learn(size, limit);
         }
+    }
+
+    pub fn learn_round(&self, Round { sizes_and_limits, leader, shards }: Round) {
+        self.leader.set(Some((leader, shards)));
+        for (&id, &(size, limit)) in &sizes_and_limits {
+            self.usages.borrow_mut().entry(id).or_default().share = share_of(size, limit, shards);
+        }
+        self.learn(sizes_and_limits);
+    }
+
+    /// On the leader. Gives the asker's next share, or else the size that leaves no room. `None` if it knows no size.
+    pub fn grant(&self, id: Oid, limit: u64, wanted: Uncounted) -> Option<Result<u64, u64>> {
+        let ledger = &mut *self.ledger.borrow_mut();
+        let (&(size, _), (_, shards)) = ledger.sizes_and_limits.get(&id).zip(self.leader.get())?;
+        let granted = ledger.granted.entry(id).or_default();
+        let measured = if ledger.is_measuring { wanted.measured } else { 0 };
+        let before = size + granted.measured + granted.later;
+        let after = before + measured + wanted.later;
+        if after > limit {
+            return Some(Err(before));
+        }
+        let share = share_of(after, limit, shards) / 2;
+        granted.measured += measured;
+        granted.later += wanted.later + share;
+        Some(Ok(share))
     }
 }
 
 /// Run it on a fiber, on every shard.
 pub async fn measure_databases_for_ever(engine: SqlEngine, client: Client) {
-    let mut known = BTreeMap::new();
     loop {
         client.rest(PERIOD).await;
         engine.size_limits().forget_ended(&client);
@@ -153,34 +230,48 @@ pub async fn measure_databases_for_ever(engine: SqlEngine, client: Client) {
             .then(|| guard(|| limited_databases(&engine, &client)));
         match (engine.sessions(), limited) {
             (Some(sessions), Some(Ok(Ok(limited)))) if !limited.is_empty() => {
-                let shards = add_up(&sessions, &client, &limited, &mut known).await;
+                let shards =
+                    add_up(&sessions, &client, &limited, &engine.size_limits().ledger).await;
                 client.rest(PERIOD * (shards / SHARDS_A_PERIOD) as u32).await;
             }
-            _ => known.clear(),
+            _ => drop(engine.size_limits().ledger.take()),
         }
     }
 }
 
-/// One round, which updates the sizes and limits that are `known`. Returns how many shards have answered.
+/// One round, which updates the ledger. Returns how many shards have answered.
 async fn add_up(
     sessions: &Sessions,
     client: &Client,
     limited: &BTreeMap<Oid, Limited>,
-    known: &mut BTreeMap<Oid, (u64, u64)>,
+    ledger: &RefCell<Ledger>,
 ) -> usize {
+    ledger.borrow_mut().is_measuring = true;
+    ledger.borrow_mut().granted.values_mut().for_each(Uncounted::begin_round);
     let spaces = limited.iter().map(|(&id, it)| (id, it.other_spaces.clone())).collect();
     let (parts, _) = sessions.gather_all::<Measurement>(&Request::MeasureDatabases(spaces)).await;
     // A partition that is changing hands is counted twice or not at all.
     let counted: u32 = parts.iter().map(|(_, it)| it.partitions).sum();
     if counted <= client.partition_count() {
+        let Ledger { sizes_and_limits: known, mut granted, .. } = ledger.take();
         let sizes = limited.iter().map(|(id, database)| {
             let sum: u64 = parts.iter().filter_map(|(_, it)| it.sizes.get(id)).sum();
             let earlier = known.get(id).filter(|_| counted < client.partition_count());
             let size = (sum + database.reference_bytes as u64).max(earlier.map_or(0, |it| it.0));
             (*id, (size, database.limit))
         });
-        *known = sizes.collect();
-        sessions.gather_all::<()>(&Request::DatabaseSizes(known.clone())).await;
+        let sizes_and_limits = BTreeMap::from_iter(sizes);
+        granted.retain(|id, _| limited.contains_key(id));
+        granted.values_mut().for_each(|it| it.measured = 0);
+        let known = sizes_and_limits.clone();
+        ledger.replace(Ledger { sizes_and_limits: known, granted, is_measuring: false });
+        let request = if client.cluster_version() >= ClusterVersion::RELEASE_0_7 {
+            let (leader, shards) = ((client.node(), client.shard()), parts.len() as u64);
+            Request::DatabaseRound(Round { sizes_and_limits, leader, shards })
+        } else {
+            Request::DatabaseSizes(sizes_and_limits)
+        };
+        sessions.gather_all::<()>(&request).await;
     }
     parts.len()
 }
@@ -200,16 +291,50 @@ impl Run {
         if !has_limits(self.txn.cluster_version()) {
             return Ok(());
         }
-        let mut all = self.engine.size_limits().0.borrow_mut();
+        let mut all = self.engine.size_limits().usages.borrow_mut();
         let usage = all.entry(id).or_default();
         if usage.admit(bytes, growth, limit) {
             *usage.open.entry(self.txn.attempt_id()).or_default() += bytes;
+            if growth == Growth::NewData && self.engine.size_limits().leader.get().is_some() {
+                let lacking = bytes.saturating_sub(usage.share);
+                usage.share -= bytes - lacking;
+                if lacking > 0 {
+                    usage.overdrafts.entry(self.txn.attempt_id()).or_default().later += lacking;
+                    self.writes.is_overdrawn.set(true);
+                }
+            }
             return Ok(());
         }
         let size = usage.size + usage.added;
         drop(all);
         // A backup may have been taken of a database that was over its limit.
         if self.is_restoring() { Ok(()) } else { Err(self.full_database(size, limit)) }
+    }
+
+    /// Ends a job that has written more than its shard's share.
+    pub(crate) async fn ask_for_size(&self) -> Flow<()> {
+        let limits = self.engine.size_limits();
+        let (Some((id, limit)), Some((leader, shards)), false) =
+            (self.max_size(), limits.leader.get(), self.is_restoring())
+        else {
+            return Ok(());
+        };
+        // Some jobs may not wait, and are run again in a way that may.
+        self.txn.rest(Duration::ZERO).await?;
+        let attempt = self.txn.attempt_id();
+        let wanted = limits.usages.borrow_mut().entry(id).or_default().overdrafts.remove(&attempt);
+        let request =
+            Request::AskForSize { database: id, limit, wanted: wanted.unwrap_or_default() };
+        let answer = self.sessions()?.ask(leader, &request, LONGEST_ASKING).await.flatten();
+        let mut usages = limits.usages.borrow_mut();
+        let usage = usages.entry(id).or_default();
+        usage.share += match answer {
+            Some(Ok(share)) => share,
+            Some(Err(size)) => return Err(self.full_database(size, limit).into()),
+            // Payments must not wait for it one after another.
+            None => limit.saturating_sub(usage.size + usage.added) / shards.max(1),
+        };
+        Ok(())
     }
 
     #[cold]

@@ -140,3 +140,22 @@ fn reports_that_have_ended_leave_room_for_inserts() {
         (0..100).all(|_| super::code_of(client, pay) == "ok")
     });
 }
+
+#[test]
+fn a_resend_is_a_duplicate_on_a_full_node_too() {
+    let (_cluster, mut client) = full_node();
+    let table = "CREATE TABLE paid (id serial PRIMARY KEY, request int UNIQUE, note text)";
+    client.batch_execute(table).unwrap();
+    let pay =
+        |request| format!("INSERT INTO paid (request, note) VALUES ({request}, repeat('x', 4000))");
+    eventually("it is taken", || code_of(&mut client, "DELETE FROM t WHERE id <= 20000") == "ok");
+    eventually("there is room", || code_of(&mut client, &pay(0)) == "ok");
+    let mut refusals = 0;
+    for request in 1.. {
+        refusals += usize::from(code_of(&mut client, &pay(request)) == "53200");
+        assert_eq!(code_of(&mut client, &pay(0)), "23505");
+        if refusals == 20 {
+            break;
+        }
+    }
+}

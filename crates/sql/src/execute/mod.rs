@@ -118,7 +118,7 @@ pub struct Run {
     view: validate::SchemaView,
     pacing: operators::Pacing,
     reads: read::ReadState,
-    writes: write::WriteState,
+    pub(crate) writes: write::WriteState,
     remote: remote::RemoteState,
     pub events: event::Events,
     pub calls: machine::Calls,

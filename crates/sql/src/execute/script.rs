@@ -162,7 +162,7 @@ impl Run {
         self.txn.set_label(job.pid);
         let reply = self.run_steps(job).await;
         if reply.is_ok() {
-            self.wait_for_outbox().await.map_err(halt)?;
+            self.make_room_for_writes().await.map_err(halt)?;
         } else if let (Err(Halt::Abort(why)), Some(backend)) = (&reply, self.session.backend())
             && *why != Abort::StaleCatalog
         {

@@ -123,7 +123,7 @@ impl Run {
         } else {
             (reply, has_events) = boxed(|| self.serve_other(job.0, is_assumed)).await?;
         }
-        self.wait_for_outbox().await?;
+        self.make_room_for_writes().await?;
         if self.events.may_have_any() {
             let mut events = self.events.take_queue();
             events.extend(self.take_deferred());

@@ -127,6 +127,14 @@ pub(crate) enum Request {
     PastFailures,
     /// Answered by the files with rows that the node's last `CHECKPOINT` has left. Since cluster version 7.
     KeptFiles,
+    /// As `DatabaseSizes`, and gives each shard its share of the room. Since cluster version 7.
+    DatabaseRound(crate::size_limit::Round),
+    /// See [`crate::size_limit::SizeLimits::grant`]. Since cluster version 7.
+    AskForSize {
+        database: Oid,
+        limit: u64,
+        wanted: crate::size_limit::Uncounted,
+    },
 }
 
 impl Sessions {
@@ -312,7 +320,7 @@ impl Sessions {
         drop(self.client.rpc_to(node, shard, job::encode(request)));
     }
 
-    pub(super) async fn ask<T: DeserializeOwned>(
+    pub(crate) async fn ask<T: DeserializeOwned>(
         &self,
         (node, shard): (NodeId, ShardId),
         request: &Request,
@@ -408,6 +416,13 @@ impl Sessions {
             Request::DatabaseSizes(sizes) => {
                 self.engine.size_limits().learn(sizes);
                 return job::encode(&Vec::<()>::new());
+            }
+            Request::DatabaseRound(round) => {
+                self.engine.size_limits().learn_round(round);
+                return job::encode(&Vec::<()>::new());
+            }
+            Request::AskForSize { database, limit, wanted } => {
+                return job::encode(&self.engine.size_limits().grant(database, limit, wanted));
             }
             Request::Statistics => return job::encode(&self.engine.statistics().totals()),
             Request::ResetStatistics => {

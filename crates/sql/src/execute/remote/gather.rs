@@ -617,15 +617,18 @@ impl Run {
                 Err(Stop::Abort(abort)) => outcome = Err(abort.into()),
                 _ if outcome.is_err() => {}
                 Err(error) => outcome = Err(error),
-                Ok(reply) => {
-                    shardline_fiber::adopt(reply.len());
-                    shardline_fiber::step(reply.len());
-                    self.remote.gathered_bytes.update(|bytes| bytes + reply.len());
-                    replies.push(reply);
-                }
+                Ok(reply) => replies.push(self.adopt_reply(reply)),
             }
         }
         outcome.map(|()| replies)
+    }
+
+    /// Counts it as this job's memory and work.
+    pub(crate) fn adopt_reply(&self, reply: Vec<u8>) -> Vec<u8> {
+        shardline_fiber::adopt(reply.len());
+        shardline_fiber::step(reply.len());
+        self.remote.gathered_bytes.update(|bytes| bytes + reply.len());
+        reply
     }
 
     pub(crate) fn may_defer(&self, credit: &Credit) -> bool {

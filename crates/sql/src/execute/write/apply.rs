@@ -265,11 +265,24 @@ impl Run {
             return Ok(());
         }
         let (relation, table) = (pending.relation, &pending.relation.table);
-        if self.max_size().is_some() {
-            self.grow_by_keys(&pending.accesses, &self.writes.freed)?;
-        }
+        // To a client that resends a payment, any error but that of the duplicate says that it has not
+        // paid. So edits that do not fit are made too, and fail only if they are no duplicates.
+        let was_overdrawn = self.writes.is_overdrawn.get();
+        let grow = |_| self.grow_by_keys(&pending.accesses, &self.writes.freed).err();
+        let over_limit = self.max_size().and_then(grow);
+        let credit = if over_limit.is_some() { &Credit::none() } else { credit };
         let purposes = std::mem::take(&mut pending.purposes);
-        let mut failures = self.apply(std::mem::take(&mut pending.accesses), credit).await?;
+        let (mut failures, no_room) =
+            self.apply(std::mem::take(&mut pending.accesses), credit).await?;
+        let no_room = over_limit.or(no_room);
+        if no_room.is_some() {
+            // A parent may have been among the rows that were refused.
+            failures.retain(|&it| !matches!(purposes[it].0, RowEffect::Parent { .. }));
+        }
+        let duplicate = |row, index| {
+            self.writes.is_overdrawn.set(was_overdrawn);
+            Err(self.duplicate(relation, row, index).into())
+        };
         // PostgreSQL writes each row with all its entries, and checks foreign keys after the last.
         failures.sort_by_key(|&it| match purposes[it] {
             (RowEffect::Parent { .. }, _) => usize::MAX,
@@ -278,7 +291,7 @@ impl Run {
         for (effect, at) in failures.into_iter().map(|it| purposes[it]) {
             let row = changes[at].new.expect("only a new row's edits can fail");
             match *effect {
-                RowEffect::Row => return Err(self.duplicate(relation, row, None).into()),
+                RowEffect::Row => return duplicate(row, None),
                 RowEffect::Entry { index, .. }
                 | RowEffect::Alone { index }
                 | RowEffect::Terms { index } => {
@@ -288,7 +301,7 @@ impl Run {
                     {
                         continue;
                     } else if !(matches!(effect, RowEffect::Alone { .. }) && self.has_snapshot()) {
-                        return Err(self.duplicate(relation, row, Some(index)).into());
+                        return duplicate(row, Some(index));
                     }
                     let row = row[..relation.width()].to_vec();
                     self.queue(table.id, Cause::Duplicate { index: index.id, row });
@@ -304,7 +317,7 @@ impl Run {
                 | RowEffect::Exclusion { .. } => unreachable!("it has no edit that can fail"),
             }
         }
-        Ok(())
+        no_room.map_or(Ok(()), |error| Err(error.into()))
     }
 
     pub(super) fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {

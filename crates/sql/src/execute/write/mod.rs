@@ -42,6 +42,8 @@ pub struct WriteState {
     locked_bounds: Cell<Option<Space>>,
     /// See [`Run::grow_by_keys`].
     freed: Cell<usize>,
+    /// See [`Run::ask_for_size`].
+    pub is_overdrawn: Cell<bool>,
 }
 
 impl WriteState {
@@ -50,6 +52,7 @@ impl WriteState {
             order: Cell::new(order),
             locked_bounds: Cell::default(),
             freed: Cell::default(),
+            is_overdrawn: Cell::default(),
         }
     }
 }

@@ -26,8 +26,11 @@ impl Run {
         !self.view.unscoped().schema.feed.publications.is_empty()
     }
 
-    /// Ends a job, so that what it has published costs no slot its place.
-    pub(crate) async fn wait_for_outbox(&self) -> Flow<()> {
+    /// Ends a job, so that its rows fit their database, and what it has published costs no slot its place.
+    pub(crate) async fn make_room_for_writes(&self) -> Flow<()> {
+        if self.writes.is_overdrawn.get() {
+            Box::pin(self.ask_for_size()).await?;
+        }
         if !self.view.unscoped().schema.feed.history.is_empty()
             && let Some(bytes) = self.txn.doubtful_event_bytes()?
         {

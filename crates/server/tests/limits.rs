@@ -59,7 +59,8 @@ fn full_node(schema: &str) -> (Cluster, postgres::Client) {
 }
 
 fn is_full(client: &mut postgres::Client) -> bool {
-    ask(client, "INSERT INTO t VALUES (1)") == "53200"
+    // A new key, since a duplicate is reported first. The error keeps the row from staying.
+    ask(client, "INSERT INTO t VALUES (-1); SELECT 1 / 0") == "53200"
 }
 
 #[test]
@@ -122,7 +123,7 @@ fn a_full_node_says_how_to_resume_a_paused_expiry() {
         SELECT shardline_pause_expiry('a'); INSERT INTO a VALUES ('2020-01-01')",
     );
     eventually("the hint names the function", || {
-        let error = client.batch_execute("INSERT INTO t VALUES (1)").unwrap_err();
+        let error = client.batch_execute("INSERT INTO t VALUES (-1); SELECT 1 / 0").unwrap_err();
         error.as_db_error().unwrap().hint().is_some_and(|it| it.contains("shardline_resume_expiry"))
     });
     client.batch_execute("SELECT shardline_resume_expiry('a')").unwrap();

@@ -19,4 +19,4 @@ A subquery that needs no row runs first, a join may read either side first, and 
 
 ## Cost
 Some such statements gave the intended rows by the luck of their plan, and are refused too. A statement that cannot change a setting is planned as before.
-A trigger's changes are not watched, nor are reads by dynamic SQL, nor what depends on the time zone without naming it.
+A trigger's changes are not watched, nor are reads by dynamic SQL.

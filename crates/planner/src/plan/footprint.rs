@@ -504,6 +504,14 @@ impl Footprint {
     }
 }
 
+/// Whether an operation itself goes by the time zone, whatever its arguments do.
+pub fn reads_zone(database: &Database, op: &Op, arguments: &[Expr]) -> bool {
+    let bare = |it: &Expr| if let Expr::Constant(_) = it { it.clone() } else { Expr::NULL };
+    let mut footprint = Footprint::default();
+    footprint.add_expr(database, &Expr::Apply(op.clone(), arguments.iter().map(bare).collect()));
+    footprint.reads_zone
+}
+
 /// A deferred write runs after the statements that follow it, and would read a later time than they.
 pub fn wait_for_clocks(database: &Database, plan: &mut Plan) {
     plan.visit_plans_mut(&mut |plan| {

@@ -59,7 +59,7 @@ pub use escrow::{Escrow, Limit, Obstacle, Step, Sum, summands};
 pub use eval::{Evaluator, Lazy};
 pub use explain::{Line, analyzed, explain};
 pub use expr::*;
-pub use footprint::{Footprint, Reach, Routing, SessionUse, Stake};
+pub use footprint::{Footprint, Reach, Routing, SessionUse, Stake, reads_zone};
 pub use gather::{Credit, Gather, Parcel, Piece, Route};
 pub use implication::implies;
 pub use locking::fit_locks;

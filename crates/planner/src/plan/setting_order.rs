@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_value::SqlError;
 
-use super::footprint::SettingName;
+use super::footprint::{SettingName, reads_zone};
 use super::repeats::slots_set_in;
 use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot};
 use crate::cache::Database;
@@ -18,6 +18,7 @@ use crate::system::Builtin;
 enum Name {
     /// Whatever `current_user` depends on.
     Role,
+    Zone,
     /// In lower case.
     Known(String),
     /// A parameter has it, as it has any literal of a client's.
@@ -35,6 +36,10 @@ struct Uses {
     /// The reads that are made ahead of their place, by the variable or the `WITH` query that has them.
     early: BTreeMap<Slot, NameSet>,
     has_several_rows: bool,
+    /// Those that it sets anew for each row.
+    sets_for_rows: NameSet,
+    /// Those of them whose rows are then sorted, grouped or joined, and so may come after a later row's.
+    sets_ahead: NameSet,
 }
 
 struct Survey<'a> {
@@ -73,12 +78,13 @@ impl Name {
     fn new(name: &SettingName) -> Name {
         match name.as_deref().map(str::to_ascii_lowercase) {
             Some(name) if name == "role" || name == "session_authorization" => Name::Role,
+            Some(name) if name == "timezone" => Name::Zone,
             name => name.map_or(Name::Any, Name::Known),
         }
     }
 
     fn is_known(&self) -> bool {
-        matches!(self, Name::Role | Name::Known(_))
+        matches!(self, Name::Role | Name::Zone | Name::Known(_))
     }
 
     fn may_be(&self, other: &Name) -> bool {
@@ -93,6 +99,7 @@ fn unless_changed(name: &Name, call: Expr) -> Expr {
         |name| Expr::Apply(Op::Builtin(Builtin::CurrentSetting), vec![name, Expr::constant(true)]);
     let (read, what) = match name {
         Name::Role => (Expr::Apply(Op::Builtin(Builtin::CurrentUser), Vec::new()), "the role"),
+        Name::Zone => (setting(Expr::constant("timezone")), "the time zone"),
         Name::Known(name) => (setting(Expr::constant(name.as_str())), name.as_str()),
         Name::Given(slot) => (setting(Expr::Variable(*slot)), "a setting"),
         Name::Any => return call,
@@ -112,6 +119,8 @@ impl Uses {
         self.sets.extend(other.sets);
         self.reads.extend(other.reads);
         self.early.extend(other.early);
+        self.sets_for_rows.extend(other.sets_for_rows);
+        self.sets_ahead.extend(other.sets_ahead);
         self.has_several_rows |= other.has_several_rows;
     }
 }
@@ -142,6 +151,7 @@ impl Survey<'_> {
                     sets.extend(own.may_change_settings.then_some(Name::Any));
                     reads.extend(own.session_use.settings.iter().map(Name::new));
                     reads.extend(own.session_use.asks_role.then_some(Name::Role));
+                    reads.extend(own.reads_zone.then_some(Name::Zone));
                     // One that reads what it sets, as a cache does, sees to the order itself.
                     reads.retain(|it| !(it.is_known() && sets.contains(it)));
                 }
@@ -181,6 +191,10 @@ impl Survey<'_> {
                 uses.add(match part {
                     Expr::Variable(slot) => self.variables.get(slot).cloned().unwrap_or_default(),
                     Expr::Apply(Op::Subquery(subquery), _) => self.plan(&subquery.plan),
+                    Expr::Apply(op @ (Op::Cast(_) | Op::Function(_)), arguments) => {
+                        let reads = reads_zone(self.database, op, arguments).then_some(Name::Zone);
+                        Uses { reads: reads.into_iter().collect(), ..Uses::default() }
+                    }
                     _ => self.call(part),
                 })
             });
@@ -234,6 +248,10 @@ impl Survey<'_> {
         for reads in own.early.values() {
             self.contest(&(&below.sets | &own.sets), reads);
         }
+        self.contest(&below.sets_ahead, &own.reads);
+        if below.has_several_rows {
+            own.sets_for_rows.extend(own.sets.clone());
+        }
         let role = NameSet::from_iter(self.knows_role.then_some(Name::Role));
         match &plan.operator {
             // These evaluate their expressions in order, once they have their input's row.
@@ -253,6 +271,7 @@ impl Survey<'_> {
             other => {
                 self.side_by_side(&below, &own);
                 self.contest(&own.sets, &own.reads);
+                own.sets_ahead.extend(below.sets_for_rows.clone());
                 own.has_several_rows = plan.inputs.is_empty()
                     || matches!(other, Operator::Append | Operator::Recurse { .. });
             }

@@ -36,6 +36,12 @@ fn a_statement_that_sets_its_tenant_never_goes_by_the_previous_one() {
                 assert_eq!(ask(&mut tenant, &sql), "0A000", "{sql}, under {city}");
             }
         }
+        for sql in [
+            "SELECT city() FROM (SELECT n, set_config('app.city', n::text, true) FROM generate_series(1, 2) n) s ORDER BY -n",
+            "SELECT (SELECT now()::text) FROM set_config('TimeZone', 'Asia/Tokyo', true)",
+        ] {
+            assert_eq!(ask(&mut tenant, sql), "0A000", "{sql}");
+        }
         let if_plain = |answer| if city == own { answer } else { "0A000" };
         // The order of these is certain, or makes no difference.
         for (sql, answer) in [

@@ -14,7 +14,7 @@ use crate::bind::Planned;
 use crate::cache::Database;
 use crate::catalog::{FunctionId, Language, Oid, Routine};
 use crate::execute::{Buffer, Flow, Frame, Run, Sink, Stop, Unfetched};
-use crate::plan::{Expr, Footprint, Op, Operator, Plan, SessionUse};
+use crate::plan::{Expr, Footprint, Op, Operator, Plan, SessionUse, reads_zone};
 use crate::refuse;
 use crate::settings::Settings;
 use crate::system::Builtin;
@@ -131,18 +131,16 @@ pub(crate) fn shows_zone(database: &Database, plan: &Plan) -> bool {
 /// no row does not count, since PostgreSQL too may work it out only once, as the key of an index.
 /// With `waits`, the plan's functions run only as their rows are fetched.
 pub(crate) fn uses_zone_for_rows(database: &Database, plan: &Plan, waits: bool) -> bool {
-    let mut footprint = Footprint::default();
+    let mut uses = false;
     plan.visit_exprs(&mut |expr| {
         if let Expr::Apply(op @ (Op::Cast(_) | Op::Function(_) | Op::Routine(_)), arguments) = expr
             && !(waits && matches!(op, Op::Routine(_)))
             && expr.contains(&|it| matches!(it, Expr::Column(_)))
         {
-            let bare = |it: &Expr| if let Expr::Constant(_) = it { it.clone() } else { Expr::NULL };
-            let alone = Expr::Apply(op.clone(), arguments.iter().map(bare).collect());
-            footprint.add_expr(database, &alone);
+            uses |= reads_zone(database, op, arguments);
         }
     });
-    footprint.reads_zone
+    uses
 }
 
 /// PostgreSQL reads a literal as it opens the cursor, so in the zone of that moment.

@@ -5,6 +5,9 @@
 //! look like a bad network, and slowing down for any loss would stall rebuilds on one. So the node
 //! experiments: before it reports itself degraded, it pauses its snapshots. If the symptoms go, they
 //! resume more slowly. If they stay, the snapshots resume and the node is degraded.
+//!
+//! Delays that come in spells would go in every pause, and lower the rate without end. So the pause is
+//! longer if the last limit has not helped, and a delay that comes back during it clears the snapshots.
 
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ const NOTABLE: u64 = 3 * TRICKLE;
 /// nothing lasts for the longer time, and snapshots then run for as long before the next.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+/// For a delay that has come again under a recent limit.
+const DOUBTING_PAUSE: Duration = Duration::from_secs(6);
 const CLEARED_FOR: Duration = Duration::from_secs(30);
 /// As in CUBIC, a limit lingers near where it was set and then lifts quickly, so a wrong one costs little.
 const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(20);
@@ -75,6 +80,8 @@ struct Pause {
     since: Time,
     throughput: u64,
     is_for_loss: bool,
+    /// Whether the symptoms have gone since it began.
+    has_eased: bool,
 }
 
 impl Throttle {
@@ -126,14 +133,25 @@ impl Throttle {
     pub(super) fn tick(&mut self, symptoms: Symptoms, now: Time) {
         self.measure(now);
         let is_congested = symptoms.is_lossy || symptoms.is_slow;
-        if let Some(Pause { since, throughput, is_for_loss }) = self.pause {
-            let is_cured = symptoms.is_clean && (symptoms.is_quick || is_for_loss) && !is_congested;
-            if now - since < if is_cured { SHORTEST_PAUSE } else { LONGEST_PAUSE } {
+        if let Some(Pause { since, throughput, is_for_loss, has_eased }) = &mut self.pause {
+            let is_cured =
+                symptoms.is_clean && (symptoms.is_quick || *is_for_loss) && !is_congested;
+            let has_returned = *has_eased && is_congested && !*is_for_loss;
+            *has_eased |= !is_congested;
+            let is_limited = self.limit.is_some_and(|(_, at)| *since - at < LIMIT_DOUBLES_IN);
+            let length = match is_cured {
+                _ if is_limited && *has_eased && !*is_for_loss => DOUBTING_PAUSE,
+                true => SHORTEST_PAUSE,
+                false => LONGEST_PAUSE,
+            };
+            if now - *since < length && !has_returned {
                 return;
             }
+            let throughput = *throughput;
             (self.pause, self.resumed_at) = (None, now);
             if is_congested {
                 self.cleared_until = now + CLEARED_FOR;
+                self.limit.take_if(|_| has_returned);
             } else if is_cured {
                 let rate = NOTABLE.max(throughput / 4 * 3);
                 tracing::warn!(
@@ -148,7 +166,8 @@ impl Throttle {
             // Symptoms outlast the last snapshot, and a pause then costs nothing.
             && (now - self.resumed_at >= LONGEST_PAUSE || now - at > 2 * REFRESH)
         {
-            self.pause = Some(Pause { since: now, throughput, is_for_loss: symptoms.is_lossy });
+            let is_for_loss = symptoms.is_lossy;
+            self.pause = Some(Pause { since: now, throughput, is_for_loss, has_eased: false });
         }
     }
 

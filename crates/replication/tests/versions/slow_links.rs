@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shardline_replication::{ClusterVersion, NodeId, Packet, PartitionId, Peer, Status, Time};
+use shardline_replication::{
+    ClusterVersion, Config, NodeId, Packet, PartitionId, Peer, Status, Time,
+};
 use shardline_store::{Batch, Space};
 
 use super::{Cluster, STEP, USUAL};
@@ -480,4 +482,29 @@ fn one_robbed_machine_in_ten_loses_its_replicas_by_planned_moves_if_that_lasts()
     };
     assert_eq!(emptied_after(10), 0);
     assert_eq!(emptied_after(20), 2);
+}
+
+/// Every path takes 0.3 s longer in short spells, whatever is sent. At the allowed rate the rows take about 20 s.
+#[test]
+fn delays_that_come_and_go_do_not_bring_a_rebuild_to_a_crawl() {
+    let mut took = Vec::new();
+    for seed in 0..8 {
+        let (mut cluster, mut links) = (Cluster::with_rows(3), InFlight::new());
+        let mut rng = fastrand::Rng::with_seed(seed);
+        cluster.processes[1].log.clear();
+        for rank in 0..3 {
+            cluster.start_with(rank, USUAL, |config| Config { rebuild_rate: 500_000, ..config });
+        }
+        let began = cluster.now;
+        while Status::exposure(&cluster.statuses()).is_some()
+            && (cluster.now - began).as_secs() < 600
+        {
+            for (millis, delay) in [(400..1200, 60 * STEP), (2000..3500, Duration::ZERO)] {
+                let span = Duration::from_millis(rng.u64(millis));
+                cluster.run_delayed(span, &mut links, |_, _, now, last| last.max(now + delay));
+            }
+        }
+        took.push((cluster.now - began).as_secs());
+    }
+    assert!(took.iter().all(|&seconds| seconds < 60), "{took:?}");
 }

@@ -80,8 +80,11 @@ fn may_substitute(cx: &Context, partition: PartitionId, node: NodeId) -> bool {
 
 impl Replica {
     pub fn offer_rows(&self, cx: &mut Context, to: NodeId) {
+        self.offer(cx, to, self.row_bytes() + self.tail_bytes());
+    }
+
+    fn offer(&self, cx: &mut Context, to: NodeId, bytes: u64) {
         if self.history.as_ref().is_some_and(|it| it.is_complete()) {
-            let bytes = self.row_bytes() + self.tail_bytes();
             let file_bytes = self.rows().into_iter().flat_map(restored_runs).map(Run::bytes).sum();
             tell(cx, to, self.partition, RoomTopic::Offer { bytes, file_bytes });
         }
@@ -224,7 +227,8 @@ impl Replica {
             {
                 // A former holder may not have heard that it has lost its role.
                 cx.redirect(candidate, partition);
-                self.offer_rows(cx, candidate);
+                // A follower needs no reservation for the tail that it has, so a candidate must not either.
+                self.offer(cx, candidate, self.row_bytes());
             }
         }
     }

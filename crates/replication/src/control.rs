@@ -305,7 +305,7 @@ impl Control<'_> {
         if self.summary_of(PartitionId::SYSTEM).is_some_and(|system| system.leads) {
             busy |= self
                 .driver
-                .get_or_insert_with(|| PlacementDriver::new(&self.cx))
+                .get_or_insert_with(|| PlacementDriver::new(&mut self.cx))
                 .tick(&mut self.cx);
         } else {
             *self.driver = None;

@@ -43,6 +43,8 @@ const ZONE_GATHERS_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct PlacementDriver {
     started_at: Time,
+    /// Until it has ordered a move, its plan begins again from whatever the directory says.
+    has_moved: bool,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
     /// When each host that is down was last known to be coming back.
@@ -110,9 +112,14 @@ fn presumed_plan(cx: &Context, partition: PartitionId) -> Placement {
 }
 
 impl PlacementDriver {
-    pub fn new(cx: &Context) -> PlacementDriver {
+    pub fn new(cx: &mut Context) -> PlacementDriver {
+        // After a swap the backup is the last driver, which knows of moves that have only just ended.
+        if let Some(backup) = cx.route(PartitionId::SYSTEM).backup {
+            cx.send(backup.node, &Message::Digest(cx.directory.digest()));
+        }
         PlacementDriver {
             started_at: cx.now,
+            has_moved: false,
             called_at: cx.now,
             heard: BTreeMap::new(),
             expected_at: BTreeMap::new(),
@@ -346,7 +353,15 @@ impl PlacementDriver {
         let left_out = active_peers(cx).filter(|peer| !hosts.contains(&peer.node));
         let since = |peer| (peer, self.left_out.get(&peer).copied().unwrap_or(cx.now));
         self.left_out = left_out.map(since).collect();
-        let due = self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
+        // A plan from before such a move would undo it, and could move the driver back to do so again.
+        let is_outdated = !self.has_moved
+            && cx.now - self.started_at < DOWN * report_interval(cx)
+            && self.planned_from.1 != cx.directory.digest();
+        if is_outdated {
+            self.wanted = cx.partitions().map(|partition| presumed_plan(cx, partition)).collect();
+        }
+        let due =
+            is_outdated || self.planned_at.is_none_or(|at| cx.now - at >= 4 * report_interval(cx));
         let added = &cx.routes[self.wanted.len()..];
         self.wanted.extend(added.iter().map(Epoch::placement));
         self.occupancy = Occupancy::new(&cx.routes, &self.recent_holdings(cx));
@@ -495,6 +510,7 @@ impl PlacementDriver {
                 moving.insert(partition, told.unwrap_or((route, Time::default())));
             }
         }
+        self.has_moved |= !moving.is_empty();
         self.moving = moving;
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardline_replication::{CopyState, MemberState, PartitionId};
 
 use super::rehearsals::RELEASE;
-use super::{Cluster, USUAL};
+use super::{Cluster, USUAL, without};
 
 const PARTITIONS: u32 = 32;
 
@@ -71,4 +71,49 @@ fn a_node_that_stalls_beside_a_drain_of_the_third_machine_is_taken_back() {
         assert_eq!(cluster.complete_backups(), 12);
         cluster.settle();
     }
+}
+
+/// A driver moves itself just after the other partitions, so its successor may have yet to hear of those. In
+/// the simulator's seed 1905 two drivers undid each other's moves for ever.
+#[test]
+fn a_new_placement_driver_undoes_no_move_that_it_hears_of_late() {
+    /// `Message::Delta`.
+    const NEWS: &[u8] = &[11];
+    let mut cluster = Cluster::filled_by(RELEASE, 8);
+    let [driver, successor] = cluster.primary_and_backup();
+    let system = cluster.processes[driver].node.route(PartitionId::SYSTEM);
+    let shares_with_successor = |rank: &usize| {
+        let placements = cluster.processes[driver].node.placements();
+        let pair = [*rank, successor].map(|it| cluster.id(it));
+        placements.iter().any(|at| pair.iter().all(|it| at.nodes().any(|node| node == *it)))
+    };
+    let away = (0..8).find(|it| !shares_with_successor(it)).unwrap();
+    let deaf = cluster.id(successor);
+    let run_without_news = |cluster: &mut Cluster, steps| {
+        for _ in 0..steps {
+            for (from, mut packet) in cluster.take_turns() {
+                if packet.to == deaf {
+                    packet.bytes = without(&packet.bytes, NEWS);
+                }
+                cluster.deliver(from, &packet);
+            }
+        }
+    };
+    // The cluster ends as even as it was, with other placements.
+    cluster.drain(away);
+    run_without_news(&mut cluster, 1000);
+    cluster.start(away, RELEASE).unwrap();
+    run_without_news(&mut cluster, 2000);
+    let placements = |cluster: &Cluster, rank: usize| cluster.processes[rank].node.placements();
+    assert_ne!(placements(&cluster, driver), placements(&cluster, successor));
+    assert_eq!(cluster.processes[driver].node.route(PartitionId::SYSTEM).primary, system.primary);
+
+    let moved = cluster.count("switchover_to_learner");
+    cluster.processes[driver].node.plan_restart(Duration::from_secs(60)).unwrap();
+    while cluster.processes[successor].node.status().moves_wanted.is_none() {
+        run_without_news(&mut cluster, 1);
+    }
+    cluster.processes[driver].node.plan_restart(Duration::ZERO).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.count("switchover_to_learner") - cluster.count("replica_readmitted"), moved);
 }

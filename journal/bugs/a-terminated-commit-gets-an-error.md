@@ -18,6 +18,7 @@ So the connection looked for a termination between an Execute of `COMMIT` and it
 
 - A Sync that only completes a commit is answered before a termination. The error then waits for the next request, or for a second.
 - Any other closing after a commit sends the answers so far, and then `08007`. `a_terminated_session_hears_of_its_commit` had expected `57P01` there.
+- That holds after a procedure's own `COMMIT` too, which the first fix had missed (a tester of the fix, contention-3).
 - The id of an `08007` has the count, in simple queries, pipelines and procedures alike.
 
 In a pipeline, "work is left" goes by the messages that have arrived.

@@ -349,3 +349,16 @@ fn a_pools_reset_needs_no_partition() {
     (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
     assert_eq!(in_outage, usual);
 }
+
+#[test]
+fn a_procedure_that_is_ended_after_a_commit_is_not_told_to_run_again() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut wire) = (cluster.connect(0), Wire::log_in(cluster.sql_port(0)));
+    admin.batch_execute("CREATE TABLE paid (pid int PRIMARY KEY)").unwrap();
+    let body = "INSERT INTO paid VALUES (pg_backend_pid()); COMMIT; PERFORM nextval(''began''), pg_sleep(600)";
+    admin.batch_execute("CREATE SEQUENCE began").unwrap();
+    wire.send(&encode(&format!("Query DO 'BEGIN {body}; END'")));
+    eventually("it has gone on", || ask(&mut admin, "SELECT is_called FROM began") == "t");
+    assert_eq!(ask(&mut admin, "SELECT pg_terminate_backend(pid) FROM paid"), "t");
+    assert_eq!(wire.receive().unwrap(), "FATAL 08007");
+}

@@ -34,6 +34,7 @@ pub async fn finish_procedure(
         }
         number += 1;
         dispatch.session.parts.ended += 1;
+        dispatch.session.parts.has_committed_in_procedure = true;
         dispatch.session.adopt_session(reply);
         dispatch.session.adopt_audited_events(reply);
         dispatch.session.audit_commit();

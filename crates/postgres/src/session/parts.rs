@@ -16,6 +16,8 @@ pub struct Parts {
     pub ended: u64,
     /// Whether a `COMMIT` of its own has succeeded.
     pub has_committed: bool,
+    /// The same for a procedure's. That words its errors itself.
+    pub has_committed_in_procedure: bool,
     /// Whether work follows the commit that has failed, and so is skipped.
     pub has_more: bool,
 }
@@ -33,7 +35,9 @@ impl Parts {
     /// The reason for closing could be taken for the answer to its commit.
     pub fn word_closing(&self, closed: Closed) -> Closed {
         match closed {
-            Closed::Fatal(why) if self.has_committed => refusal::closing_after_commit(&why).into(),
+            Closed::Fatal(why) if self.has_committed || self.has_committed_in_procedure => {
+                refusal::closing_after_commit(&why).into()
+            }
             closed => closed,
         }
     }

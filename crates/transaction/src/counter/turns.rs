@@ -69,6 +69,17 @@ impl Primary {
             self.counters.upgraded.note(row, held == LockMode::Escrow && has_turn(), now);
         }
     }
+
+    /// For a wait that is part of a cycle through an advisory lock. If it is for a turn, the same cycle would
+    /// form again and again, and each takes a second to break.
+    pub fn note_cycle_through_advisory_lock(&mut self, waiter: AttemptId, now: Time) {
+        let turn = self.locks.wanted_by(waiter).map(|it| it.0).filter(|it| is_turn(it.start()));
+        let Some(turn) = turn else { return };
+        let mut held = self.locks.targets_of(waiter).map(Target::start);
+        if let Some(row) = held.find(|row| turn_of(row) == *turn) {
+            self.counters.upgraded.note(row, true, now);
+        }
+    }
 }
 
 impl Txn {

@@ -200,7 +200,9 @@ impl State {
             return;
         }
         let holders = FxHashSet::from_iter(primary.locks.holders_blocking(attempt));
-        if holders.is_empty() {
+        if holders.contains(&trace.initiator.attempt) {
+            primary.note_cycle_through_advisory_lock(attempt, self.replication.now());
+        } else if holders.is_empty() {
             let ahead = Vec::from_iter(primary.locks.waiters_blocking(attempt).take(FAN_OUT));
             return ahead.into_iter().for_each(|waiter| self.on_trace(partition, waiter, trace));
         }

@@ -17,6 +17,8 @@ webpki goes by the first list with the issuer's name. Of a trust anchor it check
 `certs/client_verifier.rs`. Lists are given newest first. Only the topmost authorities are anchors, and only while they are in date. The others are added to each client's chain, where webpki checks them.
 A refusal's reason is logged once in 10 s, and an expired list as it is read. There is no metric or alert yet for a list that is about to expire.
 
+A tester of that fix found that a second key under the same name then locked out the first key's clients, since the newest list was not theirs (tenants-3). A chain is now tried with each key's lists in front.
+
 ## Test
 
 `logins/revocation.rs`.

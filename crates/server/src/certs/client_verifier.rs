@@ -3,8 +3,10 @@
 //! webpki checks nothing of a trust anchor but its name and key, and goes by the first list that it finds
 //! for an authority. So only the file's topmost authorities are anchors, and only while they are in date.
 //! The others complete a client's chain, and are checked with it. The lists are given newest first.
+//! If an authority has several keys, a chain is tried with each key's lists in front.
 
 use std::cmp::Reverse;
+use std::iter::successors;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -19,8 +21,10 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 use shardline_client::read_pem;
 use tracing::warn;
 use x509_cert::crl::CertificateList;
-use x509_cert::der::Decode;
+use x509_cert::der::asn1::BitString;
+use x509_cert::der::{Decode, Encode};
 use x509_cert::time::Validity;
+use x509_cert::{Certificate, TbsCertificate};
 
 use super::{parse, provider, roots_of};
 
@@ -33,32 +37,58 @@ type List = CertificateRevocationListDer<'static>;
 pub struct ClientVerifier {
     anchors: Vec<(CertificateDer<'static>, Validity)>,
     intermediates: Vec<CertificateDer<'static>>,
-    lists: Vec<List>,
+    /// All the lists, in each order that is to be tried.
+    orders: Vec<Vec<List>>,
     /// Knows every authority's name, and judges no chain.
     handshakes: Verifier,
     /// For the anchors that were in date at the last login.
-    chains: Mutex<Option<(Vec<CertificateDer<'static>>, Verifier)>>,
+    chains: Mutex<Option<(Vec<CertificateDer<'static>>, Vec<Verifier>)>>,
     refusal_logged_at: Mutex<Option<Instant>>,
 }
 
 impl ClientVerifier {
     pub fn new(authorities: Vec<CertificateDer<'static>>, lists: Option<&Path>) -> Result<Self> {
         let parsed = authorities.iter().map(parse).collect::<Result<Vec<_>>>()?;
+        let parent_of = |at: usize| {
+            let (own, signed) = (&parsed[at], Certificate::from_der(&authorities[at]).ok()?);
+            (0..parsed.len()).find(|&other| {
+                let signer = &parsed[other];
+                signer.subject == own.issuer
+                    && signer.subject_public_key_info != own.subject_public_key_info
+                    && has_signed(signer, &signed.tbs_certificate, &signed.signature)
+            })
+        };
         let (mut anchors, mut intermediates) = (Vec::new(), Vec::new());
-        for (certificate, own) in authorities.iter().cloned().zip(&parsed) {
-            match own.issuer != own.subject && parsed.iter().any(|it| it.subject == own.issuer) {
-                true => intermediates.push(certificate),
-                false => anchors.push((certificate, own.validity)),
+        for (at, own) in parsed.iter().enumerate() {
+            // Its signature may be of a kind that cannot be checked.
+            let names_another =
+                own.issuer != own.subject && parsed.iter().any(|it| it.subject == own.issuer);
+            match names_another || parent_of(at).is_some() {
+                true => intermediates.push(authorities[at].clone()),
+                false => anchors.push((authorities[at].clone(), own.validity)),
             }
         }
         ensure!(!anchors.is_empty(), "the clients' authorities only sign each other");
         let lists = lists.map(read_lists).transpose()?.unwrap_or_default();
-        let handshakes = verifier(&authorities, &lists)?;
+        let mut orders = vec![Vec::from_iter(lists.iter().map(|it| it.1.clone()))];
+        for (at, own) in parsed.iter().enumerate() {
+            if parsed.iter().filter(|it| it.subject == own.subject).count() > 1 {
+                let line =
+                    Vec::from_iter(successors(Some(at), |&it| parent_of(it)).take(parsed.len()));
+                let (ours, others): (Vec<_>, Vec<_>) = lists.iter().partition(|(list, _)| {
+                    line.iter()
+                        .any(|&it| has_signed(&parsed[it], &list.tbs_cert_list, &list.signature))
+                });
+                orders.push(ours.into_iter().chain(others).map(|it| it.1.clone()).collect());
+            }
+        }
+        orders.dedup();
+        let handshakes = verifier(&authorities, &orders[0])?;
         let (chains, refusal_logged_at) = Default::default();
-        Ok(ClientVerifier { anchors, intermediates, lists, handshakes, chains, refusal_logged_at })
+        Ok(ClientVerifier { anchors, intermediates, orders, handshakes, chains, refusal_logged_at })
     }
 
-    fn for_chains_at(&self, now: UnixTime) -> Result<Verifier, Error> {
+    fn for_chains_at(&self, now: UnixTime) -> Result<Vec<Verifier>, Error> {
         let now = Duration::from_secs(now.as_secs());
         let in_date = self.anchors.iter().filter(|(_, it)| {
             (it.not_before.to_unix_duration()..=it.not_after.to_unix_duration()).contains(&now)
@@ -69,7 +99,8 @@ impl ClientVerifier {
             return Ok(known.clone());
         }
         // All else was tried as the files were read, so it fails only for lack of an anchor.
-        let new = verifier(&anchors, &self.lists).map_err(|_| CertificateError::Expired)?;
+        let new = self.orders.iter().map(|lists| verifier(&anchors, lists)).collect::<Result<_>>();
+        let new = new.map_err(|_| CertificateError::Expired)?;
         Ok(chains.insert((anchors, new)).1.clone())
     }
 
@@ -83,6 +114,14 @@ impl ClientVerifier {
     }
 }
 
+fn has_signed(signer: &TbsCertificate, content: &impl Encode, signature: &BitString) -> bool {
+    let key = signer.subject_public_key_info.subject_public_key.raw_bytes();
+    let mut algorithms = provider().signature_verification_algorithms.all.iter();
+    content.to_der().is_ok_and(|content| {
+        algorithms.any(|it| it.verify_signature(key, &content, signature.raw_bytes()).is_ok())
+    })
+}
+
 fn verifier(anchors: &[CertificateDer<'static>], lists: &[List]) -> Result<Verifier> {
     WebPkiClientVerifier::builder_with_provider(roots_of(anchors)?, provider())
         .with_crls(lists.iter().cloned())
@@ -92,7 +131,7 @@ fn verifier(anchors: &[CertificateDer<'static>], lists: &[List]) -> Result<Verif
 }
 
 /// Newest first. Of two from one second, the later in the file counts.
-fn read_lists(path: &Path) -> Result<Vec<List>> {
+fn read_lists(path: &Path) -> Result<Vec<(CertificateList, List)>> {
     let name = path.display();
     let lists: Vec<List> = read_pem(path).with_context(|| {
         format!("could not read {name} as PEM. \"openssl crl -inform DER\" converts a list in DER")
@@ -105,11 +144,13 @@ fn read_lists(path: &Path) -> Result<Vec<List>> {
                  OpenSSL writes version 2 if its configuration has \"crlnumber\""
             )
         })?;
-        dated.push((parsed.tbs_cert_list, number, list));
+        dated.push((parsed, number, list));
     }
-    dated.sort_by_key(|(it, number, _)| Reverse((it.this_update.to_unix_duration(), *number)));
-    for (at, (list, ..)) in dated.iter().enumerate() {
-        let is_latest = dated[..at].iter().all(|it| it.0.issuer != list.issuer);
+    dated.sort_by_key(|(it, number, _)| {
+        Reverse((it.tbs_cert_list.this_update.to_unix_duration(), *number))
+    });
+    for (at, (CertificateList { tbs_cert_list: list, .. }, ..)) in dated.iter().enumerate() {
+        let is_latest = dated[..at].iter().all(|it| it.0.tbs_cert_list.issuer != list.issuer);
         if is_latest && list.next_update.is_some_and(|it| it.to_system_time() < SystemTime::now()) {
             let authority = list.issuer.to_string();
             warn!(
@@ -118,7 +159,7 @@ fn read_lists(path: &Path) -> Result<Vec<List>> {
             );
         }
     }
-    Ok(dated.into_iter().map(|it| it.2).collect())
+    Ok(dated.into_iter().map(|it| (it.0, it.2)).collect())
 }
 
 impl ClientCertVerifier for ClientVerifier {
@@ -134,8 +175,19 @@ impl ClientCertVerifier for ClientVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let intermediates = [sent, &self.intermediates].concat();
+        let verify = |it: &Verifier| it.verify_client_cert(certificate, &intermediates, now);
+        // Another key's list has a bad signature, and says nothing of the certificate.
+        let is_verdict = |it: &Result<_, _>| {
+            !matches!(
+                it,
+                Err(Error::InvalidCertRevocationList(_)
+                    | Error::InvalidCertificate(CertificateError::BadSignature))
+            )
+        };
         self.for_chains_at(now)
-            .and_then(|it| it.verify_client_cert(certificate, &intermediates, now))
+            .and_then(|all| {
+                all.iter().map(verify).find(is_verdict).unwrap_or_else(|| verify(&all[0]))
+            })
             .inspect_err(|reason| self.log_refusal(certificate, reason))
     }
 

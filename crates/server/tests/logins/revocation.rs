@@ -89,3 +89,18 @@ fn an_authority_in_the_file_admits_nobody_once_it_is_revoked_or_has_expired() {
     assert!(!admits(&files, &cluster, &[&root, &expired], &lists));
     assert!(!admits(&files, &cluster, &[&expired], &lists));
 }
+
+#[test]
+fn each_key_of_an_authority_is_judged_by_its_own_list() {
+    let files = Files::new();
+    let keys = [files.authority("clients"), files.authority("clients")];
+    let cluster = start(&files, &keys[1]);
+    for own in 0..2 {
+        files.certify("gate", &keys[own], |it| it.serial_number = Some(7.into()));
+        for revoked_by in 0..2 {
+            let serials = |key| if key == revoked_by { &[7][..] } else { &[] };
+            let lists = [0, 1].map(|key| list(&keys[key], 2020 + key as i32, serials(key)));
+            assert_eq!(admits(&files, &cluster, &[&keys[0], &keys[1]], &lists), own != revoked_by);
+        }
+    }
+}

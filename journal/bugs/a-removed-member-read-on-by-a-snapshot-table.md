@@ -18,3 +18,7 @@ To refuse the naming itself would have stopped jobs that never touch the guarded
 
 ## Cost
 A trigger or a definer that reads a snapshot table locks its rows. With snapshot tables, a function is not sent whole to its partition, and a policy whose function has dynamic SQL is refused unless that is a definer.
+
+## What a tester of the fix found
+- A function's default arguments are in neither its footprint nor the policy's text, and were not followed (tenants-5).
+- Naming a table counted every view that the job had read as written through (tenants-4). That check now runs only within a routine or a query, and for the privileges that the role has.

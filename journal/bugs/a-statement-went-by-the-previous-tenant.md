@@ -20,3 +20,9 @@ A subquery that needs no row runs first, a join may read either side first, and 
 ## Cost
 Some such statements gave the intended rows by the luck of their plan, and are refused too. A statement that cannot change a setting is planned as before.
 A trigger's changes are not watched, nor are reads by dynamic SQL.
+
+## What a tester of the fix found
+- With a computed name on both sides there was no test at all (tenants-6). Such a call now compares all the settings.
+- A select list's order does not help a subquery whose policy has the role's name as a constant (tenants-7). That is refused.
+- A counter in a setting, and policies that cache in one, were refused (tenants-2). A read within `set_config`'s own arguments is now made for each row and not counted, nor is one after an aggregate of a write.
+  A function that reads what it sets counts as a cache if it is stable or a policy calls it. The test is `a_counter_or_a_cache_in_a_setting_is_not_refused`.

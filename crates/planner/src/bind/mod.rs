@@ -299,8 +299,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn optimize(&mut self, plan: Plan) -> Result<Plan> {
-        let knows_role = self.knows_role();
-        let mut plan = plan::optimize(self.database, &mut self.slots, plan, knows_role)?;
+        let policies = self.policing.facts.borrow().clone();
+        let mut plan = plan::optimize(self.database, &mut self.slots, plan, &policies)?;
         let mut seen = rustc_hash::FxHashSet::default();
         let travels = |&need: &Need| need.1 != Privilege::Identity && seen.insert(need);
         plan.require(&self.needs.iter().copied().filter(travels).collect());

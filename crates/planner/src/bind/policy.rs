@@ -8,7 +8,7 @@
 //! plans in such a database. A plan also [needs](Privilege::Identity) that role, so one that reaches
 //! another role by some mistake is refused.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::mem::{replace, take};
 use std::rc::Rc;
 
@@ -23,7 +23,8 @@ use crate::access::Privilege;
 use crate::catalog::PolicyCommand::{self, Delete, Insert, Select, Update};
 use crate::catalog::{Definition, Oid, Policy, Table};
 use crate::plan::{
-    Action, DomainConstraint, Expr, Op, Operator, Plan, PolicyCheck, Scan, Setting, Write,
+    Action, DomainConstraint, Expr, Op, Operator, Plan, PolicyCheck, PolicyFacts, Scan, Setting,
+    Write,
 };
 use crate::system::Builtin;
 use crate::{bail, error};
@@ -46,8 +47,8 @@ pub(super) struct Policing {
     open: Vec<Oid>,
     /// A table that is read and written without its policies, for a foreign key's check or action.
     pub exempt: Option<Oid>,
-    /// See [`Binder::knows_role`]. The binders of the text's definitions share it.
-    knows_role: Rc<Cell<bool>>,
+    /// The binders of the text's definitions share it.
+    pub facts: Rc<RefCell<PolicyFacts>>,
 }
 
 impl Policing {
@@ -101,7 +102,7 @@ impl<'a> Binder<'a> {
     /// Whether a policy's `current_user` has become a constant. The plan then depends on who runs it,
     /// though no call in it shows that.
     pub fn knows_role(&self) -> bool {
-        self.policing.knows_role.get()
+        self.policing.facts.borrow().knows_role
     }
 
     fn is_never_run(&self) -> bool {
@@ -313,6 +314,9 @@ impl<'a> Binder<'a> {
     /// the coordinator, and so would cost a payment its compiled code and its escrow lock.
     pub(super) fn in_policy(&self, call: Expr) -> Expr {
         let schema = &self.database.schema;
+        if let (Expr::Apply(Op::Routine(routine), _), [_, ..]) = (&call, &self.policing.open[..]) {
+            self.policing.facts.borrow_mut().routines.insert(routine.id);
+        }
         let Expr::Apply(Op::Builtin(builtin), arguments) = &call else { return call };
         let constants = arguments.iter().map(|it| match it {
             Expr::Constant(value) => value,
@@ -321,7 +325,7 @@ impl<'a> Binder<'a> {
         let (name, may_be_missing) = match (builtin, &Vec::from_iter(constants)[..]) {
             _ if self.policing.open.is_empty() => return call,
             (Builtin::CurrentUser, _) => {
-                self.policing.knows_role.set(true);
+                self.policing.facts.borrow_mut().knows_role = true;
                 return schema.access.role(schema.role).map_or(call, |it| Expr::constant(it.0));
             }
             (Builtin::CurrentSetting, [Value::Text(name)]) => (name, false),

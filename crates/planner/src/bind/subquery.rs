@@ -135,7 +135,10 @@ impl Binder<'_> {
     }
 
     /// Hoists a call in `WHERE` that gives the same answer for every row, so that it can name a key.
-    pub(super) fn hoist_if_stable(&mut self, call: Expr) -> Expr {
+    pub(super) fn hoist_if_stable(&mut self, mut call: Expr) -> Expr {
+        if let Expr::Apply(Op::Builtin(Builtin::SetConfig), _) = call {
+            self.read_settings_in_place(&mut call);
+        }
         let Expr::Apply(op, arguments) = &call else { return call };
         let is_stable = match op {
             Op::Routine(id) => {
@@ -146,6 +149,20 @@ impl Binder<'_> {
         };
         let is_key = self.level().clause == Some("WHERE") && arguments.iter().all(Expr::is_steady);
         if is_stable && is_key { self.hoist(call) } else { call }
+    }
+
+    /// A call that counts in a setting must read it anew for each row.
+    fn read_settings_in_place(&mut self, call: &mut Expr) {
+        let hoisted = &self.level().hoisted;
+        call.substitute(&mut |part| {
+            let value = match part {
+                Expr::Variable(slot) => &hoisted.iter().find(|it| it.0 == *slot)?.1,
+                Expr::Apply(Op::Once(_), value) => &value[0],
+                _ => return None,
+            };
+            matches!(value, Expr::Apply(Op::Builtin(Builtin::CurrentSetting), _))
+                .then(|| value.clone())
+        });
     }
 
     fn quantified(&mut self, link: &SubLink, rows: Rows, captures: Captures) -> Result<Typed> {

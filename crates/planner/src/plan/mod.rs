@@ -72,6 +72,7 @@ use repeats::Kept;
 pub use repeats::{canonical, has_volatile_call};
 pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
+pub use setting_order::PolicyFacts;
 use shardline_value::{Function, Result, Value};
 pub use simplify::may_fail;
 pub use slots::Slots;
@@ -591,12 +592,12 @@ impl Operator {
     list_exprs!(exprs_mut, iter_mut, mut);
 }
 
-/// Takes the plan of a whole statement. With `knows_role`, its policies have the role's name as a constant.
+/// Takes the plan of a whole statement.
 pub fn optimize(
     database: &Database,
     slots: &mut Slots,
     mut plan: Plan,
-    knows_role: bool,
+    policies: &PolicyFacts,
 ) -> Result<Plan> {
     // What it reports on has been optimized already.
     if matches!(plan.operator, Operator::Report { .. }) {
@@ -604,7 +605,7 @@ pub fn optimize(
     }
     trigger::check_updates_agree(&database.schema, &plan)?;
     repeats::keep_once(database, slots, &mut plan, Kept::CallsInFrom);
-    setting_order::guard_settings(database, &mut plan, knows_role);
+    setting_order::guard_settings(database, &mut plan, policies);
     simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
     simplify::guard_joins(database, &mut plan);

@@ -12,7 +12,17 @@ use super::footprint::{SettingName, reads_zone};
 use super::repeats::slots_set_in;
 use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot};
 use crate::cache::Database;
+use crate::catalog::Oid;
 use crate::system::Builtin;
+
+/// What a plan no longer shows of its policies.
+#[derive(Clone, Default)]
+pub struct PolicyFacts {
+    /// Whether they have the role's name as a constant.
+    pub knows_role: bool,
+    /// Those that they call.
+    pub routines: BTreeSet<Oid>,
+}
 
 #[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
 enum Name {
@@ -44,7 +54,7 @@ struct Uses {
 
 struct Survey<'a> {
     database: &'a Database,
-    knows_role: bool,
+    policies: &'a PolicyFacts,
     /// The variables that are not parameters.
     own_slots: BTreeSet<Slot>,
     variables: BTreeMap<Slot, Uses>,
@@ -52,10 +62,9 @@ struct Survey<'a> {
     contested: NameSet,
 }
 
-/// With `knows_role`, the plan's policies have the role's name as a constant.
-pub fn guard_settings(database: &Database, plan: &mut Plan, knows_role: bool) {
+pub fn guard_settings(database: &Database, plan: &mut Plan, policies: &PolicyFacts) {
     let (own_slots, variables, contested) = Default::default();
-    let mut survey = Survey { database, knows_role, own_slots, variables, contested };
+    let mut survey = Survey { database, policies, own_slots, variables, contested };
     let mut sets_any = false;
     plan.visit_exprs(&mut |it| sets_any |= !survey.call(it).sets.is_empty());
     if !sets_any {
@@ -93,6 +102,17 @@ impl Name {
     }
 }
 
+/// The input of a select list that comes only after all the rows of a `WITH` query.
+fn aggregate_over(plan: &Plan, slot: Slot) -> Option<&Plan> {
+    match plan.operator {
+        Operator::Project(_) => aggregate_over(&plan.inputs[0], slot),
+        Operator::Aggregate(_) => {
+            plan.contains(&|it| it.operator == Operator::CommonTable(slot)).then_some(plan)
+        }
+        _ => None,
+    }
+}
+
 /// The call's result, if the setting is the same after it as before.
 fn unless_changed(name: &Name, call: Expr) -> Expr {
     let setting =
@@ -102,7 +122,10 @@ fn unless_changed(name: &Name, call: Expr) -> Expr {
         Name::Zone => (setting(Expr::constant("timezone")), "the time zone"),
         Name::Known(name) => (setting(Expr::constant(name.as_str())), name.as_str()),
         Name::Given(slot) => (setting(Expr::Variable(*slot)), "a setting"),
-        Name::Any => return call,
+        Name::Any => {
+            let all = vec![Expr::constant(""), Expr::constant(true), Expr::constant(true)];
+            (Expr::Apply(Op::Builtin(Builtin::CurrentSetting), all), "a setting")
+        }
     };
     let violation = SqlError::unsupported(format!(
         "changing {what} in a statement whose policies, conditions or subqueries depend on it"
@@ -148,12 +171,17 @@ impl Survey<'_> {
                 Ok(function) => {
                     let own = &function.footprint;
                     sets.extend(own.settings_changed.iter().map(Name::new));
-                    sets.extend(own.may_change_settings.then_some(Name::Any));
                     reads.extend(own.session_use.settings.iter().map(Name::new));
+                    // One that reads what it sets sees to the order itself. If it is stable or a
+                    // policy's, it is a cache, and what it sets is nobody else's concern.
+                    if function.routine.is_stable || self.policies.routines.contains(&id.id) {
+                        sets.retain(|it| !reads.contains(it));
+                    } else {
+                        reads.retain(|it| !sets.contains(it));
+                    }
+                    sets.extend(own.may_change_settings.then_some(Name::Any));
                     reads.extend(own.session_use.asks_role.then_some(Name::Role));
                     reads.extend(own.reads_zone.then_some(Name::Zone));
-                    // One that reads what it sets, as a cache does, sees to the order itself.
-                    reads.retain(|it| !(it.is_known() && sets.contains(it)));
                 }
                 Err(_) => sets.extend([Name::Any]),
             },
@@ -187,8 +215,20 @@ impl Survey<'_> {
     fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Uses {
         let mut uses = Uses::default();
         for expr in exprs {
+            // A call that builds on a setting's value reads that just before it sets it.
+            let mut counted = BTreeSet::new();
+            expr.visit(&mut |part| {
+                if let Expr::Apply(Op::Builtin(Builtin::SetConfig), _) = part {
+                    part.visit(&mut |it| _ = counted.insert(std::ptr::from_ref(it)));
+                }
+            });
             expr.visit(&mut |part| {
                 uses.add(match part {
+                    Expr::Apply(Op::Builtin(Builtin::CurrentSetting), _)
+                        if counted.contains(&std::ptr::from_ref(part)) =>
+                    {
+                        Uses::default()
+                    }
                     Expr::Variable(slot) => self.variables.get(slot).cloned().unwrap_or_default(),
                     Expr::Apply(Op::Subquery(subquery), _) => self.plan(&subquery.plan),
                     Expr::Apply(op @ (Op::Cast(_) | Op::Function(_)), arguments) => {
@@ -219,7 +259,14 @@ impl Survey<'_> {
                 let rows = Uses { has_several_rows: query.has_several_rows, ..Uses::default() };
                 self.variables.insert(*slot, rows);
                 let mut uses = self.plan(body);
-                self.side_by_side(&query, &uses);
+                match aggregate_over(body, *slot) {
+                    Some(aggregate) => {
+                        let earlier = self.plan(aggregate);
+                        self.contest(&query.sets, &earlier.reads);
+                        self.contest(&uses.sets, &query.reads);
+                    }
+                    None => self.side_by_side(&query, &uses),
+                }
                 uses.add(query);
                 uses
             }
@@ -252,7 +299,9 @@ impl Survey<'_> {
         if below.has_several_rows {
             own.sets_for_rows.extend(own.sets.clone());
         }
-        let role = NameSet::from_iter(self.knows_role.then_some(Name::Role));
+        let role = NameSet::from_iter(self.policies.knows_role.then_some(Name::Role));
+        // No order helps a subquery whose policy has the former role's name.
+        self.contest(&(&below.sets | &own.sets), &(&own.reads & &role));
         match &plan.operator {
             // These evaluate their expressions in order, once they have their input's row.
             Operator::Project(_) => {}

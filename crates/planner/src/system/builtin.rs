@@ -13,6 +13,7 @@ pub enum Builtin {
     Session(session::Function),
     CurrentUser,
     SessionUser,
+    /// With a third argument, which no client can give, a digest of all the settings.
     CurrentSetting,
     SetConfig,
     /// In a column's default it has a second argument, which is true.

@@ -11,11 +11,12 @@ fn a_statement_that_sets_its_tenant_never_goes_by_the_previous_one() {
     let functions = format!(
         "CREATE FUNCTION enter() RETURNS text LANGUAGE sql AS $$ SELECT {ENTER} $$;
          CREATE FUNCTION run(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE $1; RETURN ''; END $$;
+         CREATE FUNCTION claim(text) RETURNS int STABLE LANGUAGE sql AS $$ SELECT current_setting('app.' || $1)::int $$;
          CREATE FUNCTION city() RETURNS int STABLE LANGUAGE sql AS $$ SELECT current_setting('app.city')::int $$"
     );
     assert_eq!(ask(&mut admin, &functions), "");
     let own = "current_setting('app.city')::int";
-    for city in [own, &format!("(SELECT {own})"), "city()"] {
+    for city in [own, &format!("(SELECT {own})"), "city()", "claim('city')"] {
         ask(&mut admin, &format!("ALTER POLICY own ON wallets USING (city = {city})"));
         for enter in [ENTER, "enter()", "run('SET LOCAL APP.city = 2')"] {
             let with = format!("WITH c AS (SELECT {enter} AS entered)");
@@ -93,6 +94,9 @@ fn rows_that_a_policy_chose_by_the_name_of_one_role_are_not_given_to_another() {
         let switch = "SELECT id FROM set_config('role', 'service', true), wallets";
         if answer == "0A000" {
             assert_eq!(ask(&mut tenant, switch), answer, "{policy}");
+            let listed =
+                "SELECT set_config('role', 'service', true), (SELECT count(*) FROM wallets)";
+            assert_eq!(ask(&mut tenant, listed), answer, "{policy}");
         }
     }
 }
@@ -110,4 +114,24 @@ fn a_portal_does_not_go_on_under_another_role_than_its_policy_has_named() {
     block.batch_execute("SET LOCAL ROLE tenant").unwrap();
     let error = block.query_portal(&portal, 1).unwrap_err();
     assert_eq!(error.code().unwrap().code(), "0A000");
+}
+
+#[test]
+fn a_counter_or_a_cache_in_a_setting_is_not_refused() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let count = "set_config('app.n', (coalesce(nullif(current_setting('app.n', true), '')::int, 0) + 1)::text, true) <> ''";
+    let upsert = format!(
+        "WITH w AS (INSERT INTO members SELECT n FROM generate_series(2, 4) n WHERE {count}
+            ON CONFLICT (city) DO UPDATE SET city = 0 WHERE {count} RETURNING 1)
+         SELECT count(*), current_setting('app.n') FROM w"
+    );
+    assert_eq!(ask(&mut tenant, &upsert), "3|3");
+    let setup = "CREATE FUNCTION cached(key text) RETURNS int LANGUAGE sql AS $$
+            SELECT coalesce(nullif(current_setting('cache.' || key, true), ''), set_config('cache.' || key, '1', true))::int $$;
+        CREATE FUNCTION own() RETURNS int LANGUAGE sql AS $$
+            SELECT coalesce(nullif(current_setting('cache.own', true), ''), set_config('cache.own', '1', true))::int $$;
+        ALTER POLICY own ON wallets USING (city = own()); ALTER TABLE members ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON members USING (city = cached('city'))";
+    assert_eq!(ask(&mut admin, setup), "");
+    assert_eq!(ask(&mut tenant, "SELECT id FROM wallets JOIN members USING (city)"), "1");
 }

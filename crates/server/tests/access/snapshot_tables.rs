@@ -27,6 +27,7 @@ fn a_policy_or_anothers_view_that_reads_a_snapshot_table_is_refused() {
             'DECLARE it bool; BEGIN EXECUTE ''SELECT {IS_MEMBER}'' INTO it; RETURN it; END';
          CREATE FUNCTION wallet(int) RETURNS int LANGUAGE plpgsql AS
             'BEGIN RETURN (SELECT balance FROM wallets WHERE id = $1); END';
+         CREATE FUNCTION given(it bool DEFAULT plain()) RETURNS bool LANGUAGE sql AS 'SELECT it';
          CREATE VIEW cities AS TABLE members;
          CREATE VIEW open AS SELECT * FROM wallets WHERE {IS_MEMBER};
          CREATE VIEW barred WITH (security_barrier) AS SELECT * FROM wallets WHERE plain();
@@ -40,7 +41,7 @@ fn a_policy_or_anothers_view_that_reads_a_snapshot_table_is_refused() {
     for sql in ["TABLE open", "TABLE barred", "UPDATE open SET balance = 0"] {
         refuses(&mut admin, OLD_MEMBERS, sql);
     }
-    for policy in [IS_MEMBER, "city IN (TABLE cities)", "plain()", "dynamic()"] {
+    for policy in [IS_MEMBER, "city IN (TABLE cities)", "plain()", "dynamic()", "given()"] {
         assert_eq!(ask(&mut admin, &format!("ALTER POLICY own ON wallets USING ({policy})")), "");
         for sql in [
             "TABLE wallets",
@@ -97,4 +98,22 @@ fn triggers_checks_and_definers_read_the_current_rows_of_snapshot_tables() {
     }
     // Its owner has named the table, so the delete does not wait.
     assert_eq!(after_removal(&mut admin, &mut tenant, "BEGIN; SELECT job()", "TABLE members"), "1");
+}
+
+#[test]
+fn a_job_that_has_read_a_view_can_name_more_tables() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE VIEW shown AS TABLE members; GRANT SELECT ON shown TO tenant;
+        CREATE VIEW open AS TABLE members; GRANT ALL ON open TO tenant";
+    assert_eq!(ask(&mut admin, setup), "");
+    for sql in [
+        "TABLE open; SET LOCAL shardline.snapshot_tables = members",
+        "TABLE shown; DO 'BEGIN SET LOCAL shardline.snapshot_tables = members; END'",
+    ] {
+        assert_eq!(
+            ask(&mut tenant, &format!("BEGIN; {sql}; TABLE members; COMMIT")),
+            "1\n1",
+            "{sql}"
+        );
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use shardline_value::{Type, Value};
 
 use super::lookup::{self};
@@ -69,6 +71,10 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         }
         Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
         Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
+        Builtin::CurrentSetting if flag(2).is_some() => {
+            let hasher = BuildHasherDefault::<DefaultHasher>::default();
+            (hasher.hash_one(run.settings().bytes()) as i64).into()
+        }
         Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
             Err(_) if flag(1) == Some(true) => Value::Null,
             shown => shown?.1.into(),
@@ -78,7 +84,7 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
                 bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
             }
             run.set(text(0), arguments[1].as_str(), flag(2) == Some(true))?;
-            run.follow_snapshot_tables().await?;
+            run.follow_snapshot_tables_within(true).await?;
             run.settings().show(text(0), run.modes).map_or("", |(_, value)| value).into()
         }
         Builtin::NextValue => run.next_value(sequence()?, flag(1).is_some()).await?.into(),

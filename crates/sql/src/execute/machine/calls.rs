@@ -49,6 +49,10 @@ impl Calls {
         self.awaits_procedure.get()
     }
 
+    pub fn is_in_routine(&self) -> bool {
+        self.depth.get() > 0 || self.atomic_depth.get() > 0
+    }
+
     pub(super) fn atomic(&self) -> Atomic<'_> {
         self.atomic_depth.update(|depth| depth + 1);
         Atomic(self)

@@ -79,7 +79,12 @@ impl Run {
     }
 
     /// Comes before each of a client's statements, and after whatever may have changed the setting or the schema.
-    pub async fn follow_snapshot_tables(&self) -> Flow<()> {
+    pub fn follow_snapshot_tables(&self) -> impl Future<Output = Flow<()>> {
+        self.follow_snapshot_tables_within(self.calls.is_in_routine())
+    }
+
+    /// With `is_under_way`, a statement has begun that will go on to read.
+    pub async fn follow_snapshot_tables_within(&self, is_under_way: bool) -> Flow<()> {
         if !self.has_snapshot_tables() || !self.is_coordinator || self.txn.reads_snapshot() {
             return Ok(());
         }
@@ -110,7 +115,7 @@ impl Run {
         }
         let spaces = tables.iter().flat_map(|id| at_cut.schema.tables[id].spaces());
         self.txn.select_inputs(list.unwrap_or(last_list), spaces.collect())?;
-        if has_named_more {
+        if has_named_more && is_under_way {
             self.check_guards_in_use()?;
         }
         Ok(())

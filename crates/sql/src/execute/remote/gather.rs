@@ -478,7 +478,7 @@ impl Run {
         let overridden = self.override_settings(&function.routine)?;
         // Or a routine that it calls would be the first to take a clause's tables up, as its own choice.
         if overridden.is_some() && self.has_snapshot_tables() {
-            Box::pin(self.follow_snapshot_tables()).await?;
+            Box::pin(self.follow_snapshot_tables_within(true)).await?;
         }
         // Only now is it certain what names mean to it, as after `SET role = none`.
         let function = match function.routine.settings.is_empty() {

@@ -68,12 +68,18 @@ impl Run {
         let (schema, access) = (&database.schema, &database.schema.access);
         let relations = access.secured.iter().chain(schema.views.keys());
         let used = relations.filter(|&&id| self.view.relies_on(Definer::Object(id).number()));
-        let uses = Vec::from_iter(used.flat_map(|&id| PolicyCommand::ALL.map(|it| (id, it))));
+        let privileges =
+            [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
+        let needs =
+            Vec::from_iter(used.flat_map(|&id| privileges.map(|it| access.at_least(id, it))));
         let user = access.role(self.settings().user().id);
         let groups = user.into_iter().flat_map(|(name, _)| access.groups_of(name));
         let groups = groups.filter_map(|name| Some(access.roles.get(name)?.id));
         let mut roles = groups.chain([self.session_role(), self.current_role()]);
-        roles.try_for_each(|role| self.search_guards(role, &uses))
+        roles.try_for_each(|role| {
+            let held = needs.iter().copied().filter(|&it| database.rights(role).has(it));
+            self.check_guards(role, &Vec::from_iter(held))
+        })
     }
 
     #[cold]
@@ -123,6 +129,10 @@ impl Search<'_> {
                 let how = Use { reader, command, guarded };
                 named_in(&view.query).try_for_each(|it| self.visit(it, how))?;
             }
+        } else if let Some(routine) = schema.routines.get(&id) {
+            // Its caller works these out, so they are not in its footprint.
+            let defaults = routine.parameters.iter().flat_map(|it| &it.default);
+            defaults.flat_map(named_in).try_for_each(|it| self.visit(it, how))?;
         } else if schema.is_policed(id, reader) {
             let how = Use { reader, command: PolicyCommand::Select, guarded: Some(id) };
             for policy in schema.policies_for(id, command, reader) {

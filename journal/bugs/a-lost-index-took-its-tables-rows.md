@@ -7,11 +7,11 @@ Found by a tester of the catalog, catalog-7 of 0.6. An indexed function gained a
 The call was dumped as text, which had become ambiguous. And the table's `COPY` named the index's hidden column, so it failed without the index.
 
 ## Fix
-The dump sets aside every overload that a default could make a rival, as it did for polymorphic calls. For older backups, a restore takes an ambiguous call to mean the oldest routine, if that takes exactly its arguments.
+The dump sets aside every overload that a default could make a rival, as it did for polymorphic calls.
 For the class, see [no fault of a definition costs a row](../restoring-past-faults.md).
 
 ## Test
 `backup::faulty_definitions`, and a case in `awkward.sql`.
 
 ## Cost
-In a backup of 0.6, an older routine that was renamed into a tie after the call was defined would be taken for the one that was meant.
+In a backup of 0.6 such a definition is still named and left out, since [a guess can be wrong](a-restore-picked-the-wrong-overload.md).

@@ -215,6 +215,8 @@ impl Stage {
                 flaws.push(flaw(database, &substitute, "this is made in its place, for the rows"));
                 kept.push(substitute);
             }
+            let raising = repairs::in_place_of_stub(&sql, &kept);
+            kept.extend(raising.filter(|it| self.run(local, &[it]).is_ok()));
             manifest.left_out.push(sql);
         }
         manifest.before = kept;

@@ -16,6 +16,7 @@ use shardline_value::quote_identifier;
 use crate::archive::{Archive, Manifest, Table};
 use crate::guards::{Closed, Families};
 use crate::order::is_refresh;
+use crate::statement::items;
 use crate::{FIRST_DATABASE, flaw, loading, validation};
 
 /// A role's check may run for this long, and for ten times as long as all the rows took to load.
@@ -66,8 +67,12 @@ pub async fn restore(cluster: &Cluster, archive: &Archive) -> Result<Vec<String>
 async fn check_grantees(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
     let roles = "SELECT quote_ident(rolname) FROM pg_roles UNION ALL SELECT 'PUBLIC'";
     let roles = RetryingConnection::connect(cluster, 0).await?.query(roles).await?.concat();
-    let grantees = BTreeSet::from_iter(manifest.ending.grants.iter().flat_map(|it| &it.roles));
-    let missing = grantees.into_iter().filter(|it| !roles.contains(it)).map(String::as_str);
+    let on_relations = manifest.ending.grants.iter().flat_map(|it| &it.roles).map(String::as_str);
+    let on_database = manifest.about.iter().filter_map(|(_, tail)| {
+        ["OWNER TO ", "TO ", "FROM "].into_iter().find_map(|words| tail.strip_prefix(words))
+    });
+    let grantees = BTreeSet::from_iter(on_relations.chain(on_database.flat_map(items)));
+    let missing = grantees.into_iter().filter(|it| roles.iter().all(|role| role != it));
     let missing = Vec::from_iter(missing).join(", ");
     ensure!(missing.is_empty(), "the cluster lacks the role(s) {missing}, so nothing was changed");
     Ok(())

@@ -37,6 +37,21 @@ impl Part {
     }
 }
 
+/// A dump makes a stub for some routines and views, and replaces it later. If that has failed, the
+/// stub would give wrong answers, to a policy too. This replaces it by one that raises an error.
+pub(super) fn in_place_of_stub(failed: &str, kept: &[String]) -> Option<String> {
+    let replaced = failed.strip_prefix("CREATE OR REPLACE ")?;
+    if let Some(view) = replaced.strip_prefix("VIEW ").map(leading_name) {
+        let head = format!("CREATE VIEW {view} AS ");
+        let nulls = kept.iter().find_map(|it| it.strip_prefix(&head))?;
+        let error = "(SELECT 'the view was not restored'::text)::boolean";
+        return Some(format!("CREATE OR REPLACE VIEW {view} AS {nulls} WHERE {error}"));
+    }
+    let mut heads = kept.iter().filter_map(|it| it.strip_suffix("LANGUAGE plpgsql AS 'BEGIN END'"));
+    let head = heads.find(|head| failed.starts_with(head))?;
+    Some(format!("{head}LANGUAGE plpgsql AS 'BEGIN RAISE ''the routine was not restored''; END'"))
+}
+
 impl Stage {
     /// For a `CREATE TABLE` that has failed: one that takes the saved rows, and keeps all that it can.
     pub(super) fn substitute(

@@ -167,12 +167,9 @@ impl<'a> Binder<'a> {
         arguments: &Arguments,
     ) -> Result<Option<Chosen<'a>>> {
         let written = tree::qualified(call.funcname())?;
-        let chosen = match choose(self.routines_for(call)?, written.name, arguments) {
-            Ok(None) => self.choose_for_parents(call, written.name, arguments)?,
-            Ok(chosen) => chosen,
-            Err(error) => {
-                Some(self.choose_for_restore(call, written.name, arguments).ok_or(error)?)
-            }
+        let chosen = match choose(self.routines_for(call)?, written.name, arguments)? {
+            None => self.choose_for_parents(call, written.name, arguments)?,
+            chosen => chosen,
         };
         if let Some((routine, positions)) = &chosen
             && self.recall(call.location).is_none()
@@ -182,24 +179,6 @@ impl<'a> Binder<'a> {
             return if is_hidden { Ok(None) } else { Err(error) };
         }
         Ok(chosen)
-    }
-
-    /// A backup of release 0.6 has calls that a later overload with a default has made ambiguous. They
-    /// mean the oldest routine, if that takes exactly their arguments.
-    fn choose_for_restore(
-        &self,
-        call: &FuncCall,
-        name: &str,
-        arguments: &Arguments,
-    ) -> Option<Chosen<'a>> {
-        (self.database.schema.is_restoring && self.is_defining()).then_some(())?;
-        let types = arguments.types();
-        let fits = |it: &&Routine| {
-            arguments.positions_in(it).is_some() && it.signature().starts_with(&types)
-        };
-        let oldest =
-            self.routines_for(call).ok()?.into_iter().filter(fits).min_by_key(|it| it.id)?;
-        (oldest.signature() == types).then(|| choose(vec![oldest], name, arguments).ok())??
     }
 
     /// Chooses among the routines that take a parent's row where a partition's is given.

@@ -85,17 +85,57 @@ fn an_owner_that_does_not_exist_costs_no_rows_and_gains_no_rights() {
 }
 
 #[test]
-fn a_call_that_an_overload_has_made_ambiguous_is_restored_from_an_older_backup() {
-    let (source, target) = (small(), small());
-    ask(&source, TAPS);
-    let dir = source.dir().join("backup");
-    succeed(&mut backup(&source, &dir));
+fn an_ambiguous_call_in_an_older_backup_is_named_and_not_guessed() {
+    let setup = format!(
+        "{TAPS};  ALTER TABLE taps ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY near ON taps USING (zone(stop) = 1)"
+    );
     let overload =
         "CREATE FUNCTION public.zone(int, width int DEFAULT 1) RETURNS int IMMUTABLE RETURN 0";
-    spoil(&dir, "CREATE INDEX first", &format!("{overload}\", \"CREATE INDEX first"));
+    let owner = "REVOKE ALL ON ROUTINE public.zone(integer, integer) FROM PUBLIC, shardline";
+    let both = [overload, owner, "CREATE INDEX first"].join("\", \"");
+    let (target, report) = restore_spoiled(&setup, &[("CREATE INDEX first", &both)]);
+    assert!(report.contains("CREATE POLICY near") && report.contains("42725"), "{report}");
+    assert_eq!(ask(&target, "SELECT count(*) FROM taps"), "100");
+    assert_eq!(ask_as(&target, "app", "TABLE taps"), "42501");
+}
+
+#[test]
+fn a_definition_that_calls_two_overloads_keeps_both() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE ROLE app;  CREATE TABLE cards AS SELECT generate_series(1, 3) id;
+        GRANT SELECT ON cards TO app;  ALTER TABLE cards ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION allowed(anyelement) RETURNS bool LANGUAGE sql IMMUTABLE AS $$SELECT $1::text = '1'$$;
+        CREATE POLICY p ON cards USING (allowed(id));
+        CREATE FUNCTION allowed(int) RETURNS bool IMMUTABLE RETURN true;
+        ALTER POLICY p ON cards WITH CHECK (allowed(id));
+        CREATE FUNCTION fare(int) RETURNS int IMMUTABLE RETURN $1;
+        CREATE FUNCTION newer(int, int DEFAULT 10) RETURNS int IMMUTABLE RETURN $1 * $2;
+        CREATE VIEW v AS SELECT fare + newer n FROM (SELECT fare(1), newer(2)) s;
+        CREATE TABLE taps (a int DEFAULT fare(1) + newer(3),
+            b int GENERATED ALWAYS AS (fare(a) + newer(a)) STORED);
+        ALTER FUNCTION newer RENAME TO fare";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
     succeed(&mut restore(&target, &dir));
-    let called = "SELECT pronargs FROM pg_depend JOIN pg_proc p ON p.oid = refobjid WHERE objid = 'first'::regclass";
-    assert_eq!(ask(&target, called), "1");
+    assert_eq!(ask_as(&target, "app", "SELECT sum(id) FROM cards"), "1");
+    assert_eq!(ask(&target, "TABLE v"), "21");
+    assert_eq!(ask(&target, "INSERT INTO taps DEFAULT VALUES RETURNING *"), "31|341");
+}
+
+#[test]
+fn a_routine_or_a_view_that_is_lost_gives_no_answer() {
+    let setup = "CREATE ROLE app;  CREATE TABLE cards AS SELECT 4242 id;
+        CREATE FUNCTION hidden() RETURNS SETOF int STABLE BEGIN ATOMIC SELECT 4242; END;
+        GRANT SELECT ON cards TO app;  ALTER TABLE cards ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON cards USING (id NOT IN (SELECT hidden()));
+        CREATE VIEW v AS SELECT 1 n;
+        CREATE FUNCTION source() RETURNS SETOF v LANGUAGE sql AS 'SELECT 1';
+        CREATE OR REPLACE VIEW v AS SELECT 4242 n FROM source()";
+    let (target, report) = restore_spoiled(setup, &[("SELECT 4242", "SELECT missing")]);
+    assert_eq!(ask_as(&target, "app", "TABLE cards"), "P0001", "{report}");
+    assert_eq!(harness::ask(&mut target.connect(0), "SELECT count(*) FROM v"), "22P02", "{report}");
 }
 
 #[test]

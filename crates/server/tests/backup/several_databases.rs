@@ -96,3 +96,18 @@ fn one_database_is_refused_where_it_would_get_other_privileges() {
     harness::ask(&mut connect(&target, "lyon"), defaults);
     assert!(fail(&mut command).contains("not empty"));
 }
+
+#[test]
+fn one_database_is_refused_without_its_owner_and_those_who_may_connect() {
+    let (source, target) = (cities(), small());
+    let setup = "CREATE ROLE boss;  CREATE ROLE \"Gate\";  ALTER DATABASE lyon OWNER TO boss;
+        GRANT CONNECT ON DATABASE lyon TO \"Gate\"";
+    ask(&source, setup);
+    let dir = back_up(&source, "all");
+    ask(&target, "CREATE DATABASE lyon");
+    let mut command = restore(&target, &dir);
+    let report = fail(command.args(["--database", "lyon"]));
+    assert!(report.contains("\"Gate\", boss, so nothing was changed"), "{report}");
+    ask(&target, "CREATE ROLE boss;  CREATE ROLE \"Gate\"");
+    succeed(&mut command);
+}

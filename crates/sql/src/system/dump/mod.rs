@@ -259,20 +259,22 @@ fn triggers(schema: &Schema) -> Vec<String> {
     });
     for trigger in all {
         let (own, relation) = (name(&trigger.name), schema.show(trigger.relation));
-        let create = definition::of_trigger(schema, trigger, true);
         // An earlier release has let a partition's copy be renamed, replaced or dropped.
-        let create = match original_of(trigger) {
-            None => Some(create),
+        let verb = match original_of(trigger) {
+            None => Some("CREATE"),
             Some(original) => {
                 if original.name != trigger.name {
                     let old = name(&original.name);
                     sql.push(format!("ALTER TRIGGER {old} ON {relation} RENAME TO {own}"));
                 }
                 let is_replaced = outline(schema, original) != outline(schema, trigger);
-                is_replaced.then(|| create.replacen("CREATE", "CREATE OR REPLACE", 1))
+                is_replaced.then_some("CREATE OR REPLACE")
             }
         };
-        if let Some(create) = create {
+        if let Some(verb) = verb {
+            let create = |schema: &Schema| {
+                definition::of_trigger(schema, trigger, true).replacen("CREATE", verb, 1)
+            };
             let rivals = objects::rivals(schema, &trigger.condition);
             sql.extend(objects::without(schema, rivals, create));
         }

@@ -3,6 +3,7 @@
 //! Whatever could close a circle is left out at first and added at the end: defaults, the owners of
 //! sequences, the bodies of routines, and a view that is among its own sources.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use crate::access::{Privilege, SUPERUSER_ID};
 use crate::bind;
 use crate::cache::Database;
 use crate::catalog::{
-    BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid,
+    Binding, BucketWidth, Check, Definition, Distribution, Index, IndexKind, Language, Object, Oid,
     PartitionBound, Routine, Schema, Strategy, Table, TypeBody, View, named_by,
 };
 use crate::system::NameOf;
@@ -64,12 +65,12 @@ pub fn create_all(schema: &Schema, sql: Vec<String>) -> (Vec<String>, Vec<Oid>) 
     let routines = unfinished.iter().filter_map(|id| schema.routines.get(id));
     let routines = routines.map(|it| {
         let rivals = rivals(schema, definitions_of(it)).into_iter();
-        without(schema, rivals.filter(|rival| rival.id != it.id), routine(schema, it))
+        without(schema, rivals.filter(|rival| rival.id != it.id), |schema| routine(schema, it))
     });
     sql.extend(BTreeSet::from_iter(routines).into_iter().flatten());
     let views = unfinished.iter().filter_map(|id| schema.views.get(id));
     let views = views.map(|it| {
-        without(schema, rivals(schema, [&it.query]), view(schema, it, "CREATE OR REPLACE"))
+        without(schema, rivals(schema, [&it.query]), |schema| view(schema, it, "CREATE OR REPLACE"))
     });
     sql.extend(BTreeSet::from_iter(views).into_iter().flatten());
     (sql, order)
@@ -184,7 +185,9 @@ fn links(schema: &Schema) -> BTreeSet<Vec<String>> {
     let defaults = schema.types.values().filter_map(|ty| {
         let TypeBody::Domain(domain) = &ty.body else { return None };
         let (own, default) = (schema.qualify(ty.namespace, &ty.name), domain.default.as_ref()?);
-        let set = format!("ALTER DOMAIN {own} SET DEFAULT {}", default.expression(schema));
+        let set = |schema: &Schema| {
+            format!("ALTER DOMAIN {own} SET DEFAULT {}", default.expression(schema))
+        };
         Some(without(schema, rivals(schema, [default]), set))
     });
     let owners = schema.sequences.values().filter_map(|sequence| {
@@ -203,22 +206,38 @@ fn links(schema: &Schema) -> BTreeSet<Vec<String>> {
 }
 
 /// The overloads that could win a definition's calls, or tie with them, whatever is cast: if the
-/// routine that is called is polymorphic, or if one of them has a default.
+/// routine that is called is polymorphic, or if one of them has a default. It may call those too.
 pub fn rivals<'a, 'd>(
     schema: &'a Schema,
     definitions: impl IntoIterator<Item = &'d Definition>,
 ) -> Vec<&'a Routine> {
-    let used = definitions.into_iter().flat_map(|it| &it.dependencies);
+    let definitions = Vec::from_iter(definitions);
+    let used = definitions.iter().flat_map(|it| &it.dependencies);
     let used = BTreeSet::from_iter(used.map(|it| it.oid()));
     let called = Vec::from_iter(used.iter().filter_map(|id| schema.routines.get(id)));
     let has_default = |it: &Routine| it.parameters.iter().any(|it| it.default.is_some());
+    // A body that is inlined finds its routines by their own names.
+    let can_be_renamed = |id| {
+        !used.contains(&id)
+            || definitions.iter().any(|it| calls(it, id))
+                && !definitions.iter().any(|it| inlines_call(it, id))
+    };
     let is_rival = |other: &&Routine| {
-        let mut namesakes =
-            called.iter().filter(|it| (it.namespace, &it.name) == (other.namespace, &other.name));
-        !used.contains(&other.id)
-            && namesakes.any(|it| it.is_polymorphic() || has_default(it) || has_default(other))
+        let mut namesakes = called.iter().filter(|it| {
+            it.id != other.id && (it.namespace, &it.name) == (other.namespace, &other.name)
+        });
+        namesakes.any(|it| it.is_polymorphic() || has_default(it) || has_default(other))
+            && can_be_renamed(other.id)
     };
     if called.is_empty() { Vec::new() } else { schema.routines.values().filter(is_rival).collect() }
+}
+
+fn calls(definition: &Definition, routine: Oid) -> bool {
+    definition.bindings.values().any(|it| *it == Binding::Routine(routine))
+}
+
+fn inlines_call(definition: &Definition, routine: Oid) -> bool {
+    definition.inlined.values().any(|body| calls(body, routine) || inlines_call(body, routine))
 }
 
 fn definitions_of(routine: &Routine) -> impl Iterator<Item = &Definition> {
@@ -226,13 +245,14 @@ fn definitions_of(routine: &Routine) -> impl Iterator<Item = &Definition> {
 }
 
 /// A statement, between those that give some routines another name for the while.
+/// It is printed with those names, so that it can still call them.
 pub fn without<'a>(
     schema: &Schema,
     routines: impl IntoIterator<Item = &'a Routine>,
-    statement: String,
+    statement: impl FnOnce(&Schema) -> String,
 ) -> Vec<String> {
     let routines = BTreeMap::from_iter(routines.into_iter().map(|it| (subject(schema, it.id), it)));
-    let (mut before, mut after) = (Vec::new(), vec![statement]);
+    let (mut before, mut after, mut renamed) = (Vec::new(), Vec::new(), Cow::Borrowed(schema));
     let names = (0..).map(|number| format!("set_aside_{number}"));
     let names = names.filter(|it| schema.routines.values().all(|other| other.name != *it));
     for ((own, routine), aside) in routines.into_iter().zip(names) {
@@ -240,12 +260,13 @@ pub fn without<'a>(
             own.replacen(&schema.show(routine.id), &schema.qualify(routine.namespace, &aside), 1);
         before.push(format!("ALTER {own} RENAME TO {aside}"));
         after.push(format!("ALTER {moved} RENAME TO {}", name(&routine.name)));
+        renamed.to_mut().routines.insert(routine.id, Routine { name: aside, ..routine.clone() });
     }
-    [before, after].concat()
+    [before, vec![statement(&renamed)], after].concat()
 }
 
 pub fn add_check(schema: &Schema, table: &Table, check: &Check) -> Vec<String> {
-    let add = add_constraint(schema, table, Constraint::Check(check));
+    let add = |schema: &Schema| add_constraint(schema, table, Constraint::Check(check));
     without(schema, rivals(schema, [&check.condition]), add)
 }
 
@@ -279,12 +300,12 @@ impl Maker<'_> {
             self.sql.extend((!is_identity(schema, id)).then_some(create));
         } else if let Some(it) = schema.views.get(&id) {
             if !self.unfinished.contains(&id) {
-                self.push_bound([&it.query], view(schema, it, "CREATE"));
+                self.push_bound([&it.query], |schema| view(schema, it, "CREATE"));
             }
         } else if let Some(function) = schema.routines.get(&id) {
             // A generated column needs the body of what it calls.
             let first = stub.as_ref().unwrap_or(function);
-            self.push_bound(definitions_of(first), routine(schema, first));
+            self.push_bound(definitions_of(first), |schema| routine(schema, first));
             self.unfinished.extend(stub.map(|_| id));
         } else if let Some(extension) = schema.extensions.get(&id) {
             let (own, namespace) =
@@ -314,7 +335,7 @@ impl Maker<'_> {
         let generated = table.visible_columns().filter_map(|(_, it)| it.derivation.as_ref());
         let key = table.partitioning.iter().flat_map(|it| &it.key);
         let query = table.materialized.iter().map(|it| &it.query);
-        self.push_bound(generated.chain(key).chain(query), bare_table(self.schema, table));
+        self.push_bound(generated.chain(key).chain(query), |schema| bare_table(schema, table));
         let relation = literal(&self.schema.show(table.id));
         let call = match table.distribution {
             Distribution::Default => return,
@@ -336,9 +357,9 @@ impl Maker<'_> {
         let expressions =
             index.columns.iter().filter_map(|&it| table.columns[it].index_expression());
         expressions.for_each(|it| self.lend_bodies(it));
-        let create = match index.is_constraint() {
-            true => add_constraint(self.schema, table, Constraint::Key(index)),
-            false => definition::of_index(self.schema, table, index, false),
+        let create = |schema: &Schema| match index.is_constraint() {
+            true => add_constraint(schema, table, Constraint::Key(index)),
+            false => definition::of_index(schema, table, index, false),
         };
         let expressions =
             index.columns.iter().filter_map(|&it| table.columns[it].index_expression());
@@ -349,7 +370,7 @@ impl Maker<'_> {
     fn push_bound<'d>(
         &mut self,
         definitions: impl IntoIterator<Item = &'d Definition>,
-        sql: String,
+        sql: impl FnOnce(&Schema) -> String,
     ) {
         // The last is the one that this makes.
         let made = &self.order[..self.order.len() - 1];
@@ -386,11 +407,12 @@ impl Maker<'_> {
             self.sql.push(format!("{alter} ENABLE ROW LEVEL SECURITY"));
         }
         for (_, column) in table.visible_columns() {
-            let set =
-                |default| format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name));
-            if let Some(set) = definition::of_default(schema, column).map(set) {
-                let rivals = rivals(schema, &column.default);
-                self.sql.extend(without(schema, rivals, set));
+            let set = |schema: &Schema| {
+                let default = definition::of_default(schema, column).unwrap_or_default();
+                format!("{alter} ALTER {} SET DEFAULT {default}", name(&column.name))
+            };
+            if definition::of_default(schema, column).is_some() {
+                self.sql.extend(without(schema, rivals(schema, &column.default), set));
             }
         }
         let checks = table.checks.iter().filter(|check| check.is_valid);

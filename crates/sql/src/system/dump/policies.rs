@@ -13,7 +13,7 @@ pub fn statements(schema: &Schema) -> Vec<String> {
     }
     for policy in schema.security.policies.values() {
         let own = format!("POLICY {} ON {}", name(&policy.name), schema.show(policy.table));
-        let create = format!("CREATE {own} {}", clauses(schema, policy));
+        let create = |schema: &Schema| format!("CREATE {own} {}", clauses(schema, policy));
         sql.extend(objects::without(schema, objects::rivals(schema, policy.definitions()), create));
         let comment = schema.comments.get(&(policy.id, None));
         sql.extend(comment.map(|text| format!("COMMENT ON {own} IS {}", literal(text))));

@@ -113,6 +113,11 @@ impl Client {
         (state.catalogs.latest.version, state.archive_setting())
     }
 
+    /// If not, it hears of a change to the catalog only by asking.
+    pub fn is_sent_catalogs(&self) -> bool {
+        self.0.state().mapped_primaries().next().is_some()
+    }
+
     /// A shard that leads only new partitions is sent no catalog until they are filled.
     pub async fn fetch_archive_setting(&self) -> (CatalogVersion, Option<Vec<u8>>) {
         let is_left_out = {
@@ -128,14 +133,27 @@ impl Client {
 
     /// One that was current at some instant of the call. None also if that cannot be learned.
     pub async fn confirmed_archive_setting(&self) -> Option<Vec<u8>> {
-        self.fresh_catalog().await.ok()?;
+        self.refresh_archive_setting().await.ok()?;
         self.archive_setting().1
+    }
+
+    /// Brings [`Self::archive_setting`] up to date.
+    pub async fn refresh_archive_setting(&self) -> Result<(), Failure> {
+        self.begin(None).refresh_row(ARCHIVE, &[]).await
     }
 
     /// The cluster must be at version 4 or later.
     pub async fn set_archive(&self, setting: Option<Vec<u8>>) -> Result<(), Failure> {
         let row = setting.map(|it| Bytes(encode(&(ClusterId(self.cluster_id()), it))));
         self.0.request(PartitionId::SYSTEM, Body::SetArchive(row)).await.map(drop)
+    }
+
+    /// Changes nothing unless the setting is still `old`.
+    ///
+    /// Since cluster version 7 the row may end in that condition. Earlier releases ignore it.
+    pub async fn replace_archive(&self, old: &[u8], new: &[u8]) -> Result<(), Failure> {
+        let row = Bytes(encode(&(ClusterId(self.cluster_id()), new, old)));
+        self.0.request(PartitionId::SYSTEM, Body::SetArchive(Some(row))).await.map(drop)
     }
 
     /// Its records so far are within the reading, and all later ones are above both that and `seen`.
@@ -305,7 +323,14 @@ impl State {
 
 impl Txn {
     pub(crate) async fn set_archive(&self, row: Option<&Bytes>) -> Result<Vec<u8>, Halt> {
-        self.lock_reference_rows(ARCHIVE, &[&[]], Mode::Exclusive).await?;
+        let catalog = self.lock_reference_rows(ARCHIVE, &[&[]], Mode::Exclusive).await?;
+        let conditional = row.map(|it| postcard::from_bytes::<(ClusterId, &[u8], &[u8])>(&it.0));
+        if let Some(Ok((cluster, _, old))) = conditional {
+            let stored = catalog.rows.get(ARCHIVE, &[]);
+            if stored.and_then(|it| postcard::from_bytes(it).ok()) != Some((cluster, old)) {
+                return Ok(Vec::new());
+            }
+        }
         let mut change = Batch::new();
         match row {
             Some(Bytes(row)) => change.put(ARCHIVE, &[], row),

@@ -76,11 +76,7 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
     match order {
         ArchiveOrder::Prepare(source) => {
             let partitions = node.ask(|it| it.shard.node().client().founding_partitions()).await;
-            let confirm = |server: &Server| {
-                let client = server.shard.node().client();
-                spawn_local(async move { client.confirmed_archive_setting().await })
-            };
-            let current = node.ask(confirm).await.await?.as_deref().and_then(Setting::decode);
+            let current = confirmed_setting(&node).await?.as_deref().and_then(Setting::decode);
             let create = async move || {
                 let (archive, place) =
                     (Archive::create(&source, cluster, partitions).await?, &source.place);
@@ -103,9 +99,20 @@ async fn archive(node: Handle, order: ArchiveOrder) -> Result<String> {
             ensure!(!is_deposed, "a standby of the cluster has been promoted");
             set_archive(&node, setting).await
         }
-        ArchiveOrder::Reinstate if is_deposed => set_archive(&node, None).await,
-        ArchiveOrder::Reinstate => Ok(String::new()),
+        // A node that is behind must not end an archive that was begun since.
+        ArchiveOrder::Reinstate => match confirmed_setting(&node).await? {
+            Some(stored) if Setting::is_deposed(&stored) => set_archive(&node, None).await,
+            _ => Ok(String::new()),
+        },
     }
+}
+
+async fn confirmed_setting(node: &Handle) -> Result<Option<Vec<u8>>> {
+    let confirm = |server: &Server| {
+        let client = server.shard.node().client();
+        spawn_local(async move { client.confirmed_archive_setting().await })
+    };
+    Ok(node.ask(confirm).await.await?)
 }
 
 async fn set_archive(node: &Handle, setting: Option<Setting>) -> Result<String> {

@@ -3,9 +3,10 @@
 use std::fs;
 
 use postgres::error::SqlState;
+use rustix::process::Signal;
 
 use super::standby::{catch_up, follow, with_cards};
-use super::{CARDS, COUNT, archive, place, run, start};
+use super::{CARDS, COUNT, archive, place, run, start, tool};
 use crate::harness::{Cluster, ask, eventually, fail, succeed};
 
 const SPEND: &str = "DELETE FROM cards WHERE id = 1";
@@ -81,4 +82,59 @@ fn a_rehearsal_leaves_the_original_alone() {
     source.kill(0);
     succeed(&mut source.start_command());
     run(&source, SPEND);
+}
+
+#[test]
+fn a_drained_node_is_deposed_and_reinstated_with_the_rest() {
+    let (source, standby) = (start(4), start(1));
+    source.run(&["drain", "--node", "3"]);
+    succeed(&mut archive(&source));
+    succeed(&mut follow(&source, &standby));
+    let mut open = source.connect(3);
+    standby.run(&["promote"]);
+    eventually("its session has ended", || open.batch_execute("").is_err());
+    assert!(refuses(&source, 3));
+    source.run(&["reinstate"]);
+    eventually("all serve", || (0..4).all(|node| log_in(&source, node, "").is_ok()));
+}
+
+#[test]
+fn nodes_that_slept_through_a_reinstatement_serve() {
+    for sleeps_through_promotion in [true, false] {
+        let (source, standby) = (start(4), start(1));
+        succeed(&mut archive(&source));
+        succeed(&mut follow(&source, &standby));
+        if sleeps_through_promotion {
+            source.signal(2, Signal::STOP);
+        }
+        standby.run(&["promote"]);
+        eventually("it is deposed", || {
+            refuses(&source, if sleeps_through_promotion { 0 } else { 2 })
+        });
+        source.signal(2, Signal::STOP);
+        source.run(&["reinstate"]);
+        succeed(tool("backup", &source, "--to", &source.dir().join("next")).arg("--continuous"));
+        source.signal(2, Signal::CONT);
+        source.wait();
+        eventually("all serve", || (0..4).all(|node| log_in(&source, node, "").is_ok()));
+    }
+}
+
+#[test]
+fn an_archive_that_hangs_as_it_is_opened_stops_no_login() {
+    let source = start(1);
+    // With a table, a login fetches the catalog, and so knows of the archive.
+    run(&source, CARDS);
+    let key = source.dir().join("key");
+    fs::write(&key, "a1".repeat(32)).unwrap();
+    succeed(archive(&source).arg("--key-file").arg(&key));
+    source.kill(0);
+    fs::remove_file(&key).unwrap();
+    // Opening it blocks, as on a mount whose server is away.
+    succeed(std::process::Command::new("mkfifo").arg(&key));
+    succeed(&mut source.start_command());
+    let port = source.sql_port(0);
+    let login = std::thread::spawn(move || drop(crate::harness::connect(port)));
+    eventually("the login is answered", || login.is_finished());
+    login.join().unwrap();
 }

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 
 use shardline_replication::PartitionId;
+use shardline_store::Space;
 
 use super::confirmations::Confirmations;
 use crate::coordinator::attempt::{Attempt, Phase};
@@ -18,7 +19,7 @@ use crate::ids::{Age, AttemptId};
 use crate::message::{Body, Finish, Op};
 use crate::snapshot::cut::Cut;
 use crate::state::Shared;
-use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Phases, Savepoint, Txn};
+use crate::{Abort, Catalog, CatalogVersion, Client, Failure, Halt, Mode, Phases, Savepoint, Txn};
 
 /// A step whose definers are dropped and made anew comes to more of them in every run.
 const MOST_RUNS: u32 = 10 * REPAIR_AFTER;
@@ -95,6 +96,15 @@ impl Interactive {
     /// Brings [`Interactive::catalog`] up to date, as any step does.
     pub async fn refresh_catalog(&mut self) -> Result<(), Failure> {
         self.run(None, Finish::Confirm).await.map(drop)
+    }
+
+    /// Brings the shard's catalog up to date in one reference row. A step does so only for the schema.
+    pub(crate) async fn refresh_row(mut self, space: Space, key: &[u8]) -> Result<(), Failure> {
+        self.refresh_catalog().await?;
+        let txn = self.txn.as_ref().expect("a step has run");
+        txn.with_attempt(|attempt, _| attempt.phase = Phase::Running).map_err(Failure::Aborted)?;
+        let locked = txn.lock_reference_rows(space, &[key], Mode::Shared).await;
+        locked.map(drop).map_err(Failure::Aborted)
     }
 
     pub(super) async fn run(

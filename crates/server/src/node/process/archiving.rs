@@ -39,7 +39,7 @@ impl Remotes {
     }
 
     /// Runs a task on every shard at once.
-    async fn on_each<T: Send + 'static>(
+    pub async fn on_each<T: Send + 'static>(
         &self,
         task: impl AsyncFnOnce(Client) -> T + Clone + Send + 'static,
     ) -> Vec<T> {

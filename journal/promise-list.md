@@ -233,7 +233,7 @@ Added at db206ef5. Row 200 replaces the last sentence of 178, and 192 qualifies 
 | 201 | Cold rows, which are still off by default, are archived, restored and split like others. | architecture | `--restores` with `SHARDLINE_COLD_ROWS=tiny`; (the simulator) |
 | 202 | A table whose expiry is paused loses no row that is loaded afterwards. | operations | (The server's tests); by hand |
 | 203 | A node counts a role's or a database's sessions, and refuses one over the limit with 53300. | security | (The server's tests) |
-| 204 | Blocks that add to a hot row, assign its other columns and then only insert share that row, and no answer changes. | sql, P2 | + doors; (the simulator, from seed 3,750,000,000) |
+| 204 | Withdrawn in 0.7 with [amendments](amendments.md): blocks that add to a hot row, assign its other columns and then only insert share that row, and no answer changes. | sql, P2 | + doors; (the simulator, from seed 3,750,000,000) |
 
 ## With readers that give way, carried blocks and ticketed cuts
 

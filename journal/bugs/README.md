@@ -1,7 +1,7 @@
 # Bugs
 
-Each page tells how a bug of release 0.2 (f939824), 0.3 (bcdd59e6) or 0.4 (c15f16f2) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-What is still open is in the [known issues](../../docs/reference/known-issues.md).
+Each page tells how a bug of a release from 0.2 (f939824) to 0.6 (5cc6f0e2) showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+What is still open is in the [known issues](../../docs/reference/known-issues.md). The pages named `open-…` have the causes of some.
 
 ## What the fixes cost together
 

@@ -1,0 +1,88 @@
+# Open: what the tests of the first fixes of 0.7 found
+
+Found by testers of contended rows (contention), of restores and the schema (restores), of failures (failures), of tenants (tenants) and of limits (limits), at 94fbe536, 11d23d3b and bc2913bd.
+The causes were read, and no fix has been tried. Their other finds are fixed, and have pages of their own. Promises go by their numbers in [the list](../promise-list.md).
+
+## contention-1: one open block that has only added to a hot row stops every payment to it
+- **Class:** stall. **A regression** from a82298e2: 0.6 does not have it. **Promise:** hot-rows.md, "Those that only add still share the row with them" and "so the row stays fast". The promise about waits holds to the letter, since they need the locked row, and PostgreSQL waits too.
+- **It takes** plain use: 8 clients call a function that adds to one account and inserts with a serial id. One block runs `UPDATE … SET balance = balance + 1` on it, draws nothing, and stays open.
+- **Seen:** 2,400 to 4,200 payments in the 2 s before, and **none** for as long as the block is open. Plain autocommit additions stop too. 4 of 4 runs. 0.6, and the control without a serial id, lose nothing.
+- **Cause** (read): `take_turns_here` counts a wait for a turn as a conflict, so the row turns hot and its payments go to groups. A group needs the row alone, so it waits for the block's escrow lock, and all later additions queue behind the group. `keep_added_rows_hot` keeps it so.
+- **Fix:** a group whose members only add should hold the escrow lock and the turn, not the row. Short of that, a group that finds an interactive escrow holder gives its members back to take turns, and must not hold up other additions.
+- [Its case](../../tests/known-issues/cases/core/an-open-addition-stops-every-payment-to-its-row.py).
+
+## contention-4: a pool's reset that has an advisory lock to give back still gets `40001` in a failover
+- **Class:** a payment that is reported as refused has committed, so it may be paid twice. It is drivers-10, which 192be2a3 fixes only for sessions that hold nothing. 0.6 has it too (run).
+- **It takes** a session that still holds a session-level advisory lock when asyncpg's or Npgsql's reset message comes, and a pause or kill of *another* node.
+- **Seen:** 3 of 3 runs, within 3 to 7 faults, 1 or 2 resets each: "the transaction's locks were lost". Without the lock, none in 251,926 resets and 12 faults. Sessions that listen or have a temporary table, and a lone `DISCARD ALL`, had none in one run of 7 faults.
+- **Cause:** `answer_needless_tidying` answers only if `!backend.holds_locks()`. Otherwise the message is a transaction of several steps again, since `CLOSE ALL` divides it.
+- **Fix:** run a step that `only_tidies`, in a transaction that has not begun, as a whole transaction of its own, which is retried unseen. An unlock is not undone by a rollback anyway.
+- [Its case](../../tests/known-issues/cases/clients/a-reset-that-has-a-lock-to-give-back-still-gets-40001.py).
+
+## contention-5: transfers in opposite directions deadlock at their turns
+- **Class:** deadlock. **A regression** from a82298e2: 0.6 commits them all. PostgreSQL would deadlock on the rows too, so no promise is broken, but hot-rows.md and the journal name only another case, and users of 0.6 had no reason to order their additions.
+- **It takes** plain use: blocks that post to one account (an addition and an entry with a serial id), and then to another, in either direction.
+- **Seen:** the two-block case gives `40P01` in 3 of 3 runs. 12 clients on 6 accounts: 183 deadlocks in 1,154 blocks, and 971 commits against 0.6's 4,280 with none. Blocks that draw only after both additions are free of it among themselves, but got 36 in 543 beside one-shot transfers that draw in between (28f5eec5 may mend that part).
+- **Cause:** each holds the first account's turn from an earlier draw, so 28f5eec5 cannot give it back (read, not run). The remedy for a deadlock at a turn then makes the rows' additions exclusive, which lets blocks that add in opposite orders deadlock on the rows themselves.
+- **Fix:** the order of ids makes the first part unavoidable. Say it in hot-rows.md and the upgrade notes: add to accounts in one order, or draw after the last addition. Consider not making additions exclusive when the cycle is of turns only.
+- [Its case](../../tests/known-issues/cases/core/opposite-transfers-deadlock-at-their-turns.py).
+
+## restores-5: the stand-in for a dropped role is made only by the first database's dump
+- **Class:** a backup does not restore whole. a2fbf055 is incomplete. **0.6:** it made the state (catalog-3).
+- **Takes:** that race under 0.6 in a second database, then the upgrade. Either the dropped role is named only by a policy, or it owns a table and the backup is of that database alone (`WHAT=table ONLY=1`).
+- **Seen:** `role "dropped_role_16385" does not exist`. With the policy, the table stays closed to all, so the application gets 42501. `backup` says so too. One run of each form; the control, and an owner in a whole backup, pass.
+- **Cause:** `add_stand_ins_for_roles` sees only its own database's policies, but only the first database's dump makes roles. `save.rs` lists `manifest.roles` from `pg_roles`, which has no stand-ins.
+- **Fix:** leave a dropped role out of a policy's list (and a policy with no other out altogether), and add the stand-ins to `manifest.roles`.
+- [Its case](../../tests/known-issues/cases/upgrade/a-dropped-role-has-no-stand-in-in-another-database.py).
+
+## restores-6: a domain's new check skips the checks of another domain that it casts to
+- **Class:** a valid constraint over rows that break it. Minor. **0.6:** yes.
+- **Seen:** `ALTER DOMAIN fare ADD CHECK (VALUE::small > 0)` is accepted over a stored 50, though a new 50 gets 23514. Every run; the control passes.
+- **Cause:** `ddl/domain.rs` validates under a schema in which all other domains' checks are cleared (`domain.checks.retain(… other == id …)`). **Fix:** keep those of the domains that the new check depends on.
+- [Its case](../../tests/known-issues/cases/core/a-domains-new-check-skips-another-domains.py).
+
+## restores-8: a caught "role does not exist" from `SET ROLE` is no read of the catalog
+- **Class:** no serial order. Minor. **Promise:** 2, and schema.md ("an error that something is missing counts as a read"). **0.6:** yes.
+- **Seen:** a block catches 22023 from `SET LOCAL ROLE tenant`, then takes its turn at a row after the transaction that made the role, and commits. 3 of 3 runs; the control passes.
+- **Cause (by reading):** `rely_on_error` in `execute/validate/schema.rs` takes only class 42 and `3F000` for a missing name. **Fix:** rely on the role's name where `SET ROLE` looks it up.
+- [Its case](../../tests/known-issues/cases/core/a-caught-missing-role-is-no-read.py).
+
+## failures-5. A packaged node keeps its first-peer record on the data disk (known-6 is not fixed there)
+- **Class:** old rows served. **Promise:** 4; promises.md now says "If only the data is put back, the node waits".
+- **0.6:** has it (known-6), and said so.
+- **It takes:** known-6, on a node run as packaging/ does. The user's home is `/var/lib/shardline` (`packaging/build`, line 21), which is the unit's `--dir`. The image has the same home, which is the data volume. The node was run with that `HOME` and `--dir`, not under systemd. (node.env does advise `--join`, which covers it.)
+- **Seen:** the record is `DIR/.local/state/shardline/first-peer-…`, with no warning. It goes back with the volume, and a balance of 100 is served where 0 was confirmed.
+- With an unusable or read-only home the node warns and runs on, as designed. Growing, shrinking to one and restarting works.
+- **Cause:** `first_peer::file` does not check that it is off the data's file system.
+- **Fix:** a second `StateDirectory=` with `XDG_STATE_HOME` in the unit; warn if the record is on the log's device; qualify promises.md.
+- [Its case](../../tests/known-issues/cases/machines/a-packaged-node-keeps-its-first-peer-on-the-data-disk.py).
+
+## failures-8. A restart by a relative path still runs the old program (sibling of user-3; minor)
+- **Promise:** restart.md, step 5. **0.6:** by its code it has this too; not run.
+- **It takes:** a node started as `./shardline`, whose folder is moved aside and replaced.
+- **Seen:** "Restarted n1", and it runs `old/shardline`, 2 of 2. The command does now print the release.
+- **Cause:** `program_path` resolves a relative `argv[0]` at the restart, in a working directory that has moved. **Fix:** make it absolute at the start.
+- [Its case](../../tests/known-issues/cases/machines/a-restart-by-a-relative-path-runs-the-old-program.py).
+
+## failures-9. One reverted machine with two disks stops the whole cluster (a regression, 19e3b89a; a cost that only the journal admits)
+- **Class:** outage until an operator acts. Nothing is lost. **Promise:** "Starting them is enough", if a machine counts as one disk, as in 0.6. By its letter these are two disks.
+- **0.6:** serves the new rows (1 of 1).
+- **It takes:** four nodes on three machines. The machine with two has a file system for each, and is put back to a snapshot during an outage. The cluster has restarted since the snapshot.
+- **Seen:** nothing serves after 20 s, 2 of 2. A *good* node logs "this node's peers know nothing of its epochs", for which refusals.md says "Empty whichever are wrong". `status` says only "recovering, among nodes that all run". Emptying the two old disks cures it.
+- **Cause:** `upholds` counts denials by machine and disk, but support by machine. A snapshot of a VM has all its volumes.
+- **Fix:** it looks the same as listed-6 from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
+- [Its case](../../tests/known-issues/cases/machines/one-reverted-machine-with-two-disks-stops-the-cluster.py).
+
+## failures-10. A short outage leaves a gap on a disk of the least advised size (a regression, b8542c9f; archive.md has the rule)
+- **Class:** instants that can never be restored. **Promise:** sizing.md's "four times a node's rows" is what a 0.6 operator may have.
+- **0.6:** drops nothing, and has no gap (1 of 1).
+- **It takes:** a disk of 1 GiB with 225 MiB of rows (4.5 times), and 120 MB of updates in an outage of about 30 s. 60 MB of a more uniform text passed.
+- **Seen:** primaries drop 6 backlogs, and the gap covers the outage, 2 of 2. The disks were half empty, and the memory 54% used. With 4 GiB there are no drops.
+- **Cause:** once the rows pass a fifth of the disk, `weigh_files` allows no spill, and `RoomInLog::usual` falls to a 32nd of the disk. `RoomInLog::most`, which is the safe bound, is an eighth at least.
+- **Fix:** in an outage drop only at `most`. Or have sizing.md ask for more disk with an archive, and say so in the changelog.
+- [Its case](../../tests/known-issues/cases/machines/a-short-outage-leaves-a-gap-on-a-disk-of-the-advised-size.py).
+
+## A promotion stalled once
+- **Seen:** `archive::promotions::a_node_that_cannot_fetch_does_not_stop_the_others` failed once at 11d23d3b, on a machine with four times as many busy threads as cores. Partition 4 never recovered.
+- **Likely cause:** `best_beside` in `propose_recovery` (`replication/src/replica/recovery.rs`) chose the node that had rejoined empty, with a full disk, as the backup replica. That one can never log the rows.
+- **Fix:** leave out a node whose disk is full, or propose again without a backup replica that makes no progress. The directory does not seem to say whose disk is full.

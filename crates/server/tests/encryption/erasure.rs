@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Barrier, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,43 @@ fn clearing_a_column_loses_no_update_and_aborts_no_writer() {
     });
     assert_eq!(ask(client, "SELECT count(*) FROM wallets WHERE trips = 1"), "50");
     assert_eq!(in_logs(&cluster, CARD), NO_FILES);
+}
+
+#[test]
+fn a_row_is_cleared_though_blocks_that_add_to_it_always_overlap() {
+    let cluster = Cluster::start_with(1, &["--partitions", "1"]);
+    run_each(
+        &mut cluster.connect(0),
+        &[
+            "CREATE TABLE wallets (id int PRIMARY KEY, card text, trips int)",
+            "INSERT INTO wallets VALUES (1, 'CARD', 0)",
+            "ALTER TABLE wallets DROP card",
+        ],
+    );
+    let (cluster, has_begun) = (&cluster, &Barrier::new(5));
+    let has_ended = &AtomicBool::new(false);
+    let result = thread::scope(|scope| {
+        for index in 0..4 {
+            scope.spawn(move || {
+                let writer = &mut cluster.connect(0);
+                let add = "BEGIN; UPDATE wallets SET trips = trips + 1 WHERE id = 1";
+                writer.batch_execute(add).unwrap();
+                has_begun.wait();
+                thread::sleep(Duration::from_millis(50 * index));
+                while !has_ended.load(Relaxed) {
+                    thread::sleep(Duration::from_millis(200));
+                    run_each(writer, &["COMMIT", add]);
+                }
+                writer.batch_execute("COMMIT").unwrap();
+            });
+        }
+        has_begun.wait();
+        let result = cluster.connect(0).batch_execute("CHECKPOINT");
+        has_ended.store(true, Relaxed);
+        result
+    });
+    result.unwrap();
+    assert_eq!(in_logs(cluster, CARD), NO_FILES);
 }
 
 #[test]

@@ -26,8 +26,10 @@ const PARTITIONS_AT_ONCE: usize = 8;
 const MOST_ROWS: usize = 1024;
 const MOST_BYTES: usize = 1 << 20;
 const MOST_BYTES_SEARCHED: usize = 8 << 20;
-/// A row's other writers queue behind a batch that waits for it.
-const LOCK_TIMEOUT: &str = "50ms";
+/// A row's other writers queue behind a batch that waits for it, so the first wait is short.
+const FIRST_LOCK_TIMEOUT_MS: u32 = 50;
+/// The wait doubles up to this, since a row that blocks share is free only once all have ended.
+const LONGEST_LOCK_TIMEOUT_MS: u32 = 800;
 /// Such a change waits as it commits, where no `lock_timeout` applies.
 const LONGEST_CHANGE_OF_CATALOG: Duration = Duration::from_secs(2);
 
@@ -183,18 +185,17 @@ impl Pass<'_> {
         let (schema, Table { id, space, .. }) = (&self.database.schema, self.table);
         let mut settings = Settings::default();
         settings.enter(schema.database);
-        let longest = if self.table.is_reference() {
-            LONGEST_CHANGE_OF_CATALOG
-        } else {
-            settings.set_at_login("lock_timeout", LOCK_TIMEOUT)?;
-            PATIENCE
-        };
-        let session = Session { settings: settings.into(), ..Session::default() };
+        let longest = if self.table.is_reference() { LONGEST_CHANGE_OF_CATALOG } else { PATIENCE };
+        let mut lock_timeout_ms = FIRST_LOCK_TIMEOUT_MS;
         let (dropped, from) = (count_dropped(self.table), ByteBuf::new());
         let mut batch = Clearing { table: *id, space: *space, dropped, from };
         let mut patience = Patience::new();
         loop {
-            let script = Script::clearing(session.clone(), batch.clone());
+            if !self.table.is_reference() {
+                settings.set_at_login("lock_timeout", &lock_timeout_ms.to_string())?;
+            }
+            let session = Session { settings: settings.clone().into(), ..Session::default() };
+            let script = Script::clearing(session, batch.clone());
             let request = self.client.submit(partition, script.encode());
             let why = match within(self.client, longest, request).await {
                 Some(Ok(reply)) => {
@@ -202,6 +203,7 @@ impl Pass<'_> {
                     match reply.outcomes.first().and_then(|it| it.rows.first()?.first()) {
                         Some(Value::Bytes(next)) => {
                             (batch.from, patience) = (next.to_vec().into(), Patience::new());
+                            lock_timeout_ms = FIRST_LOCK_TIMEOUT_MS;
                             continue;
                         }
                         Some(_) => return Ok(()),
@@ -221,6 +223,7 @@ impl Pass<'_> {
                 "partition {} cannot clear the dropped columns of \"{table}\" in \"{database}\": {why}",
                 partition.0
             );
+            lock_timeout_ms = LONGEST_LOCK_TIMEOUT_MS.min(2 * lock_timeout_ms);
             patience.wait(self.client, &why).await?;
         }
     }

@@ -27,6 +27,19 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Fix:** the order of ids makes the first part unavoidable. Say it in hot-rows.md and the upgrade notes: add to accounts in one order, or draw after the last addition. Consider not making additions exclusive when the cycle is of turns only.
 - [Its case](../../tests/known-issues/cases/core/opposite-transfers-deadlock-at-their-turns.py).
 
+## restores-2: `ALTER TYPE … ADD VALUE` aborts every open payment on a table with such a column (a regression)
+- **Class:** needless 40001. **Promise:** 5 (a change of schema holds up only those who need its rows). The new text of schema.md ("or anything that is made of it") does allow it, so this may be a choice.
+- **0.6:** no; all commit.
+- **Takes:** a new enum label, the most common online migration, beside open blocks that touch only other columns.
+- **Seen:** 10 of 10 blocks fail at `COMMIT`, in every run; the control and 0.6 pass. A matrix of 488 pairs (block, change) against 0.6 found these other new aborts:
+  `ALTER TYPE … RENAME TO` and `ALTER DOMAIN … SET DEFAULT` (the same payments); `ALTER TABLE … OWNER` on the table or on a sibling partition, with no row security;
+  a migration with `CREATE TABLE IF NOT EXISTS t` beside `TRUNCATE t`, `ALTER TABLE t ADD` or a rename of its index; one with a SQL function that reads `t` beside `CREATE INDEX CONCURRENTLY ON t`;
+  a block that makes a temporary *table* beside `ALTER DEFAULT PRIVILEGES … ON SEQUENCES` for its role.
+- **Cause:** 7fa66281, `redefinition.rs`: any `changed(&old.types, &new.types)` goes in `definitions`, and `finish` closes that over all tables with such a column.
+- **Fix:** an enum that has only gained labels should redefine the type itself, but not the tables that are made of it.
+  First record the reads of labels that name no type, as by `enum_range(t.e)` or a caught 22P02. Only the table covers those now.
+- [Its case](../../tests/known-issues/cases/core/a-new-label-aborts-open-payments.py).
+
 ## restores-5: the stand-in for a dropped role is made only by the first database's dump
 - **Class:** a backup does not restore whole. a2fbf055 is incomplete. **0.6:** it made the state (catalog-3).
 - **Takes:** that race under 0.6 in a second database, then the upgrade. Either the dropped role is named only by a policy, or it owns a table and the backup is of that database alone (`WHAT=table ONLY=1`).
@@ -81,6 +94,15 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Cause:** once the rows pass a fifth of the disk, `weigh_files` allows no spill, and `RoomInLog::usual` falls to a 32nd of the disk. `RoomInLog::most`, which is the safe bound, is an eighth at least.
 - **Fix:** in an outage drop only at `most`. Or have sizing.md ask for more disk with an archive, and say so in the changelog.
 - [Its case](../../tests/known-issues/cases/machines/a-short-outage-leaves-a-gap-on-a-disk-of-the-advised-size.py).
+
+## tenants-8: `CHECKPOINT` fills a nearly full node, so payments' inserts are refused (a regression, 11d23d3b)
+- **Class:** refused payments. **Promise:** 5; full-nodes.md, by which a node is full only above 15/16. **0.6:** no insert is refused, and memory rises by 3 MB.
+- **Takes:** one node of 300 MiB at 89%, whose big table has lost a column. No fault. It was not tried on a larger node, where the rise may be a smaller share.
+- **Seen:** memory rose from 267 to about 290 MB, and 30 to 241 small inserts into another table got `53200`, 3 of 3. At 86%, one did.
+  From 278 MB, nearly all inserts were refused for 30 to 50 s (0.6: under a tenth), and memory reached 296 to 300 MB. In 2 of 5 such runs `CHECKPOINT` then failed: `55000 … cannot clear the dropped columns … out of memory`.
+- **Cause (likely, not traced):** `dropped_columns.rs` rewrites rows as fast as it can, in up to 8 partitions at once, and never looks at the node's room. The new copies and their log records take memory before the old ones are given back.
+- **Fix:** rest between batches while the node is above seven eighths, and use one partition at a time there.
+- [Its case](../../tests/known-issues/cases/overload/checkpoint-fills-a-nearly-full-node.py).
 
 ## A promotion stalled once
 - **Seen:** `archive::promotions::a_node_that_cannot_fetch_does_not_stop_the_others` failed once at 11d23d3b, on a machine with four times as many busy threads as cores. Partition 4 never recovered.

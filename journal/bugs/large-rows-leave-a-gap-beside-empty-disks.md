@@ -19,7 +19,11 @@ A wrong guess: an empty record after each spill, and waits for the writers, chan
 A backup replica that has dropped records still does not fetch them again before a planned move.
 
 ## Test
-`the_backup_replicas_of_quiet_partitions_free_what_has_been_spilled`. The tester's case now drops nothing.
+`the_backup_replicas_of_quiet_partitions_free_what_has_been_spilled`. The tester's case drops nothing on a debug build.
+
+## Still open
+On an optimised build of bc2913bd, [that case](../../tests/known-issues/cases/machines/an-outage-leaves-a-gap-beside-empty-disks.py) left a gap in 5 runs of 5, on a busy machine.
+In one, backup replicas dropped their records 91 times and primaries 6 times. Its writers are faster there, and may outrun the waits. That was not traced.
 
 ## Cost
 One empty record when a partition falls idle after a large write. In an outage, large writes may wait with their locks.

@@ -96,6 +96,7 @@ fn an_ambiguous_call_in_an_older_backup_is_named_and_not_guessed() {
     let both = [overload, owner, "CREATE INDEX first"].join("\", \"");
     let (target, report) = restore_spoiled(&setup, &[("CREATE INDEX first", &both)]);
     assert!(report.contains("CREATE POLICY near") && report.contains("42725"), "{report}");
+    assert!(report.contains("CREATE INDEX first"), "{report}");
     assert_eq!(ask(&target, "SELECT count(*) FROM taps"), "100");
     assert_eq!(ask_as(&target, "app", "TABLE taps"), "42501");
 }

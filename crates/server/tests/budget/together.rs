@@ -310,22 +310,34 @@ fn readers_of_one_column_of_a_large_row() {
     eventually("one fits", || code_of(&mut cluster.connect(0), read) == "ok");
 }
 
-/// An addition holds next to nothing, until its whole row is logged.
 #[test]
 fn additions_to_large_rows() {
+    add_to_large_rows(30, 1_000_000, 300, 60);
+}
+
+#[test]
+fn additions_to_large_rows_by_many_clients() {
+    add_to_large_rows(40, 500_000, 600, 10);
+}
+
+/// An addition holds next to nothing, until its whole row is logged.
+fn add_to_large_rows(rows: usize, row_bytes: usize, client_count: u16, additions: usize) {
     let cluster = small_cluster(3, MEMORY_LIMIT_MIB);
     let client = &mut cluster.connect(0);
     client.batch_execute("CREATE TABLE docs (id int PRIMARY KEY, n int, body text)").unwrap();
-    for id in 0..30 {
+    for id in 0..rows {
         client
-            .batch_execute(&format!("INSERT INTO docs VALUES ({id}, 0, repeat('x', 1000000))"))
+            .batch_execute(&format!("INSERT INTO docs VALUES ({id}, 0, repeat('x', {row_bytes}))"))
             .unwrap();
     }
     let added: usize = std::thread::scope(|scope| {
-        let threads = clients(&cluster, 300).into_iter().zip(0..).map(|(mut client, number)| {
-            let sql = format!("UPDATE docs SET n = n + 1 WHERE id = {}", number % 30);
-            scope.spawn(move || (0..60).filter(|_| code_of(&mut client, &sql) == "ok").count())
-        });
+        let threads =
+            clients(&cluster, client_count).into_iter().zip(0..).map(|(mut client, number)| {
+                let sql = format!("UPDATE docs SET n = n + 1 WHERE id = {}", number % rows);
+                scope.spawn(move || {
+                    (0..additions).filter(|_| code_of(&mut client, &sql) == "ok").count()
+                })
+            });
         Vec::from_iter(threads).into_iter().map(|it| it.join().unwrap()).sum()
     });
     check_peaks(&cluster);

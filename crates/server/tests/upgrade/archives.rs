@@ -176,11 +176,10 @@ fn an_unfinalized_heirs_slot_skips_nothing_for_a_position_of_its_original() {
         for cluster in [&source, &heir].repeat(3) {
             cluster.connect(0).batch_execute("INSERT INTO t VALUES (1)").unwrap();
         }
-        let (first, foreign) = (next_end(&heir, 0, false), next_end(&source, 0, false));
-        let first = first.unwrap();
-        match next_end(&heir, foreign.unwrap(), false) {
-            Ok(next) => assert_eq!(next, first),
-            Err(why) => assert!(why.to_string().contains("not in this cluster's history"), "{why}"),
+        let foreign = next_end(&source, 0, false).unwrap();
+        let first = next_end(&heir, foreign, false).unwrap();
+        for from in [0, foreign] {
+            assert_eq!(next_end(&heir, from, false).unwrap(), first);
         }
         assert_eq!(next_end(&heir, 0, true).unwrap(), first);
         let second = next_end(&heir, first, false).unwrap();

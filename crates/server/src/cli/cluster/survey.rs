@@ -432,5 +432,11 @@ mod tests {
             (missing.contains(&away), without_copy)
         });
         assert_eq!(found, [(true, 0), (false, 1), (false, 1), (false, 0)]);
+
+        let primary = &CopyState::Primary;
+        let copies = [(0, &idle), (0, &waits), (1, &idle), (1, &idle), (2, primary), (3, &follows)];
+        let found =
+            Stalls::of(copies.map(|(id, it)| (PartitionId(id), it)).into_iter(), &[up].into());
+        assert_eq!(found, Stalls { missing: [away, up].into(), without_copy: 1, recovering: 1 });
     }
 }

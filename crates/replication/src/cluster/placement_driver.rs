@@ -43,7 +43,9 @@ const ZONE_GATHERS_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct PlacementDriver {
     started_at: Time,
-    /// Until it has ordered a move, its plan begins again from whatever the directory says.
+    /// The driver of the cluster's first epoch has no predecessor whose moves it could miss.
+    is_successor: bool,
+    /// Until a successor has ordered a move, its plan begins again from whatever the directory says.
     has_moved: bool,
     called_at: Time,
     heard: BTreeMap<NodeId, (Time, Loads)>,
@@ -119,6 +121,7 @@ impl PlacementDriver {
         }
         PlacementDriver {
             started_at: cx.now,
+            is_successor: cx.route(PartitionId::SYSTEM).number > EpochNumber(1),
             has_moved: false,
             called_at: cx.now,
             heard: BTreeMap::new(),
@@ -355,6 +358,7 @@ impl PlacementDriver {
         self.left_out = left_out.map(since).collect();
         // A plan from before such a move would undo it, and could move the driver back to do so again.
         let is_outdated = !self.has_moved
+            && self.is_successor
             && cx.now - self.started_at < DOWN * report_interval(cx)
             && self.planned_from.1 != cx.directory.digest();
         if is_outdated {

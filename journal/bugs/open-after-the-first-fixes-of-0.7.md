@@ -104,6 +104,36 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Fix:** rest between batches while the node is above seven eighths, and use one partition at a time there.
 - [Its case](../../tests/known-issues/cases/overload/checkpoint-fills-a-nearly-full-node.py).
 
+## limits-1: While a rebuild waits for room, wrong passwords are not counted
+- **Promise:** 219. It is a regression, since the case passes at 11d23d3b.
+- **It takes:** full nodes, and the loss of a replica of partition 0, until that partition refuses writes with `53200`.
+- **Seen:** with a limit of 3, 50 wrong passwords each got "could not check the password because the cluster is unavailable". The right one was then admitted. 2 of 2 runs; the control passes.
+- **Cause:** since 8b675c52 a wrong password writes a row, and a right one only reads (`count_in` in `crates/sql/src/session/lockout.rs`). `commit_room::check` refuses only jobs that have written.
+- **Fix:** refuse a right password whenever a wrong one could not be stored, or also count in memory.
+- [Its case](../../tests/known-issues/cases/limits/guesses-are-free-while-a-rebuild-waits.py).
+
+## limits-2: A full node reports a duplicate key that does not exist
+- **Promise:** 29 and P4. It is a regression, since 11d23d3b gives `53200`.
+- **It takes:** a full node, and an `UPDATE` that gives rows the keys that other rows of the statement give up. Over 1 MiB must go to one remote partition.
+- **Seen:** 34 of 90 updates got `23505`, in 2 of 2 runs. With room, all 90 succeed.
+- **Cause:** `exchange_shares` in `crates/sql/src/execute/remote/access.rs` cuts a partition's share into jobs. The first, with the deletes, is refused for room. The second still runs and meets the rows that were not deleted. Since 86bf4db8, `carry_out` reports that before the lack of room.
+- **Fix:** ignore all of a partition's answers after one of its jobs is refused, or let only a `Verb::Insert` outrank the lack of room.
+- [Its case](../../tests/known-issues/cases/limits/a-full-node-reports-a-false-duplicate.py).
+
+## limits-3: At a limit, the resend of a `DEFERRABLE` key is no duplicate
+- **Promise:** 7, and size-limit.md: "An insert of a duplicate gets `23505` first". It is what the fix of access-8 leaves.
+- **Seen:** `53400` at the size limit in 2 of 2 runs; the control passes. In one run on full nodes, 32 of 50 resends got `53200`.
+- **Cause:** such a key is checked later, by `RowEffect::Alone`. The `carry_out` before it has by then returned the lack of room.
+- [Its case](../../tests/known-issues/cases/limits/a-deferrable-keys-resend-is-no-duplicate.py).
+
+## limits-4: Nodes that cannot audit can keep their partitions
+- **Promise:** audit-log.md: statements through the other nodes "fail only for a moment". It is what the fix of access-7 leaves.
+- **It takes:** two of five nodes whose audit logs fail.
+- **Seen:** 15 s later, 23 to 33 of 120 payments through a healthy node got `58030`, in 3 of 3 runs.
+- **The control,** with one such node, passed 2 of 3 runs. In the other, 24 of 120 failed. The host's load average was about 140 a minute later. Three further runs with one such node passed, so load is only the likely reason.
+- **Cause:** an unfit node is treated as a slow one. That failover is optional, and needs a healthy partner that is not crowded, and a healthy arbiter (`degraded_partner` in `crates/replication/src/replica/failover.rs`).
+- [Its case](../../tests/known-issues/cases/limits/two-nodes-that-cannot-audit-keep-their-partitions.py).
+
 ## A promotion stalled once
 - **Seen:** `archive::promotions::a_node_that_cannot_fetch_does_not_stop_the_others` failed once at 11d23d3b, on a machine with four times as many busy threads as cores. Partition 4 never recovered.
 - **Likely cause:** `best_beside` in `propose_recovery` (`replication/src/replica/recovery.rs`) chose the node that had rejoined empty, with a full disk, as the backup replica. That one can never log the rows.

@@ -138,3 +138,8 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Seen:** `archive::promotions::a_node_that_cannot_fetch_does_not_stop_the_others` failed once at 11d23d3b, on a machine with four times as many busy threads as cores. Partition 4 never recovered.
 - **Likely cause:** `best_beside` in `propose_recovery` (`replication/src/replica/recovery.rs`) chose the node that had rejoined empty, with a full disk, as the backup replica. That one can never log the rows.
 - **Fix:** leave out a node whose disk is full, or propose again without a backup replica that makes no progress. The directory does not seem to say whose disk is full.
+
+## A waiter for an advisory lock failed once
+- **Seen:** in the full suite at 00f9eac3, the waiter of `sessions::a_busy_holder_of_an_advisory_lock_is_no_deadlock` got `40001`. No node logged a failover. The test keeps only the SQLSTATE, so the message is lost.
+- **Tried:** 96 more runs of the test, and 440 of a script with its steps, most of them on starved cores. None failed.
+- **Guesses:** `Sessions::submit` in `sql/src/session/rows.rs` turns any failure of a queue's short transaction into `40001`, an overload's refusal too. Or the block lost its locks while its node was starved.

@@ -164,6 +164,10 @@ impl Control<'_> {
             Message::Digest(digest) if same_cluster => self.on_digest(from.node, digest),
             Message::Report(report) if same_cluster => self.on_report(from.node, report),
             Message::Holdings(holdings) if same_cluster => self.on_holdings(from, holdings),
+            Message::Delays(version, delays) if same_cluster => {
+                self.on_delays(from.node, version, delays)
+            }
+            Message::Ranking(ranking) if same_cluster => self.on_ranking(from.node, *ranking),
             Message::MoveWaits(partition, epoch) if same_cluster => {
                 if let Some(driver) = &mut self.driver {
                     driver.hear_of_wait(partition, epoch);
@@ -216,6 +220,8 @@ impl Control<'_> {
             | Message::Digest(_)
             | Message::Report(_)
             | Message::Holdings(_)
+            | Message::Delays(..)
+            | Message::Ranking(_)
             | Message::MoveWaits(..)
             | Message::Restarting { .. }
             | Message::WantReport

@@ -10,6 +10,7 @@ use shardline_store::varint;
 use crate::cluster::directory::{Delta, Summary};
 use crate::cluster::holdings::Holdings;
 use crate::cluster::member::Member;
+use crate::cluster::ranking::{Delays, Ranking, RankingVersion};
 use crate::log::run::{RecordBatch, RecordRun};
 use crate::log::snapshot::Chunk;
 use crate::net::direct::{Half, Rider};
@@ -107,6 +108,10 @@ pub(crate) enum Message<'a> {
     WantMembers(Summary),
     /// Since cluster version 7. In reply.
     Members(Vec<Member>),
+    /// Since cluster version 7. Goes with a `Report`: the sender's ranking, and the figures of the same nodes.
+    Delays(RankingVersion, Delays),
+    /// Since cluster version 7.
+    Ranking(Box<Ranking>),
 }
 
 /// The fields of a [`Topic::Run`], after its partition.

@@ -34,6 +34,8 @@ mod pruning;
 mod raises;
 #[path = "versions/random_losses.rs"]
 mod random_losses;
+#[path = "versions/ranking.rs"]
+mod ranking;
 #[path = "versions/rebuilds.rs"]
 mod rebuilds;
 #[path = "versions/rehearsals.rs"]

@@ -395,7 +395,7 @@ impl Control<'_> {
         self.push_deltas();
         if self.report_if_due() {
             self.ask_unlisted_peers();
-
+            self.review_ranking();
             self.adopt_orphans();
             self.expire_loss_orders();
             self.cx.membership.forks.is_vote_due = true;

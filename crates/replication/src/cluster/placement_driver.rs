@@ -9,6 +9,9 @@ use std::time::Duration;
 use crate::cluster::detours::{Planner, Resting};
 use crate::cluster::hold_down::HoldDown;
 use crate::cluster::holdings::{Holdings, Occupancy};
+use crate::cluster::oracle_seat::Chooser;
+use crate::cluster::ranker::Ranker;
+use crate::cluster::ranking::{FEWEST_NODES, Ranking};
 use crate::cluster::reports::report_interval;
 use crate::context::{Context, LocalRef};
 use crate::message::{Loads, Message, NodeStats, Topic};
@@ -57,6 +60,7 @@ pub(crate) struct PlacementDriver {
     /// The zones that have no host and only some of their nodes up, and since when.
     gathering: BTreeMap<String, Time>,
     hold_down: HoldDown,
+    pub(super) ranker: Ranker,
     /// When it last looked at every node and partition, and the directory's digest then. None if it
     /// has since heard of a node that was down.
     surveyed: Option<(Time, u64)>,
@@ -70,6 +74,8 @@ pub(crate) struct PlacementDriver {
     labels: Vec<(String, Option<String>)>,
     /// The loads that it was planned for, and the directory's digest then.
     planned_from: (BTreeMap<PartitionId, u32>, u64),
+    /// The system partition's seat, if it was planned with one.
+    seat: Option<Placement>,
     /// Active members that are not hosts, and since when that has been so of this incarnation.
     left_out: BTreeMap<Peer, Time>,
     /// Moves under way: the epoch whose primary was last told, and when.
@@ -113,6 +119,10 @@ fn presumed_plan(cx: &Context, partition: PartitionId) -> Placement {
     if has_failed_over { replicated } else { route }.placement()
 }
 
+fn seat_among(cx: &Context, hosts: &BTreeSet<NodeId>) -> Option<Placement> {
+    cx.ranking.oracle_seat.filter(|seat| seat.nodes().all(|node| hosts.contains(&node)))
+}
+
 impl PlacementDriver {
     pub fn new(cx: &mut Context) -> PlacementDriver {
         // After a swap the backup is the last driver, which knows of moves that have only just ended.
@@ -130,6 +140,7 @@ impl PlacementDriver {
             occupancy: Occupancy::default(),
             gathering: BTreeMap::new(),
             hold_down: HoldDown::default(),
+            ranker: Ranker::default(),
             surveyed: None,
             wanted: cx.partitions().map(|partition| presumed_plan(cx, partition)).collect(),
             detours: BTreeMap::new(),
@@ -137,6 +148,7 @@ impl PlacementDriver {
             planned_at: None,
             labels: Vec::new(),
             planned_from: Default::default(),
+            seat: None,
             left_out: BTreeMap::new(),
             moving: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -369,7 +381,8 @@ impl PlacementDriver {
         let added = &cx.routes[self.wanted.len()..];
         self.wanted.extend(added.iter().map(Epoch::placement));
         self.occupancy = Occupancy::new(&cx.routes, &self.recent_holdings(cx));
-        if due || !added.is_empty() || hosts != self.hosts || self.is_relabelled(cx) {
+        let is_changed = hosts != self.hosts || seat_among(cx, &hosts) != self.seat;
+        if due || !added.is_empty() || is_changed || self.is_relabelled(cx) {
             self.replan(cx, hosts);
             self.plan_detours(cx);
         }
@@ -398,7 +411,8 @@ impl PlacementDriver {
     fn replan(&mut self, cx: &Context, hosts: BTreeSet<NodeId>) {
         let from = (self.loads(cx), cx.directory.digest());
         self.planned_at = Some(cx.now);
-        if hosts == self.hosts && from == self.planned_from {
+        let seat = seat_among(cx, &hosts);
+        if hosts == self.hosts && from == self.planned_from && seat == self.seat {
             return;
         }
         let members = cx.directory.members();
@@ -409,7 +423,8 @@ impl PlacementDriver {
             Shard { placement: if possible { *wanted } else { actual.placement() }, load }
         });
         if !listed.is_empty() {
-            let wanted = plan(&listed, &shards.collect::<Vec<_>>());
+            let shards = Vec::from_iter(shards.skip(seat.iter().len()));
+            let wanted = Vec::from_iter(seat.into_iter().chain(plan(&listed, &shards)));
             // A move to other nodes has to be admitted anew.
             self.moving.retain(|id, _| {
                 let was_admitted = |node| self.wanted[id.index()].replicas().any(|it| it == node);
@@ -419,7 +434,7 @@ impl PlacementDriver {
         }
         self.labels =
             listed.iter().map(|it| (it.machine.into(), it.zone.map(String::from))).collect();
-        (self.hosts, self.planned_from) = (hosts, from);
+        (self.hosts, self.planned_from, self.seat) = (hosts, from, seat);
     }
 
     fn plan_detours(&mut self, cx: &Context) {
@@ -472,8 +487,41 @@ impl PlacementDriver {
             || cx.directory.present().all(|node| self.holdings.contains_key(&node))
     }
 
+    /// The ranking that is to be published, if it differs from the last.
+    pub(super) fn rank(&mut self, cx: &mut Context) -> Option<Ranking> {
+        self.has_heard_all(cx).then_some(())?;
+        self.ranker.forget_older_than(DOWN * report_interval(cx), cx.now);
+        let (old, system) = (cx.ranking.clone(), PartitionId::SYSTEM);
+        let (route, members) = (cx.route(system), Vec::from_iter(cx.directory.present()));
+        let mut new = Ranking { version: old.version.next(route.number), ..Ranking::default() };
+        if members.len() < FEWEST_NODES {
+            return (!old.classes.is_empty() || old.oracle_seat.is_some()).then_some(new);
+        }
+        new.classes = self.ranker.review(&members, &old.classes, cx.now)?;
+        let has_room = |node| route.has_copy_on(node) || self.occupancy.admits(system, None, node);
+        let takers = self.hosts.iter().copied().filter(|&it| self.is_up(cx, it) && has_room(it));
+        let chooser = Chooser {
+            directory: cx.directory,
+            ranking: &new,
+            ranker: &self.ranker,
+            at: route.placement(),
+            hosts: &self.hosts,
+            takers: takers.collect(),
+        };
+        new.oracle_seat = chooser.seat(old.oracle_seat, cx.reseatings.allow_another(cx.now));
+        if new.oracle_seat != old.oracle_seat {
+            cx.count("oracle_reseated");
+            let name = |node| &cx.directory.members()[&node].profile.name;
+            let nodes = Vec::from_iter(new.oracle_seat.iter().flat_map(|it| it.nodes()).map(name));
+            tracing::info!(?nodes, "the timestamp oracle has a new seat");
+            self.surveyed = None;
+        }
+        (new.classes != old.classes || new.oracle_seat != old.oracle_seat).then_some(new)
+    }
+
     /// The placement driver moves last. Its successor plans afresh, and could undo half-made moves.
-    /// But a node that is leaving does not wait for the balancing of the others, which may never end.
+    /// But a node that is leaving does not wait for the balancing of the others, which may never end. Nor does
+    /// the oracle, on its way to quiet machines.
     fn waits_for_others(&self, cx: &Context, due: &[PartitionId]) -> bool {
         let system = PartitionId::SYSTEM;
         let frees_node = |id| {
@@ -481,7 +529,14 @@ impl PlacementDriver {
         };
         self.wanted[system.index()].primary != cx.me.node
             && !self.moving.contains_key(&system)
+            && (self.seat.is_none() || frees_node(system))
             && due.iter().any(|&id| id != system && (frees_node(id) || !frees_node(system)))
+    }
+
+    /// Such a move does not queue behind the plan's copies.
+    fn is_urgent(&self, partition: PartitionId) -> bool {
+        self.detours.contains_key(&partition)
+            || partition == PartitionId::SYSTEM && self.seat.is_some()
     }
 
     fn start_moves(&mut self, cx: &Context) {
@@ -491,7 +546,7 @@ impl PlacementDriver {
         if self.waits_for_others(cx, &due) {
             due.retain(|&id| id != PartitionId::SYSTEM);
         }
-        due.sort_by_key(|id| (!self.moving.contains_key(id), !self.detours.contains_key(id)));
+        due.sort_by_key(|&id| (!self.moving.contains_key(&id), !self.is_urgent(id)));
 
         self.waiting
             .retain(|id, epoch| self.moving.contains_key(id) && cx.route(*id).number == *epoch);
@@ -499,10 +554,9 @@ impl PlacementDriver {
         let (mut moving, mut promised) = (BTreeMap::new(), self.occupancy.clone());
         for partition in due {
             let route = cx.route(partition);
-            // Detours are urgent, so they do not queue behind the plan's copies.
-            let is_detour = self.detours.contains_key(&partition);
+            let is_urgent = self.is_urgent(partition);
             let involved = self.goal(partition).replicas().chain([route.primary.node]);
-            let involved = BTreeSet::from_iter(involved.map(|node| (node, is_detour)));
+            let involved = BTreeSet::from_iter(involved.map(|node| (node, is_urgent)));
             let told = self.moving.get(&partition).copied();
             let has_room = involved.iter().all(|n| busy.get(n).is_none_or(MoveCount::has_room))
                 && self.fits(cx, partition, &promised);

@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use crate::cluster::hold_down::FIRST_PERIOD;
 use crate::cluster::holdings::Holdings;
+use crate::cluster::ranking::Delays;
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::{Message, NodeStats, Report};
+use crate::net::answer_delay::AnswerDelay;
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::{GRACE, REFRESH};
@@ -30,6 +32,8 @@ pub(crate) struct Reports {
     parent: Option<NodeId>,
     to_pass_on: BTreeMap<NodeId, NodeStats>,
     holdings_to_pass_on: BTreeMap<NodeId, Holdings>,
+    pub(super) delays_to_pass_on: Delays,
+    pub answer_delay: AnswerDelay,
     /// When this node, and each that is a backup of its primaries, last said what room it has.
     /// Its next incarnation may have another limit.
     pub(super) rooms: BTreeMap<Peer, (Time, u64)>,
@@ -41,6 +45,10 @@ pub(crate) struct Reports {
 }
 
 impl Reports {
+    pub(super) fn reporters(&self) -> impl Iterator<Item = NodeId> {
+        self.reporters.keys().copied()
+    }
+
     /// A node that has lately reported itself degraded tells a new placement driver so too, unless it
     /// is healthy. That one would otherwise give it roles with no hold-down.
     fn health_to_report(&mut self, cx: &Context) -> Health {
@@ -146,6 +154,7 @@ impl Control<'_> {
         holdings.insert(self.cx.me.node, self.holdings());
         self.cx.send(node, &Message::Holdings(holdings));
         self.cx.send(node, &Message::Report(report));
+        self.report_delays(node);
     }
 
     pub fn on_holdings(&mut self, from: Peer, mut holdings: BTreeMap<NodeId, Holdings>) {

@@ -2,6 +2,7 @@
 //! Only `direct` affects safety.
 
 pub(crate) mod aggregation;
+pub(crate) mod answer_delay;
 pub(crate) mod direct;
 pub(crate) mod echo;
 pub(crate) mod failure_detector;

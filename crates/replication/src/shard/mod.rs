@@ -23,12 +23,15 @@ pub(crate) mod summaries;
 pub(crate) mod watermarks;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use outlet::Outlet;
 use rustc_hash::FxHashMap;
 
 use crate::cluster::directory::Directory;
+use crate::cluster::oracle_seat::Reseatings;
+use crate::cluster::ranking::Ranking;
 use crate::files::requests::Requests;
 use crate::log::Log;
 use crate::message::Message;
@@ -70,6 +73,8 @@ pub(crate) struct Local {
     /// For each partition, the latest epoch known to be chosen. The shard acts in no other.
     pub routes: Vec<Epoch>,
     pub cache: NodeCache,
+    pub ranking: Arc<Ranking>,
+    pub reseatings: Reseatings,
     /// Whether it has had a part in any transaction since the last fsync, and not yet told the monitor.
     pub has_worked: bool,
     /// Reads and writes per second, over all the partitions of which it is primary.
@@ -117,6 +122,8 @@ impl Local {
             rng: fastrand::Rng::with_seed(config.incarnation.0 ^ u64::from(shard.0) << 48),
             routes: directory.replicated().to_vec(),
             cache: NodeCache::new(directory),
+            ranking: Arc::default(),
+            reseatings: Reseatings::default(),
             has_worked: false,
             backup_acks: Default::default(),
             must_submit: false,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::cluster::directory::Delta;
+use crate::cluster::ranking::Ranking;
 use crate::control::Control;
 use crate::replica::Replica;
 use crate::shard::summaries::ReplicaSummary;
@@ -25,6 +26,7 @@ pub(crate) enum Notice {
     },
     Version(ClusterVersion),
     Forked(ClusterId),
+    Ranked(Arc<Ranking>),
     Connected(Peer),
     LinkBroken(NodeId),
     /// These two are for every shard, since each sends through aggregators by itself.
@@ -62,6 +64,7 @@ impl Notice {
             | Notice::Forwarded { .. } => true,
             Notice::Version(_)
             | Notice::Forked(_)
+            | Notice::Ranked(_)
             | Notice::Connected(_)
             | Notice::LinkBroken(_)
             | Notice::Invited { .. }
@@ -105,6 +108,12 @@ impl Control<'_> {
                 Notice::Forked(cluster) => {
                     self.cx.outbox.cluster = Some(cluster);
                     self.cx.follow_node_entry();
+                }
+                Notice::Ranked(ranking) => {
+                    if ranking.oracle_seat != self.cx.ranking.oracle_seat {
+                        self.cx.local.reseatings.note(self.cx.local.now);
+                    }
+                    self.cx.ranking = ranking;
                 }
                 Notice::Connected(peer) => {
                     *self.routing.connections.entry(peer.node).or_default() += 1;

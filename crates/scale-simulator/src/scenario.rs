@@ -33,6 +33,8 @@ pub enum Scenario {
     Zones,
     /// A zone is lost under twice the load that the rest can take without gaps on their links
     Overload,
+    /// 48 machines with uneven hosts lose a zone, while each of 12 households has Kestrel's rate
+    BusyRows,
 }
 
 impl Scenario {
@@ -45,6 +47,7 @@ impl Scenario {
             Scenario::Growth => return growth(seed),
             Scenario::Zones => return zones(seed),
             Scenario::Overload => return overload(seed),
+            Scenario::BusyRows => return busy_rows(seed),
         };
         let mut experiment = Experiment {
             rate: Some(6600),
@@ -82,6 +85,7 @@ impl Scenario {
             }
             Scenario::PacketLoss => missed.extend(late_recovery(&report, FAULT.start)),
             Scenario::Overload => missed.extend(low_goodput(&report)),
+            Scenario::BusyRows => missed.extend(long_tail(&report)),
             Scenario::Growth => missed.extend(slow_growth(&report)),
             Scenario::PowerLoss => missed.extend(long_wait(&report, Duration::from_millis(300))),
             Scenario::Zones => missed.extend(long_wait(&report, Duration::from_secs(1))),
@@ -146,6 +150,21 @@ fn overload(seed: u64) -> Experiment {
     experiment.choice.variant = Some("production".into());
     experiment.choice.riders = Some(33_000);
     experiment
+}
+
+/// The load begins once the hosts have been noisy for long enough to be ranked.
+fn busy_rows(seed: u64) -> Experiment {
+    let words = "run -w kestrel-households --variant production -D households=12 -D busy=240 -D reach=12 \
+                 --household-riders 48 --busy-riders 240 --riders 200000 --nodes 48 --zones 3 \
+                 --median-steal 22 --max-steal 63 --long-spells 30 --starved 0.1 --tunnel-us 44 \
+                 --extra-round-trip-us 1000 --clients 270 --timeout-ms 1500 --settle 12 --ramp 2 \
+                 --seconds 16 --warmup 3 --fault power-loss@6-16:zone-2";
+    Experiment { seed, ..clap::Parser::parse_from(words.split_whitespace()) }
+}
+
+fn long_tail(report: &Report) -> Option<String> {
+    let p99 = report.latencies("cross_shard", report.measured()).quantile(0.99);
+    (p99 > Duration::from_millis(1700)).then(|| format!("the cross-shard p99 was {p99:.1?}"))
 }
 
 fn low_goodput(report: &Report) -> Option<String> {

@@ -21,11 +21,12 @@ The pool resets a session with `SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLI
 `only_tidies` in `dispatch/pass.rs`. It is asked only when no slot is free. A simple query that names those functions is parsed before it queues.
 
 A tester of drivers then showed the same harm with no overload (drivers-10). The reset is a block of two steps, and a failover between them gave `40001`.
-So a session that holds no lock and listens to nothing now answers those statements itself, with no transaction. One that does hold some can still meet that error.
+So a session now runs those statements itself, with no partition. The first fix did that only if it held no lock and listened to nothing, which a tester of contended rows found (contention-4 of 0.7).
+`UNLISTEN *` still takes effect only at the commit, for which it opens a block that has run no step.
 
 ## Test
 
-`a_message_that_only_tidies_its_session_is_never_refused` and `a_pools_reset_needs_no_partition`.
+`a_message_that_only_tidies_its_session_is_never_refused`, `a_pools_reset_needs_no_partition` and `a_pools_reset_gives_back_locks_and_channels_without_a_partition`.
 
 ## Cost
 

@@ -11,14 +11,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Fix:** a group whose members only add should hold the escrow lock and the turn, not the row. Short of that, a group that finds an interactive escrow holder gives its members back to take turns, and must not hold up other additions.
 - [Its case](../../tests/known-issues/cases/core/an-open-addition-stops-every-payment-to-its-row.py).
 
-## contention-4: a pool's reset that has an advisory lock to give back still gets `40001` in a failover
-- **Class:** a payment that is reported as refused has committed, so it may be paid twice. It is drivers-10, which 192be2a3 fixes only for sessions that hold nothing. 0.6 has it too (run).
-- **It takes** a session that still holds a session-level advisory lock when asyncpg's or Npgsql's reset message comes, and a pause or kill of *another* node.
-- **Seen:** 3 of 3 runs, within 3 to 7 faults, 1 or 2 resets each: "the transaction's locks were lost". Without the lock, none in 251,926 resets and 12 faults. Sessions that listen or have a temporary table, and a lone `DISCARD ALL`, had none in one run of 7 faults.
-- **Cause:** `answer_needless_tidying` answers only if `!backend.holds_locks()`. Otherwise the message is a transaction of several steps again, since `CLOSE ALL` divides it.
-- **Fix:** run a step that `only_tidies`, in a transaction that has not begun, as a whole transaction of its own, which is retried unseen. An unlock is not undone by a rollback anyway.
-- [Its case](../../tests/known-issues/cases/clients/a-reset-that-has-a-lock-to-give-back-still-gets-40001.py).
-
 ## contention-5: transfers in opposite directions deadlock at their turns
 - **Class:** deadlock. **A regression** from a82298e2: 0.6 commits them all. PostgreSQL would deadlock on the rows too, so no promise is broken, but hot-rows.md and the journal name only another case, and users of 0.6 had no reason to order their additions.
 - **It takes** plain use: blocks that post to one account (an addition and an entry with a serial id), and then to another, in either direction.
@@ -103,28 +95,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Cause (likely, not traced):** `dropped_columns.rs` rewrites rows as fast as it can, in up to 8 partitions at once, and never looks at the node's room. The new copies and their log records take memory before the old ones are given back.
 - **Fix:** rest between batches while the node is above seven eighths, and use one partition at a time there.
 - [Its case](../../tests/known-issues/cases/overload/checkpoint-fills-a-nearly-full-node.py).
-
-## limits-1: While a rebuild waits for room, wrong passwords are not counted
-- **Promise:** 219. It is a regression, since the case passes at 11d23d3b.
-- **It takes:** full nodes, and the loss of a replica of partition 0, until that partition refuses writes with `53200`.
-- **Seen:** with a limit of 3, 50 wrong passwords each got "could not check the password because the cluster is unavailable". The right one was then admitted. 2 of 2 runs; the control passes.
-- **Cause:** since 8b675c52 a wrong password writes a row, and a right one only reads (`count_in` in `crates/sql/src/session/lockout.rs`). `commit_room::check` refuses only jobs that have written.
-- **Fix:** refuse a right password whenever a wrong one could not be stored, or also count in memory.
-- [Its case](../../tests/known-issues/cases/limits/guesses-are-free-while-a-rebuild-waits.py).
-
-## limits-2: A full node reports a duplicate key that does not exist
-- **Promise:** 29 and P4. It is a regression, since 11d23d3b gives `53200`.
-- **It takes:** a full node, and an `UPDATE` that gives rows the keys that other rows of the statement give up. Over 1 MiB must go to one remote partition.
-- **Seen:** 34 of 90 updates got `23505`, in 2 of 2 runs. With room, all 90 succeed.
-- **Cause:** `exchange_shares` in `crates/sql/src/execute/remote/access.rs` cuts a partition's share into jobs. The first, with the deletes, is refused for room. The second still runs and meets the rows that were not deleted. Since 86bf4db8, `carry_out` reports that before the lack of room.
-- **Fix:** ignore all of a partition's answers after one of its jobs is refused, or let only a `Verb::Insert` outrank the lack of room.
-- [Its case](../../tests/known-issues/cases/limits/a-full-node-reports-a-false-duplicate.py).
-
-## limits-3: At a limit, the resend of a `DEFERRABLE` key is no duplicate
-- **Promise:** 7, and size-limit.md: "An insert of a duplicate gets `23505` first". It is what the fix of access-8 leaves.
-- **Seen:** `53400` at the size limit in 2 of 2 runs; the control passes. In one run on full nodes, 32 of 50 resends got `53200`.
-- **Cause:** such a key is checked later, by `RowEffect::Alone`. The `carry_out` before it has by then returned the lack of room.
-- [Its case](../../tests/known-issues/cases/limits/a-deferrable-keys-resend-is-no-duplicate.py).
 
 ## limits-4: Nodes that cannot audit can keep their partitions
 - **Promise:** audit-log.md: statements through the other nodes "fail only for a moment". It is what the fix of access-7 leaves.

@@ -27,14 +27,6 @@ Promises go by their numbers in [the list](../promise-list.md), and paths leave 
 - **Fix:** learn it for the statements, on the node, as is done for "a write usually follows": a read whose block has failed with `WroteOnSnapshot` keeps its locks for a while, for that role. A script that touches no row must not use up the inherited age. In the guide and the example, hold one connection across the tries, and say that `FOR SHARE` avoids the problem.
 - [Its case](../../tests/known-issues/cases/clients/a-retry-through-a-pool-never-commits.py).
 
-## drivers-4: a client that hangs up behind a big `COPY` or batch is not noticed, and commits long afterwards
-- **Class:** broken promise. **Promise:** 88; clients.md, "Hanging up does the same, a second later".
-- **It takes** a `COPY` of over 1.3 MB, or a pipeline of over about 6,000 statements, whose first piece waits for a lock. The client then times out or dies.
-- **Seen:** 10 s after the hang-up the session was still active. When the lock was freed it committed all 6,000 rows: 3 of 3 runs, and once with a pipeline. With 100 rows it ends after a second and stores nothing. Meanwhile it keeps its locks, and no timeout ends it.
-- **Cause** (read): `Socket::poll_ended` in `postgres/src/wire/socket.rs` learns of a hang-up only by reading up to the end, and stops at `READ_AHEAD_MAX`, 256 kB, or when memory is short.
-- **Fix:** once it has stopped reading, watch for `EPOLLRDHUP` or a reset. A FIN behind a full window cannot be seen, so name that limit in the manual.
-- [Its case](../../tests/known-issues/cases/clients/a-hang-up-behind-a-big-batch-is-not-seen.py).
-
 ## drivers-5: a subscriber stays on a node that is cut off, in silence, until its slot is lost
 - **Class:** lost changes. **Promise:** 99, 96; the promises, "One machine is killed, paused or cut off". With drivers-2, the archive of a big table can then never be mended.
 - **It takes** one ordinary fault: the consumer's node is cut off from the other nodes, and the consumer still reaches it. A subscriber in the zone that is cut off is enough.

@@ -110,6 +110,10 @@ impl Query {
         lexer::Lexer::new(self.text()).next().is_some_and(|it| it.is("unlisten"))
     }
 
+    pub fn is_unlisten_all(&self) -> bool {
+        self.is_unlisten() && lexer::Lexer::new(self.text()).nth(1).is_some_and(|it| it.is("*"))
+    }
+
     #[inline]
     pub fn without_literals(&self) -> Query {
         Query { source: self.source.clone(), literals: Vec::new() }

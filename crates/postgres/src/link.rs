@@ -67,7 +67,7 @@ impl Link {
 
 impl Peer for Link {
     fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        std::task::ready!(self.socket.poll_ended(cx));
+        std::task::ready!(self.socket.poll_gone(cx));
         self.grace.poll_passed(cx)
     }
 }

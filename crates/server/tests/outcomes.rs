@@ -362,3 +362,26 @@ fn a_procedure_that_is_ended_after_a_commit_is_not_told_to_run_again() {
     assert_eq!(ask(&mut admin, "SELECT pg_terminate_backend(pid) FROM paid"), "t");
     assert_eq!(wire.receive().unwrap(), "FATAL 08007");
 }
+
+#[test]
+fn a_pools_reset_gives_back_locks_and_channels_without_a_partition() {
+    let cluster = Cluster::start(3);
+    let (mut client, mut other) = (cluster.connect(0), cluster.connect(1));
+    let tidy = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL";
+    let channels = "SELECT count(*) FROM pg_listening_channels()";
+    ask(&mut client, "LISTEN news");
+    assert_eq!(ask(&mut client, &format!("{tidy}; SELECT 1 / 0")), "22012");
+    assert_eq!(ask(&mut client, channels), "1");
+    ask(&mut other, "CREATE TABLE t (id int PRIMARY KEY)");
+    client.batch_execute(&format!("{tidy}; INSERT INTO t VALUES (1)")).unwrap();
+    assert_eq!(ask(&mut client, channels), "0");
+
+    ask(&mut client, "LISTEN news; SELECT pg_advisory_lock(1)");
+    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    let in_outage = client.batch_execute(tidy);
+    (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
+    in_outage.unwrap();
+    cluster.wait();
+    assert_eq!(ask(&mut cluster.connect(1), "SELECT pg_try_advisory_lock(1)"), "t");
+    assert_eq!(ask(&mut client, channels), "0");
+}

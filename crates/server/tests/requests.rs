@@ -1,5 +1,6 @@
 //! A cancel, a hang-up and the idle timeouts concern a whole request, however many transactions it has.
 
+use std::io::{Read, Write};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -67,6 +68,36 @@ fn a_hang_up_stops_a_request_of_short_transactions() {
         drop(wire);
         let take = format!("SELECT pg_try_advisory_lock({key})");
         eventually("its session has ended", || ask(&mut admin, &take) == "t");
+    }
+}
+
+/// The node leaves most of these bytes unread. The client's FIN does not even arrive, if they fill the window.
+#[test]
+fn a_hang_up_is_seen_behind_a_big_request() {
+    let cluster = Cluster::start(1);
+    let (mut holder, mut admin) = (cluster.connect(0), cluster.connect(0));
+    ask(&mut holder, "CREATE TABLE t (id int PRIMARY KEY, note text)");
+    ask(&mut holder, "BEGIN; INSERT INTO t VALUES (0)");
+    let note = "x".repeat(230);
+    let insert = |id| {
+        [&format!("Parse _ : INSERT INTO t VALUES ({id}, '{note}')"), "Bind _ _", "Execute _"]
+            .map(encode)
+    };
+    let row = |id| [&b"d"[..], &with_length(format!("{id}\t{note}\n").as_bytes())].concat();
+    let (start, rows) = (encode("Query COPY t FROM STDIN"), (0..50_000).flat_map(row));
+    let copy = Vec::from_iter(start.into_iter().chain(rows).chain(encode("CopyDone")));
+    let pipeline = Vec::from_iter((0..50_000).flat_map(insert).flatten().chain(encode("Sync")));
+    for request in [copy, pipeline] {
+        let mut wire = Wire::log_in(cluster.sql_port(0));
+        let pid = u32::from_be_bytes(*wire.key.first_chunk().unwrap());
+        wire.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        _ = wire.stream.write_all(&request);
+        // With anything unread, closing would send a reset at once.
+        wire.stream.set_nonblocking(true).unwrap();
+        _ = wire.stream.read_to_end(&mut Vec::new());
+        drop(wire);
+        let is_there = format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {pid}");
+        eventually("its session has ended", || ask(&mut admin, &is_there) == "0");
     }
 }
 

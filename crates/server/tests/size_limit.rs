@@ -210,3 +210,18 @@ fn a_resend_is_a_duplicate_in_a_full_database_too() {
     assert_eq!(ask(&mut owner, "INSERT INTO stops VALUES (1)"), "23505");
     assert_eq!(ask(&mut owner, "SELECT count(*) FROM paid"), "9");
 }
+
+#[test]
+fn a_resend_is_a_duplicate_even_if_its_key_is_deferrable() {
+    let (cluster, mut admin, mut owner) = limited_cluster();
+    let setup =
+        "CREATE TABLE paid (id int PRIMARY KEY DEFERRABLE, request int UNIQUE INITIALLY DEFERRED);
+        INSERT INTO paid VALUES (1, 1)";
+    owner.batch_execute(&format!("{setup}; {}", insert("1001, 3000"))).unwrap();
+    admin.batch_execute("ALTER DATABASE lyon SET shardline.max_size = '1MB'").unwrap();
+    await_refusals(&cluster);
+    for (row, answer) in [("1, 2", "23505"), ("2, 1", "23505"), ("2, 2", FULL), ("2, NULL", FULL)] {
+        assert_eq!(ask(&mut owner, &format!("INSERT INTO paid VALUES ({row})")), answer, "{row}");
+    }
+    assert_eq!(ask(&mut owner, "SELECT count(*) FROM paid"), "1");
+}

@@ -184,12 +184,18 @@ impl Txn {
         self.shortage().is_some()
     }
 
-    /// Whether the job has written in a partition that can keep no more log for its backup, which waits for room.
+    /// Whether the job's partition can keep no more log for its backup, which waits for room.
     #[inline]
-    pub fn has_written_without_room(&self) -> bool {
+    pub fn refuses_writes(&self) -> bool {
         let takes_writes = |here| self.shared.state().replication.takes_writes(here);
         let all_take_writes = self.shared.state().replication.all_take_writes();
-        !all_take_writes && !self.here().is_none_or(takes_writes) && self.written_here() > 0
+        !all_take_writes && !self.here().is_none_or(takes_writes)
+    }
+
+    /// Whether the job has written in such a partition.
+    #[inline]
+    pub fn has_written_without_room(&self) -> bool {
+        self.refuses_writes() && self.written_here() > 0
     }
 
     /// Whether it is short of room because of a disk.

@@ -65,7 +65,7 @@ impl Dispatch<'_, '_> {
     #[inline(always)]
     pub async fn run_transaction(&mut self, script: &Script, then: Then, reply: &mut Reply) {
         let is_whole = self.is_whole(then);
-        if !is_whole && self.answers_needless_tidying(script, reply) {
+        if !is_whole && self.tidies_at_once(script, reply) {
             return;
         }
         let deadline = self.time_limit(script).map(|limit| clock::instant() + limit);
@@ -88,15 +88,21 @@ impl Dispatch<'_, '_> {
 
     /// A pool's reset is a message of several steps, which a failover between them would end with an error.
     /// The pool would raise that for its caller's work, which has committed. So it needs no transaction.
-    fn answers_needless_tidying(&self, script: &Script, reply: &mut Reply) -> bool {
+    fn tidies_at_once(&mut self, script: &Script, reply: &mut Reply) -> bool {
         let Session { frontend, transaction, backend, alarm, .. } = &*self.session;
         if transaction.status != Status::Idle || !transaction.is_unstarted() {
             return false;
         }
-        let answer =
-            || frontend.engine.answer_needless_tidying(&frontend.client.catalog(), script, backend);
+        let answer = || frontend.engine.tidy_at_once(&frontend.client.catalog(), script, backend);
         let outcomes = alarm.during(self.time_limit(script), answer).filter(|it| !it.is_empty());
-        outcomes.map(|it| reply.outcomes = it).is_some()
+        let Some(outcomes) = outcomes else { return false };
+        reply.outcomes = outcomes;
+        // Only a block's commit leaves channels. One that has run no step has nothing to lose.
+        if backend.changes_channels() {
+            let Session { frontend, transaction, inherited_age, .. } = &mut *self.session;
+            reply.error = transaction.open_block(&frontend.client, inherited_age).err();
+        }
+        true
     }
 
     /// The reply of a script that has been stopped from outside.
@@ -286,9 +292,9 @@ async fn check_clock(
 #[inline(always)]
 fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordinator {
     let (backend, client) = (&session.backend, &session.frontend.client);
-    // Only this node knows which rows have been asked for, and checks advisory locks at a commit.
+    // Only this node knows which rows have been asked for, and sees to advisory locks and channels at a commit.
     if !backend.request.borrow().rows_asked.is_empty()
-        || backend.holds_locks()
+        || backend.has_commit_work()
         || backend.procedure.is_suspended()
         // Should its commit be in doubt, this node must know whether that was all of the statement.
         || script.len() == 1 && script.queries(0).any(|it| it.is_ddl() && it.may_backfill())

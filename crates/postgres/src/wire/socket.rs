@@ -7,11 +7,13 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Buf;
 use shardline_value::SqlError;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -32,6 +34,10 @@ const WRITE_SIZE: usize = 256 << 10;
 const READ_AHEAD_MAX: usize = 256 << 10;
 /// An input buffer that has never held more than this is kept for the next request.
 const KEPT_INPUT_MAX: usize = 256;
+/// A hang-up cannot be seen behind bytes that are left unread. But a closed socket answers whatever it is
+/// sent with a reset, so such a client is sent this: a ParameterStatus that says nothing new.
+const PROBE: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// All connections read into this, which stays in the cache. Each keeps only the bytes that it
@@ -110,6 +116,12 @@ pub struct Socket {
     unwanted: usize,
     /// The client will send nothing beyond `input`.
     ended: bool,
+    /// Present while the client's bytes are left unread.
+    probe_timer: Option<Pin<Box<Sleep>>>,
+    /// What has yet to be sent of a [`PROBE`] that is begun.
+    unsent_probe: &'static [u8],
+    /// A probe has failed. What the client had sent may still be read.
+    is_reset: bool,
 }
 
 impl Socket {
@@ -121,6 +133,9 @@ impl Socket {
             charge: InTransit::default(),
             unwanted: 0,
             ended: false,
+            probe_timer: None,
+            unsent_probe: &[],
+            is_reset: false,
         }
     }
 
@@ -284,9 +299,10 @@ impl Socket {
         })
     }
 
-    /// Ready once the client has hung up. It costs no system call while the client is quiet.
+    /// Ready once the client is seen to have hung up. It costs no system call while the client is quiet.
     pub fn poll_ended(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        while !self.ended && self.input.len() < READ_AHEAD_MAX && self.charge.check_room().is_ok() {
+        while !self.ended && self.may_read_ahead() {
+            self.probe_timer = None;
             if self.poll_fill(cx).is_pending() {
                 break;
             }
@@ -294,9 +310,51 @@ impl Socket {
         if self.ended { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    fn may_read_ahead(&mut self) -> bool {
+        self.input.len() < READ_AHEAD_MAX && self.charge.check_room().is_ok()
+    }
+
+    /// The same, however much the client had sent. No message to it may be half sent.
+    pub fn poll_gone(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while !self.is_reset && self.poll_ended(cx).is_pending() {
+            if self.may_read_ahead() {
+                return Poll::Pending;
+            }
+            let timer = self.probe_timer.get_or_insert_with(|| Box::pin(sleep(PROBE_INTERVAL)));
+            ready!(timer.as_mut().poll(cx));
+            self.probe_timer = None;
+            if self.unsent_probe.is_empty() {
+                self.unsent_probe = PROBE;
+            }
+            self.is_reset = matches!(self.poll_probe(cx), Poll::Ready(Err(_)));
+        }
+        Poll::Ready(())
+    }
+
+    #[cold]
+    fn poll_probe(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let (probe, mut sent) = (std::mem::take(&mut self.unsent_probe), 0);
+        let poll = self.poll_write(cx, probe, &mut sent);
+        self.unsent_probe = &probe[sent..];
+        poll
+    }
+
     /// Sends from an offset, which it advances.
     #[inline(always)]
     pub fn poll_send(
+        &mut self,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+        sent: &mut usize,
+    ) -> Poll<io::Result<()>> {
+        if !self.unsent_probe.is_empty() {
+            ready!(self.poll_probe(cx))?;
+        }
+        self.poll_write(cx, bytes, sent)
+    }
+
+    #[inline(always)]
+    fn poll_write(
         &mut self,
         cx: &mut Context<'_>,
         bytes: &[u8],

@@ -159,3 +159,87 @@ fn a_resend_is_a_duplicate_on_a_full_node_too() {
         }
     }
 }
+
+/// Three nodes with three partitions, which have refused even single rows.
+fn filled_cluster(setup: &str) -> (Cluster, postgres::Client) {
+    let limit = format!("{MEMORY_LIMIT_MIB}MiB");
+    let flags = ["--partitions", "3", "--", "--cores", "1", "--memory-limit", &limit];
+    let cluster = Cluster::start_with(3, &flags);
+    let mut client = cluster.connect(0);
+    let table = "CREATE TABLE t (id serial PRIMARY KEY, v text)";
+    client.batch_execute(&format!("{table}; {setup}")).unwrap();
+    for rows in [200, 1] {
+        let load =
+            format!("INSERT INTO t (v) SELECT repeat('x', 2000) FROM generate_series(1, {rows})");
+        for _ in 0..20 {
+            while code_of(&mut client, &load) == "ok" {}
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+    (cluster, client)
+}
+
+#[test]
+fn a_full_node_reports_the_duplicates_that_exist_and_no_others() {
+    let (_cluster, mut client) = filled_cluster(
+        "CREATE TABLE docs (owner int, id int, v text, PRIMARY KEY (owner, id));
+        INSERT INTO docs SELECT o, i, '' FROM generate_series(1, 6) o, generate_series(1, 55) i;
+        CREATE TABLE paid (id int PRIMARY KEY DEFERRABLE); INSERT INTO paid SELECT generate_series(1, 6)",
+    );
+    let mut refusals = 0;
+    for owner in (1..=6).cycle().take(90) {
+        // The old keys go in one job, and the last of the new ones in the next.
+        let renumber = format!(
+            "BEGIN; UPDATE docs SET owner = abs(owner), id = id - 1, v = repeat('y', 20000) WHERE owner = {owner}"
+        );
+        let code = code_of(&mut client, &renumber);
+        assert!(["ok", "53200"].contains(&&*code), "{code}");
+        refusals += usize::from(code == "53200");
+        client.batch_execute("ROLLBACK").unwrap();
+        assert_eq!(code_of(&mut client, &format!("INSERT INTO paid VALUES ({owner})")), "23505");
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
+fn wrong_passwords_count_while_the_system_partition_takes_no_writes() {
+    let (cluster, _) = filled_cluster(
+        "CREATE USER ann PASSWORD 'right'; ALTER ROLE ann SET shardline.failed_login_attempts = 3",
+    );
+    let status: serde_json::Value =
+        serde_json::from_str(&cluster.run(&["status", "--json"])).unwrap();
+    let is_in_state = |node: &serde_json::Value, state: &str| {
+        let copies = node["copies"].as_array().unwrap();
+        copies.iter().any(|copy| copy["partition"] == 0 && copy["state"] == state)
+    };
+    let [primary, backup] = ["primary", "backup"].map(|state| {
+        let node = status["answers"].as_array().unwrap().iter().find(|it| is_in_state(it, state)).unwrap();
+        node["profile"]["name"].as_str().unwrap().trim_start_matches("node-").parse().unwrap()
+    });
+    let log_in = |password| {
+        let port = cluster.sql_port(primary);
+        let config =
+            format!("host=127.0.0.1 port={port} dbname=shardline user=ann password={password}");
+        postgres::Client::connect(&config, postgres::NoTls).map_err(|it| it.code().cloned())
+    };
+    let refusal = log_in("guess").err();
+    cluster.kill(backup);
+    let mut client = cluster.connect(primary);
+    eventually("its log has no more room", || {
+        for id in 1..30 {
+            let change =
+                format!("UPDATE t SET v = repeat(md5(random()::text), 62) WHERE id = {id}");
+            code_of(&mut client, &change);
+        }
+        // A subscription is a row of the system partition.
+        let refusal = client.batch_execute(&format!("LISTEN news_{}", rand::random::<u32>())).err();
+        refusal
+            .as_ref()
+            .and_then(|it| it.as_db_error()?.detail())
+            .is_some_and(|it| it.contains("rebuild"))
+    });
+    assert_eq!(log_in("guess").err(), refusal);
+    assert!(log_in("right").is_ok());
+    assert_eq!(log_in("guess").err(), refusal);
+    assert_eq!(log_in("right").err(), refusal);
+}

@@ -44,7 +44,9 @@ impl Wire {
         if tag == b'K' {
             self.key = body.clone();
         }
-        Ok(show(tag, Body(&body)))
+        // It may come at any time to a client that has sent much.
+        let is_probe = tag == b'S' && !self.key.is_empty() && body.starts_with(b"server_encoding");
+        if is_probe { self.receive() } else { Ok(show(tag, Body(&body))) }
     }
 
     pub fn receive_until_ready(&mut self) -> Vec<String> {

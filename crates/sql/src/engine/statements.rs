@@ -12,7 +12,7 @@ use super::SqlEngine;
 use crate::execute::Frame;
 use crate::plan::{Expr, Op, Slot};
 use crate::script::Entry;
-use crate::session::Backend;
+use crate::session::{Backend, Effect};
 use crate::system::{Builtin, SessionFunction as Function};
 use crate::{
     Outcome, Prepared, Query, Script, Settings, SettingsUse, Statement, Tag, error, parse,
@@ -240,8 +240,9 @@ impl SqlEngine {
         guard(|| script.queries(0).all(is_tidying)).unwrap_or(false)
     }
 
-    /// The outcomes of a script that gives back all of a session's locks or channels, where it has none.
-    pub fn answer_needless_tidying(
+    /// Runs a script that only gives back all of a session's locks or channels, which needs no partition.
+    /// It does nothing of any other script. The channels go when the transaction commits.
+    pub fn tidy_at_once(
         &self,
         catalog: &Catalog,
         script: &Script,
@@ -249,8 +250,8 @@ impl SqlEngine {
     ) -> Option<Vec<Outcome>> {
         let outcome = |entry: &Entry| {
             let Entry::Statement { query, shape, .. } = entry else { return None };
-            if query.is_unlisten() {
-                return (!backend.listens()).then(|| Outcome::of("UNLISTEN".into()));
+            if query.is_unlisten_all() {
+                return Some(Outcome::of("UNLISTEN".into()));
             }
             let database = self.database_for(catalog, &script.session.settings).ok()?;
             let planned = database.plan(&query.source.key).ok()?;
@@ -261,13 +262,17 @@ impl SqlEngine {
             };
             let (columns, rows) =
                 (planned.columns.clone().filter(|_| shape.is_none()), vec![vec!["".into()]]);
-            (!backend.holds_locks()).then(|| Outcome {
-                columns,
-                rows,
-                ..Outcome::of(Tag::Select(1))
-            })
+            Some(Outcome { columns, rows, ..Outcome::of(Tag::Select(1)) })
         };
-        guard(|| script.entries.iter().map(outcome).collect()).ok()?
+        let outcomes: Option<_> = guard(|| script.entries.iter().map(outcome).collect()).ok()?;
+        for query in script.queries(0).filter(|_| outcomes.is_some()) {
+            if !query.is_unlisten() {
+                backend.unlock_advisory();
+            } else if backend.listens() && !backend.changes_channels() {
+                backend.add_effect(Effect::Unlisten(None));
+            }
+        }
+        outcomes
     }
 
     /// The one row of a query that needs neither a table nor a transaction, if it is such a query.

@@ -2,7 +2,8 @@
 //!
 //! Only the primary of the system partition counts, so to guess on many nodes gains nothing. It is asked
 //! after a proof has been checked and before the client is answered, so neither does guessing in
-//! parallel. A role's failures are a row there, and guesses at a locked role write nothing.
+//! parallel. A role's failures are a row there, and guesses at a locked role write nothing. While that
+//! partition takes no writes, its primary keeps new failures in memory, and counts them with the stored ones.
 //!
 //! Before cluster version 7 the counts are in memory. Any shard may be the next primary, so each is told of
 //! every failure that counts, and one that starts asks the other nodes for theirs.
@@ -96,11 +97,6 @@ impl PasswordAttempt {
     }
 
     pub(super) async fn count_in(self, rows: &Rows<'_>, sessions: &Sessions) -> Flow<Lockout> {
-        // It may have been locked before the cluster was finalized.
-        let look = PasswordAttempt { is_right: true, ..self };
-        if sessions.lockouts.borrow_mut().count(look, Instant::now()) == Lockout::Locked {
-            return Ok(Lockout::Locked);
-        }
         let (key, mode) =
             (failures_key(self.role), if self.is_right { Mode::Shared } else { Mode::Exclusive });
         let mut failures: VecDeque<(u64, Duration)> =
@@ -108,8 +104,17 @@ impl PasswordAttempt {
         let now = Duration::from_micros(super::backend::now().max(0) as u64);
         // Another primary's clock may have been ahead.
         let now = failures.back().map_or(now, |last| last.1.max(now));
+        // These could not be stored, or came before the cluster was finalized.
+        for &(id, at) in sessions.lockouts.borrow().failures.get(&self.role).into_iter().flatten() {
+            remember(&mut failures, id, now.saturating_sub(at.elapsed()));
+        }
         let lockout = self.count(&mut failures, now);
-        if !self.is_right {
+        if self.is_right || lockout == Lockout::Locked {
+            return Ok(lockout);
+        }
+        if rows.0.refuses_writes() {
+            sessions.lockouts.borrow_mut().count(self, Instant::now());
+        } else {
             rows.set(&key, Some(&failures)).await?;
         }
         Ok(lockout)
@@ -137,10 +142,14 @@ impl Lockouts {
     fn recall(&mut self, PastFailure { role, id, age }: PastFailure, asked_at: Instant) {
         let is_lifted = |time| self.lifts.get(&role).is_some_and(|&lift| time <= lift);
         let Some(time) = asked_at.checked_sub(age).filter(|&it| !is_lifted(it)) else { return };
-        let failures = self.failures.entry(role).or_default();
-        if failures.iter().all(|it| it.0 != id) {
-            failures.insert(failures.partition_point(|it| it.1 <= time), (id, time));
-        }
+        remember(self.failures.entry(role).or_default(), id, time);
+    }
+}
+
+/// Puts a failure in its place by time, unless it is there.
+fn remember<T: Copy + Ord>(failures: &mut VecDeque<(u64, T)>, id: u64, time: T) {
+    if failures.iter().all(|it| it.0 != id) {
+        failures.insert(failures.partition_point(|it| it.1 <= time), (id, time));
     }
 }
 

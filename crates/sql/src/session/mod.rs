@@ -28,7 +28,7 @@ use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
-pub(crate) use backend::Activity;
+pub(crate) use backend::{Activity, Effect};
 pub use backend::{Backend, State};
 pub use cursors::{Cursor, Cursors};
 pub use database_counts::DatabaseCounts;

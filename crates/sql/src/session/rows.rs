@@ -344,7 +344,7 @@ fn every_channel() -> Vec<u8> {
     job::encode(&Key::Listeners(""))[..1].to_vec()
 }
 
-pub(super) struct Rows<'a>(&'a Txn);
+pub(super) struct Rows<'a>(pub &'a Txn);
 
 impl Rows<'_> {
     /// These rows soon go, and work that frees memory may need them. So a full node takes a few.

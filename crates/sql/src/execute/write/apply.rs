@@ -27,6 +27,9 @@ pub enum WriteMode {
     Backfill(Oid),
 }
 
+/// A resend is a duplicate from its first row on, and each of these costs a round trip.
+const MOST_KEYS_CHECKED_EARLY: usize = 16;
+
 /// The edits that have yet to be sent.
 struct Pending<'a> {
     relation: &'a Relation,
@@ -317,7 +320,27 @@ impl Run {
                 | RowEffect::Exclusion { .. } => unreachable!("it has no edit that can fail"),
             }
         }
-        no_room.map_or(Ok(()), |error| Err(error.into()))
+        let Some(error) = no_room else { return Ok(()) };
+        // The statement ends here, so a key that would be checked later must be checked now.
+        let later = purposes.iter().filter_map(|&(effect, at)| match (effect, &changes[at]) {
+            (&RowEffect::Alone { index }, &Change { old: None, new: Some(row) }) => {
+                Some((&table.indexes[index], row))
+            }
+            _ => None,
+        });
+        for (index, row) in later.take(MOST_KEYS_CHECKED_EARLY) {
+            if Box::pin(self.is_key_taken(relation, index, row)).await? {
+                return duplicate(row, Some(index));
+            }
+        }
+        Err(error.into())
+    }
+
+    /// For a new row of a statement that is about to fail, whose own entry may have been refused.
+    async fn is_key_taken(&self, relation: &Relation, index: &Index, row: &[Value]) -> Flow<bool> {
+        let own = Spot::of_entry(self, relation, index, row).access(Verb::Put(Vec::new()));
+        let probe = self.entries_like(relation, index, row).access(Verb::Alone);
+        Ok(self.exchange(vec![own, probe]).await?.contains(&Answer::Failed))
     }
 
     pub(super) fn entries_like(&self, relation: &Relation, index: &Index, row: &[Value]) -> Spot {

@@ -32,43 +32,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
   First record the reads of labels that name no type, as by `enum_range(t.e)` or a caught 22P02. Only the table covers those now.
 - [Its case](../../tests/known-issues/cases/core/a-new-label-aborts-open-payments.py).
 
-## restores-5: the stand-in for a dropped role is made only by the first database's dump
-- **Class:** a backup does not restore whole. a2fbf055 is incomplete. **0.6:** it made the state (catalog-3).
-- **Takes:** that race under 0.6 in a second database, then the upgrade. Either the dropped role is named only by a policy, or it owns a table and the backup is of that database alone (`WHAT=table ONLY=1`).
-- **Seen:** `role "dropped_role_16385" does not exist`. With the policy, the table stays closed to all, so the application gets 42501. `backup` says so too. One run of each form; the control, and an owner in a whole backup, pass.
-- **Cause:** `add_stand_ins_for_roles` sees only its own database's policies, but only the first database's dump makes roles. `save.rs` lists `manifest.roles` from `pg_roles`, which has no stand-ins.
-- **Fix:** leave a dropped role out of a policy's list (and a policy with no other out altogether), and add the stand-ins to `manifest.roles`.
-- [Its case](../../tests/known-issues/cases/upgrade/a-dropped-role-has-no-stand-in-in-another-database.py).
-
-## restores-6: a domain's new check skips the checks of another domain that it casts to
-- **Class:** a valid constraint over rows that break it. Minor. **0.6:** yes.
-- **Seen:** `ALTER DOMAIN fare ADD CHECK (VALUE::small > 0)` is accepted over a stored 50, though a new 50 gets 23514. Every run; the control passes.
-- **Cause:** `ddl/domain.rs` validates under a schema in which all other domains' checks are cleared (`domain.checks.retain(… other == id …)`). **Fix:** keep those of the domains that the new check depends on.
-- [Its case](../../tests/known-issues/cases/core/a-domains-new-check-skips-another-domains.py).
-
-## restores-8: a caught "role does not exist" from `SET ROLE` is no read of the catalog
-- **Class:** no serial order. Minor. **Promise:** 2, and schema.md ("an error that something is missing counts as a read"). **0.6:** yes.
-- **Seen:** a block catches 22023 from `SET LOCAL ROLE tenant`, then takes its turn at a row after the transaction that made the role, and commits. 3 of 3 runs; the control passes.
-- **Cause (by reading):** `rely_on_error` in `execute/validate/schema.rs` takes only class 42 and `3F000` for a missing name. **Fix:** rely on the role's name where `SET ROLE` looks it up.
-- [Its case](../../tests/known-issues/cases/core/a-caught-missing-role-is-no-read.py).
-
-## failures-5. A packaged node keeps its first-peer record on the data disk (known-6 is not fixed there)
-- **Class:** old rows served. **Promise:** 4; promises.md now says "If only the data is put back, the node waits".
-- **0.6:** has it (known-6), and said so.
-- **It takes:** known-6, on a node run as packaging/ does. The user's home is `/var/lib/shardline` (`packaging/build`, line 21), which is the unit's `--dir`. The image has the same home, which is the data volume. The node was run with that `HOME` and `--dir`, not under systemd. (node.env does advise `--join`, which covers it.)
-- **Seen:** the record is `DIR/.local/state/shardline/first-peer-…`, with no warning. It goes back with the volume, and a balance of 100 is served where 0 was confirmed.
-- With an unusable or read-only home the node warns and runs on, as designed. Growing, shrinking to one and restarting works.
-- **Cause:** `first_peer::file` does not check that it is off the data's file system.
-- **Fix:** a second `StateDirectory=` with `XDG_STATE_HOME` in the unit; warn if the record is on the log's device; qualify promises.md.
-- [Its case](../../tests/known-issues/cases/machines/a-packaged-node-keeps-its-first-peer-on-the-data-disk.py).
-
-## failures-8. A restart by a relative path still runs the old program (sibling of user-3; minor)
-- **Promise:** restart.md, step 5. **0.6:** by its code it has this too; not run.
-- **It takes:** a node started as `./shardline`, whose folder is moved aside and replaced.
-- **Seen:** "Restarted n1", and it runs `old/shardline`, 2 of 2. The command does now print the release.
-- **Cause:** `program_path` resolves a relative `argv[0]` at the restart, in a working directory that has moved. **Fix:** make it absolute at the start.
-- [Its case](../../tests/known-issues/cases/machines/a-restart-by-a-relative-path-runs-the-old-program.py).
-
 ## failures-9. One reverted machine with two disks stops the whole cluster (a regression, 19e3b89a; a cost that only the journal admits)
 - **Class:** outage until an operator acts. Nothing is lost. **Promise:** "Starting them is enough", if a machine counts as one disk, as in 0.6. By its letter these are two disks.
 - **0.6:** serves the new rows (1 of 1).

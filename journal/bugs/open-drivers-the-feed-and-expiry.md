@@ -67,14 +67,6 @@ Promises go by their numbers in [the list](../promise-list.md), and paths leave 
 - **Fix:** treat a timeout on a serving partition as that batch's error, so that it is halved and a lone row is passed over. Remember the size that worked, and aim at batches of well under a second, since they hold their locks.
 - [Its case](../../tests/known-issues/cases/expiry/a-batch-that-takes-five-seconds-stops-expiry-for-good.py).
 
-## drivers-11: a `LATIN1` session hears and stores other text, with no error
-- **Class:** wrong answer, in two corners. **Promise:** 91, 104, 85.
-- **It takes** a client encoding other than `UTF8`. Either a notification has a letter that the encoding lacks, or a pipeline changes the encoding by `set_config` and then binds text.
-- **Seen:** the listener heard `?ask` for `Łask`, where PostgreSQL closes it with `22P05`. The pipeline's parameter was read as UTF-8, and stored `é` for `Ã©`. Both showed in 3 of 3 runs. With `SET` the pipeline is right.
-- **Cause** (read): `must_run_batch_to_read` in `postgres/src/command/bind.rs` waits only for types that depend on settings, and `Connection::next` transcodes a message by the encoding before the waiting batch. The first comes from `Output::notification`, which replaces what it cannot encode.
-- **Fix:** close such a listener with `22P05`. End a batch after a `set_config` that may name `client_encoding`, before the next message that is not ASCII is read.
-- [Its case](../../tests/known-issues/cases/clients/latin1-clients-get-and-store-other-text.py).
-
 ## drivers-12: with the manual's shares, a `TRUNCATE` wipes the other share's later rows from the archive
 - **Class:** lost data in the subscriber, by the manual's recipe. PostgreSQL's row filters would do the same. **Promise:** 100, "in an order that can be applied"; change-feed.md, "Several consumers for one table" and "One row's changes stay in order".
 - **It takes** two shares that go into one table, a `TRUNCATE`, later inserts, and one subscription that is behind the other.

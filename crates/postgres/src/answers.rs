@@ -306,7 +306,8 @@ impl<'s, 'a> Answers<'s, 'a> {
         // The rest stay shared with other listeners until the client has taken these.
         while self.session.takes_notifications()
             && self.link.output.bytes().len() < 4 * OUTPUT_HELD_MAX
-            && let Some(notification) = self.session.backend.next_notification()
+            && let Some(notification) =
+                self.session.backend.next_notification(self.link.output.encoding)
         {
             self.link.output.notification(&notification);
         }

@@ -134,6 +134,13 @@ impl Batch {
                 && self.foresee_timeout(session).is_none()
     }
 
+    /// Whether it must run before the client's next message can be read. Ask after each statement.
+    pub fn may_set_encoding(&mut self, session: &Session) -> bool {
+        let waiting = self.settings_use(session);
+        let is_named = |script: &Script| script.last_mentions("client_encoding");
+        waiting.sets_encoding || waiting.may_change && self.script.as_ref().is_some_and(is_named)
+    }
+
     /// Gives the batch the timeout that it sets, if all it does so far is call `set_config`.
     fn foresee_timeout(&mut self, session: &Session) -> Option<()> {
         let script = self.script.as_ref().filter(|it| it.len() <= SETTERS_MAX)?;

@@ -161,6 +161,9 @@ impl<'a> Connection<'a> {
                 Some(b'E' | b'Q') if link.flush_wanted => return Ok(Next::Flush),
                 // If a waiting Execute fails, these are skipped like the rest, and must not end the skipping.
                 Some(b'Q' | b'F') if !batch.is_empty() => return Ok(Next::RunBatch),
+                Some(b'P' | b'B') if !batch.is_empty() && batch.may_set_encoding(session) => {
+                    return Ok(Next::RunBatch);
+                }
                 _ => {}
             }
             let Some(mut frame) = link.socket.take_frame()? else {

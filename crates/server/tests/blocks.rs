@@ -243,3 +243,28 @@ fn an_idle_block_keeps_the_table_that_it_has_locked() {
     let write = "SET lock_timeout = 800; INSERT INTO t VALUES (3, 0)";
     assert_loses(&mut gate, write, SqlState::LOCK_NOT_AVAILABLE);
 }
+
+#[test]
+fn a_block_that_has_found_no_such_role_does_not_come_after_its_maker() {
+    let cluster = Cluster::start(3);
+    let (mut block, mut admin) = (cluster.connect(0), cluster.connect(1));
+    let ask = crate::harness::ask;
+    ask(&mut admin, "CREATE TABLE turns (n int); INSERT INTO turns VALUES (0)");
+    let caught = |sql| format!("DO $$BEGIN {sql}; EXCEPTION WHEN OTHERS THEN END$$");
+    for look in [
+        caught("SET LOCAL ROLE \"Tenant\""),
+        caught("PERFORM set_config('session_authorization', 'Tenant', true)"),
+        "SET ROLE \"Tenant\"".into(),
+    ] {
+        for (made, is_refused) in [("other", false), ("\"Tenant\"", true)] {
+            ask(&mut block, "BEGIN; SAVEPOINT before");
+            ask(&mut block, &look);
+            ask(&mut block, "ROLLBACK TO before");
+            admin.batch_execute(&format!("CREATE ROLE {made}; UPDATE turns SET n = 1")).unwrap();
+            let end = ask(&mut block, "UPDATE turns SET n = 2; COMMIT");
+            assert_eq!(end == "40001", is_refused, "{look}, then {made}: {end}");
+            ask(&mut block, "ROLLBACK");
+            admin.batch_execute(&format!("DROP ROLE {made}")).unwrap();
+        }
+    }
+}

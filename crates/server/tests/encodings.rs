@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 
 use crate::harness::Cluster;
 use crate::sessions::ask;
+use crate::wire::{Wire, encode};
 
 fn psql(cluster: &Cluster, encoding: &str, script: &[u8]) -> (Vec<u8>, String) {
     let mut psql = Command::new("psql");
@@ -130,4 +131,45 @@ fn an_upsert_finds_its_index_by_a_date_in_either_order() {
     }
     let late = "CREATE FUNCTION late() RETURNS date LANGUAGE sql AS $$SELECT date '31/12/2020'$$";
     assert_eq!(ask(client, &format!("{late}; SELECT late()")), "2020-12-31");
+}
+
+#[test]
+fn a_listener_is_closed_for_a_notification_that_its_encoding_cannot_spell() {
+    let cluster = Cluster::start(1);
+    let mut listener = Wire::log_in(cluster.sql_port(0));
+    listener.send(&encode("Query SET client_encoding = 'LATIN1'; LISTEN cities"));
+    listener.receive_until_ready();
+    let notify = "NOTIFY cities, 'Nîmes'; NOTIFY cities, 'Łask'; NOTIFY cities, 'Lyon'";
+    cluster.connect(0).batch_execute(notify).unwrap();
+    assert_eq!(listener.receive().unwrap(), "Message A");
+    assert_eq!(listener.receive().unwrap(), "FATAL 22P05");
+}
+
+#[test]
+fn a_pipeline_is_read_in_the_encoding_that_its_statements_set() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let setup = "CREATE TABLE names (name text); CREATE FUNCTION go_west() RETURNS void
+        LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('client_encoding', 'LATIN1', false); END$$";
+    client.batch_execute(setup).unwrap();
+    for (setter, values) in [
+        ("SELECT set_config('client_encoding', 'LATIN1', false)", ""),
+        ("SELECT set_config($1, $2, false)", " client_encoding LATIN1"),
+        ("SELECT go_west()", ""),
+        ("DO $$BEGIN SET client_encoding = 'LATIN1'; END$$", ""),
+    ] {
+        for (value, parameter) in [("'é'", ""), ("$1", " é")] {
+            let mut wire = Wire::log_in(cluster.sql_port(0));
+            let insert = format!("INSERT INTO names VALUES ({value})");
+            for (sql, values) in [(setter, values), (&insert, parameter)] {
+                let messages =
+                    [&format!("Parse _ : {sql}"), &format!("Bind _ _{values}"), "Execute _"];
+                wire.send(&messages.map(encode).concat());
+            }
+            wire.send(&encode("Sync"));
+            wire.receive_until_ready();
+            let stored = crate::harness::ask(&mut client, "DELETE FROM names RETURNING name");
+            assert_eq!(stored, "Ã©", "{setter}; {insert}");
+        }
+    }
 }

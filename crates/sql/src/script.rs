@@ -48,6 +48,8 @@ pub struct SettingsUse {
     pub may_change: bool,
     /// Whether the text of their rows depends on a setting.
     pub shows: bool,
+    /// Whether they are seen to set `client_encoding`.
+    pub sets_encoding: bool,
 }
 
 impl SettingsUse {
@@ -56,6 +58,7 @@ impl SettingsUse {
             changes: self.changes || other.changes,
             may_change: self.may_change || other.may_change,
             shows: self.shows || other.shows,
+            sets_encoding: self.sets_encoding || other.sets_encoding,
         }
     }
 }

@@ -141,15 +141,18 @@ impl Schema {
     }
 
     /// Release 0.6 could leave an object to a role that had been dropped. This adds a role with no rights
-    /// for each such, so that a backup can name it.
-    pub fn add_stand_ins_for_roles(&mut self) {
+    /// for each such, so that a backup can name it. Returns their names.
+    pub fn add_stand_ins_for_roles(&mut self) -> BTreeSet<String> {
         let Access { owners, default_grants, roles, .. } = &mut self.access;
         let named = self.security.policies.values().flat_map(|it| &it.roles);
         let all = owners.values().chain(default_grants.iter().map(|it| &it.creator)).chain(named);
         let known = BTreeSet::from_iter(roles.values().map(|it| it.id));
-        for &id in all.filter(|id| !known.contains(id)) {
-            roles.entry(format!("dropped_role_{}", id.0)).or_insert_with(|| Role::new(id));
-        }
+        let stand_in = |&id: &Oid| {
+            let name = format!("dropped_role_{}", id.0);
+            roles.entry(name.clone()).or_insert_with(|| Role::new(id));
+            name
+        };
+        all.filter(|id| !known.contains(id)).map(stand_in).collect()
     }
 
     /// An index is its table's owner's.

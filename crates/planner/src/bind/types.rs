@@ -13,6 +13,9 @@ use crate::error;
 use crate::parse::tree;
 use crate::plan::{DomainConstraint, Evaluator, Expr, Op, Slot};
 
+/// Picks among the constraints of domains, by the domain and the name of a check, or `None` for `NOT NULL`.
+type IsWanted<'a> = &'a dyn Fn(Oid, Option<&str>) -> bool;
+
 /// Where a domain's check finds `VALUE`, until that is made its row's one column.
 const DOMAIN_VALUE: Slot = Slot(usize::MAX);
 
@@ -97,6 +100,17 @@ impl Binder<'_> {
 
     /// Checks the domains among the fields of a row, or of an array's rows, that was read whole.
     pub fn constrain_fields(&mut self, value: Expr, ty: Type) -> Result<Expr> {
+        self.constrain_fields_by(value, ty, &|_, _| true)
+    }
+
+    /// Checks a stored value and its fields against some constraints of their domains. Whatever those
+    /// constraints convert to a domain is checked in full.
+    pub fn constrain_again(&mut self, value: Expr, ty: Type, is_wanted: IsWanted) -> Result<Expr> {
+        let value = self.constrain_fields_by(value, ty, is_wanted)?;
+        self.constrain_by(value, ty, is_wanted)
+    }
+
+    fn constrain_fields_by(&mut self, value: Expr, ty: Type, is_wanted: IsWanted) -> Result<Expr> {
         let Some(Ok(fields)) = ty.user_oid().map(|id| self.database.schema.fields_of(Oid(id)))
         else {
             return Ok(value);
@@ -106,8 +120,10 @@ impl Binder<'_> {
             (Expr::Apply(Op::Fields(fields.clone()), vec![row.clone()]), vec![]);
         for (field, number) in fields.iter().zip(1_i64..) {
             let plain = Expr::Apply(Op::Element, vec![opened.clone(), Expr::constant(number)]);
-            let checked = self.nested(|binder| binder.constrain_fields(plain.clone(), field.ty))?;
-            checks.extend(Some(self.constrain(checked, field.ty)?).filter(|it| *it != plain));
+            let checked =
+                self.nested(|it| it.constrain_fields_by(plain.clone(), field.ty, is_wanted))?;
+            let checked = self.constrain_by(checked, field.ty, is_wanted)?;
+            checks.extend(Some(checked).filter(|it| *it != plain));
         }
         if checks.is_empty() {
             return Ok(value);
@@ -124,16 +140,20 @@ impl Binder<'_> {
     }
 
     /// Checks a value against the constraints of `ty`, from those of the lowest domain up.
-    pub fn constrain(&mut self, mut value: Expr, ty: Type) -> Result<Expr> {
+    pub fn constrain(&mut self, value: Expr, ty: Type) -> Result<Expr> {
+        self.constrain_by(value, ty, &|_, _| true)
+    }
+
+    fn constrain_by(&mut self, mut value: Expr, ty: Type, is_wanted: IsWanted) -> Result<Expr> {
         if let Some(element) = ty.element_with_domain() {
-            let checked = self.constrain(Expr::Column(1), element)?;
+            let checked = self.constrain_by(Expr::Column(1), element, is_wanted)?;
             return Ok(passing_each(value, checked));
         }
         let schema = &self.database.schema;
         let name = schema.type_name(ty);
         self.use_type(ty);
-        let domains: Vec<_> = schema.domains_of(ty).map(|(_, domain)| domain).collect();
-        self.check_depth(domains.iter().map(|domain| domain.checks.len()).sum())?;
+        let domains: Vec<_> = schema.domains_of(ty).collect();
+        self.check_depth(domains.iter().map(|(_, domain)| domain.checks.len()).sum())?;
         let mut require = |condition, violation| {
             let constraint = Box::new(DomainConstraint { condition, violation });
             value = Expr::apply(
@@ -141,14 +161,17 @@ impl Binder<'_> {
                 vec![std::mem::replace(&mut value, Expr::NULL)],
             );
         };
-        if domains.iter().any(|domain| domain.not_null) {
+        if domains.iter().any(|&(id, domain)| domain.not_null && is_wanted(id, None)) {
             let is_known = Expr::Apply(Op::IsNull, vec![Expr::Column(0)]).negated();
             require(
                 is_known,
                 error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"),
             );
         }
-        for check in domains.iter().rev().flat_map(|domain| &domain.checks) {
+        let checks = domains.iter().rev().flat_map(|&(id, domain)| {
+            domain.checks.iter().filter(move |it| is_wanted(id, Some(&it.name)))
+        });
+        for check in checks {
             let violation = error!(
                 CHECK_VIOLATION,
                 "value for domain {name} violates check constraint \"{}\"", check.name

@@ -3,7 +3,9 @@
 use std::vec;
 
 use shardline_sql::{Assignment, Control, Modes, Query, Sequences, Statement, boolean};
-use shardline_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
+use shardline_value::{
+    Cast, Coercion, Result, SqlError, SqlState, Type, Value, quote_identifier, quote_literal,
+};
 
 use super::cursors::finish_held_cursors;
 use super::prepare::{analyze, prepare};
@@ -70,7 +72,14 @@ pub async fn control_command(
                 let message = "SET LOCAL can only be used in transaction blocks";
                 pipeline.answers().warn(SqlState::NO_ACTIVE_SQL_TRANSACTION, message);
             }
-            set(pipeline, name, value.as_deref(), *local).await.map(|()| "SET")?
+            let outcome = set(pipeline, name, value.as_deref(), *local).await;
+            if let (Err(error), Some(value)) = (&outcome, value)
+                && Assignment::depends_on_roles(name)
+                && error.code == SqlState::INVALID_PARAMETER_VALUE
+            {
+                Box::pin(note_missing_role(pipeline, value)).await?;
+            }
+            outcome.map(|()| "SET")?
         }
         Control::Reset(Some(name)) => set(pipeline, name, None, false).await.map(|()| "RESET")?,
         Control::Reset(None) => pipeline
@@ -175,6 +184,18 @@ async fn run_and(pipeline: &mut Pipeline<'_>, then: Then) -> Handled {
         pipeline.session.committed();
     }
     Ok(())
+}
+
+/// A block that can go on from a savepoint has read that there is no such role.
+async fn note_missing_role(pipeline: &mut Pipeline<'_>, role: &str) -> Handled {
+    let lookup =
+        format!("SELECT pg_catalog.to_regrole({})", quote_literal(&quote_identifier(role)));
+    match &pipeline.session.frontend.engine.parse(&lookup)?[..] {
+        [Statement::Query(query)] if pipeline.session.transaction.has_savepoints() => {
+            evaluate(pipeline, query).await.map(drop)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A value of none stands for DEFAULT.

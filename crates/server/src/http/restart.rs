@@ -119,7 +119,7 @@ async fn obey(
 /// The path that this process was started by. Its file may have been replaced or moved since, and
 /// its links may lead elsewhere.
 fn program_path() -> std::io::Result<PathBuf> {
-    let given = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let given = restoring::STARTED_AS.clone();
     if given.components().count() > 1 {
         return Ok(given);
     }

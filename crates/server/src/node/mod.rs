@@ -36,6 +36,7 @@ use process::{Setup, disk};
 
 pub fn run(args: Args) -> ExitCode {
     huge_pages::start_small();
+    std::sync::LazyLock::force(&restoring::STARTED_AS);
     // Its files hold rows and verifiers, and its directory or its archive's may be open to all users.
     umask(umask(Mode::RWXO) | Mode::RWXO);
     crate::ports::reserve_descriptors(args.max_connections);

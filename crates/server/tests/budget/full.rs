@@ -213,7 +213,8 @@ fn wrong_passwords_count_while_the_system_partition_takes_no_writes() {
         copies.iter().any(|copy| copy["partition"] == 0 && copy["state"] == state)
     };
     let [primary, backup] = ["primary", "backup"].map(|state| {
-        let node = status["answers"].as_array().unwrap().iter().find(|it| is_in_state(it, state)).unwrap();
+        let node =
+            status["answers"].as_array().unwrap().iter().find(|it| is_in_state(it, state)).unwrap();
         node["profile"]["name"].as_str().unwrap().trim_start_matches("node-").parse().unwrap()
     });
     let log_in = |password| {

@@ -252,6 +252,35 @@ fn a_node_restarts_by_the_path_that_started_it_though_its_file_has_moved() {
     assert!(std::fs::read_to_string(trace).unwrap().ends_with("node\n"));
 }
 
+#[test]
+fn a_node_that_was_started_by_a_relative_path_restarts_from_the_folder_that_has_replaced_its_own() {
+    let (cluster, home) = (start(3, &[]), tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")));
+    let folder = home.as_ref().unwrap().path().join("current");
+    let install = || {
+        std::fs::create_dir(&folder).unwrap();
+        std::fs::hard_link(PROGRAM, folder.join("shardline")).unwrap();
+    };
+    let pid = std::fs::read_to_string(cluster.node_dir(1).join("pid")).unwrap();
+    let words = std::fs::read_to_string(format!("/proc/{}/cmdline", pid.trim())).unwrap();
+    cluster.kill(1);
+    install();
+    let mut node = Command::new("sh");
+    node.args(["-c", "exec ./shardline \"$@\"", "sh"]).args(words.split_terminator('\0').skip(1));
+    let node = node.current_dir(&folder).stderr(std::process::Stdio::null()).spawn().unwrap();
+    let node = scopeguard::guard(node, |mut it| _ = it.kill().and_then(|()| it.wait()));
+    eventually("it answers", || get(&cluster, 1, "/readyz").is_ok());
+    for old in ["older", "old"] {
+        cluster.wait();
+        std::fs::rename(&folder, folder.with_file_name(old)).unwrap();
+        install();
+        let address = format!("127.0.0.1:{}", cluster.http_port(0));
+        let restart = ["cluster", "restart", "--address", &address, "--notice", "0", "--node", "1"];
+        succeed(shardline().args(restart));
+        let running = std::fs::read_link(format!("/proc/{}/exe", node.id())).unwrap();
+        assert!(running.ends_with("current/shardline"), "{running:?}");
+    }
+}
+
 /// The command is killed as soon as the node has a grace that outlasts its lease.
 #[test]
 fn a_node_that_has_been_given_its_full_grace_restarts_without_the_command() {

@@ -135,18 +135,12 @@ impl Editor<'_> {
         }
         // Only this constraint is tested. Old rows may fail one that is `NOT VALID`, or hold an outer join's NULL.
         let is_new = |own: &str| own == name || old.checks.iter().all(|it| it.name != own);
-        let mut required = self.schema.clone();
-        for (&other, ty) in required.types.iter_mut() {
-            if let TypeBody::Domain(domain) = &mut ty.body {
-                domain.not_null &= other == id && !old.not_null;
-                domain.checks.retain(|check| other == id && is_new(&check.name));
-            }
-        }
-        let database = Database::draft(&required);
+        let is_wanted =
+            |domain, check: Option<&str>| domain == id && check.map_or(!old.not_null, is_new);
+        let database = Database::draft(&self.schema);
         for (table, column, ty) in self.columns_made_of(id) {
             let mut binder = Binder::new(&database, Vec::new());
-            let checked = binder.constrain_fields(Expr::Column(column), ty)?;
-            let checked = binder.constrain(checked, ty)?;
+            let checked = binder.constrain_again(Expr::Column(column), ty, &is_wanted)?;
             let table = database.schema.table(table)?;
             self.row_locks.set(Some(self.row_locks_of([table].into_iter())));
             // It raises an error or is false, so no row need be brought here.

@@ -163,6 +163,8 @@ impl SqlEngine {
             changes: planned.footprint.changes_settings,
             may_change: planned.footprint.changes_settings || planned.footprint.may_change_settings,
             shows: columns.any(|column| column.ty.depends_on_settings()),
+            sets_encoding: (planned.footprint.settings_changed.iter().flatten())
+                .any(|name| name.eq_ignore_ascii_case("client_encoding")),
         }
     }
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use shardline_fiber::shard_share;
-use shardline_value::Result;
+use shardline_value::{Encoding, Result, SqlError};
 
 use super::backend::{Effect, Transaction, now};
 use super::lease::{Lease, lease_lost};
@@ -326,26 +326,36 @@ impl Backend {
         !self.inbox.borrow().unread.is_empty()
     }
 
-    pub fn next_notification(&self) -> Option<Rc<Unread>> {
+    /// One that the client's encoding cannot spell ends the session, since it may be neither changed nor skipped.
+    pub fn next_notification(&self, encoding: Encoding) -> Option<Rc<Unread>> {
         let inbox = &mut *self.inbox.borrow_mut();
         loop {
             let next = inbox.unread.pop_front()?;
             inbox.unread_bytes -= next.bytes();
-            if inbox.channels.contains(&next.channel) {
-                return Some(next);
+            if !inbox.channels.contains(&next.channel) {
+                continue;
             }
+            let Err(error) = encoding.encode(&next.channel).and(encoding.encode(&next.payload))
+            else {
+                return Some(next);
+            };
+            self.evict(inbox, error);
         }
+    }
+
+    fn evict(&self, inbox: &mut Inbox, why: SqlError) {
+        (inbox.unread, inbox.unread_bytes) = Default::default();
+        // Nothing more is sent, or its client would see a gap.
+        inbox.is_overrun = true;
+        self.terminate(why);
     }
 }
 
 impl Sessions {
     pub(super) fn deliver(&self, notification: Notification) {
         let evict = |backend: &Backend, inbox: &mut Inbox| {
-            (inbox.unread, inbox.unread_bytes) = Default::default();
-            // Nothing more is sent, or its client would see a gap.
-            inbox.is_overrun = true;
             let message = "terminating connection because it has too many unread notifications";
-            backend.terminate(error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+            backend.evict(inbox, error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
         };
         UNREAD_BYTES.with(|it| it.change(0, notification.bytes()));
         let (channels, notification) =

@@ -4,6 +4,7 @@
 //! goes on serving while its cluster grows, and so often has no such flag.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -41,7 +42,11 @@ pub fn recall(data: &Path) -> Option<(ClusterId, Member)> {
 fn record(data: &Path, peer: &(ClusterId, Member)) -> Result<()> {
     let file = file(data)?;
     fs::create_dir_all(file.with_file_name(""))?;
-    write_durably(&file, &serde_json::to_vec(peer)?)
+    write_durably(&file, &serde_json::to_vec(peer)?)?;
+    if fs::metadata(&file)?.dev() == fs::metadata(data)?.dev() {
+        warn!(file = %file.display(), "the record that the cluster has grown is on the data's file system, so one snapshot could undo both; give this node --join at its next start");
+    }
+    Ok(())
 }
 
 pub async fn watch(server: Rc<Server>, data: PathBuf) {
@@ -61,5 +66,22 @@ pub async fn watch(server: Rc<Server>, data: PathBuf) {
         }
         was_alone = cluster.is_some() && !is_spread;
         sleep(if is_spread { SELDOM } else { HEARTBEAT }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// Their user's home is the data's volume.
+    #[test]
+    fn the_package_and_the_image_keep_the_record_apart_from_the_data() {
+        let unit = include_str!("../../../../../packaging/shardline.service");
+        for recipe in [unit, include_str!("../../../../../packaging/image")] {
+            let (_, rest) = recipe.split_once("XDG_STATE_HOME=/var/lib/").unwrap();
+            let folder = rest.split_whitespace().next().unwrap();
+            assert!(!std::path::Path::new(folder).starts_with("shardline"));
+            let makes =
+                |it: &&str| it.starts_with("StateDirectory=") || it.starts_with("install -d");
+            assert!(recipe.lines().filter(makes).any(|it| it.contains(folder)));
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
@@ -258,6 +259,13 @@ impl FileStore for NextFiles {
     }
 }
 
+/// The absolute path or the bare name that this process was started by. It is worked out at the start,
+/// since the working directory may later be moved aside with the old program.
+pub static STARTED_AS: LazyLock<PathBuf> = LazyLock::new(|| {
+    let given = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    std::path::absolute(&given).ok().filter(|_| given.components().count() > 1).unwrap_or(given)
+});
+
 /// Runs the program again in this process, so that it needs no supervisor. To the log it is a crash.
 pub fn start_again() -> ! {
     // The file at its path may have been replaced or deleted.
@@ -266,9 +274,8 @@ pub fn start_again() -> ! {
 
 /// The same with another program, which gets this one's arguments.
 pub fn start_as(program: &std::path::Path) -> ! {
-    let mut arguments = std::env::args_os();
     let mut command = std::process::Command::new(program);
-    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    let error = command.arg0(&*STARTED_AS).args(std::env::args_os().skip(1)).exec();
     tracing::error!(%error, "the node could not restart itself; start it by hand");
     std::process::exit(1)
 }

@@ -174,7 +174,12 @@ impl Run {
         if error.message.starts_with("unrecognized configuration parameter") {
             return;
         }
-        if error.code.as_str().starts_with("42") || error.code == SqlState::INVALID_SCHEMA_NAME {
+        // A setting's value may be a name, as in `SET ROLE`.
+        let is_of_name = [SqlState::INVALID_SCHEMA_NAME, SqlState::INVALID_CATALOG_NAME]
+            .contains(&error.code)
+            || error.code == SqlState::INVALID_PARAMETER_VALUE
+                && error.message.ends_with("does not exist");
+        if error.code.as_str().starts_with("42") || is_of_name {
             self.rely_on_name_in(error, statement);
         } else if self.script.open_statement().is_some() && may_precede_locks(error) {
             self.rely_on([Definer::Refusal]);

@@ -44,11 +44,11 @@ pub fn rows(run: &Run, held: &[Oid]) -> Vec<Record> {
     // With no search path, every name is printed with its namespace.
     let mut schema = ddl::without_temporaries(run).with_path(SearchPath::of_backup());
     schema.is_restoring = run.is_restoring();
-    schema.add_stand_ins_for_roles();
+    let stand_ins = schema.add_stand_ins_for_roles();
     disable_misread_views(&run.database(), &mut schema);
     let (validations, schema) = (put_off_constraints(&mut schema), &schema);
     let row = |step: &str, sql: String| record! { step: step, sql: sql };
-    let (statements, order) = before(schema);
+    let (statements, order) = before(schema, &stand_ins);
     let mut rows: Vec<_> = statements.into_iter().map(|sql| row("before", sql)).collect();
     let loans = rights_for_loading(schema);
     rows.extend(
@@ -319,13 +319,17 @@ pub async fn sequence_position(run: &Run, sequence: &Sequence) -> Flow<String> {
 }
 
 /// With the objects in the order in which they are made.
-fn before(schema: &Schema) -> (Vec<String>, Vec<Oid>) {
+fn before(schema: &Schema, stand_ins: &BTreeSet<String>) -> (Vec<String>, Vec<Oid>) {
     // A body is bound by the search path of whoever calls it.
     let settings = ["SET LOCAL search_path = ''", "SET LOCAL check_function_bodies = off"];
     let mut sql = Vec::from(settings.map(String::from));
     if schema.database == DATABASE_ID {
         roles(schema, &mut sql);
         databases(schema, &mut sql);
+    } else {
+        // The first database knows nothing of this one's policies, and may not be in the backup.
+        let create = |role| attempt(&format!("CREATE ROLE {role}"), "duplicate_object");
+        sql.extend(stand_ins.iter().map(create));
     }
     if schema.find_namespace("public").is_none() {
         sql.push("DROP SCHEMA public".into());
@@ -717,4 +721,21 @@ fn routine(schema: &Schema, routine: &Routine) -> String {
     }
     let language = if routine.language == Language::Sql { "sql" } else { "plpgsql" };
     format!("{sql} LANGUAGE {language} AS {}", literal(&routine.body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_database_makes_the_stand_ins_that_it_names() {
+        for database in [DATABASE_ID, Oid(20_002)] {
+            let mut schema = Schema::default();
+            schema.database = database;
+            schema.access.owners.insert(Oid(20_000), Oid(20_001));
+            let stand_ins = schema.add_stand_ins_for_roles();
+            let (sql, _) = before(&schema, &stand_ins);
+            assert!(sql.iter().any(|it| it.contains("CREATE ROLE dropped_role_20001")), "{sql:?}");
+        }
+    }
 }

@@ -62,8 +62,7 @@ impl Chooser<'_> {
         let is_away = old.replicas().any(|node| !self.takers.contains(&node));
         let is_better = match is_away {
             true => self.is_slow(self.at) && self.is_quieter(best, self.at),
-            // The oracle's own work may cost a machine its place among the quiet, as it would the next.
-            false => is_rested && self.is_slow(old) && self.is_quieter(best, old),
+            false => is_rested && self.is_quieter(best, old),
         };
         let must_go = is_lost || self.exposure(best) < self.exposure(old);
         Some(if must_go || is_better { best } else { old })

@@ -2,7 +2,7 @@
 //! look healthy only because it is idle. It must first stay healthy for a hold-down period, which
 //! doubles with each relapse.
 //!
-//! A node that its hypervisor robs is held down too, and so loses its roles by planned moves if that lasts.
+//! A node that its hypervisor has robbed for minutes is held down too, and so loses its roles by planned moves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -62,7 +62,9 @@ impl Reports {
         let may_say_robbed = cx.version() >= ClusterVersion::RELEASE_0_6;
         match health {
             Health::Marginal if is_forgotten => Health::Degraded,
-            Health::Marginal if cx.monitor.is_robbed && may_say_robbed => Health::Robbed,
+            Health::Marginal if cx.monitor.is_long_robbed(cx.now) && may_say_robbed => {
+                Health::Robbed
+            }
             health => health,
         }
     }

@@ -35,6 +35,8 @@ const LASTING: Duration = FAILOVER.saturating_mul(2);
 /// It is robbed from when its hypervisor takes the first share of its machine's time, until that is below the second.
 const HIGH_STEAL: f32 = 0.45;
 const NORMAL_STEAL: f32 = 0.3;
+/// A spell of steal is usually over in a minute or two, which is sooner than a node's rows could be moved.
+const LONG_ROBBED: Duration = Duration::from_secs(300);
 /// It is healthy when all three are below their limits by this factor.
 const HYSTERESIS: u32 = 3;
 /// Latency up to this multiple of its own timers' lateness is attributed to load.
@@ -71,7 +73,7 @@ pub(crate) enum Health {
     Healthy,
     Marginal,
     Degraded,
-    /// Only in reports, in place of `Marginal`: see [`HealthMonitor::is_robbed`]. Since cluster version 6.
+    /// Only in reports, in place of `Marginal`: see [`HealthMonitor::is_long_robbed`]. Since cluster version 6.
     Robbed,
 }
 
@@ -100,10 +102,10 @@ pub(crate) struct HealthMonitor {
     /// The share of the time for which it is kept waiting for a CPU, and its moving average per second.
     pub cpu_steal: f32,
     stolen: Average,
-    /// Whether its hypervisor takes much of its machine's time. By itself that delays each packet by
+    /// Since when its hypervisor has taken much of its machine's time. By itself that delays each packet by
     /// milliseconds, which is not worth a failover: open transactions would be lost, and one replica would be
-    /// incomplete until its rows were copied. So it only makes the node marginal, and the driver may move its roles.
-    pub is_robbed: bool,
+    /// incomplete until its rows were copied. So it only makes the node marginal.
+    robbed_since: Option<Time>,
     /// Whether it must refuse some work that other nodes could do, however quick it is.
     pub is_unfit: bool,
     starving_since: Option<Time>,
@@ -219,8 +221,14 @@ impl HealthMonitor {
     /// Takes the share of its machine's time that the hypervisor has lately taken. A node that has lost its
     /// roles is robbed of less for being idle, and would only lose them again.
     pub fn on_hypervisor_steal(&mut self, share: f32, now: Time) {
-        let is_suspect = self.is_robbed || self.was_recently_degraded(now);
-        self.is_robbed = share > if is_suspect { NORMAL_STEAL } else { HIGH_STEAL };
+        let is_suspect = self.robbed_since.is_some() || self.was_recently_degraded(now);
+        let is_robbed = share > if is_suspect { NORMAL_STEAL } else { HIGH_STEAL };
+        self.robbed_since = self.robbed_since.or(Some(now)).filter(|_| is_robbed);
+    }
+
+    /// If so, the placement driver may move its roles.
+    pub fn is_long_robbed(&self, now: Time) -> bool {
+        self.robbed_since.is_some_and(|since| now - since >= LONG_ROBBED)
     }
 
     /// Whether it is healthy by a recent fsync: an idle node may share a slow disk without knowing.
@@ -508,7 +516,7 @@ impl HealthMonitor {
     ) {
         self.lateness.add(late.min(REFRESH), now);
         self.gaps.add(self.gap, now);
-        let robbed = if self.is_robbed { SLOW_STEAL / 2 } else { Duration::ZERO };
+        let robbed = if self.robbed_since.is_some() { SLOW_STEAL / 2 } else { Duration::ZERO };
         self.stolen.add(Duration::from_secs_f32(self.cpu_steal).max(robbed), now);
         if self.stolen.value >= SLOW_STEAL / HYSTERESIS {
             self.starved_at = Some(now);

@@ -480,8 +480,23 @@ fn one_robbed_machine_in_ten_loses_its_replicas_by_planned_moves_if_that_lasts()
         };
         robbed.iter().filter(is_empty).count()
     };
-    assert_eq!(emptied_after(10), 0);
+    assert_eq!(emptied_after(310), 0);
     assert_eq!(emptied_after(20), 2);
+}
+
+#[test]
+fn steal_that_wanders_from_machine_to_machine_moves_no_rows() {
+    let mut cluster = Cluster::of(&[ClusterVersion::LATEST.0; 20]);
+    let epochs = cluster.count("epoch_started");
+    let placements = cluster.processes[0].node.placements();
+    for robbed in [1, 2, 1, 2, 1].map(|it| placements[it].primary) {
+        for process in &mut cluster.processes {
+            let share = if process.node.me().node == robbed { 0.6 } else { 0.1 };
+            process.node.set_hypervisor_steal(share);
+        }
+        cluster.run(Duration::from_secs(80));
+    }
+    assert!(epochs > 0 && cluster.count("epoch_started") == epochs);
 }
 
 /// Every path takes 0.3 s longer in short spells, whatever is sent. At the allowed rate the rows take about 20 s.

@@ -20,8 +20,8 @@ Only the first was ever built, for [ledgers that search](bugs/an-addition-lets-a
 - **One order.** A block takes its turns a partition at a time, by number and then by key. [Amendments](amendments.md) took theirs all at once, and deadlocked. A whole transaction does take them at once, with its deferred jobs, since it can be run again unseen.
   **A wrong guess:** that this order was enough. A block that draws between two additions has its turns in the order of those. Beside blocks that drew last, 2 of 919 got `40P01`, though all added in one order.
   So a block that is in a deadlock gives back the turns that it has just taken, and waits without them.
-- **Groups.** A turn that is held through two-phase commit allows one commit in two round trips. So a whole transaction that waits for a turn counts as a conflict on its row. The row turns hot, and the payments commit in groups, which hold it alone.
-  An addition does not keep a row hot, so one that is followed by a draw now counts as a write.
+- **Groups.** A turn that is held through two-phase commit allows one commit in two round trips. So a whole transaction that waits for a turn counts as a conflict. At first that made its row hot, and the payments committed in groups that held the row alone.
+  Now [the turn itself is hot](hot-turns.md).
 - **A member's other accounts.** Its first run takes their turns before it leaves the draw to the group. If the real run draws under an escrow lock that has no turn, it is given back.
 - **Blocks that go on to read the account** would wait for the other holders, who wait for the turn. The first such block makes additions to that row exclusive, for as long as more follow.
 - `txid_current()` and cached sequences take no turn. PostgreSQL does not order them by a row's lock either.
@@ -42,4 +42,7 @@ A block of that shape now holds the turn from its draw to its commit, so blocks 
 ## What is left
 
 A block that locks some row between its addition and its draw can deadlock with one that locks the same row after its draw. In PostgreSQL the account's lock keeps the two apart.
-If the victim was waiting for the turn, additions to that row are exclusive for the next 10 s.
+If the victim was a block that was waiting for the turn, additions to that row are exclusive for the next 10 s.
+
+Blocks that post to two accounts in opposite orders deadlock, as in PostgreSQL, and 0.6 committed them all. No scheme that keeps the order can: one draws 1 for the first account and 3 for the second, and the other draws 2 for the second and 4 for the first.
+The first account then needs one to commit first, and the second account the other. Only a commit of both at once would serve, and two clients do not ask for that.

@@ -3,20 +3,13 @@
 Found by testers of contended rows (contention), of restores and the schema (restores), of failures (failures), of tenants (tenants) and of limits (limits), at 94fbe536, 11d23d3b and bc2913bd.
 The causes were read, and no fix has been tried. Their other finds are fixed, and have pages of their own. Promises go by their numbers in [the list](../promise-list.md).
 
-## contention-1: one open block that has only added to a hot row stops every payment to it
-- **Class:** stall. **A regression** from a82298e2: 0.6 does not have it. **Promise:** hot-rows.md, "Those that only add still share the row with them" and "so the row stays fast". The promise about waits holds to the letter, since they need the locked row, and PostgreSQL waits too.
-- **It takes** plain use: 8 clients call a function that adds to one account and inserts with a serial id. One block runs `UPDATE … SET balance = balance + 1` on it, draws nothing, and stays open.
-- **Seen:** 2,400 to 4,200 payments in the 2 s before, and **none** for as long as the block is open. Plain autocommit additions stop too. 4 of 4 runs. 0.6, and the control without a serial id, lose nothing.
-- **Cause** (read): `take_turns_here` counts a wait for a turn as a conflict, so the row turns hot and its payments go to groups. A group needs the row alone, so it waits for the block's escrow lock, and all later additions queue behind the group. `keep_added_rows_hot` keeps it so.
-- **Fix:** a group whose members only add should hold the escrow lock and the turn, not the row. Short of that, a group that finds an interactive escrow holder gives its members back to take turns, and must not hold up other additions.
-- [Its case](../../tests/known-issues/cases/core/an-open-addition-stops-every-payment-to-its-row.py).
-
 ## contention-5: transfers in opposite directions deadlock at their turns
 - **Class:** deadlock. **A regression** from a82298e2: 0.6 commits them all. PostgreSQL would deadlock on the rows too, so no promise is broken, but hot-rows.md and the journal name only another case, and users of 0.6 had no reason to order their additions.
 - **It takes** plain use: blocks that post to one account (an addition and an entry with a serial id), and then to another, in either direction.
 - **Seen:** the two-block case gives `40P01` in 3 of 3 runs. 12 clients on 6 accounts: 183 deadlocks in 1,154 blocks, and 971 commits against 0.6's 4,280 with none. Blocks that draw only after both additions are free of it among themselves, but got 36 in 543 beside one-shot transfers that draw in between (28f5eec5 may mend that part).
 - **Cause:** each holds the first account's turn from an earlier draw, so 28f5eec5 cannot give it back (read, not run). The remedy for a deadlock at a turn then makes the rows' additions exclusive, which lets blocks that add in opposite orders deadlock on the rows themselves.
 - **Fix:** the order of ids makes the first part unavoidable. Say it in hot-rows.md and the upgrade notes: add to accounts in one order, or draw after the last addition. Consider not making additions exclusive when the cycle is of turns only.
+- **Since then:** the manual and the upgrade notes say so, and a one-shot victim no longer makes additions exclusive. The rest stays: see [the design](../turns-to-draw.md#what-is-left).
 - [Its case](../../tests/known-issues/cases/core/opposite-transfers-deadlock-at-their-turns.py).
 
 ## restores-2: `ALTER TYPE … ADD VALUE` aborts every open payment on a table with such a column (a regression)

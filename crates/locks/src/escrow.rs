@@ -9,7 +9,7 @@
 //! takes in each new claim and lets none go. It is therefore too wide, and whatever it admits is
 //! safe. Only when it refuses are the pending claims gone through, to draw it afresh.
 
-use super::{LockTable, Queue};
+use super::{Held, LockTable, Queue};
 use crate::Claim;
 use crate::ids::{AttemptId, Key};
 
@@ -42,6 +42,17 @@ impl LockTable {
             queue.holders.get_mut(attempt).expect("just seen").claims.truncate(before);
         }
         admitted
+    }
+
+    /// For an owner whose job is to be run again, and has written nothing so far.
+    pub fn forget_claims(&mut self, attempt: AttemptId) {
+        for held in self.owners.get(&attempt).into_iter().flat_map(|it| &it.held) {
+            if let Held::Key(spot) = *held
+                && let Some(holder) = self.keys[spot].queue.holders.get_mut(attempt)
+            {
+                holder.claims.clear();
+            }
+        }
     }
 
     /// Whether another has held an escrow lock on the key together with this owner.

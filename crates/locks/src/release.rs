@@ -88,6 +88,11 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// Whether an owner waits, and lets others pass.
+    pub fn yields(&self, attempt: AttemptId) -> bool {
+        self.wanted(attempt).is_some_and(|(_, request)| request.yields)
+    }
+
     /// Lets others pass a waiter, or stops them again.
     pub fn set_yielding(&mut self, attempt: AttemptId, yields: bool) -> Vec<AttemptId> {
         let wanted = self.owners.get_mut(&attempt).and_then(|it| it.wanted.as_deref_mut());

@@ -6,7 +6,7 @@ use std::num::NonZero;
 use shardline_simulator::{
     ARCHIVED_SEEDS, COLD_SEEDS, Campaign, FIRST_CATALOG_SEED, FIRST_CROWDED_SEED, FIRST_CUT_SEED,
     FIRST_FEED_SEED, FIRST_GROUP_SEED, FIRST_HOT_SEED, FIRST_LAST_AGENT_SEED, FIRST_RACE_SEED,
-    FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_STAMP_SEED, FIRST_THIRD_AWAY_SEED,
+    FIRST_SHARE_SEED, FIRST_SPLIT_SEED, FIRST_STAMP_SEED, FIRST_THIRD_AWAY_SEED, FIRST_TURN_SEED,
     FIRST_TWO_DISKS_SEED, FIRST_ZONE_SEED, PIPELINED_SEEDS, RAISED_SEEDS, SHARDED_SEEDS,
     crowd_at_a_stranded_primary, report_orphaned, reports_during_moves, scale,
     slow_machine_among_starved,
@@ -131,6 +131,11 @@ fn last_agent_commit_survives_a_fault_at_every_step() {
 fn a_group_survives_a_fault_at_every_step() {
     let paths = ["step interrupted", "group_cut_short", "late_key_refused", "postponed_at_hot_row"];
     run_theme(FIRST_GROUP_SEED, 100, &paths);
+}
+
+#[test]
+fn so_does_one_whose_members_only_add() {
+    run_theme(FIRST_TURN_SEED, 100, &["step interrupted", "added_in_group", "loan_shared"]);
 }
 
 #[test]

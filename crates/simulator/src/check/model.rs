@@ -173,6 +173,7 @@ impl Run<'_> {
             | Step::CheckDefinition(_)
             | Step::KeepDefinition { .. }
             | Step::Post { .. }
+            | Step::DrawInTurn { .. }
             | Step::LockLedger
             | Step::Enter(_)
             | Step::Publish(..)

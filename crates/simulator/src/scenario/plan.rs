@@ -20,7 +20,9 @@ pub const FIRST_CROWDED_SEED: u64 = 2_000_000_000;
 pub const FIRST_LAST_AGENT_SEED: u64 = 3_000_000_000;
 /// Those of groups at a last agent. Some have a feed, and some split their partitions instead.
 pub const FIRST_GROUP_SEED: u64 = 3_500_000_000;
-/// The same, with blocks that add to a hot row and stamp it, and no feed.
+/// The same, but the ledgers only add to their hot accounts before they draw.
+pub const FIRST_TURN_SEED: u64 = 3_600_000_000;
+/// As those of groups, with blocks that add to a hot row and stamp it, and no feed.
 pub const FIRST_STAMP_SEED: u64 = 3_750_000_000;
 pub const FIRST_CATALOG_SEED: u64 = 4_000_000_000;
 pub const FIRST_TWO_DISKS_SEED: u64 = 5_000_000_000;
@@ -262,6 +264,7 @@ impl Plan {
             deferred: 0.4,
             payments: 0.0,
             ledgers: 0.0,
+            postings: 0.0,
             stamps: 0.0,
             drops_jobs: has_stamps,
             catalog_work: 0.0,
@@ -286,6 +289,11 @@ impl Plan {
         }
         if has_groups {
             (repertoire, parameters.crowd) = (keep_books(repertoire, &rng), 1);
+        }
+        if (FIRST_TURN_SEED..FIRST_STAMP_SEED).contains(&seed) {
+            repertoire.postings = std::mem::take(&mut repertoire.ledgers);
+            (repertoire.blocks, repertoire.payments) = (rng.pick(&[0.0, 0.1, 0.3]), 0.1);
+            repertoire.motifs.extend([Motif::HotTransfer, Motif::ReadOneBalance]);
         }
         if has_stamps {
             (repertoire.ledgers, repertoire.stamps, repertoire.blocks) = (0.0, 0.8, 0.9);

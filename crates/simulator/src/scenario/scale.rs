@@ -64,6 +64,7 @@ impl Scenario {
             deferred: 0.4,
             payments: 0.0,
             ledgers: 0.0,
+            postings: 0.0,
             stamps: 0.0,
             drops_jobs: false,
             catalog_work: 0.0,

@@ -17,12 +17,13 @@ pub enum Spread {
 }
 
 /// Each range, and its weight in either spread.
-const RANGES: [(u64, [usize; 2]); 16] = [
+const RANGES: [(u64, [usize; 2]); 17] = [
     (0, [6, 24]),
     (FIRST_HOT_SEED, [2, 14]),
     (FIRST_CROWDED_SEED, [1, 1]),
     (FIRST_LAST_AGENT_SEED, [1, 1]),
     (FIRST_GROUP_SEED, [1, 1]),
+    (FIRST_TURN_SEED, [1, 1]),
     (FIRST_STAMP_SEED, [1, 1]),
     (FIRST_CATALOG_SEED, [1, 1]),
     (FIRST_TWO_DISKS_SEED, [2, 18]),

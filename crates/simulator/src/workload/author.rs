@@ -52,6 +52,8 @@ pub struct Repertoire {
     pub payments: f64,
     /// The share that lock one hot row, and then draw a number or go on to keys that its value chooses.
     pub ledgers: f64,
+    /// The share that add to a hot account, and mostly go on to draw a number in its turn.
+    pub postings: f64,
     /// The share that move money to or from a hot account, and stamp it.
     pub stamps: f64,
     /// Whether jobs are now and then dropped while they wait, as SQL's are when their definitions change.
@@ -107,6 +109,9 @@ impl Repertoire {
         }
         if self.ledgers > 0.0 && rng.chance(self.ledgers) {
             return author.ledger();
+        }
+        if self.postings > 0.0 && rng.chance(self.postings) {
+            return author.posting();
         }
         if self.stamps > 0.0 && rng.chance(self.stamps) {
             return author.stamp();
@@ -195,6 +200,31 @@ impl Author<'_> {
             3 => steps.push(post(hot)),
             4 => steps.push(post(self.partition())),
             5 => steps.push(Step::ReadCatalog),
+            _ => {}
+        }
+        let parts = vec![steps, vec![Step::Sign(self.partition())]];
+        Draft { parts, home: Some(home), frozen: false }
+    }
+
+    /// Only the hot account's turn keeps the numbers in its ledger in order. The other account may be hot too.
+    fn posting(mut self) -> Draft {
+        let (hot, other) = ((PartitionId(1), 0), self.account());
+        let home = if self.rng.chance(0.4) { hot.0 } else { self.partition() };
+        let amount = self.rng.pick(&[-3, -1, 1, 3]);
+        let mut steps = if self.rng.chance(0.1) { self.any_motif() } else { Vec::new() };
+        let debit = (other.0, vec![Step::Claim(other.1, -amount)]);
+        let credit = (hot.0, vec![Step::Claim(hot.1, amount)]);
+        let post = |ledger| vec![Step::DrawInTurn { ledger }];
+        let ledger = self.rng.chance(0.5).then_some(hot.0);
+        steps.extend(match self.rng.below(8) {
+            0 => self.arrange(vec![debit, credit]),
+            1 => [self.arrange(vec![credit]), post(ledger), self.arrange(vec![debit]), post(None)]
+                .concat(),
+            _ => [self.arrange(vec![debit, credit]), post(ledger)].concat(),
+        });
+        match self.rng.below(30) {
+            0 => steps.extend(self.any_motif()),
+            1 => steps.push(Step::Visit(vec![(hot.0, vec![self.read_balance()])])),
             _ => {}
         }
         let parts = vec![steps, vec![Step::Sign(self.partition())]];

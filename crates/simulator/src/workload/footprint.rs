@@ -49,6 +49,7 @@ impl Footprint {
                 Step::ReadCatalog | Step::UseDefinition | Step::Raise | Step::Sleep(_) => {}
                 // The model has no rows for these.
                 Step::Sign(_) | Step::Reserve(_) | Step::Post { .. } | Step::Pause => {}
+                Step::DrawInTurn { .. } => {}
                 _ => self.is_unbounded = true,
             }
         }

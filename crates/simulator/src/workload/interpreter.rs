@@ -246,6 +246,14 @@ impl Run {
                 let number = *self.report.drawn.last().expect("it has just drawn");
                 self.visit(&[(ledger, vec![Step::Enter(number)])]).await?;
             }
+            &Step::DrawInTurn { ledger } => {
+                self.txn.expect_additions();
+                self.draw(1).await?;
+                let number = *self.report.drawn.last().expect("it has just drawn");
+                if let Some(ledger) = ledger {
+                    self.visit(&[(ledger, vec![Step::Enter(number)])]).await?;
+                }
+            }
             Step::LockLedger => drop(self.lock_ledger().await?),
             &Step::Enter(number) => {
                 let last = self.lock_ledger().await?;

@@ -152,6 +152,10 @@ pub enum Step {
         defers: bool,
         drawn_before: u64,
     },
+    /// Takes the turns of the accounts that it has added to, draws a number, and may enter it.
+    DrawInTurn {
+        ledger: Option<PartitionId>,
+    },
     LockLedger,
     Enter(u64),
 

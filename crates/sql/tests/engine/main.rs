@@ -11,6 +11,7 @@ mod concurrent_ddl;
 mod escrow;
 mod feed;
 mod hot_rows;
+mod hot_turns;
 mod key_locks;
 mod ledger_order;
 mod limits;

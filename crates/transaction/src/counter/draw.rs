@@ -94,6 +94,8 @@ impl Txn {
         if let Some(rerun) = self.rerun.as_ref().filter(|_| self.may_use_groups()) {
             if !drawer.takes_no_turns && rerun.has_added_out_of_turn() {
                 return Err(Abort::Diverged);
+            } else if !drawer.takes_no_turns {
+                self.take_turns_in_group()?;
             }
             return Box::pin(self.draw_in_group(source)).await;
         }

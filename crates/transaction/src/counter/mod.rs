@@ -8,6 +8,7 @@ pub mod adders;
 pub mod attest;
 pub mod clock;
 pub mod draw;
+pub mod idle_adders;
 pub mod new_locks;
 pub mod owner;
 pub mod trips;

@@ -52,6 +52,8 @@ pub(crate) struct Counters {
     /// Those of a partition's counters that this term has lately given numbers from.
     in_use: BTreeMap<u64, InUse>,
     pub upgraded: UpgradedKeys,
+    /// The rows with hot turns whose groups have lately proved to need them alone.
+    pub needed_alone: UpgradedKeys,
 }
 
 #[cfg(test)]

@@ -7,19 +7,20 @@
 //! lock, which it keeps to its end. So those that draw queue, and those that only add still share the row.
 //! To make the escrow lock itself exclusive would deadlock any two of its holders.
 //!
-//! Whole transactions that queue for a turn make its row hot. They then commit in groups, which hold the
-//! row alone; see `last_agent::group`.
+//! Whole transactions that queue for a turn make it hot, as they would a row. They then commit in groups, which
+//! share the turn, or lend it to an agent; see `last_agent::group`. The row itself stays in escrow.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shardline_replication::{PartitionId, Time};
+use shardline_replication::{PartitionId, Replication, Time};
 
 use super::adders::Upgrade;
 use super::new_locks::Review;
+use super::owner::Counters;
 use crate::ids::{AttemptId, Key, LOANS};
-use crate::locks::{LockMode, Target};
+use crate::locks::{Grant, IfBlocked, LockMode, Target};
 use crate::message::{HotRows, Op};
 use crate::participant::primary::Primary;
 use crate::{Abort, Mode, Txn};
@@ -67,6 +68,16 @@ impl Primary {
         {
             let has_turn = || self.locks.mode_of(attempt, turn_of(row).start()).is_some();
             self.counters.upgraded.note(row, held == LockMode::Escrow && has_turn(), now);
+        }
+    }
+
+    /// For a branch that is about to draw. An addition does not keep its row hot, unless a turn will not do.
+    fn keep_needed_rows_hot(&mut self, node: &Replication, attempt: AttemptId) {
+        let Counters { upgraded, needed_alone, .. } = &self.counters;
+        let is_needed =
+            |row: &Key| [upgraded, needed_alone].iter().any(|it| it.contains(row, node.now()));
+        if self.branches[&attempt].speculative_reads().any(|it| is_needed(it.start())) {
+            self.keep_added_rows_hot(node, attempt);
         }
     }
 
@@ -152,33 +163,64 @@ impl Txn {
         gives_way: bool,
     ) -> Result<(), Abort> {
         let schema = self.shared.state().engine.schema_space();
-        let mut rows = self.with_primary(|primary, node| {
-            primary.keep_added_rows_hot(node, self.attempt);
-            primary.rows_to_review(self.attempt, Review::Turns, schema)
+        let (mut rows, hot_rows) = self.with_primary(|primary, node| {
+            primary.keep_needed_rows_hot(node, self.attempt);
+            let hot_rows = primary.branch(self.attempt).policy.hot_rows;
+            (primary.rows_to_review(self.attempt, Review::Turns, schema), hot_rows)
         })?;
         rows.retain(|(_, mode)| *mode == LockMode::Escrow);
         rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         let turns = Vec::from_iter(rows.iter().map(|(row, _)| turn_of(row)));
         let awaited = self.with_primary(|primary, node| {
-            let is_taken = |turn: &Target| {
-                primary.locks.writer_of(turn.start()).is_some_and(|it| it != self.attempt)
-            };
+            let is_taken =
+                |turn: &Target| primary.locks.writers_of(turn).any(|it| it != self.attempt);
             let mut pairs = rows.into_iter().zip(&turns);
             let ((row, _), _) = pairs.find(|(_, turn)| is_taken(turn))?;
             node.count("turn_to_draw_awaited");
-            if !primary.branch(self.attempt).policy.hot_rows.are_locked() {
-                primary.hot_keys.count_conflict(&row, node);
-            }
             Some(row)
         })?;
-        let locked = self.lock_all(turns, Mode::Exclusive, timeout, gives_way).await;
+        let locked = match hot_rows.are_locked() {
+            true => self.lock_all(turns, Mode::Exclusive, timeout, gives_way).await,
+            false => self.take_or_skip_turns(turns, timeout).await,
+        };
         self.with_primary(|primary, node| match (locked, awaited) {
             (Ok(()), _) => primary.end_review(self.attempt, Review::Turns),
-            (Err(Abort::Deadlock), Some(row)) => {
+            // One that speculates soon leaves the turn to an agent. Exclusive locks would wait for an idle block.
+            (Err(Abort::Deadlock), Some(row))
+                if hot_rows.are_locked() && !primary.has_idle_adder(node, &row) =>
+            {
                 primary.counters.upgraded.note(&row, true, node.now())
             }
             (Err(_), _) => {}
         })?;
         locked
+    }
+
+    /// For a whole transaction. It leaves a hot turn, and any after that, to its last agent.
+    async fn take_or_skip_turns(
+        &self,
+        turns: Vec<Target>,
+        timeout: Option<Duration>,
+    ) -> Result<(), Abort> {
+        for turn in &turns {
+            let skips = |primary: &mut Primary, node: &mut Replication| {
+                match primary.speculates(node, self.attempt, turn, Mode::Exclusive, timeout) {
+                    // The draw sees to that.
+                    Err(Abort::Postponed) => Ok(true),
+                    skips => skips,
+                }
+            };
+            while !self.with_primary(skips)??
+                && self.request_lock(turn, LockMode::Exclusive, IfBlocked::Queue)? == Grant::Queued
+            {
+                self.with_primary(|it, node| it.hot_keys.count_conflict(turn.start(), node))?;
+                let wait =
+                    async |left| self.wait_for_lock(left, Primary::had_better_speculate).await;
+                if Box::pin(self.within_limit(turn, timeout, wait)).await? {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -109,7 +109,7 @@ impl Txn {
     /// If one addition to a row is published, so must all be that could be pending beside it.
     pub fn publish_addition(&self, space: Space, key: &[u8], claims: &[Claim], event: &[u8]) {
         let key = Key::new(space, key);
-        let row = match self.is_shadow() {
+        let row = match self.is_shadow() && !self.shares_in_group(&key) {
             true => self.with_shadow(|shadow| shadow.lent_row(&key)).ok().flatten(),
             false => None,
         };

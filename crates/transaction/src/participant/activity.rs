@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
 
+use crate::counter::turns::is_turn;
 use crate::ids::{AttemptId, Key};
 use crate::locks::Target;
 use crate::participant::primary::Primary;
@@ -85,8 +86,11 @@ const BLOCKERS_SHOWN: usize = 16;
 const LOCKS_SEARCHED: usize = 1000;
 
 impl Contention {
+    /// Those who meet at a row's turn have met at the row.
     pub fn count(&mut self, key: Key, now: Time) {
-        self.count_many(key, 1, now);
+        if !is_turn(&key) {
+            self.count_many(key, 1, now);
+        }
     }
 
     pub fn count_many(&mut self, key: Key, meetings: u32, now: Time) {

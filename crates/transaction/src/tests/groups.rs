@@ -177,6 +177,40 @@ fn a_member_does_not_draw_under_an_escrow_lock_whose_turn_another_has() {
     assert!(!cluster.wait(millis(2000), member).unwrap().is_empty());
 }
 
+/// Its first run has stopped before the addition. The block's lock keeps it from having the row alone.
+#[test]
+fn a_member_that_adds_at_the_agent_as_it_runs_draws_only_in_turn() {
+    let cluster = &mut Cluster::start();
+    let (counter, [agent, _]) = (counter(cluster).0, away_from_counter(cluster));
+    cluster.transact(agent, cluster.putter(b"account", &[0]));
+    cluster.hot.push((agent, b"hot"));
+    let credit = cluster.job(async |txn| add(txn, b"account").await.map(|()| Vec::new()));
+    let post = |is_member: bool, draws: bool| {
+        let credit = credit.clone();
+        cluster.job(async move |txn| {
+            txn.expect_additions();
+            if is_member {
+                put(txn, b"hot", &[0]).await?;
+                draw(txn, counter).await?;
+            }
+            txn.call(agent, credit.clone()).await?;
+            if draws { draw(txn, counter).await } else { Ok(Vec::new()) }
+        })
+    };
+    let (adding, drawing, earlier) = (post(true, false), post(true, true), post(false, true));
+    let mut block = cluster.client(0).begin(None);
+    let step = cluster.spawn(async move { (block.step(earlier).await, block) });
+    let (_, block) = cluster.wait(millis(1000), step);
+    cluster.transact(agent, adding);
+    assert_eq!(cluster.count("added_in_group"), 1);
+    let member = cluster.submit(agent, drawing);
+    cluster.run(millis(200));
+    assert!(!member.is_done());
+    cluster.commit(block).unwrap();
+    cluster.wait(millis(2000), member).unwrap();
+    assert_eq!(cluster.transact(agent, cluster.getter(b"account", Mode::Shared)), [3]);
+}
+
 /// The space is dropped between its first run's write and its prepare for the last agent.
 #[test]
 fn a_space_that_is_discarded_beside_a_first_run_stays_empty() {

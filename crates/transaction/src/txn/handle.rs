@@ -136,13 +136,17 @@ impl Txn {
         {
             turn = Some(Box::pin(self.take_blocks_turn(target.start())).await?);
         }
+        let asked = mode;
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
         while !self.try_protect(target, (&mut mode, inserts), IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
             // Last agents' runs that each waited by themselves would each start a group of their own.
             let leaves = |primary: &Primary, attempt| match self.rerun {
                 Some(_) => primary.groups.have(target.start()),
-                None => primary.had_better_speculate(attempt),
+                None => {
+                    primary.had_better_speculate(attempt)
+                        || asked == Mode::Escrow && primary.had_better_add_in_escrow(attempt)
+                }
             };
             let wait = async |left| self.wait_for_lock(left, leaves).await;
             if Box::pin(self.within_limit(target, timeout, wait)).await? {
@@ -154,6 +158,7 @@ impl Txn {
             } else if self.rerun.is_some() {
                 return Err(self.leave_to_group());
             }
+            mode = asked;
         }
         Ok(())
     }
@@ -198,7 +203,15 @@ impl Txn {
             if is_pinned && if_blocked == IfBlocked::Refuse {
                 return Ok(false);
             }
-            let may_speculate = branch.is_speculative() || primary.hot_keys.has_any();
+            let is_speculative = branch.is_speculative();
+            let mut may_speculate = is_speculative || primary.hot_keys.has_any();
+            if *mode == Mode::Escrow
+                && !is_speculative
+                && (may_speculate || hot_rows == HotRows::SpeculateWithoutEscrow)
+            {
+                may_speculate &=
+                    primary.may_speculate_on_addition(node, hot_rows, target.start())?;
+            }
             let timeout = || self.lock_timeout.get();
             if !(may_speculate
                 && primary.speculates(node, self.attempt, target, *mode, timeout())?)
@@ -312,6 +325,9 @@ impl Txn {
     pub(super) fn claim_key(&self, key: &Key, claims: &[Claim]) -> bool {
         let command = self.command();
         if self.is_shadow() {
+            if self.shares_in_group(key) {
+                return self.claim_in_group(key, claims).is_some();
+            }
             let engine = &*self.shared.state().engine;
             return self.with_shadow(|it| it.claim(command, key.clone(), claims, engine))
                 == Ok(Some(()));

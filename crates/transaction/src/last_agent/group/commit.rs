@@ -11,6 +11,7 @@ use shardline_replication::PartitionId;
 use shardline_store::Batch;
 
 use super::Member;
+use super::additions::Sums;
 use super::late::Filing;
 use super::run::Run;
 use crate::coordinator::decision::Decision;
@@ -113,7 +114,10 @@ impl Txn {
             partitions.map(|it| (it, Default::default())).collect();
         let (mut batch, mut announced) = (Batch::with_capacity(250 * runs.len()), Vec::new());
         let (mut ended, mut dropped) = (Vec::with_capacity(runs.len()), Vec::new());
-        for (Run { member, result, shadows, rows }, &stamp) in runs.into_iter().zip(stamps) {
+        let (mut sums, mut own) = (Sums::default(), Writes::default());
+        for (Run { member, result, shadows, rows, additions }, &stamp) in
+            runs.into_iter().zip(stamps)
+        {
             let (id, delegation) = (member.txn.attempt, &member.delegation);
             let Ok(reply) = &result else {
                 ended.push((member, result));
@@ -128,10 +132,20 @@ impl Txn {
                     shadow.catch_up(primary);
                     writes.push(shadow.into_final(primary, &**engine));
                 } else if shadow.writes.published.is_some() {
-                    let (timestamp, writes) = (stamp.timestamp, shadow.writes);
-                    let (_, filings) = net.get_mut(&shadow.partition).expect("it has prepared");
-                    filings.push(Filing { timestamp, member: id, writes });
+                    let filing =
+                        Filing { timestamp: stamp.timestamp, member: id, writes: shadow.writes };
+                    if shadow.partition == here {
+                        let before =
+                            sums.rows_before(&filing.writes, primary.rows(replication), &**engine);
+                        primary.file_for_member(&filing, &before, &mut own);
+                    } else {
+                        net.get_mut(&shadow.partition).expect("it has prepared").1.push(filing);
+                    }
                 }
+            }
+            if !additions.is_empty() {
+                replication.count("added_in_group");
+                sums.add(additions);
             }
             if delegation.coordinator == here {
                 // A cancellation must not find it, and tell its participants to abort.
@@ -152,14 +166,15 @@ impl Txn {
             ended.push((member, result));
         }
 
+        sums.write_into(&mut own);
         let mut late = Vec::new();
         for (partition, (rows, filings)) in net {
-            let mut writes = Writes::default();
+            let mut writes =
+                if partition == here { std::mem::take(&mut own) } else { Writes::default() };
             for (key, row) in rows {
                 writes.set(key, row.map_or(Change::Delete, Change::Put));
             }
             if partition == here {
-                primary.file_for_members(&filings, &mut writes);
                 writes.dropped.append(&mut dropped);
                 primary.branch(self.attempt).writes = writes;
             } else {

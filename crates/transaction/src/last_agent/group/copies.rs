@@ -79,14 +79,17 @@ impl Common {
         shadow.rows.apply(batch.as_bytes());
     }
 
-    /// Returns whether that is news. If not, any numbers from before the lock are spoilt already.
-    fn note_held_here(&self, target: &Target, mode: Mode) -> bool {
+    /// For a lock that a member has taken only as it ran. Its last holder may have drawn after the group did.
+    /// If it is no news, any numbers from before the lock are spoilt already.
+    pub(super) fn note_late_lock(&self, target: &Target, mode: Mode) {
         let held = &mut *self.held_here.borrow_mut();
         let is_news = !held.iter().any(|(it, how)| it.covers(target) && join(*how, mode) == *how);
         // The queue's mode keeps out every other reader and writer.
-        let how = if is_plain_read(target, mode) { mode } else { Mode::Exclusive };
-        held.extend(is_news.then(|| (target.clone(), how)));
-        is_news
+        let is_ordinary = is_plain_read(target, mode) || mode == Mode::Escrow;
+        if is_news {
+            held.push((target.clone(), if is_ordinary { mode } else { Mode::Exclusive }));
+            self.numbers.borrow_mut().spoil();
+        }
     }
 
     /// A stronger mode never changes what the run has been shown, since its additions rest on that. If the
@@ -130,10 +133,10 @@ impl Txn {
         let Some(Rerun { agent, group, .. }) = self.rerun.as_deref() else {
             return Err(Abort::Diverged);
         };
-        let mode = without_claims(mode);
+        let (asked, mode) = (mode, without_claims(mode));
         let key = match (target, group) {
             (_, Some(group)) if self.partition() == *agent => {
-                return self.lock_at_agent(group, target, mode);
+                return self.lock_at_agent(group, target, asked);
             }
             (Target::Range(_), _) => return Err(Abort::Diverged),
             (Target::Key(key), _) => key,
@@ -149,7 +152,12 @@ impl Txn {
     }
 
     /// It does not wait, since the whole group would.
-    fn lock_at_agent(&self, group: &Common, target: &Target, mode: Mode) -> Result<(), Abort> {
+    fn lock_at_agent(&self, group: &Common, target: &Target, asked: Mode) -> Result<(), Abort> {
+        let may_share = matches!(target, Target::Key(_)) && asked != without_claims(asked);
+        let mut mode = match may_share && self.adds_in_turn(target.start())? {
+            true => asked,
+            false => without_claims(asked),
+        };
         let allows = |(held, how): (&Target, LockMode)| {
             held.covers(target) && join(how.access(), mode) == how.access()
         };
@@ -160,7 +168,11 @@ impl Txn {
             || is_plain_read(target, mode) && takes(mode.into())?
             || takes(shared_by(group.holder, mode))?)
         {
-            return Err(Abort::Diverged);
+            // Others may be adding to it.
+            (may_share && asked == Mode::Escrow && takes(LockMode::Escrow)?)
+                .then_some(())
+                .ok_or(Abort::Diverged)?;
+            mode = asked;
         }
         let (mut batch, is_unused) = self.with_primary(|primary, node| {
             let is_range = matches!(target, Target::Range(_));
@@ -176,9 +188,8 @@ impl Txn {
                 && !primary.deletions.has_any_since(target.start(), group.began);
             Ok((batch, is_unused))
         })??;
-        // Its last holder may have drawn after the group did.
-        if !was_held && !is_unused && group.note_held_here(target, mode) {
-            group.numbers.borrow_mut().spoil();
+        if !was_held && !is_unused {
+            group.note_late_lock(target, mode);
         }
         group.copy_written(self.partition(), target, &mut batch);
         self.with_shadow(|it| it.add_lock(target.clone(), mode, &batch))?

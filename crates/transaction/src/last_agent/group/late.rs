@@ -92,20 +92,24 @@ impl Primary {
         holders.peek().is_some() && holders.all(|it| it.is_of_group() && it.sender == own.sender)
     }
 
-    /// Adds the rows that file these events to a group's writes.
+    /// Adds the rows that file these events to a group's writes. Each addition's event has its row.
     pub fn file_for_members(&mut self, filings: &[Filing], total: &mut Writes) {
-        for Filing { timestamp, member, writes } in filings {
-            self.clock.observe(*timestamp);
-            // Each addition's event has its row.
-            self.file(
-                (*timestamp, *member),
-                writes,
-                |_| None,
-                |space, key, commit| {
-                    total.set(Key::new(space, key), Change::Put(Row::from_slice(commit)));
-                },
-            );
-        }
+        filings.iter().for_each(|it| self.file_for_member(it, &[], total));
+    }
+
+    /// The same for one whose events may lack those. `before` then has them.
+    pub(super) fn file_for_member(
+        &mut self,
+        filing: &Filing,
+        before: &[(Key, Row)],
+        total: &mut Writes,
+    ) {
+        let Filing { timestamp, member, writes } = filing;
+        self.clock.observe(*timestamp);
+        let row_of = |key: &Key| before.iter().find(|it| it.0 == *key).map(|it| &it.1[..]);
+        self.file((*timestamp, *member), writes, row_of, |space, key, commit| {
+            total.set(Key::new(space, key), Change::Put(Row::from_slice(commit)));
+        });
     }
 }
 

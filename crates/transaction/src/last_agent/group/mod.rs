@@ -13,10 +13,13 @@
 //! 4. One log record commits the members ahead of the first wrong assumption ([`commit`]). The rest
 //!    join the next group, which begins by locking the rows that were found.
 //!
+//! Members that only add to their hot row share its turn instead, and leave the row open ([`additions`]).
+//!
 //! The group is itself an attempt, which the agent coordinates by two-phase commit. It owns the late
 //! locks, and its writes are the net effect of its members. Every lock is held until the decision, and
 //! nobody outside sees a write before then. Since cluster version 6.
 
+mod additions;
 mod commit;
 pub mod copies;
 pub mod late;
@@ -34,6 +37,7 @@ use shardline_replication::{Barrier, ClusterVersion, PartitionId, Time};
 use super::rerun::{Shadow, borrowed_names};
 use super::speculation::Skipped;
 use crate::catalog::Catalog;
+use crate::counter::turns::turn_of;
 use crate::ids::Key;
 use crate::locks::{Borrower, LockMode, Target, without_claims};
 use crate::message::Delegation;
@@ -135,17 +139,17 @@ impl Groups {
 }
 
 impl Primary {
-    fn queue_for(&mut self, keys: &[Key]) -> Rc<Queue> {
+    fn queue_for(&mut self, keys: impl Iterator<Item = Key> + Clone) -> Rc<Queue> {
         let (borrower, groups) = (self.borrower(), &mut self.groups);
-        let queue = keys.iter().find_map(|key| groups.queue_of(key)).unwrap_or_else(|| {
+        let queue = keys.clone().find_map(|key| groups.queue_of(&key)).unwrap_or_else(|| {
             groups.queues_made = groups.queues_made.wrapping_add(1);
             // No partition lends a row to itself, so this mode is never that of a loan.
             let holder = Borrower { generation: groups.queues_made, ..borrower };
             Rc::new(Queue { holder, waiting: RefCell::default(), is_served: Cell::default() })
         });
         for key in keys {
-            if !groups.have(key) {
-                groups.queues.insert(key.clone(), Rc::downgrade(&queue));
+            if !groups.have(&key) {
+                groups.queues.insert(key, Rc::downgrade(&queue));
             }
         }
         queue
@@ -167,9 +171,11 @@ impl Txn {
         let catalog = self.shared.catalog(delegation.catalog, None).await?;
         let borrowed = borrowed_names(&Shadow::all_of(delegation)?);
         let hot_keys = Vec::from_iter(hot_keys(skipped).chain(&borrowed).cloned());
+        let shared = Vec::from_iter(additions::rows_to_share(skipped));
         let queue = self.with_primary(|primary, _| {
             primary.release_checks_of(self.attempt, skipped);
-            primary.queue_for(&hot_keys)
+            let turns = shared.iter().map(|row| turn_of(row.start()).start().clone());
+            primary.queue_for(hot_keys.iter().cloned().chain(turns))
         })?;
         let timeout = skipped.iter().filter_map(|it| it.timeout).min();
         let borrowed = borrowed.into_iter().map(|key| Skipped {
@@ -179,18 +185,9 @@ impl Txn {
             timeout,
         });
         // Its own rows come first, for the same reason as in a run by itself.
-        for Skipped { target, mode, is_hot, timeout } in skipped.iter().cloned().chain(borrowed) {
-            let mode = match without_claims(mode) {
-                mode if is_plain_read(&target, mode) && !is_hot => mode.into(),
-                mode => shared_by(queue.holder, mode),
-            };
-            let lock = async |left| self.lock(target.clone(), mode, left).await;
-            match self.within_limit(&target, timeout, lock).await {
-                // Only the job can make an error of that, when it waits for the row itself.
-                Err(Abort::LockTimeout) => return Err(Abort::Diverged.into()),
-                locked => locked?,
-            }
-            if let Target::Key(key) = &target {
+        for wanted in skipped.iter().cloned().chain(borrowed) {
+            self.lock_for_queue(queue.holder, &wanted, shared.contains(&&wanted.target)).await?;
+            if let Target::Key(key) = &wanted.target {
                 self.warm(key).await?;
             }
         }
@@ -213,5 +210,35 @@ impl Txn {
             ending.result.take()
         });
         result.await
+    }
+
+    /// Takes a lock that the first run has gone without. If that run has only added to the row, it need not
+    /// wait for an idle block that has done the same.
+    async fn lock_for_queue(
+        &self,
+        holder: Borrower,
+        wanted: &Skipped,
+        shares: bool,
+    ) -> Result<(), Abort> {
+        let (row, adds) = (wanted.target.start(), wanted.mode == Mode::Escrow);
+        let lock = async |target: &Target, mode, adds| {
+            match self.lock_skipped((target, adds), mode, wanted.timeout).await {
+                // Only the job can make an error of that, when it waits for the row itself.
+                Err(Abort::LockTimeout) => Err(Abort::Diverged),
+                locked => locked,
+            }
+        };
+        let mode = match without_claims(wanted.mode) {
+            _ if wanted.mode == Mode::KeyShare && self.adds_in_turn(row)? => return Ok(()),
+            mode if is_plain_read(&wanted.target, mode) && !wanted.is_hot => mode.into(),
+            mode => shared_by(holder, mode),
+        };
+        if shares || !lock(&wanted.target, mode, adds).await? {
+            lock(&wanted.target, LockMode::Escrow, false).await?;
+        }
+        if shares {
+            lock(&turn_of(row), shared_by(holder, Mode::Exclusive), false).await?;
+        }
+        Ok(())
     }
 }

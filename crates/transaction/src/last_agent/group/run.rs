@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use shardline_replication::PartitionId;
 
+use super::additions::Additions;
 use super::copies::{Common, LateKey, Place};
 use super::late::{Finding, LateLocks};
 use super::{FoundRow, Member, Queue};
@@ -34,6 +35,8 @@ pub(super) struct Run {
     pub shadows: Vec<Shadow>,
     /// What it has written under the group's locks, and at the agent.
     pub rows: Vec<(Place, Option<Row>)>,
+    /// What it has added at the agent, beside others.
+    pub additions: Additions,
 }
 
 type Findings = BTreeMap<Place, (Mode, Finding)>;
@@ -113,7 +116,7 @@ impl Member {
         if result.as_ref().is_ok_and(|reply| !is_small(reply)) {
             result = Err(Abort::Diverged.into());
         }
-        let mut rows = Vec::new();
+        let (mut rows, mut additions) = (Vec::new(), Vec::new());
         if result.is_ok() {
             let (engine, written) =
                 (self.txn.shared.state().engine.clone(), &mut *common.written.borrow_mut());
@@ -121,12 +124,15 @@ impl Member {
                 let partition = shadow.partition;
                 let lent = shadow.lent_writes(&*engine);
                 written.extend(lent.map(|(key, row)| ((partition, key), row)));
+                if partition == self.txn.partition() {
+                    additions = shadow.take_additions();
+                }
                 let own = shadow.take_writes_of_group(&*engine);
                 rows.extend(own.into_iter().map(|(key, row)| ((partition, key), row)));
             }
             written.extend(rows.iter().cloned());
         }
-        Run { member: self, result, shadows, rows }
+        Run { member: self, result, shadows, rows, additions }
     }
 
     async fn run_job(
@@ -137,6 +143,7 @@ impl Member {
         let mut shadows = Shadow::all_of(delegation)?;
         txn.check_loans(delegation, &shadows)?;
         txn.catch_up(&mut shadows)?;
+        txn.with_primary(|it, _| it.locks.forget_claims(txn.attempt))?;
         shadows.iter_mut().for_each(|it| common.update_lent_rows(it));
         common.running_since.set(txn.shared.state().now());
         let attempt = txn.attempt_for_rerun(delegation, catalog)?;

@@ -34,6 +34,8 @@ enum Rule {
     Attested,
     /// An answer serves the earlier tickets too, but no later one that is under way.
     Numbered,
+    /// A last agent's run without events counts as ticketed only if it has all that a writer would need.
+    AtHand,
 }
 
 /// A generation, and a count within it.
@@ -43,6 +45,8 @@ type Timestamp = (u8, u8);
 struct Plan {
     /// If not, it is a reader or an unpublished writer.
     is_ticketed: bool,
+    /// Whether it is such a one, but takes a ticketed stamp if it can without waiting.
+    takes_ticket_at_hand: bool,
     /// In the order in which it locks them.
     rows: &'static [usize],
     /// The first row's shard, or for a last agent the last one's.
@@ -93,6 +97,7 @@ struct Txn {
     /// With whether it is covered.
     vote: Option<(Clock, bool)>,
     decided: Option<Clock>,
+    has_ticketed_stamp: bool,
     after: Timestamp,
 }
 
@@ -151,10 +156,13 @@ impl Bounds {
                 false => txn.vote = Some((shard.clock, shard.answered >= shard.mark)),
             }
         } else if txn.decided.is_none() {
+            let is_open = decider.clock.is_open || !self.keeps(Rule::Opened);
+            let has_ticket = decider.answered >= txn.ticket && is_open;
+            (has_ticket || !plan.is_ticketed).then_some(())?;
+            txn.has_ticketed_stamp = plan.is_ticketed
+                || plan.takes_ticket_at_hand && (has_ticket || !self.keeps(Rule::AtHand));
+            decider.clock.now.1 += u8::from(txn.has_ticketed_stamp);
             if plan.is_ticketed {
-                let is_open = decider.clock.is_open || !self.keeps(Rule::Opened);
-                (decider.answered >= txn.ticket && is_open).then_some(())?;
-                decider.clock.now.1 += 1;
                 state.is_misordered |= decider.clock.now <= txn.after;
                 txn.after = decider.clock.now;
             }
@@ -198,7 +206,7 @@ impl Bounds {
         let id = shard.holder.take()?;
         let clock = state.txns[id].decided?;
         shard.after = shard.after.max(state.txns[id].after);
-        match self.plans[id].is_ticketed {
+        match state.txns[id].has_ticketed_stamp {
             true if self.keeps(Rule::Outcome) => shard.clock = shard.clock.max(clock),
             false if self.keeps(Rule::Marks) => shard.mark = shard.sent + 1,
             _ => {}
@@ -285,13 +293,21 @@ impl Model for Bounds {
 
 /// A tap on a shard of its own; a tap, a payment or a last agent's commit; and a third that may link them.
 fn all_bounds(without: Option<Rule>, upsets_all: bool) -> impl Iterator<Item = Bounds> {
-    let plan = |rows, decider, is_ticketed| Plan { is_ticketed, rows, decider };
+    let plan = |rows, decider, is_ticketed| Plan {
+        is_ticketed,
+        takes_ticket_at_hand: false,
+        rows,
+        decider,
+    };
+    let rerun = |rows, decider| Plan { takes_ticket_at_hand: true, ..plan(rows, decider, false) };
     let seconds = [plan(&[1], 1, true), plan(&[1, 2], 1, true), plan(&[2, 1], 1, true)];
     let thirds = [
         plan(&[1], 1, false),
         plan(&[2], 2, false),
         plan(&[0, 2], 0, false),
         plan(&[2, 1], 2, true),
+        rerun(&[1], 1),
+        rerun(&[1, 2], 2),
     ];
     let bounds = |second, third: Option<Plan>, may_upset| {
         let plans = [plan(&[0], 0, true), second].into_iter().chain(third).collect();
@@ -302,6 +318,7 @@ fn all_bounds(without: Option<Rule>, upsets_all: bool) -> impl Iterator<Item = B
         thirds.iter().flat_map(|&third| seconds.map(|it| bounds(it, Some(third), upsets_all))),
     );
     all.push(bounds(seconds[0], Some(thirds[0]), true));
+    all.push(bounds(seconds[0], Some(thirds[4]), true));
     all.into_iter()
 }
 

@@ -322,7 +322,7 @@ impl Txn {
         Ok(Decided { barrier, recorded: true })
     }
 
-    fn involved(&self) -> Result<Vec<PartitionId>, Abort> {
+    pub(crate) fn involved(&self) -> Result<Vec<PartitionId>, Abort> {
         self.with_attempt(|it, _| {
             let others = it.participants.partitions().chain(it.share_owners().iter().copied());
             others.chain([self.partition()]).collect()

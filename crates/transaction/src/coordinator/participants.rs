@@ -30,7 +30,7 @@ pub(crate) struct Participants {
     pub(super) flow_control: Option<Rc<RefCell<FlowControl>>>,
     pub(super) unanswered: usize,
     pub(super) answered_at: Time,
-    pub(super) have_published: bool,
+    pub have_published: bool,
     pub need: Need,
     /// Whether the job has returned, so that only the commit sends them anything.
     pub(super) are_ending: bool,

@@ -35,8 +35,10 @@ const HEADROOM: Duration = TIDY.saturating_add(Duration::from_millis(50));
 /// An oracle that has had no request for this long stops writing to its log.
 const READY_FOR: Duration = Duration::from_secs(30);
 /// Each commit moves the clock on to a span of its own partition, and packets spread that. So the
-/// generations that are opened together need room for a long chain of commits.
-const SPANS_A_PARTITION: u64 = 32;
+/// generations that are opened together need room for a long chain of commits, which goes on while the oracle
+/// or a relay is late. Those that find no room ask for stamps in the end, and leave the others still less.
+/// One generation has this many for each of 256 partitions. See `journal/busy-rows-at-the-agent.md`.
+const SPANS_A_PARTITION: u64 = 126;
 
 /// The starts of the first and the last of some that are opened together. Since cluster version 4.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
@@ -220,7 +222,7 @@ mod tests {
     use super::*;
     use crate::feed::Lane;
 
-    /// Only a cluster of over a thousand partitions opens several at once, and no seed has one.
+    /// Only a cluster of over 256 partitions opens several at once, and no seed has one.
     #[test]
     fn generations_that_are_opened_together_hold_no_stamp_and_precede_all_later_ones() {
         let (mut dice, mut oracle) = (fastrand::Rng::with_seed(0), Oracle::default());
@@ -240,6 +242,17 @@ mod tests {
             }
         }
         assert!(ranges > 500);
+    }
+
+    #[test]
+    fn a_ticket_has_room_for_a_hundred_commits_in_a_row_on_any_partition() {
+        for partitions in [256, 1024, 4096] {
+            let Generations(first, last) =
+                Oracle::default().open(Timestamp(1 << 40), partitions, Time(0));
+            let lane = Lane::new(PartitionId(partitions - 1), partitions).unwrap();
+            let clock = (0..100).fold(first, |clock, _| lane.timestamp_after(clock, true));
+            assert!(clock <= last.end_of_generation(), "{partitions}");
+        }
     }
 
     #[test]

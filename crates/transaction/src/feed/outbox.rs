@@ -54,8 +54,8 @@ pub(crate) struct Outbox {
     pub has_held_shares: bool,
     /// Whether one has ended here since it last sent for a ticket.
     pub(super) has_ticketed_commits: Cell<bool>,
-    /// Whether the last run that it made as a last agent did.
-    pub reruns_need_tickets: bool,
+    /// Until then, the transactions on its hot rows are taken to publish with tickets.
+    pub(super) hot_rows_publish_until: Time,
     /// At the oracle: the last ceiling that it knows both its replicas to have.
     pub(super) durable_ceiling: Timestamp,
 }

@@ -17,6 +17,9 @@
 //! has *diverged* and is retried. Hot rows in other partitions are lent to
 //! the agent, so that they are no queue either ([`loans`]).
 //!
+//! With a change feed, the agent waits for its [ticket](crate::feed::ticket) before it locks anything. A run
+//! without events then takes one too, so that it leaves no marks for the next to wait for.
+//!
 //! The speculative branch is the attempt's registration: the agent decides only while that exists,
 //! and erases it before it answers "abort". A failover erases it too.
 //!

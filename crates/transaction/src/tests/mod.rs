@@ -1,6 +1,7 @@
 //! Scripted runs of a few nodes in one thread, for what takes a certain order of events. Time moves only
 //! in steps, so each test does the same every time.
 
+mod agents;
 mod barriers;
 mod blocks;
 mod bulk;

@@ -74,6 +74,7 @@ pub enum Race {
     DeposedReadPartition,
     DrainWithoutRoom,
     MissedCancel,
+    ReaderAtLastAgent,
 }
 
 impl Race {
@@ -90,13 +91,14 @@ impl Race {
             // With three, who takes which role after a failover is certain.
             ForkUnderCatchUp | ForkUnderRewind => 3,
             DeposedCoordinator | CutBehindReader => rng.within(6..=7),
-            ReaderBetweenTickets | ReaderBeforeLastAgent => rng.within(6..=7),
+            ReaderBetweenTickets | ReaderBeforeLastAgent | ReaderAtLastAgent => rng.within(6..=7),
             _ => rng.within(5..=6),
         };
         (plan.theme, plan.machines) = (Theme::Race(self), (0..nodes as usize).collect());
         (repertoire.partitions, repertoire.defined, parameters.onlookers) = (nodes, 1.0, 6);
         repertoire.feed = rng.chance(match self {
             OvertakenRedefinition => 0.6,
+            ReaderAtLastAgent => 1.0,
             DelayedStamps | ReaderBetweenTickets | ReaderBeforeLastAgent => 1.0,
             ClockPastTicket | DeposedOracle | CutBehindStamp | BlockAcrossTickets => 1.0,
             // Their writes must not wait for the oracle.
@@ -126,7 +128,7 @@ impl Race {
             BlocksDuringMoves | CarriedBlocks | ForgottenGateway => 1,
             CommitBetweenPauses | OvertakenRedefinition => 24,
             DeposedCoordinator | CutBehindReader | ReaderBetweenTickets => 12,
-            ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp => 12,
+            ReaderBeforeLastAgent | ClockPastTicket | CutBehindStamp | ReaderAtLastAgent => 12,
             DelayedStamps | CopyWithoutRoom | ExpectedAbsentee | EvictedBlocks => 2,
             DrainWithoutRoom | MissedCancel => 2,
             _ => 6,
@@ -166,6 +168,7 @@ impl Scenario {
                 Race::CutBehindReader => self.cut_behind_reader().await,
                 Race::ReaderBetweenTickets => self.read_between_tickets(false).await,
                 Race::ReaderBeforeLastAgent => self.read_between_tickets(true).await,
+                Race::ReaderAtLastAgent => self.read_at_last_agent().await,
                 Race::BlockAcrossTickets => self.hold_block_across_tickets().await,
                 Race::ClockPastTicket => self.pass_ticket().await,
                 Race::DeposedOracle => self.depose_oracle().await,

@@ -122,6 +122,31 @@ impl Scenario {
         self.within(WAIT, slow).await.map(drop)
     }
 
+    /// The same, but the row is hot and the reader is run again by its last agent. That has waited for a
+    /// ticket in vain, so it must leave marks like any reader: `ticket-at-hand`.
+    pub(super) async fn read_at_last_agent(&self) -> Option<()> {
+        let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
+        let apart = [oracle.primary, oracle.backup];
+        let [home] = self.casts_away_from(&apart)?;
+        let append = at(home.partition, Step::Write(OWN_SLOT, Write::Append));
+        let (look, sign) = (Step::Read(Table::Lists, OWN_SLOT), Step::Sign(home.partition));
+        let submit = |steps| self.submit(home.primary, home.partition, steps);
+        let delay = 24 * self.moment() + millis(130);
+        let slow = submit(vec![Step::Sleep(delay), append.clone(), sign.clone()]);
+        let queue = |()| submit(vec![append.clone(), Step::Sleep(self.moment()), sign.clone()]);
+        for writer in [(); 6].map(queue) {
+            self.within(WAIT, writer).await?;
+        }
+        let rest = self.hosts_but(&apart);
+        self.block(&apart, &rest, Effect::Parks);
+        let sign = Step::Sign(oracle.partition);
+        self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
+        self.within(WAIT, submit(vec![at(home.partition, look)])).await?;
+        self.sleep(delay).await;
+        self.unblock(&apart, &rest);
+        self.within(WAIT, slow).await.map(drop)
+    }
+
     /// A block in one partition has a ticket from its first statement. Its last begins after another
     /// commit is acknowledged, by nodes whose clocks it cannot hear: `ticket-block`.
     pub(super) async fn hold_block_across_tickets(&self) -> Option<()> {

@@ -26,6 +26,7 @@
 //! The agent forgets a commit once the coordinator's partition has acknowledged it, and from then on
 //! presumes abort. So a coordinator acts on a "no" only when it has since confirmed that it still leads.
 
+mod candidate;
 pub mod delegation;
 pub mod forecast;
 pub mod group;

@@ -324,8 +324,11 @@ impl State {
                     .read_set(&self.replication, attempt)
                     .map_or(Report::Nothing, Report::ReadSet)
             };
-            let registration =
-                || primary.registration(attempt).map_or(Report::Nothing, Report::Speculative);
+            let registration = || {
+                primary
+                    .registration(&self.replication, attempt)
+                    .map_or(Report::Nothing, Report::Speculative)
+            };
             report = match (&step.result, finish) {
                 (Err(Halt::Abort(Abort::StaleCatalog)), _) => {
                     Report::Catalog(primary.catalog.version)

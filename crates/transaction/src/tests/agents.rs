@@ -1,10 +1,13 @@
-//! What a last agent waits for, and with which locks held.
+//! Which partition is the last agent, what it waits for, and with which locks held.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use super::cluster::{Cluster, Job, NODES, millis, put};
+use shardline_replication::MachineClass;
+
+use super::cluster::{Cluster, Job, NODES, SPACE, millis, put};
 use super::feed::publisher;
+use crate::ids::Key;
 use crate::{Mode, PartitionId};
 
 /// A hot row whose commits publish, in a partition that has no replica with the oracle's primary.
@@ -42,9 +45,7 @@ fn writer_of_hot_row_once(cluster: &Cluster, may_go_on: Rc<Cell<bool>>) -> Job {
 fn is_locked(cluster: &Cluster, partition: PartitionId) -> bool {
     let client = cluster.client(cluster.primary_of(partition));
     let state = client.0.state();
-    state.primaries[&partition]
-        .locks
-        .is_in_use(&crate::ids::Key::new(super::cluster::SPACE, b"hot"))
+    state.primaries[&partition].locks.is_in_use(&Key::new(SPACE, b"hot"))
 }
 
 #[test]
@@ -100,4 +101,98 @@ fn a_hot_row_that_publishes_nothing_needs_no_oracle() {
     let writer =
         cluster.spawn(cluster.client(to_oracle.0).submit(agent, cluster.putter(b"hot", b"")));
     cluster.wait(millis(10), writer).unwrap();
+}
+
+/// Three partitions on different nodes with a hot row each, by number.
+fn household() -> (Cluster, [PartitionId; 3]) {
+    let mut cluster = Cluster::start();
+    let mut partitions = [1, 2, 3].map(|rank| cluster.partition_on(rank));
+    partitions.sort();
+    for partition in partitions {
+        cluster.transact(partition, cluster.putter(b"hot", &[0]));
+        cluster.hot.push((partition, b"hot"));
+    }
+    (cluster, partitions)
+}
+
+/// Counts up the hot row of each.
+fn payment(cluster: &Cluster, partitions: &[PartitionId]) -> Job {
+    let count = cluster.job(async |txn| {
+        let old = txn.get(SPACE, b"hot", Mode::Exclusive).await?.unwrap()[0];
+        txn.put(SPACE, b"hot", &[old + 1]);
+        Ok(Vec::new())
+    });
+    cluster.calls(&Vec::from_iter(partitions.iter().map(|&it| (it, count.clone()))))
+}
+
+/// On one node, a partition's primary becomes the only quiet machine.
+fn rank_first(cluster: &Cluster, on: usize, partition: PartitionId) {
+    let quiet = cluster.client(cluster.primary_of(partition)).node();
+    cluster.client(on).0.state().replication.set_ranking([(quiet, MachineClass::Quiet)]);
+}
+
+fn agent_of(cluster: &mut Cluster, all: [PartitionId; 3], used: &[PartitionId]) -> PartitionId {
+    let decided = |cluster: &Cluster| {
+        all.map(|it| {
+            cluster.nodes[cluster.primary_of(it)].counts().get("commit_by_last_agent").copied()
+        })
+    };
+    let before = decided(cluster);
+    cluster.transact(used[0], payment(cluster, used));
+    all[(0..3).find(|&it| decided(cluster)[it] != before[it]).unwrap()]
+}
+
+#[test]
+fn of_equally_hot_rows_that_on_the_quietest_machine_decides() {
+    let (mut cluster, all) = household();
+    assert_eq!(agent_of(&mut cluster, all, &all), all[2]);
+    for quiet in all {
+        (0..NODES).for_each(|on| rank_first(&cluster, on, quiet));
+        cluster.run(millis(2));
+        assert_eq!(agent_of(&mut cluster, all, &all), quiet);
+    }
+}
+
+#[test]
+fn a_usual_agent_is_left_as_soon_as_its_machine_is_ranked_lower() {
+    let (mut cluster, all @ [first, second, third]) = household();
+    (0..NODES).for_each(|on| rank_first(&cluster, on, third));
+    for _ in 0..4 {
+        agent_of(&mut cluster, all, &all);
+    }
+    assert_eq!(agent_of(&mut cluster, all, &[first, second]), third);
+    (0..NODES).for_each(|on| rank_first(&cluster, on, first));
+    cluster.run(millis(2));
+    assert_eq!(agent_of(&mut cluster, all, &[first, second]), first);
+}
+
+/// Each node has a ranking of its own, and in the second half of the rounds gets another at a different
+/// step of the payments.
+#[test]
+fn nodes_that_rank_machines_differently_cost_a_brief_retry_at_most() {
+    let mut dice = fastrand::Rng::with_seed(0);
+    for round in 0..40 {
+        let (mut cluster, all) = household();
+        let mut rank_anew = |cluster: &Cluster| {
+            (0..NODES).for_each(|on| rank_first(cluster, on, all[dice.usize(..3)]));
+        };
+        rank_anew(&cluster);
+        cluster.run(millis(2));
+        let orders =
+            [&[0, 1][..], &[1, 2], &[2, 0], &[1, 0], &[2, 1], &[0, 2], &[0, 1, 2], &[2, 1, 0]];
+        let mut payments = Vec::new();
+        for (step, order) in orders.iter().cycle().take(24).enumerate() {
+            let used = Vec::from_iter(order.iter().map(|&it| all[it]));
+            payments.push(cluster.submit(used[0], payment(&cluster, &used)));
+            cluster.run(millis(2));
+            if round == 20 + step {
+                rank_anew(&cluster);
+            }
+        }
+        cluster.until(millis(500), |_| payments.iter().all(|it| it.is_done()));
+        assert_eq!(cluster.count("victim_given_priority"), 0);
+        for partition in all {
+            assert_eq!(cluster.transact(partition, cluster.getter(b"hot", Mode::Shared)), [18]);
+        }
+    }
 }

@@ -123,7 +123,7 @@ impl Scenario {
     }
 
     /// The same, but the row is hot and the reader is run again by its last agent. That has waited for a
-    /// ticket in vain, so it must leave marks like any reader: `ticket-at-hand`.
+    /// ticket in vain, so it must leave marks like any reader: `ticket-at-hand-race`.
     pub(super) async fn read_at_last_agent(&self) -> Option<()> {
         let oracle = self.cast(PartitionId::SYSTEM, self.any_host())?;
         let apart = [oracle.primary, oracle.backup];
@@ -142,7 +142,8 @@ impl Scenario {
         let sign = Step::Sign(oracle.partition);
         self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
         self.within(WAIT, submit(vec![at(home.partition, look)])).await?;
-        self.sleep(delay).await;
+        // The writer's own wait before its lock runs out too: `ticket-after-wait`.
+        self.sleep(delay + millis(100)).await;
         self.unblock(&apart, &rest);
         self.within(WAIT, slow).await.map(drop)
     }

@@ -108,7 +108,7 @@ pub(crate) enum Message<'a> {
     WantMembers(Summary),
     /// Since cluster version 7. In reply.
     Members(Vec<Member>),
-    /// Since cluster version 7. Goes with a `Report`: the sender's ranking, and the figures of the same nodes.
+    /// Since cluster version 7. Goes with a `Report`: the sender's ranking, and what the same nodes have measured.
     Delays(RankingVersion, Delays),
     /// Since cluster version 7.
     Ranking(Box<Ranking>),

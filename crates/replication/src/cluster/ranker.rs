@@ -1,5 +1,8 @@
 //! Puts nodes into the classes of the [ranking](super::ranking), on the placement driver.
 //!
+//! A round trip has both ends' delays in it. So a node's *delay* is the least that its neighbours have measured, and
+//! a slow neighbour cannot raise it.
+//!
 //! A class says how a node's delay compares with the median, so load that slows all alike changes nothing.
 //! A change of class makes households change agents, so the bands overlap widely, and a node must have been
 //! outside its own for some seconds. `journal/quiet-machines.md` has the trials behind the figures.
@@ -9,6 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::ranking::{Classes, Delays, MachineClass};
+use crate::net::answer_delay::RoundTrips;
 use crate::{NodeId, Time};
 
 /// Added to every delay, in microseconds, so that differences which no transaction would notice do not count.
@@ -40,7 +44,10 @@ impl MachineClass {
 
 #[derive(Default)]
 pub(crate) struct Ranker {
-    delays: BTreeMap<NodeId, (Time, u32)>,
+    /// What each node has measured, and when it said so.
+    measured: BTreeMap<NodeId, (Time, RoundTrips)>,
+    /// As of the last review, with the floor added.
+    delays: BTreeMap<NodeId, f32>,
     /// For the nodes that have lately been outside their bands: see [`LASTING`].
     outside_for: BTreeMap<NodeId, Duration>,
     reviewed_at: Option<Time>,
@@ -49,16 +56,23 @@ pub(crate) struct Ranker {
 
 impl Ranker {
     pub fn hear(&mut self, delays: Delays, now: Time) {
-        self.delays.extend(delays.into_iter().map(|(node, delay)| (node, (now, delay))));
+        self.measured.extend(delays.into_iter().map(|(node, it)| (node, (now, it))));
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Time) {
-        self.delays.retain(|_, (at, _)| now - *at < age);
+        self.measured.retain(|_, (at, _)| now - *at < age);
     }
 
-    /// With the floor added.
     pub fn delay_of(&self, node: NodeId) -> Option<f32> {
-        self.delays.get(&node).map(|&(_, delay)| delay as f32 + FLOOR)
+        self.delays.get(&node).copied()
+    }
+
+    /// A node that only one has measured gets none, since either end may be to blame.
+    fn work_out_delays(&mut self) {
+        let mut all = Vec::from_iter(self.measured.values().flat_map(|(_, it)| it).copied());
+        all.sort_unstable();
+        let of_each = all.chunk_by(|one, next| one.0 == next.0).filter(|it| it.len() > 1);
+        self.delays = of_each.map(|it| (it[0].0, it[0].1 as f32 + FLOOR)).collect();
     }
 
     /// The classes that these members are to have. One without a figure counts as usual, unless it was slow:
@@ -66,6 +80,7 @@ impl Ranker {
     pub fn review(&mut self, members: &[NodeId], old: &Classes, now: Time) -> Option<Classes> {
         let elapsed = self.reviewed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         let was_outside = std::mem::take(&mut self.outside_for);
+        self.work_out_delays();
         let mut delays = Vec::from_iter(members.iter().filter_map(|&it| self.delay_of(it)));
         if 2 * delays.len() <= members.len() {
             return None;
@@ -91,6 +106,12 @@ impl Ranker {
                 self.outside_for.extend(outside.map(|it| (node, it)));
             }
             new.extend((class != MachineClass::Usual).then_some((node, class)));
+        }
+        if new != *old {
+            let count = |class| new.values().filter(|&&it| it == class).count();
+            let [quiet, _, slow, slowest] = MachineClass::ALL.map(count);
+            let median = Duration::from_micros((median - FLOOR) as u64);
+            tracing::info!(?median, quiet, slow, slowest, "machines have changed class");
         }
         Some(new)
     }

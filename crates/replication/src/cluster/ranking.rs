@@ -10,12 +10,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
 use crate::message::Message;
+use crate::net::answer_delay::RoundTrips;
 use crate::shard::notices::Notice;
 use crate::{ClusterVersion, EpochNumber, NodeId, PartitionId, Placement, Replication};
 
@@ -54,7 +54,6 @@ pub(crate) struct Ranking {
 /// What a node's metrics say of its place in the ranking.
 #[derive(Clone, Copy, Debug)]
 pub struct Rank {
-    pub answer_delay: Option<Duration>,
     pub class: MachineClass,
     /// How many have been published, up to the one that it has.
     pub rankings: u64,
@@ -64,8 +63,8 @@ pub struct Rank {
 
 /// Of the nodes that are not usual.
 pub(crate) type Classes = BTreeMap<NodeId, MachineClass>;
-/// Each node's [`crate::net::answer_delay`], in microseconds.
-pub(crate) type Delays = BTreeMap<NodeId, u32>;
+/// By the node that has measured them.
+pub(crate) type Delays = BTreeMap<NodeId, RoundTrips>;
 
 impl Ranking {
     pub fn class_of(&self, node: NodeId) -> MachineClass {
@@ -93,7 +92,6 @@ impl Replication {
     pub fn rank(&self) -> Rank {
         let (me, system) = (self.local.me.node, self.local.route(PartitionId::SYSTEM));
         Rank {
-            answer_delay: self.node().reports.answer_delay.get(),
             class: self.class_of(me),
             rankings: self.ranking_version().1,
             has_oracle: system.has_copy_on(me),
@@ -118,10 +116,9 @@ impl Control<'_> {
 
     pub(super) fn report_delays(&mut self, to: NodeId) {
         let mut delays = std::mem::take(&mut self.reports.delays_to_pass_on);
-        self.reports.answer_delay.forget_silent(self.cx.now);
+        let own = self.reports.answer_delays.means(self.cx.now);
         // Very many nodes on one machine take the CPUs from each other, and no move would help.
-        let own = self.reports.answer_delay.get().filter(|_| self.cx.config.cpu_queue.is_zero());
-        delays.extend(own.map(|it| (self.cx.me.node, it.as_micros() as u32)));
+        delays.extend(self.cx.config.cpu_queue.is_zero().then_some((self.cx.me.node, own)));
         if self.is_ranking() {
             self.cx.send(to, &Message::Delays(self.cx.ranking.version, delays));
         }

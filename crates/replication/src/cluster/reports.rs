@@ -15,7 +15,7 @@ use crate::cluster::ranking::Delays;
 use crate::context::{Context, LocalRef};
 use crate::control::Control;
 use crate::message::{Message, NodeStats, Report};
-use crate::net::answer_delay::AnswerDelay;
+use crate::net::answer_delay::AnswerDelays;
 use crate::net::health::Health;
 use crate::shard::notices::Notice;
 use crate::timeouts::{GRACE, REFRESH};
@@ -33,7 +33,7 @@ pub(crate) struct Reports {
     to_pass_on: BTreeMap<NodeId, NodeStats>,
     holdings_to_pass_on: BTreeMap<NodeId, Holdings>,
     pub(super) delays_to_pass_on: Delays,
-    pub answer_delay: AnswerDelay,
+    pub answer_delays: AnswerDelays,
     /// When this node, and each that is a backup of its primaries, last said what room it has.
     /// Its next incarnation may have another limit.
     pub(super) rooms: BTreeMap<Peer, (Time, u64)>,

@@ -47,9 +47,9 @@ impl Control<'_> {
         let machine = machine.filter(|&machine| *machine != cx.config.profile.machine);
         let rtt = (now - sent).saturating_sub(cx.config.cpu_queue);
         let extra_delay = machine.map(|machine| cx.monitor.on_rtt(from.node, machine, rtt, now));
-        // A neighbour in its own zone would be nearer than those that other nodes are judged by.
+        // A neighbour in its own zone would seem quicker than the others for being nearer.
         if cx.directory.are_zones_apart(from.node, cx.me.node) {
-            self.reports.answer_delay.on_pong(from.node, rtt, now);
+            self.reports.answer_delays.on_pong(from.node, rtt, now);
         }
         cx.detector.set_health(from.node, health);
         cx.detector.set_extra_delay(from.node, extra_delay.unwrap_or_default());

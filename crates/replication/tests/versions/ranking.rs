@@ -112,7 +112,6 @@ fn even_machines_are_never_ranked_and_nothing_moves_however_slow_all_become() {
         (world.delays, world.jitter) = ([delay; NODES], jitter);
         world.run(20);
     }
-    assert!(world.cluster.processes.iter().all(|it| it.node.rank().answer_delay.is_some()));
     assert_eq!(world.cluster.count("ranking_published"), 0);
     assert_eq!(world.cluster.processes[0].node.placements(), placements);
 }

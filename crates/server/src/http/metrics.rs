@@ -87,7 +87,6 @@ struct Snapshot {
     fsync_time: Duration,
     standing_queue: Duration,
     gap: Duration,
-    answer_delay: Duration,
     lock_wait: Duration,
 }
 
@@ -172,7 +171,7 @@ impl Snapshot {
             (Counter, "transactions_unknown_total", "Answered with SQLSTATE 08007", sql.unknown),
             (Gauge, "nodes", "Nodes that the cluster expects to be running", nodes),
             (Gauge, "cores", "Threads that hold rows and serve clients", count),
-            (Gauge, "machine_class", "How this node's answer delay ranks: 0 quiet, 1 usual, 2 slow, 3 slowest", rank.class as u64),
+            (Gauge, "machine_class", "How soon this node answers its peers: 0 quiet, 1 usual, 2 slow, 3 slowest", rank.class as u64),
             (Gauge, "ranking_version", "The number of the ranking of machines that this node goes by", rank.rankings),
             (Gauge, "oracle_replica", "1 while this node has a replica of the timestamp oracle", rank.has_oracle.into()),
             (Gauge, "peer_links", "Open connections to other nodes", peers.links),
@@ -226,7 +225,6 @@ impl Snapshot {
         Snapshot {
             plain: Plain(plain),
             problems,
-            answer_delay: rank.answer_delay.unwrap_or_default(),
             failure_latency: sql.failure_latency,
             statement_wait,
             replicas,
@@ -287,7 +285,6 @@ impl Collector for Snapshot {
             (Gauge, "oldest_statement_seconds", "How long the oldest statement that a client of this node waits for has run", self.statement_wait),
             (Gauge, "peer_standing_queue_seconds", "Delay in the network that all packets from nodes share", self.standing_queue),
             (Gauge, "peer_gap_seconds", "Least time between writes on each link to a node, as this node asks", self.gap),
-            (Gauge, "answer_delay_seconds", "Mean round trip to the quickest neighbour, or 0 if it has too few", self.answer_delay),
         ];
         for (kind, name, help, span) in spans {
             encoder.encode_descriptor(name, help, None, kind)?.encode_gauge(&span.as_secs_f64())?;

@@ -61,9 +61,9 @@ pub struct Rank {
     pub has_oracle: bool,
 }
 
-/// Of the nodes that are not usual.
+/// Of the nodes that are not usual. Since cluster version 7.
 pub(crate) type Classes = BTreeMap<NodeId, MachineClass>;
-/// By the node that has measured them.
+/// By the node that has measured them. Since cluster version 7.
 pub(crate) type Delays = BTreeMap<NodeId, RoundTrips>;
 
 impl Ranking {
@@ -90,11 +90,11 @@ impl Replication {
     }
 
     pub fn rank(&self) -> Rank {
-        let (me, system) = (self.local.me.node, self.local.route(PartitionId::SYSTEM));
+        let (me, system) = (self.local.me.node, self.local.routes.get(PartitionId::SYSTEM.index()));
         Rank {
             class: self.class_of(me),
             rankings: self.ranking_version().1,
-            has_oracle: system.has_copy_on(me),
+            has_oracle: system.is_some_and(|it| it.has_copy_on(me)),
         }
     }
 

@@ -15,7 +15,7 @@ const PONGS: usize = 60;
 /// So many of the slowest are left out, which is all those of one stall.
 const WORST: usize = PONGS / 10;
 
-/// Neighbours, each with its mean round trip in microseconds.
+/// Neighbours, each with its mean round trip in microseconds. Since cluster version 7.
 pub(crate) type RoundTrips = Vec<(NodeId, u32)>;
 
 #[derive(Default)]

@@ -238,6 +238,14 @@ fn a_new_placement_driver_learns_the_ranking_that_it_missed() {
 }
 
 #[test]
+fn a_node_that_is_in_no_cluster_has_a_rank_for_its_metrics() {
+    let mut cluster = Cluster::default();
+    cluster.start_alone(0, LATEST);
+    let rank = cluster.processes[0].node.rank();
+    assert_eq!((rank.class, rank.rankings, rank.has_oracle), (Usual, 0, false));
+}
+
+#[test]
 fn nothing_is_ranked_beside_the_previous_release() {
     let mut world = World::new(ClusterVersion::RELEASE_0_6.0);
     let old = world.slow_down_the_oracle();

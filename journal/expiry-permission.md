@@ -41,6 +41,22 @@ The last happens up to seconds after its session has ended, and would otherwise 
 
 One trace of the old analysis stays. A subscription that is refreshed can forget a table while its slot looks the same, so the query by which it lists tables ends the permits.
 
+## A stream must continue the last
+The first three losses were called invisible, since the acknowledgments are the same. But two of them begin with a new stream, and that says who it is and where it starts.
+So a stream ends the permits unless it has the last one's role and name, and starts after the last *message* that was acknowledged. Keepalives cannot count, since consumers acknowledge those without storing them.
+
+| Option | Why not |
+|---|---|
+| Every new stream ends the permits | Each failover would need an owner |
+| Compare with the slot's position | A healthy subscriber starts at its last commit, and the slot is beyond that |
+| Only the name | A restored subscriber, and one made with `connect = false`, have the same |
+| Trust `0/0` while nothing has been acknowledged | A subscription made with `connect = false` then looks like a quiet one, and skips every row |
+| Trust `0/0` from a consumer that has always sent it | A subscriber that is restored to before its first change has always sent it too |
+
+So `0/0` always ends them, which costs a resume for consumers that keep no position.
+
+What stays cannot be seen. A skipped commit moves the subscriber's position just as an applied one does. Rows that expired between a subscriber's backup and its restore were gone before there was anything to see.
+
 ## Beside 0.5
 A node of 0.5 raises no count, so no permit can be given before `cluster finalize`. It also relies on notes that this release no longer writes.
 So until then every change through a new node, and every sweep of one, stores `PauseCause::Requested` for the published tables, which 0.5 obeys.
@@ -69,7 +85,7 @@ nearest to a table holds. An order for a table replaces the notes beneath it, an
 A resume needs the owner of each partition whose own pause it ends, or whose permit it gives. `ALTER TABLE` checks each partition's owner in the same way.
 
 ## Rows that arrive expired
-`pg_restore --data-only` sends a plain `COPY`, and its old rows go at the next sweep. That is the meaning of expiry, and is now in the manual. The dump still has the rows.
+`pg_restore --data-only` sends a plain `COPY`, and its old rows go at the next sweep. That is the meaning of expiry, and 0.6 left it so, for these reasons. [Now it warns or pauses](bugs/restored-rows-expire-again.md).
 
 | Option | Why not |
 |---|---|

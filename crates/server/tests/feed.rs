@@ -468,6 +468,49 @@ fn slots_share_a_table() {
 }
 
 #[test]
+fn a_table_is_not_truncated_while_a_share_of_it_would_be_sent_that() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema =
+        "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE t (id int REFERENCES parent);
+        CREATE PUBLICATION p FOR TABLE t WHERE (id > 0 AND shardline_share(id, 2) = 0)";
+    client.batch_execute(schema).unwrap();
+    for truncate in ["TRUNCATE t", "TRUNCATE parent CASCADE"] {
+        assert_eq!(ask(client, truncate), "55000");
+    }
+    client.batch_execute("ALTER PUBLICATION p SET (publish = 'insert'); TRUNCATE t").unwrap();
+}
+
+#[test]
+fn different_column_lists_stop_a_slot_only_at_a_row_and_until_they_agree() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int); CREATE TABLE u (id int);
+        CREATE PUBLICATION p FOR TABLE t (id); CREATE PUBLICATION q FOR TABLE t (id), u";
+    client.batch_execute(schema).unwrap();
+    create_slot(client, "p");
+    let read = || {
+        let mut reader = Reader::connect(&cluster, 0);
+        eventually("the slot is free", || reader.0.block_on(reader.1.start("p", "p,q", 0)).is_ok());
+        reader
+    };
+    let mut reader = read();
+    client.batch_execute("ALTER PUBLICATION p SET TABLE t (id, a, b)").unwrap();
+    client.batch_execute("INSERT INTO u VALUES (1)").unwrap();
+    assert_eq!(reader.next_text(), "u(id=1)");
+    client.batch_execute("INSERT INTO t VALUES (2, 2, 2, 2)").unwrap();
+    assert_eq!(reader.next().err().as_deref(), Some("0A000"));
+    drop(reader);
+    let agree =
+        "ALTER PUBLICATION p SET TABLE t (id, a, c); ALTER PUBLICATION q SET TABLE t (id, a, c)";
+    client.batch_execute(&format!("{agree}; INSERT INTO t VALUES (3, 3, 3, 3)")).unwrap();
+    let mut reader = read();
+    let sent = [(); 3].map(|()| reader.next_text());
+    assert_eq!(sent, ["u(id=1)", "t(id=2,a=2)", "t(id=3,a=3,c=3)"]);
+}
+
+#[test]
 fn a_stalled_consumer_loses_its_slot_and_holds_up_nobody() {
     let cluster =
         Cluster::start_with(2, &["--partitions", "2", "--", "--max-feed-bytes", "200KiB"]);
@@ -1026,6 +1069,33 @@ fn a_trigger_of_expiry_deletes_nothing_that_is_undelivered_under_an_older_key() 
     expire_by_trigger_after(0, |cluster| {
         cluster.connect(0).batch_execute("ALTER TABLE t ALTER id TYPE numeric").unwrap();
     });
+}
+
+#[test]
+fn a_trigger_of_expiry_deletes_nothing_that_has_got_a_new_key_unpublished() {
+    const OUT: &str = "ALTER PUBLICATION p DROP TABLE t";
+    const MOVE: &str = "UPDATE t SET id = id + 1";
+    const UPSERT: &str = "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2";
+    for change in [MOVE, UPSERT, &format!("{OUT}; {MOVE}; ALTER PUBLICATION p ADD TABLE t")] {
+        let (cluster, mut client) = expiring_cluster(1);
+        let schema = "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int);
+            CREATE TABLE owners (at date) WITH (ttl_expiration_expression = 'at');
+            CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN OLD; END';
+            CREATE TRIGGER tidy AFTER DELETE ON owners FOR EACH ROW EXECUTE FUNCTION tidy();
+            ALTER PUBLICATION p SET (publish = 'insert'); ALTER PUBLICATION p ADD TABLE t";
+        client.batch_execute(schema).unwrap();
+        create_slot(&mut client, "p");
+        for step in ["INSERT INTO t VALUES (1)", change, "UPDATE t SET n = 1"] {
+            client.batch_execute(step).unwrap();
+        }
+        resume(&mut client, "t");
+        client.batch_execute("INSERT INTO owners VALUES ('2020-01-01')").unwrap();
+        await_sweeps(&mut client);
+        assert_eq!(ask(&mut client, "SELECT id FROM t"), "2", "{change}");
+        client.batch_execute("INSERT INTO t VALUES (3)").unwrap();
+        let mut reader = Reader::of(&cluster, 0, "p", 0);
+        assert_eq!([(); 2].map(|()| reader.next_text()), ["t(id=1)", "t(id=3)"]);
+    }
 }
 
 fn expire_by_trigger_after(reader_node: u16, move_rows: impl FnOnce(&Cluster)) {

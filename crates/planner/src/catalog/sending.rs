@@ -21,16 +21,19 @@ impl Schema {
         if old.feed.history.is_empty() {
             return;
         }
-        let concerns_all =
-            !self.feed.is_same_as(&old.feed) || self.namespaces.0 != old.namespaces.0;
+        let reordered = &self.feed.without_tickets ^ &old.feed.without_tickets;
+        let concerns_all = !self.feed.is_same_as(&old.feed)
+            || self.namespaces.0 != old.namespaces.0
+            || !reordered.is_empty();
         let edited = self.tables.unshared_with(&old.tables);
         let changed = old.tables.values().filter(|before| {
             (concerns_all || old.ancestry(before).any(|it| edited.contains(&it.id)))
                 && old.has_been_published(before)
-                && self
-                    .tables
-                    .get(&before.id)
-                    .is_some_and(|it| self.sending(it) != old.sending(before))
+                && self.tables.get(&before.id).is_some_and(|it| {
+                    // The permits that 0.6 has given have a fingerprint without that option.
+                    self.sending(it) != old.sending(before)
+                        || self.publications_of(it).any(|it| reordered.contains(&it.publication.id))
+                })
         });
         for id in BTreeSet::<Oid>::from_iter(changed.map(|it| it.id)) {
             *self.feed.versions.entry(id).or_default() += 1;

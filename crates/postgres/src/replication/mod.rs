@@ -1,5 +1,6 @@
 //! A connection with `replication=database`: the commands for slots, and the stream of changes.
 
+mod acknowledged;
 mod decoding;
 mod pgoutput;
 mod sender;

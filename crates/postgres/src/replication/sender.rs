@@ -14,6 +14,7 @@ use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use super::acknowledged::Acknowledged;
 use super::decoding::{CHUNKS_AHEAD, Chunk, Decoding};
 use super::snapshot::{take_snapshot, wait, watch};
 use crate::link::{Link, unless_terminated};
@@ -38,7 +39,7 @@ struct Sender<'a> {
     written: usize,
     /// All before this position is in the output or has gone.
     position: Lsn,
-    acknowledged: &'a Cell<Lsn>,
+    acknowledged: &'a Acknowledged,
     /// There has been nothing to send between these two positions.
     quiet: &'a Cell<[Lsn; 2]>,
     heard_at: Instant,
@@ -80,6 +81,7 @@ pub async fn stream_changes(
         let switch = claimed.switch_to(&publications, now);
         let feed =
             FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
+        Box::pin(slot.note_reader(&claimed, wanted, settings)).await.map_err(SqlError::from)?;
         Ok((slot, claimed.position.unwrap_or_default(), position, feed, timeline))
     };
     let started = wait(&mut watch(pipeline.link, backend, settings), start).await;
@@ -108,7 +110,7 @@ pub async fn stream_changes(
     });
 
     pipeline.link.output.copy_response(Direction::Both, Format::Text, 0);
-    let (acknowledged, quiet) = (Cell::new(saved), Cell::new([position; 2]));
+    let (acknowledged, quiet) = (Acknowledged::new(saved), Cell::new([position; 2]));
     let mut sender = Sender {
         link: pipeline.link,
         timeline,
@@ -134,11 +136,11 @@ pub async fn stream_changes(
     };
     sender.link.output.forget(sender.written);
     // A consumer that starts again at once must not be sent what it has acknowledged.
-    let saved = slot.advance(acknowledged.get()).await;
+    let saved = acknowledged.save(&slot).await;
     if let Err(Stop::Error(error)) = &ended {
         slot.note_failure(error).await;
     }
-    ended.and(saved.map_err(|stop| SqlError::from(stop).into()))
+    ended.and(saved.map(drop).map_err(Stop::from))
 }
 
 /// Gives each chunk that has messages something that was fetched after the chunk was made. One fetch
@@ -163,26 +165,24 @@ fn with_later<T: Clone>(
 /// Returns why the slot can no longer be used.
 async fn save_positions(
     slot: &HeldSlot<'_>,
-    acknowledged: &Cell<Lsn>,
+    acknowledged: &Acknowledged,
     quiet: &Cell<[Lsn; 2]>,
 ) -> SqlError {
     let (mut saved, mut saved_at) = (Lsn::default(), Instant::now());
     loop {
         sleep(TICK).await;
-        let position = acknowledged.get();
-        if position > saved || saved_at.elapsed() > CHECK_INTERVAL {
+        if acknowledged.position() > saved || saved_at.elapsed() > CHECK_INTERVAL {
             let [start, end] = quiet.get();
             let save = async {
-                slot.advance(position).await?;
+                let position = acknowledged.save(slot).await?;
                 // Some consumers acknowledge only changes, and never a keepalive.
                 if position == saved && (start..end).contains(&position) {
-                    slot.note_quiet(end).await
-                } else {
-                    Ok(())
+                    slot.note_quiet(end).await?;
                 }
+                Ok::<_, SqlError>(position)
             };
-            match save.await.map_err(SqlError::from) {
-                Ok(()) => (saved, saved_at) = (position, Instant::now()),
+            match save.await {
+                Ok(position) => (saved, saved_at) = (position, Instant::now()),
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => {}
                 Err(error) if error.code == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {}
                 Err(error) => return error,
@@ -211,6 +211,9 @@ impl Sender<'_> {
                 && let Poll::Ready(Some(batch)) = batches.poll_next_unpin(cx)
             {
                 let Chunk { messages, position, last_message, .. } = batch?;
+                if !messages.bytes().is_empty() {
+                    self.acknowledged.note_sent(self.position, last_message);
+                }
                 self.link.output.append(messages);
                 self.position = position;
                 self.quiet.update(|[start, _]| [start.max(last_message), position]);
@@ -238,7 +241,7 @@ impl Sender<'_> {
             match frame.decode()? {
                 Message::CopyData([b'r', status @ .., wants_reply]) if status.len() == 32 => {
                     let flushed = self.timeline.inward(Lsn((&status[8..]).get_u64()));
-                    self.acknowledged.update(|known| known.max(flushed.min(self.position)));
+                    self.acknowledged.raise(flushed.min(self.position));
                     if *wants_reply != 0 {
                         self.keep_alive(false);
                     }

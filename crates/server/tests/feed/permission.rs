@@ -46,7 +46,7 @@ impl Database<'_> {
             Some(("send", command)) => reader().query(command).map(drop),
             Some(("read", names)) => {
                 let mut reader = reader();
-                reader.0.block_on(reader.1.start(&self.name, names, 0)).map_err(code)
+                reader.0.block_on(reader.1.start(&self.name, names, 1)).map_err(code)
             }
             _ => self.client.batch_execute(step).map_err(|it| it.code().unwrap().code().into()),
         };
@@ -101,6 +101,7 @@ fn any_change_of_a_tables_publications_ends_the_permission() {
         (&[], &["ALTER PUBLICATION p SET TABLE t (at)", BACK]),
         (&[], &["ALTER PUBLICATION p SET (publish = 'delete')"]),
         (&[], &["ALTER PUBLICATION p SET (publish_expiry = false)"]),
+        (&[], &["ALTER PUBLICATION p SET (real_time_order = false)"]),
         (&[], &["ALTER PUBLICATION p RENAME TO r", "ALTER PUBLICATION r RENAME TO p"]),
         (&[], &["DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t"]),
         (&[], &["ALTER PUBLICATION q ADD TABLE t", "DROP PUBLICATION q"]),
@@ -199,6 +200,47 @@ fn the_permission_outlasts_what_leaves_a_table_sent_as_it_was() {
         (&[CREATE_SLOT], &["read typo", "read p,q", "read q,p", "read p,q,typo", ADVANCE]),
     ];
     check(cases, false);
+}
+
+#[test]
+fn a_stream_ends_the_permission_unless_it_continues_the_last() {
+    let (cluster, mut client) = expiring_cluster(2);
+    client.batch_execute("CREATE USER other REPLICATION").unwrap();
+    create_slot(&mut client, "p");
+    let start = |setting: &str, position| {
+        let mut reader = Reader::connect(&cluster, 0);
+        reader.query(setting).unwrap();
+        eventually("the slot is free", || reader.start("p", position).is_ok());
+        reader
+    };
+    let (same, mut days) = ("SELECT", 10..);
+    // How the next stream begins, and how many of two acknowledged commits its start follows.
+    for (setting, commits, is_paused) in [
+        (same, 2, false),
+        (same, 1, true),
+        (same, 0, true),
+        ("SET application_name = 'look'", 2, true),
+        ("SET SESSION AUTHORIZATION other", 2, true),
+    ] {
+        let (mut reader, mut ends) = (start(same, 0), vec![0]);
+        for day in days.by_ref().take(2) {
+            client.batch_execute(&format!("INSERT INTO t VALUES ('2999-01-{day}')")).unwrap();
+            ends.push(reader.next().unwrap().end);
+        }
+        let is_beyond = "SELECT count(*) FROM pg_replication_slots WHERE confirmed_flush_lsn >";
+        let is_beyond = format!("{is_beyond} '{}'", postgres::types::PgLsn::from(ends[2]));
+        eventually("a keepalive is acknowledged", || {
+            reader.event().unwrap();
+            reader.acknowledge(u64::MAX);
+            ask(&mut client, &is_beyond) == "1"
+        });
+        drop(reader);
+        client.batch_execute(RESUME).unwrap();
+        drop(start(setting, ends[commits]));
+        await_sweeps(&mut client);
+        let why = why_paused(&mut client, "t");
+        assert_eq!(why.contains("is paused"), is_paused, "{setting}, {commits}: {why}");
+    }
 }
 
 /// Neither transaction sees the other's work, whichever commits first.

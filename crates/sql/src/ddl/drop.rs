@@ -274,6 +274,7 @@ impl Editor<'_> {
                     // Its user expects an archive to keep the rows, and this would empty it.
                     refuse!("TRUNCATE of a published table under {}", crate::settings::AS_EXPIRY);
                 }
+                crate::feed::check_truncate(&run.database(), &tables)?;
                 let (tables, restarts_sequences) = (tables.clone(), statement.restart_seqs);
                 let cascades = statement.behavior == DropBehavior::DROP_CASCADE;
                 let event = match cascades {

@@ -1,7 +1,7 @@
 //! What some publications make of events, under one version of the schema.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardline_value::{Context, Lsn, Result, SqlError, Type};
@@ -13,7 +13,7 @@ use crate::catalog::{Oid, Operation, Publication, Published, Table};
 use crate::execute::{Frame, Row};
 use crate::plan::{Comparison, Expr, Op};
 use crate::system::{NameOf, layout_as_names, show_names};
-use crate::{bind, refuse};
+use crate::{bind, error};
 
 /// What a subscriber is told, as in `pgoutput`.
 pub enum FeedMessage {
@@ -86,7 +86,7 @@ struct Rule {
     has_expiry: bool,
     /// Over the stored row, which must pass them all.
     filters: Vec<Expr>,
-    /// As [`StandIn::doubt`].
+    /// The error for a row that passes them, if it cannot be sent.
     doubt: Option<SqlError>,
 }
 
@@ -104,11 +104,13 @@ fn sent_as(source: &Source) -> Oid {
 
 impl Decoder {
     /// A publication that does not exist in this version of the schema has no tables. Any other
-    /// may send a table as `stand_in` says.
+    /// may send a table as `stand_in` says. If the column lists for a table differ, `mended` gives the
+    /// names on which they have come to agree since, if they have.
     pub fn new(
         database: Rc<Database>,
         publications: &[Oid],
         stand_in: impl Fn(&Database, &Table, &Published) -> Result<Vec<StandIn>>,
+        mended: impl Fn(Oid) -> Result<Option<Vec<String>>>,
     ) -> Result<Decoder> {
         let (schema, mut tables) = (&database.schema, BTreeMap::new());
         for table in schema.tables.values() {
@@ -143,7 +145,7 @@ impl Decoder {
             };
             let Some(least) = all.iter().map(depth).min() else { continue };
             let lower = Vec::from_iter(all.extract_if(.., |it| depth(it) > least));
-            let mut sent = Sent::new(&database, table, &all)?;
+            let mut sent = Sent::new(&database, table, &all, &mended)?;
             sent.add_operations_of(lower.iter().map(|it| it.0.publication));
             tables.insert(table.id, sent);
         }
@@ -224,11 +226,27 @@ impl Decoder {
 }
 
 impl Sent {
-    fn new(database: &Database, table: &Table, all: &[Source]) -> Result<Sent> {
+    fn new(
+        database: &Database,
+        table: &Table,
+        all: &[Source],
+        mended: impl Fn(Oid) -> Result<Option<Vec<String>>>,
+    ) -> Result<Sent> {
         let (schema, shown) = (&database.schema, all[0].0.shown_as);
-        let listed = shown.published_columns(all[0].0.member);
-        if all.iter().any(|(it, _)| shown.published_columns(it.member) != listed) {
-            refuse!("using different column lists for table \"{}\"", shown.name);
+        let lists = Vec::from_iter(all.iter().map(|(it, _)| shown.published_columns(it.member)));
+        let (mut listed, mut clash) = (lists[0].clone(), None);
+        // The stream has to pass this state, so only a row can fail, and only until the lists agree.
+        if lists.iter().any(|it| *it != listed) {
+            let agreed = mended(shown.id)?;
+            listed = Vec::from_iter(BTreeSet::from_iter(lists.concat()));
+            listed.retain(|at| {
+                lists.iter().all(|it| it.contains(at))
+                    || agreed.as_ref().is_some_and(|it| it.contains(&shown.columns[*at].name))
+            });
+            clash = agreed.is_none().then(|| {
+                let what = format!("using different column lists for table \"{}\"", shown.name);
+                SqlError::unsupported(what).with_hint("Give the publications the same list.")
+            });
         }
         let stored_as = |column: usize| table.find_column(&shown.columns[column].name);
         let rule = |(it, stand_in): &Source| {
@@ -237,7 +255,7 @@ impl Sent {
                 operations: it.publication.operations.clone(),
                 has_expiry: it.publication.has_expiry,
                 filters: filter_over(database, table, it)?.iter().chain(others).cloned().collect(),
-                doubt: stand_in.and_then(|it| it.doubt.clone()),
+                doubt: stand_in.and_then(|it| it.doubt.clone()).or(clash.clone()),
             })
         };
         // A partitioned table without an identity of its own goes by that of each partition.
@@ -351,6 +369,29 @@ pub(super) fn filter_over(
     let stored_as = |column: usize| table.find_column(&by.shown_as.columns[column].name);
     let filter = bind::row_filter(database, by.shown_as, filter)?;
     Ok(Some(filter.with_columns(|column| stored_as(column).map_or(Expr::NULL, Expr::Column))))
+}
+
+/// Each share would be sent the whole table's `TRUNCATE`, and one that is behind would wipe the later rows of the others.
+pub(crate) fn check_truncate(database: &Database, tables: &[Oid]) -> Result<()> {
+    let is_share = |it: &Expr| arguments(it, "shardline_share").is_some();
+    for table in tables.iter().filter_map(|id| database.schema.tables.get(id)) {
+        for by in database.schema.publications_of(table) {
+            if by.shown_as.id == table.id
+                && by.publication.operations.contains(&Operation::Truncate)
+                && filter_over(database, table, &by)?.is_some_and(|it| it.contains(&is_share))
+            {
+                return Err(error!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot truncate table \"{}\" because publication \"{}\" has a share of it",
+                    table.name,
+                    by.publication.name
+                )
+                .with_detail("Its subscriber would also delete the later rows of the other shares.")
+                .with_hint("Use DELETE, or leave truncate out of the option publish."));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn arguments<'a>(call: &'a Expr, name: &str) -> Option<&'a [Expr]> {

@@ -23,6 +23,7 @@ mod switch;
 mod timeline;
 
 pub(crate) use backlog::{is_caught_up, sends_before};
+pub(crate) use decode::check_truncate;
 pub use decode::{FeedColumn, FeedMessage, FeedRelation};
 pub use delays::watch_delays_for_ever;
 pub use fetch::{FeedFetcher, FeedPages, FeedRound};
@@ -133,8 +134,8 @@ fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
     }
 }
 
-/// Whether an encoded event is of a rewrite of a table.
-fn rewrites(event: &[u8], table: Oid) -> bool {
+/// Whether an encoded event may change how a table is sent.
+fn changes_sending(event: &[u8], table: Oid) -> bool {
     let Ok((Order(..), Event::Schema(rows))) = postcard::from_bytes(event) else { return false };
-    rows.iter().any(|row| row.rewrites(table))
+    rows.iter().any(|row| row.rewrites(table) || row.may_republish(|id| id == table))
 }

@@ -54,7 +54,8 @@ impl Delivery {
     const EVENTS_A_TURN: usize = 1 << 10;
 
     /// Whether this partition neither has nor has dropped a later change of one of the rows.
-    /// A later rewrite of the table counts as one, since the changes before it have other keys.
+    /// A later change of how the table is sent counts as one: by a rewrite, or outside its publications,
+    /// a row can get another key with no event.
     pub async fn is_complete(&self, txn: &Txn) -> Flow<bool> {
         let (&Delivery { table, ref keys, through }, filed) = (self, txn.filed_events()?);
         if txn.dropped_topics()?.iter().any(|it| it.0 == table.0 && it.1 > through) {
@@ -63,7 +64,7 @@ impl Delivery {
         for (event, count) in filed.after(through).zip(1..) {
             let changed = super::row_of(event).filter(|it| it.0 == table);
             if changed.is_some_and(|(_, key)| keys.contains(key))
-                || super::rewrites(event, table)
+                || super::changes_sending(event, table)
                 || count > Self::MOST_EVENTS
             {
                 return Ok(false);

@@ -64,7 +64,7 @@ struct Publications {
     named: Followed,
     /// Those that its slot was read with before, while it has changes left from that time.
     earlier: Followed,
-    /// The schema as the stream starts, for as long as those may stand in.
+    /// The schema as the stream starts, until the stream has come to a later one.
     present: Option<SchemaRows>,
     /// The changes that lead up to that schema, and that the stream has yet to come to.
     later: VecDeque<Vec<RowChange>>,
@@ -89,7 +89,7 @@ impl Publications {
         Ok(Publications {
             named: Followed(names.iter().map(find).collect::<Result<_>>()?),
             earlier: Followed(earlier.iter().map(|name| (name.clone(), Oid::default())).collect()),
-            present: (!earlier.is_empty()).then_some(present),
+            present: Some(present),
             later: later.filter(|_| !earlier.is_empty()).collect(),
             until,
         })
@@ -99,20 +99,31 @@ impl Publications {
         let (named, earlier) =
             (self.named.ids_in(&database.schema), self.earlier.ids_in(&database.schema));
         let names = self.named.0.iter().map(|it| it.0.clone()).collect();
-        let present = self.present.as_ref().map(|it| it.schema(database.schema.database));
+        let id = database.schema.database;
+        let present = || self.present.as_ref().map(|it| it.schema(id)).transpose();
         let later = &self.later;
-        let successors = present.transpose()?.map(|it| Successors {
-            database: Database::draft(&it),
-            names,
-            later,
-        });
+        let successors = if earlier.is_empty() { None } else { present()? };
+        let successors =
+            successors.map(|it| Successors { database: Database::draft(&it), names, later });
         let stand_in = |then: &Database, table: &Table, other: &Published| {
             let successors =
                 successors.as_ref().filter(|_| earlier.contains(&other.publication.id));
             successors.map_or(Ok(Vec::new()), |it| it.stand_ins(then, table, other))
         };
-        Decoder::new(database, &named, stand_in)
+        let mended = |table| Ok(present()?.and_then(|it| agreed_columns(&it, &named, table)));
+        Decoder::new(database, &named, stand_in, mended)
     }
+}
+
+/// Those that some publications send a table with, unless their lists differ.
+fn agreed_columns(schema: &Schema, publications: &[Oid], table: Oid) -> Option<Vec<String>> {
+    let Some(table) = schema.tables.get(&table) else { return Some(Vec::new()) };
+    let named =
+        schema.publications_of(table).filter(|it| publications.contains(&it.publication.id));
+    let mut lists =
+        named.map(|it| it.shown_as.column_names(&it.shown_as.published_columns(it.member)));
+    let first = lists.next().unwrap_or_default();
+    lists.all(|it| it == first).then(|| first.into_iter().map(String::from).collect())
 }
 
 pub struct FeedBatch {

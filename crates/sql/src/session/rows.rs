@@ -22,6 +22,7 @@ use shardline_value::{Lsn, Result};
 use super::lease::Lease;
 use super::notify::Notification;
 use super::queue::{self, Entry, KeyKind, LockKey};
+use super::slots::SlotReader;
 use super::{Sessions, Slot};
 use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
@@ -63,6 +64,8 @@ enum Key<'a> {
     Timeline,
     /// A role's latest wrong passwords. Since cluster version 7.
     Failures(Oid),
+    /// A slot's last reader. Since cluster version 7.
+    Reader(&'a str),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -132,6 +135,15 @@ pub enum Operation {
     StorePassword(super::lockout::PasswordAttempt),
     /// Deletes that row. Since cluster version 7.
     ForgetFailures(Oid),
+    /// As `EndPermits`, unless a stream that starts there continues the slot's last. Since cluster version 7.
+    NoteReader {
+        slot: String,
+        database: Oid,
+        reader: SlotReader,
+        start: Lsn,
+    },
+    /// Says that a slot's holder has had this message acknowledged. Since cluster version 7.
+    NoteReceived(String, Entry, Lsn),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -231,12 +243,16 @@ impl Operation {
             Operation::PeekSlots => job::encode(&rows.peek::<Slot>(Key::Slots).await?),
             Operation::PeekPauses => job::encode(&rows.peek::<Pause>(Key::Pauses).await?),
             Operation::NoteQuiet(name, holder, end) => {
-                let slot =
-                    rows.get::<Slot>(&job::encode(&(Key::Slots, &name)), Mode::Shared).await?;
-                if slot.is_some_and(|it| it.is_held_by(holder)) {
+                if rows.holds_slot(&name, holder).await? {
                     rows.set(&job::encode(&(Key::Quiet, &name)), Some(&(&name, end))).await?;
                 }
                 Vec::new()
+            }
+            Operation::NoteReader { slot, database, reader, start } => {
+                job::encode(&Box::pin(rows.note_reader(&slot, database, reader, start)).await?)
+            }
+            Operation::NoteReceived(name, holder, message) => {
+                job::encode(&Box::pin(rows.note_received(&name, holder, message)).await?)
             }
             Operation::CountPassword(attempt) => {
                 let Some(sessions) = engine.sessions() else { refuse!("a node without sessions") };
@@ -404,6 +420,38 @@ impl Rows<'_> {
         Ok(slots)
     }
 
+    async fn holds_slot(&self, name: &str, holder: Entry) -> Flow<bool> {
+        let slot = self.get::<Slot>(&job::encode(&(Key::Slots, name)), Mode::Shared).await?;
+        Ok(slot.is_some_and(|it| it.is_held_by(holder)))
+    }
+
+    async fn note_reader(
+        &self,
+        slot: &str,
+        database: Oid,
+        reader: SlotReader,
+        start: Lsn,
+    ) -> Flow<()> {
+        let key = job::encode(&Key::Reader(slot));
+        match self.get::<SlotReader>(&key, Mode::Exclusive).await? {
+            Some(last) if last.is_continued_by(&reader, start) => return Ok(()),
+            Some(_) => self.end_permits(database).await?,
+            None => {}
+        }
+        self.set(&key, Some(&reader)).await
+    }
+
+    async fn note_received(&self, slot: &str, holder: Entry, message: Lsn) -> Flow<()> {
+        let key = job::encode(&Key::Reader(slot));
+        if self.holds_slot(slot, holder).await?
+            && let Some(mut reader) = self.get::<SlotReader>(&key, Mode::Exclusive).await?
+        {
+            reader.has_through = reader.has_through.max(message);
+            self.set(&key, Some(&reader)).await?;
+        }
+        Ok(())
+    }
+
     async fn swap_slot(
         &self,
         name: &str,
@@ -416,6 +464,9 @@ impl Rows<'_> {
             self.set(&key, new.as_ref()).await?;
             if let [None, Some(start)] = [&old, &new].map(|it| it.as_ref()?.position) {
                 Box::pin(self.note_start(name, start)).await?;
+            }
+            if old.as_ref().zip(new.as_ref()).is_none_or(|it| it.1.position.is_none()) {
+                self.delete(&job::encode(&Key::Reader(name))).await?;
             }
             if !old.zip(new).is_some_and(|(old, new)| old.has_reader_of(&new)) {
                 self.delete(&job::encode(&(Key::Quiet, name))).await?;

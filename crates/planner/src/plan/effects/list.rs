@@ -51,13 +51,17 @@ impl RowPlan {
         effects.extend((0..indexes.len()).flat_map(|index| index_effects(table, index)));
         effects.extend((0..foreign_keys.len()).map(|key| parent_effect(database, table, key)));
         if !published.is_empty() {
-            let kinds = Vec::from_iter(published.iter().flat_map(|&it| kinds_of(it)).copied());
-            effects.push(Due::on(&kinds, RowEffect::Publish));
+            // Expiry finds a row's events by its key, so a new key is filed even if nobody is sent it.
+            let filed = published.iter().chain([&Operation::Update]);
+            let kinds = Vec::from_iter(filed.flat_map(|&it| kinds_of(it)).copied());
+            let due = Due::on(&kinds, RowEffect::Publish);
+            let has_updates = published.contains(&Operation::Update);
+            effects.push(if has_updates { due } else { due.if_altering(&[key]) });
         }
         effects.push(Due::on(&[Delete], RowEffect::Delivery));
         effects.extend(children_effects(schema, table));
 
-        let in_place = effects.iter().filter(|it| it.is_for(Update)).map(|it| &it.what);
+        let in_place = effects.iter().filter(|it| it.is_due(Update, |_| false)).map(|it| &it.what);
         let in_place = in_place.filter(|it| it.locality() == Locality::Row);
         let unfinished = indexes.iter().filter(|it| !it.is_valid).flat_map(|it| &it.columns);
         let unfinished = unfinished.filter(|&&it| columns[it].derivation.is_some());

@@ -145,6 +145,7 @@ impl Run {
                     let key = &table.foreign_keys[*key];
                     Box::pin(self.find_parents(&mut pending, (effect, key), new_rows)).await?
                 }
+                RowEffect::Publish if due.clone().next().is_none() => {}
                 RowEffect::Publish => {
                     let as_expiry = is_expiry
                         || mode != WriteMode::Move && self.deletes_as_expiry(relation, changes)?;

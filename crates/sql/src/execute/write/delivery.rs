@@ -81,7 +81,7 @@ impl Run {
         };
         let through = feed::timestamp_before(position);
         let mut is_delivered = true;
-        // That is where a rewrite of the table would show.
+        // That is where a change of how the table is sent would show.
         deleted.entry(PartitionId::SYSTEM).or_default();
         for (partition, keys) in deleted {
             let rows = Delivery { table: table.id, keys, through };

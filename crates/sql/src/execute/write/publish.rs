@@ -200,7 +200,8 @@ impl Run {
                 (None, None) => continue,
             };
             if let Some((spot, _)) = new.as_ref().filter(|_| !is_leaving).or(old.as_ref())
-                && relation.published.contains(&operation)
+                && (relation.published.contains(&operation)
+                    || operation == Operation::Update && changes[at].alters(&relation.table.key))
             {
                 let place = Place::Partition(spot.place.outbox());
                 accesses

@@ -6,11 +6,13 @@
 
 mod inherited;
 mod pauses;
+mod reader;
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 pub use inherited::first_change_after_restore;
+pub(super) use reader::SlotReader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardline_transaction::Txn;

@@ -58,7 +58,7 @@ impl Slots<'_> {
         self.run(operation).await
     }
 
-    async fn end_permits(self, database: Oid) -> Flow<()> {
+    pub(super) async fn end_permits(self, database: Oid) -> Flow<()> {
         match has_permits(&self.sessions.client) {
             true => self.run(Operation::EndPermits(database)).await,
             false => self.edit_pauses(self.pauses_for_0_5(database).await?).await,

@@ -592,3 +592,93 @@ fn a_transaction_of_a_sweep_spares_the_rows_of_a_table_that_is_paused_as_it_runs
         assert_eq!(ask(client, "SELECT count(*) FROM disputes"), "10", "{timing}");
     }
 }
+
+/// Its table `slow` has expired rows, and a trigger with this body.
+fn with_trigger(partitions: &str, rows: u32, body: &str) -> (Cluster, Client) {
+    let cluster = Cluster::start_with(1, &["--partitions", partitions, "--", "--cores", "1"]);
+    let mut client = cluster.connect(0);
+    let schema = format!(
+        "CREATE TABLE slow (id int PRIMARY KEY, at date DEFAULT '2020-01-01');
+        INSERT INTO slow SELECT generate_series(1, {rows});
+        CREATE FUNCTION work() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {body}; RETURN NULL; END';
+        CREATE TRIGGER work AFTER DELETE ON slow FOR EACH ROW EXECUTE FUNCTION work()"
+    );
+    client.batch_execute(&schema).unwrap();
+    (cluster, client)
+}
+
+#[test]
+fn a_batch_that_takes_too_long_is_cut_down() {
+    let (_cluster, mut client) = with_trigger("1", 260, "PERFORM pg_sleep(0.025)");
+    expire(&mut client, "slow", "at");
+    comes_to(&mut client, "SELECT count(*) FROM slow", "0");
+}
+
+#[test]
+fn a_row_that_takes_too_long_is_passed_over() {
+    let (_cluster, mut client) = with_trigger("1", 4, "PERFORM pg_sleep(1000) WHERE OLD.id = 1");
+    expire(&mut client, "slow", "at");
+    comes_to(&mut client, "SELECT sum(id) FROM slow", "1");
+}
+
+#[test]
+fn a_table_whose_deletes_keep_failing_holds_up_no_other() {
+    let (_cluster, mut client) =
+        with_trigger("32", 3200, "PERFORM pg_sleep(1), 1 / (OLD.id - OLD.id)");
+    let other = "CREATE TABLE other (at date) WITH (ttl_expiration_expression = 'at')";
+    client.batch_execute(other).unwrap();
+    expire(&mut client, "slow", "at");
+    // The second rows can go only in a later round.
+    for _ in 0..2 {
+        client.batch_execute("INSERT INTO other SELECT at FROM slow").unwrap();
+        comes_to(&mut client, "SELECT count(*) FROM other", "0");
+    }
+}
+
+#[test]
+fn a_copy_warns_of_rows_that_the_next_sweep_will_delete() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let (warn, warnings) = std::sync::mpsc::channel();
+    let mut config = postgres::Config::new();
+    config.host("127.0.0.1").port(cluster.sql_port(0)).user("shardline");
+    config.notice_callback(move |it| _ = warn.send(it.message().to_owned()));
+    let client = &mut config.connect(postgres::NoTls).unwrap();
+    let schema = "CREATE TABLE t (at date) PARTITION BY RANGE (at);
+        CREATE TABLE part PARTITION OF t DEFAULT WITH (ttl_expiration_expression = 'at')";
+    client.batch_execute(schema).unwrap();
+    for (before, table, day, count) in [
+        ("", "part", "2999-01-01", 0),
+        ("", "part", "2020-01-01", 1),
+        ("", "t", "2020-01-01", 1),
+        ("SELECT shardline_pause_expiry('t')", "t", "2020-01-01", 0),
+    ] {
+        client.batch_execute(before).unwrap();
+        let mut copy = client.copy_in(&format!("COPY {table} FROM STDIN")).unwrap();
+        std::io::Write::write_all(&mut copy, format!("\\N\n{day}\n").as_bytes()).unwrap();
+        copy.finish().unwrap();
+        let told = warnings.try_iter().filter(|it| it.contains("already expired"));
+        assert_eq!(told.count(), count, "{before}, {table}, {day}");
+    }
+}
+
+#[test]
+fn a_dump_that_brings_expired_rows_pauses_their_table_or_is_refused() {
+    const DUMP: &str =
+        "SELECT pg_catalog.set_config('search_path', '', false); SET check_function_bodies = false";
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE t (at date) WITH (ttl_expiration_expression = 'at');
+        CREATE ROLE loader; GRANT INSERT ON t TO loader";
+    client.batch_execute(schema).unwrap();
+    let load = |role: &str| {
+        let mut client = cluster.connect(0);
+        client.batch_execute(&format!("{DUMP}; SET ROLE {role}")).unwrap();
+        let mut copy = client.copy_in("COPY public.t FROM STDIN").unwrap();
+        std::io::Write::write_all(&mut copy, b"2020-01-01\n").unwrap();
+        copy.finish().map_err(|it| it.code().unwrap().code().to_owned())
+    };
+    assert_eq!(["loader", "shardline", "loader"].map(load), [Err("55000".into()), Ok(1), Ok(1)]);
+    expire(client, "t", "at");
+    comes_to(client, "SELECT bool_and(error LIKE '%is paused%') FROM shardline_expiry", "t");
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "2");
+}

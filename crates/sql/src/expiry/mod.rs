@@ -11,6 +11,7 @@
 //! A published table expires nothing without its owner's permission (`permission`), and a restored
 //! one nothing until it is resumed (`pause`).
 
+mod arrival;
 mod clock;
 mod pace;
 mod pause;
@@ -19,6 +20,7 @@ mod sweeper;
 
 use std::cell::RefCell;
 
+pub(crate) use arrival::check_arrivals;
 pub use clock::compare_clocks_for_ever;
 pub(crate) use clock::neighbourhood;
 pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};

@@ -44,6 +44,10 @@ impl Pace {
         Pace { began, expected, done, found, behind_at }
     }
 
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
     pub fn note_found(&self, rows: usize) {
         self.found.update(|found| found + rows);
     }

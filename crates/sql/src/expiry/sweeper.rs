@@ -41,6 +41,11 @@ const LANE_POLL: Duration = Duration::from_millis(250);
 const LOCK_TIMEOUT: &str = "100ms";
 /// So that a trigger that never returns cannot stop the sweeps of other tables.
 const LONGEST_TRANSACTION: Duration = Duration::from_secs(5);
+/// A batch that takes longer than that is cut to this part, and one that takes this part of the time is doubled.
+const BATCH_STEP: u32 = 4;
+/// Once a round has lasted so long, a table whose deletes have taken [`LONGEST_TRANSACTION`] in all is *put off*.
+/// It goes on from there in the next round, after the others.
+const LONGEST_ROUND: Duration = Duration::from_secs(25);
 /// After so many rows that cannot be deleted, the rest of the partition waits for the next sweep.
 const MOST_FAILURES: u64 = 32;
 /// How many rows of one table in one partition may wait for the slots. The rest are found later.
@@ -83,6 +88,9 @@ pub(crate) struct Progress {
     from: ByteBuf,
     /// The rows that there were when that began, and those that had been deleted by then.
     rows_ever: Option<u64>,
+    /// How many rows a transaction may delete, if one has taken too long.
+    batch_rows: Option<usize>,
+    began: Option<Instant>,
 }
 
 /// Batches of expired rows that wait for the slots.
@@ -108,6 +116,19 @@ struct Expiring {
     slowest: String,
     /// Why none of its rows may be deleted, if so.
     pause: Option<SqlError>,
+    /// How long its deletes have taken in this round.
+    spent: Cell<Duration>,
+    /// When it may be put off. `None` if no other table waits for it.
+    turn_ends: Option<Instant>,
+    is_put_off: Cell<bool>,
+}
+
+impl Expiring {
+    fn must_give_way(&self) -> bool {
+        let is_over = self.turn_ends.is_some_and(|it| it < Instant::now());
+        self.is_put_off.set(is_over && self.spent.get() >= LONGEST_TRANSACTION);
+        self.is_put_off.get()
+    }
 }
 
 /// One table's rows in one partition, during one sweep.
@@ -130,6 +151,8 @@ struct Sweep<'a> {
     undeleted: u64,
     /// What the slots may lack. Each transaction goes on with the search from where the last ended.
     written: Written,
+    /// How long its last transaction took.
+    took: Duration,
 }
 
 impl Sweeps {
@@ -143,6 +166,7 @@ impl Sweeps {
 pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
     let sweeps = engine.sweeps();
     let (mut swept, mut due, mut expected) = (Default::default(), Instant::now(), 0);
+    let mut put_off = BTreeSet::new();
     loop {
         client.set_extra_slices(0);
         client.rest(IDLE_POLL).await;
@@ -173,8 +197,16 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         sweeps.held.borrow_mut().retain(|key, _| is_swept(key));
         let published = tables.iter().filter(|it| it.delivered.is_some()).count();
         let room = client.memory_room() / HELD_OF_ROOM / (published * partitions.len()).max(1);
+        let turn_ends = (tables.len() > 1).then_some(began + LONGEST_ROUND);
+        tables.iter_mut().for_each(|it| it.turn_ends = turn_ends);
         // Rows of different tables differ in cost, so mixing them evens out the load.
         let all = partitions.iter().flat_map(|&it| tables.iter().map(move |table| (table, it)));
+        let mut all = Vec::from_iter(all);
+        all.sort_by_cached_key(|&(it, partition)| {
+            let last = || sweeps.progress.borrow().get(&(it.table, partition))?.began;
+            put_off.contains(&it.table).then(last)
+        });
+        let all = all.into_iter().filter(|it| !it.0.must_give_way());
         let (all, pace) = (&RefCell::new(all.peekable()), &Pace::new(began, expected));
         let lanes = (0..MOST_LANES).map(async |lane| {
             while all.borrow_mut().peek().is_some() {
@@ -187,7 +219,11 @@ pub async fn sweep_for_ever(engine: SqlEngine, client: Client) {
         });
         join_all(lanes).await;
         expected = pace.found();
-        if paused_tables == 0 && !sweeps.held.borrow().values().any(|it| it.is_late) {
+        put_off = tables.iter().filter(|it| it.is_put_off.get()).map(|it| it.table).collect();
+        if paused_tables == 0
+            && put_off.is_empty()
+            && !sweeps.held.borrow().values().any(|it| it.is_late)
+        {
             sweeps.caught_up_at.set((!tables.is_empty()).then_some(began));
         }
     }
@@ -260,6 +296,10 @@ async fn find_delivered(
     Ok(())
 }
 
+fn too_slow() -> SqlError {
+    error!(QUERY_CANCELED, "a transaction could not finish in time")
+}
+
 fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>> {
     let (catalog, mut tables) = (client.catalog(), Vec::new());
     for (&id, _) in engine.overview(&catalog)?.iter().filter(|it| it.1.has_expiry) {
@@ -285,6 +325,9 @@ fn expiring_tables(engine: &SqlEngine, client: &Client) -> Result<Vec<Expiring>>
                     delivered: None,
                     slowest: String::new(),
                     pause: None,
+                    spent: Cell::default(),
+                    turn_ends: None,
+                    is_put_off: Cell::default(),
                 });
             }
         }
@@ -339,12 +382,14 @@ impl<'a> Sweep<'a> {
                 error: None,
                 may_quote_rows: false,
                 rows_ever: Some(rows_ever),
+                began: Some(Instant::now()),
                 ..last
             },
             held: sweeps.held.borrow_mut().remove(&key).unwrap_or_default(),
             most_held_bytes: room.max(bytes / HELD_OF_TABLE),
             undeleted: 0,
             written: Written::default(),
+            took: Duration::ZERO,
         }
     }
 
@@ -414,12 +459,22 @@ impl<'a> Sweep<'a> {
         self.pace.note_done(batch.len());
         let mut batches = vec![batch];
         while let Some(rows) = batches.pop().filter(|rows| !rows.is_empty()) {
-            if self.undeleted == MOST_FAILURES {
+            // So long a silence may also be that of the partition, and others wait for the round.
+            let is_stuck = self.took >= LONGEST_TRANSACTION && self.pace.age() > LONGEST_ROUND;
+            if self.undeleted == MOST_FAILURES || self.expiring.must_give_way() || is_stuck {
                 self.progress.from = rows[0].key.clone();
                 return None;
             }
-            match self.try_to_delete(rows.to_vec()).await? {
+            let most = self.progress.batch_rows.unwrap_or(DELETED_ROWS);
+            let (rows, later) = rows.split_at(most.min(rows.len()));
+            batches.extend(Some(later).filter(|it| !it.is_empty()));
+            let deleted = self.try_to_delete(rows.to_vec()).await;
+            self.expiring.spent.update(|it| it + self.took);
+            match deleted? {
                 Ok(count) => {
+                    if rows.len() == most && self.took < LONGEST_TRANSACTION / BATCH_STEP {
+                        self.progress.batch_rows = Some(2 * most).filter(|&it| it < DELETED_ROWS);
+                    }
                     self.progress.deleted += count;
                     self.sweeps
                         .totals
@@ -433,6 +488,11 @@ impl<'a> Sweep<'a> {
                 Err(error) if rows.len() == 1 => {
                     self.fail(1, error);
                     self.undeleted += 1;
+                }
+                Err(error) if error == too_slow() => {
+                    self.progress.batch_rows = Some(rows.len().div_ceil(BATCH_STEP as usize));
+                    self.fail(0, error);
+                    batches.push(rows);
                 }
                 Err(_) => batches.extend([&rows[rows.len() / 2..], &rows[..rows.len() / 2]]),
             }
@@ -472,8 +532,8 @@ impl<'a> Sweep<'a> {
     }
 
     fn fail(&mut self, rows: u64, error: SqlError) {
+        self.progress.may_quote_rows = error != too_slow();
         (self.progress.failed, self.progress.error) = (self.progress.failed + rows, Some(error));
-        self.progress.may_quote_rows = true;
         self.sweeps.totals.update(|it| ExpiryMetrics { failed: it.failed + rows, ..it });
     }
 
@@ -488,13 +548,15 @@ impl<'a> Sweep<'a> {
         let session = Session { context, settings, ..Session::default() };
         let script = Script::expiry(session, ExpiryStep { table: self.expiring.table, work });
         let (sent, request) = (Instant::now(), self.client.submit(self.partition, script.encode()));
-        let reply = match select(request, pin!(self.client.rest(LONGEST_TRANSACTION))).await {
+        let ended = select(request, Box::pin(self.client.rest(LONGEST_TRANSACTION))).await;
+        self.took = sent.elapsed();
+        let reply = match ended {
             Either::Left((Ok(reply) | Err(Failure::Error(reply)), _)) => reply,
-            Either::Left(_) | Either::Right(_) => {
-                let error = error!(QUERY_CANCELED, "a transaction could not finish in time");
-                (self.progress.error, self.progress.may_quote_rows) = (Some(error), false);
+            Either::Left(_) => {
+                self.fail(0, too_slow());
                 return None;
             }
+            Either::Right(_) => return Some(Err(too_slow())),
         };
         let mut reply = Reply::decode(&reply);
         if let Some(events) = reply.audited.take().filter(|it| !it.is_empty()) {

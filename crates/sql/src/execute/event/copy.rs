@@ -38,6 +38,8 @@ impl Run {
         });
         let frame = self.frame(planned.arguments(rows, &self.context())?);
         let work = async || {
+            self.writes.is_copying.set(true);
+            scopeguard::defer!(self.writes.is_copying.set(false));
             // These keep the `BEFORE` triggers from firing again.
             let fired = self.with_deferred(|it| {
                 it.unfinished.leading(|event| matches!(event.cause, Cause::Fired { .. }))

@@ -44,6 +44,8 @@ pub struct WriteState {
     freed: Cell<usize>,
     /// See [`Run::ask_for_size`].
     pub is_overdrawn: Cell<bool>,
+    /// Whether its statement is a `COPY`.
+    pub is_copying: Cell<bool>,
 }
 
 impl WriteState {
@@ -53,6 +55,7 @@ impl WriteState {
             locked_bounds: Cell::default(),
             freed: Cell::default(),
             is_overdrawn: Cell::default(),
+            is_copying: Cell::default(),
         }
     }
 }
@@ -251,6 +254,9 @@ impl Run {
         let changes = Vec::from_iter(changes);
         let first = self.events.count();
         self.apply_effects(frame, write.table, &changes, &write.credit, mode).await?;
+        if self.writes.is_copying.get() {
+            Box::pin(crate::expiry::check_arrivals(self, &relation.table, &changes)).await?;
+        }
         if write.is_row_by_row {
             self.queue_parent_checks(plan, &changes);
         }

@@ -6,12 +6,11 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use shardline_sql::{Column, Notice, Outcome, Suspended, Tag, Unfetched};
-use shardline_value::copy::Options;
 use shardline_value::{ErrorFields, SqlError, SqlState, Value};
 
 use crate::batch::{Batch, Description};
 use crate::link::{Limit, Link};
-use crate::results::{Ending, Remainder, Shape, Sink};
+use crate::results::{CopyOut, Ending, Remainder, Shape, Sink};
 use crate::session::transaction::CommitState;
 use crate::session::{Request, Session};
 use crate::stop::{Handled, Started, finish, later};
@@ -134,10 +133,12 @@ impl<'s, 'a> Answers<'s, 'a> {
         }
         match sink {
             Sink::Rows(shape) => return self.write_rows(shape, outcome.columns.take(), remainder),
-            Sink::CopyOut(options) => {
+            Sink::CopyOut(copy) => {
                 let columns = outcome.columns.take().unwrap_or_default();
-                let (options, rows) = (options.as_deref(), remainder.rows);
-                return later(async move { self.copy_out(options, &columns, rows).await });
+                let rest = remainder.unfetched.and_then(|it| it.suspended).map(Box::new);
+                return later(
+                    async move { self.copy_out(copy, &columns, remainder.rows, rest).await },
+                );
             }
             Sink::CopyIn(earlier) => self.link.output.complete(Tag::Copy(earlier + count)),
             Sink::Pending(pending) => {
@@ -226,17 +227,22 @@ impl<'s, 'a> Answers<'s, 'a> {
         }
     }
 
-    /// With no options, the format is binary.
+    /// Sends a page of its rows.
     async fn copy_out(
         &mut self,
-        options: Option<&Options>,
+        copy: &CopyOut,
         columns: &[Column],
         rows: impl ExactSizeIterator<Item = Vec<Value>>,
+        rest: Option<Box<Suspended>>,
     ) -> Handled {
-        let (context, count) = (self.session.display_context(), rows.len());
+        let (context, options, earlier) =
+            (self.session.display_context(), copy.options.as_ref(), copy.sent.get());
+        let count = earlier.unwrap_or(0) + rows.len() as u64;
         let format = if options.is_some() { Format::Text } else { Format::Binary };
-        self.link.output.copy_response(Direction::Out, format, columns.len());
-        if let Some(options) = options.filter(|options| options.header) {
+        if earlier.is_none() {
+            self.link.output.copy_response(Direction::Out, format, columns.len());
+        }
+        if let Some(options) = options.filter(|options| options.header && earlier.is_none()) {
             let names: Vec<Value> =
                 columns.iter().map(|column| column.name.as_str().into()).collect();
             self.write_guarded(|output| {
@@ -244,7 +250,7 @@ impl<'s, 'a> Answers<'s, 'a> {
             })?;
         }
         // Clients expect the binary header in one message with whatever follows it.
-        let mut header = BINARY_HEADER;
+        let mut header = if earlier > Some(0) { &[] } else { BINARY_HEADER };
         for row in rows {
             self.write_guarded(|output| {
                 output.copy_data(|data| match options {
@@ -259,11 +265,15 @@ impl<'s, 'a> Answers<'s, 'a> {
                 self.spill().await?;
             }
         }
-        if options.is_none() {
+        if rest.is_some() {
+            copy.sent.set(Some(count));
+            copy.rest.set(rest);
+            return Ok(());
+        } else if options.is_none() {
             self.link.output.copy_data(|data| data.extend([header, BINARY_TRAILER].concat()));
         }
         self.link.output.signal(Signal::CopyDone);
-        self.link.output.complete(Tag::Copy(count as u64));
+        self.link.output.complete(Tag::Copy(count));
         Ok(())
     }
 

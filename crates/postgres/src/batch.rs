@@ -10,7 +10,7 @@
 
 use std::mem::take;
 
-use shardline_sql::{LocalRequest, Outcome, Prepared, Query, Reply, Script, SettingsUse};
+use shardline_sql::{LocalRequest, Outcome, Paging, Prepared, Query, Reply, Script, SettingsUse};
 
 use crate::results::{Shape, Sink};
 use crate::retained::InTransit;
@@ -87,6 +87,12 @@ impl Batch {
     /// Only so many rows of the last statement are wanted for now.
     pub fn ask_for(&mut self, rows: usize) {
         self.request.rows_asked.push((self.waiting.len() - 1, rows));
+    }
+
+    /// The same, and it need not read more than a page beyond them.
+    pub fn ask_for_page(&mut self, rows: usize, paging: Paging) {
+        self.ask_for(rows);
+        self.request.paged.push((self.waiting.len() - 1, paging));
     }
 
     #[inline(always)]

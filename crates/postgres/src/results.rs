@@ -1,10 +1,10 @@
 //! Where a statement's rows go, and those that a client has yet to fetch.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::vec;
 
-use shardline_sql::{Column, Tag, Unfetched};
+use shardline_sql::{Column, Suspended, Tag, Unfetched};
 use shardline_value::{Value, copy};
 
 use crate::retained::Charge;
@@ -13,14 +13,23 @@ use crate::wire::Formats;
 /// Where a statement's outcome goes.
 pub enum Sink {
     Rows(Shape),
-    /// None for the binary format.
-    CopyOut(Option<Box<copy::Options>>),
+    CopyOut(Rc<CopyOut>),
     /// The last piece of a COPY FROM, with the count of the rows that the others stored.
     CopyIn(u64),
     /// Kept for the connection's own use.
     Pending(Pending),
     /// The name of the cursor that gets the rows.
     Declared(String),
+}
+
+/// A `COPY TO`, whose rows may come in several pages.
+#[derive(Default)]
+pub struct CopyOut {
+    /// None for the binary format.
+    pub options: Option<copy::Options>,
+    /// How many rows it has sent, once it has begun.
+    pub sent: Cell<Option<u64>>,
+    pub rest: Cell<Option<Box<Suspended>>>,
 }
 
 /// How the client wants rows.

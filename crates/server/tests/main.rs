@@ -44,6 +44,7 @@ mod metrics;
 mod old_rows;
 mod outcomes;
 mod overload;
+mod pages;
 mod pairs;
 mod postgres_tools;
 mod procedures;

@@ -7,24 +7,27 @@
 use std::future::poll_fn;
 use std::mem::take;
 use std::pin::pin;
+use std::rc::Rc;
 use std::task::Poll;
 use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use shardline_fiber::guard;
-use shardline_sql::{Copy, CopyPiece, Prepared};
+use shardline_sql::{Copy, CopyPiece, Paging, Prepared};
 use shardline_value::copy::Decoder;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::bind::decode;
 use super::prepare::prepare;
+use super::suspend::may_read_in_pages;
 use crate::answers::{BINARY_HEADER, BINARY_TRAILER};
 use crate::dispatch::Then;
 use crate::link::within;
 use crate::pipeline::Pipeline;
 use crate::refusal;
-use crate::results::{Ending, Pending, Sink};
+use crate::results::{CopyOut, Ending, Pending, Sink};
 use crate::retained::InTransit;
+use crate::session::Session;
 use crate::stop::Handled;
 use crate::watch::Interruption;
 use crate::wire::{Closed, Direction, Fields, Format, Message, violation};
@@ -41,9 +44,34 @@ pub async fn copy_command(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
     if pipeline.batch.must_run_before(&pipeline.session, &copy.query) {
         Box::pin(pipeline.run_batch(Then::Continue)).await?;
     }
-    let options = (!copy.binary).then(|| Box::new(copy.options.clone()));
-    pipeline.defer(Sink::CopyOut(options)).push(&copy.query);
+    let options = (!copy.binary).then(|| copy.options.clone());
+    let out = Rc::new(CopyOut { options, ..CopyOut::default() });
+    if may_read_in_pages(&pipeline.session, &copy.query) {
+        return Box::pin(copy_out_in_pages(pipeline, copy, out)).await;
+    }
+    pipeline.defer(Sink::CopyOut(out)).push(&copy.query);
     Ok(())
+}
+
+/// Each page is a step of the block, and is sent before the next is read.
+async fn copy_out_in_pages(pipeline: &mut Pipeline<'_>, copy: &Copy, out: Rc<CopyOut>) -> Handled {
+    pipeline.run_batch(Then::Continue).await?;
+    let (began, mut rest) = (Instant::now(), None);
+    loop {
+        pipeline.defer(Sink::CopyOut(out.clone())).push(&copy.query);
+        pipeline.batch.ask_for_page(1, Paging::Copy);
+        pipeline.batch.request.resumed = rest;
+        pipeline.run_batch(Then::Continue).await?;
+        rest = out.rest.take();
+        let Session { backend, settings, .. } = &pipeline.session;
+        if rest.is_none() {
+            return Ok(());
+        } else if backend.take_cancel() {
+            return Err(refusal::interrupted(Interruption::Canceled).into());
+        } else if settings.current.statement_timeout.is_some_and(|it| began.elapsed() >= it) {
+            return Err(refusal::interrupted(Interruption::TimedOut).into());
+        }
+    }
 }
 
 async fn copy_in(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {

@@ -39,6 +39,7 @@ impl Dispatch<'_, '_> {
         if !request.rows_asked.is_empty() || request.resumed.is_some() {
             (lent.rows_asked, lent.resumed) =
                 (take(&mut request.rows_asked), request.resumed.take());
+            lent.paged = take(&mut request.paged);
         }
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && transaction.is_unstarted();
@@ -89,6 +90,7 @@ impl Dispatch<'_, '_> {
         let mut lent = backend.request.borrow_mut();
         swap(&mut lent.cursors, cursors);
         lent.rows_asked.clear();
+        lent.paged.clear();
         lent.resumed = None;
         drop(lent);
         // A lone statement answers for its commit too.

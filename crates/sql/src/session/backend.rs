@@ -192,6 +192,12 @@ pub(super) fn now() -> i64 {
 }
 
 impl Backend {
+    /// That of the statement at hand.
+    pub(crate) fn paging(&self) -> Option<super::Paging> {
+        let request = self.request.borrow();
+        request.paged.iter().find(|it| Some(it.0) == self.statement.get()).map(|it| it.1)
+    }
+
     pub(crate) fn rows_asked_of(&self, statement: usize) -> Option<usize> {
         let request = self.request.borrow();
         request.rows_asked.iter().find(|(at, _)| *at == statement).map(|(_, rows)| *rows)

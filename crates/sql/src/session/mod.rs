@@ -32,7 +32,7 @@ pub(crate) use backend::{Activity, Effect};
 pub use backend::{Backend, State};
 pub use cursors::{Cursor, Cursors};
 pub use database_counts::DatabaseCounts;
-pub use local::{LocalReply, LocalRequest};
+pub use local::{LocalReply, LocalRequest, Paging};
 pub use lock_queues::LockQueue;
 pub use lockout::{Lockout, recall_lockouts};
 pub use notify::{Commit, Notification};

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use shardline_value::{Result, Value};
 
 use super::open_cursors::{CursorTables, refuse_locks_at_each_fetch};
+use super::pages::{Bookmark, parts_of};
 use super::presumed::Presumed;
 use super::recheck::Recheck;
 use crate::bind::Planned;
@@ -24,7 +25,7 @@ use crate::plan::{
 };
 use crate::settings::Settings;
 use crate::system::Builtin;
-use crate::{Direction, DrawnAhead, Query, refuse};
+use crate::{Direction, DrawnAhead, Paging, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
 #[derive(Debug, Default)]
@@ -78,6 +79,8 @@ enum Opener {
     Client([String; 4]),
     /// With all the variables that the calls use, so that they need no query to go on.
     Detached(Vec<Value>),
+    /// The calls are the whole query, which reads its tables as it goes.
+    Paged(Bookmark),
 }
 
 impl Suspended {
@@ -224,7 +227,47 @@ fn cut_at_recheck(database: &Database, plan: &Plan) -> Option<(Plan, Plan)> {
     Some((source, recheck.project((0..plan.width).map(Expr::Column).collect())))
 }
 
+fn query_to_resume(frame: &Frame, planned: &Planned) -> Rc<Query> {
+    let literals = (0..planned.parameters.len()).map(|at| frame.get(Slot(at)));
+    Rc::new(Query {
+        literals: literals.collect(),
+        ..Query::new(&planned.text, &planned.parameters)
+    })
+}
+
 impl Run {
+    /// `None` if the query cannot be read in pages.
+    async fn fetch_page(
+        &self,
+        frame: &Frame<'_>,
+        (planned, plan): (&Planned, &Plan),
+        resumed: Option<&Suspended>,
+        asked: usize,
+        sink: Sink<'_>,
+    ) -> Flow<Option<Unfetched>> {
+        // A subscriber's first copy has its publications' row filters.
+        let may_filter = self.backend()?.is_replication.get();
+        let (slot, database) = (planned.free_slot, self.database());
+        let parts = parts_of(&database, plan, slot, may_filter);
+        let (place, parts) = match (resumed.map(|it| (&*it.opener, &*it.calls)), parts) {
+            (Some((Opener::Paged(place), then)), Some(parts)) if then == plan => {
+                (Some(place.clone()), parts)
+            }
+            (Some(_), _) => refuse!("changing what the query of an open cursor means"),
+            (None, Some(parts)) => (self.first_page(frame, &parts)?, parts),
+            (None, None) => return Ok(None),
+        };
+        let Some(mut place) = place else { return Ok(None) };
+        let has_more = self.read_page(frame, (&parts, slot), &mut place, asked, sink).await?;
+        let presumed = self.presumed_by(plan, planned.knows_role);
+        let suspended = has_more.then(|| Suspended {
+            query: query_to_resume(frame, planned),
+            opener: Rc::new(Opener::Paged(place)),
+            ..Suspended::detached(Vec::new(), plan.clone(), slot, Buffer::default())
+        });
+        Ok(Some(Unfetched { suspended, presumed, ..Default::default() }))
+    }
+
     /// Runs a client's query, or goes on with one, for at least the rows that are `asked` for.
     pub(crate) async fn fetch(
         &self,
@@ -240,7 +283,17 @@ impl Run {
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
-        if asked == 0 {
+        let paging = self.session.backend().and_then(|it| it.paging());
+        if (paging.is_some()
+            || resumed.as_ref().is_some_and(|it| matches!(*it.opener, Opener::Paged(_))))
+            && let Some(left) =
+                Box::pin(self.fetch_page(frame, (planned, plan), resumed.as_ref(), asked, sink))
+                    .await?
+        {
+            return Ok(left);
+        } else if paging == Some(Paging::Copy) {
+            return self.stream(frame, plan, sink).await.map(|_| Unfetched::default());
+        } else if asked == 0 {
             refuse_locks_at_each_fetch(plan)?;
         }
         let recheck = match &resumed {
@@ -277,25 +330,21 @@ impl Run {
                 Suspended { slot: planned.free_slot, ..it }
             }
             (Some(_), _) => refuse!("changing what the query of an open cursor means"),
-            (None, Some(((source, calls), intake))) => {
-                let literals = (0..planned.parameters.len()).map(|at| frame.get(Slot(at)));
-                let query = Query::new(&planned.text, &planned.parameters);
-                Suspended {
-                    query: Rc::new(Query { literals: literals.collect(), ..query }),
-                    opener: Rc::new(opener),
-                    kept: places_to_keep(&calls),
-                    calls: Rc::new(calls),
-                    slot: planned.free_slot,
-                    intake,
-                    rows: self.collect(frame, &source).await?.into_rows().collect(),
-                    ahead: None,
-                    recheck: None,
-                    presumed: self.presumed_by(&source, planned.knows_role),
-                    taken: 0,
-                    given: 0,
-                    charge: None,
-                }
-            }
+            (None, Some(((source, calls), intake))) => Suspended {
+                query: query_to_resume(frame, planned),
+                opener: Rc::new(opener),
+                kept: places_to_keep(&calls),
+                calls: Rc::new(calls),
+                slot: planned.free_slot,
+                intake,
+                rows: self.collect(frame, &source).await?.into_rows().collect(),
+                ahead: None,
+                recheck: None,
+                presumed: self.presumed_by(&source, planned.knows_role),
+                taken: 0,
+                given: 0,
+                charge: None,
+            },
             (None, None) => {
                 return self.run_ahead(frame, (plan, planned.knows_role), asked, sink).await;
             }
@@ -420,7 +469,7 @@ impl Run {
         scopeguard::defer!(_ = self.cursors.swap_recheck(outer));
         let kept = std::mem::take(&mut rest.kept);
         let mut frame = match &*rest.opener {
-            Opener::Client(_) => frame.fork(),
+            Opener::Client(_) | Opener::Paged(_) => frame.fork(),
             Opener::Detached(variables) => self.frame(variables.clone()),
         };
         frame.kept = Some(&kept);

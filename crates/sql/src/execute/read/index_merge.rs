@@ -19,14 +19,16 @@ const GROWTH: usize = 4;
 const UNORDERED_BATCH: usize = 16 << 10;
 /// It asks each range for at least so many, so that most take one round trip.
 const LEAST_A_RANGE: usize = 16;
+/// An answer ends with the entry that passes this.
+const MOST_ANSWER_BYTES: usize = 512 << 10;
 
 /// The first entries of a range.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct FirstEntries {
     /// Each with the key of its row.
-    entries: Vec<(ByteBuf, ByteBuf)>,
+    pub entries: Vec<(ByteBuf, ByteBuf)>,
     /// The last key that was looked at, if the range may have more.
-    last: Option<ByteBuf>,
+    pub last: Option<ByteBuf>,
 }
 
 /// One partition's part of one range.
@@ -177,12 +179,17 @@ impl Run {
             false => self.peek_range(space, &from, &to).await?,
         };
         let (mut cursor, mut entries) = (cursor.backward_if(is_backward), Vec::new());
+        let mut bytes = 0;
         while entries.len() < count
             && let Some(batch) = cursor.next_batch().await?
         {
             for (entry, key) in batch.rows().take(count - entries.len()) {
                 shardline_fiber::step(entry.len() + key.len());
                 entries.push((ByteBuf::from(entry), ByteBuf::from(key)));
+                bytes += entry.len() + key.len();
+                if bytes > MOST_ANSWER_BYTES {
+                    return Ok(FirstEntries { entries, last: Some(ByteBuf::from(entry)) });
+                }
                 breathe!(self);
             }
         }

@@ -24,7 +24,7 @@ pub const AFTER_ALL: u8 = 0xFF;
 /// How many combinations of listed values are looked up before a shorter prefix is used.
 const MOST_COMBINATIONS: usize = 10_000;
 /// Finding where more rows than this end would hold up the node, so the rest of the range is locked.
-pub(super) const MOST_ROWS_LOCKED_APART: usize = 4096;
+pub(crate) const MOST_ROWS_LOCKED_APART: usize = 4096;
 /// Before it fetches so many rows through an index, a job waits for their writers with none of them
 /// locked. Fewer are not worth the round trip.
 const FEWEST_AWAITED_FIRST: usize = 5;
@@ -907,6 +907,6 @@ pub(crate) fn after_prefix(prefix: &[u8]) -> Vec<u8> {
 }
 
 /// The least key that follows this one.
-pub(super) fn after_key(key: &[u8]) -> Vec<u8> {
+pub(crate) fn after_key(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }

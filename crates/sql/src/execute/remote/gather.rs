@@ -98,6 +98,15 @@ impl Run {
         Box::pin(async move { self.gather_from(frame, gather, input, &partitions?, sink).await })
     }
 
+    pub(crate) async fn admit_as_report(&self) -> Flow<()> {
+        let slot = match self.remote.report_slot.take() {
+            Some(slot) => slot,
+            None => Box::new(self.txn.admit_report().await?),
+        };
+        self.remote.report_slot.set(Some(slot));
+        Ok(())
+    }
+
     async fn gather_all(
         &self,
         frame: &Frame<'_>,
@@ -108,11 +117,7 @@ impl Run {
         let partitions = self.all_partitions()?;
         let (_read, has_company) = self.engine.begin_wide_read();
         if self.txn.reads_snapshot() {
-            let slot = match self.remote.report_slot.take() {
-                Some(slot) => slot,
-                None => Box::new(self.txn.admit_report().await?),
-            };
-            self.remote.report_slot.set(Some(slot));
+            self.admit_as_report().await?;
         }
         if gather.top.is_none() {
             self.lock_before_scans(frame, input).await?;

@@ -1,0 +1,79 @@
+//! A read-only transaction copies or fetches a table that would not fit in one statement.
+
+use std::io::{BufRead, BufReader};
+
+use postgres::binary_copy::BinaryCopyOutIter;
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::types::Type;
+use shardline_client::feed::Consumer;
+
+use crate::harness::{Cluster, ask};
+
+const ROWS: i32 = 300_000;
+const COLUMNS: usize = 50;
+
+fn with_big_table() -> Cluster {
+    let flags = ["--partitions", "4", "--", "--cores", "1", "--memory-limit", "300MiB"];
+    let cluster = Cluster::start_with(2, &flags);
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE whole (id int PRIMARY KEY, a int) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF whole FOR VALUES FROM (MINVALUE) TO (100);
+        CREATE TABLE late PARTITION OF whole DEFAULT";
+    client.batch_execute(schema).unwrap();
+    for at in 2..COLUMNS {
+        client.batch_execute(&format!("ALTER TABLE whole ADD c{at} int")).unwrap();
+    }
+    for first in (0..ROWS).step_by(10_000) {
+        let rows = format!(
+            "INSERT INTO whole SELECT n, n % 2 FROM generate_series({first}, {first} + 9999) n"
+        );
+        client.batch_execute(&rows).unwrap();
+    }
+    assert_eq!(ask(client, "TABLE whole"), "53200");
+    cluster
+}
+
+#[track_caller]
+fn assert_all(mut ids: Vec<i32>, first: i32) {
+    ids.sort_unstable();
+    assert!(ids.into_iter().eq(first..ROWS));
+}
+
+#[test]
+fn a_big_table_is_copied_and_fetched_as_of_its_snapshot() {
+    let cluster = with_big_table();
+    let [mut client, mut writer] = [0, 1].map(|node| cluster.connect(node));
+    let mut block = client.build_transaction().read_only(true).start().unwrap();
+    let portal = block.bind("TABLE whole", &[]).unwrap();
+    let mut ids = Vec::new();
+    while let rows @ [_, ..] = &block.query_portal(&portal, 7001).unwrap()[..] {
+        ids.extend(rows.iter().map(|it| it.get::<_, i32>(0)));
+        let delete = format!("DELETE FROM whole WHERE id = {}", ids.len());
+        writer.batch_execute(&delete).unwrap();
+    }
+    assert_all(ids, 0);
+
+    let text = block.copy_out("COPY late TO STDOUT (FORMAT csv, HEADER)").unwrap();
+    let lines = BufReader::new(text).lines().skip(1);
+    assert_all(
+        lines.map(|it| it.unwrap().split(',').next().unwrap().parse().unwrap()).collect(),
+        100,
+    );
+    let binary = block.copy_out("COPY (TABLE whole) TO STDOUT (FORMAT binary)").unwrap();
+    let rows = BinaryCopyOutIter::new(binary, &[Type::INT4; COLUMNS]);
+    assert_all(rows.map(|it| Ok(it.get(0))).collect().unwrap(), 0);
+}
+
+#[test]
+fn a_subscriber_copies_a_big_table_through_its_row_filter() {
+    let cluster = with_big_table();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let copy = async {
+        let mut consumer =
+            Consumer::connect(&cluster.sql_address(1), "shardline", "shardline").await?;
+        consumer.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
+        consumer.query("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (SNAPSHOT 'use')").await?;
+        consumer.query("COPY (SELECT * FROM whole WHERE id > 5 AND a < 2) TO STDOUT").await
+    };
+    runtime.block_on(copy).unwrap();
+}

@@ -20,8 +20,9 @@ A promotion moves each sequence on in the catalog (`lost_numbers.rs`), by a coun
 | Log a ceiling that is minutes ahead at the present rate | It misses a quiet sequence that is busy only in the lost seconds. The counter does not know its sequence's range, so one burst could use up a `smallint`. It adds to a payment's records |
 | Skip a fixed count | Chosen. It repeats numbers only if the lost time gave more than that |
 
-A restore skips nothing: it is asked for the sequences as they were, perhaps days ago.
+A restore from the archive skips the same. At first it skipped nothing, since it is asked for the sequences as they were. But receipts and subscribers have the later numbers either way.
+To go on from the archive's last ceiling would cover a restore to days ago. It needs a second instant in the plan, which all replicas must read, and was not built.
 
 ## Tests and cost
 
-`a_promoted_cluster_repeats_no_number_that_was_drawn_in_the_lost_seconds`. Each promotion leaves a gap, even a planned one. It needs cluster version 7, since both replicas must do the same.
+`a_promoted_cluster_repeats_no_number_that_was_drawn_in_the_lost_seconds`, and `a_restored_cluster_repeats_no_number_that_was_drawn_after_its_instant`. Each promotion leaves a gap, even a planned one. It needs cluster version 7, since both replicas must do the same.

@@ -428,7 +428,10 @@ fn weigh_files(cx: &mut Local, replicas: &Replicas, summaries: &mut Summaries, r
     let own = replicas.values().filter_map(Replica::rows).map(file_bytes_for_archive).sum();
     summaries.backlog_file_bytes[cx.shard.index()] = own;
     let bytes = summaries.backlog_file_bytes.iter().sum::<u64>();
-    let spare = cx.backlogs.log_room.unwrap_or(u64::MAX).saturating_sub(LOG_ROOM_A_BYTE * rows);
+    let log_room = cx.backlogs.log_room.unwrap_or(u64::MAX);
+    // A record takes far less of the disk in a file than in the log, so even a tight disk has some files.
+    let tight = log_room.saturating_sub((LOG_ROOM_A_BYTE - 1) * rows).min(rows);
+    let spare = log_room.saturating_sub(LOG_ROOM_A_BYTE * rows).max(tight);
     let has_disk = spare > 0 && bytes < cx.config.backlog_file_bytes.unwrap_or(spare / 3);
     (cx.backlogs.file_bytes, cx.backlogs.has_disk) = (bytes, has_disk);
 }
@@ -459,7 +462,8 @@ pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summarie
     let is_away =
         cx.backlogs.is_outage || now - *cx.backlogs.unvisited_since.get_or_insert(now) > STALL;
     let in_log = RoomInLog::of(cx.backlogs.log_room.unwrap_or(u64::MAX), rows);
-    let room = room_for_backlogs(usual, cx.backlogs.memory_room).min(in_log.usual);
+    let in_memory = room_for_backlogs(usual, cx.backlogs.memory_room);
+    let room = in_memory.min(in_log.usual);
     let from_outage = if is_away { bytes } else { bytes.min(cx.backlogs.from_outage) };
     if bytes <= room / 3 {
         cx.backlogs.calm_at = now;
@@ -484,10 +488,11 @@ pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summarie
     // A gap in the archive is better than payments that are refused for long.
     // Writes are refused in the last sixteenth of the memory, and shipping takes about another once the store is back.
     let limit = match cx.backlogs.memory_room {
-        _ if is_spilling && !cx.ledger.is_exhausted => room,
-        _ if cx.memory_is_short => room.min(usual / 8),
-        Some(left) if left / 2 < usual => room.min(usual),
-        _ => room,
+        // Writers wait from half of the room on, but those that are past their wait may bring more than the rest.
+        _ if is_spilling && !cx.ledger.is_exhausted => room_for_backlogs(usual, None),
+        _ if cx.memory_is_short => usual / 8,
+        Some(left) if left / 2 < usual => in_memory.min(usual),
+        _ => in_memory,
     };
     let excess_over =
         |limit: u64| bytes.saturating_sub(limit).min(own.saturating_sub(limit / shards));
@@ -515,7 +520,8 @@ fn drop_backlogs(
         };
         cx.count("archive_backlog_dropped");
         tracing::warn!(
-            %partition, is_backup, bytes = backlog.bytes(),
+            %partition, is_backup, bytes = backlog.bytes(), is_spilling = cx.backlogs.is_spilling,
+            memory_room = cx.backlogs.memory_room, log_room = cx.backlogs.log_room,
             "the archive is away, and the node has no more room for its records; dropping some"
         );
         dropped += backlog.bytes();

@@ -123,6 +123,22 @@ fn a_restore_does_not_expire_the_rows_that_it_was_made_for() {
 }
 
 #[test]
+fn a_restored_cluster_repeats_no_number_that_was_drawn_after_its_instant() {
+    const DRAW: &str = "SELECT max(nextval('cards_id_seq')) FROM generate_series(1, 5000)";
+    let (source, target) = (start(1), start(2));
+    run(&source, CARDS);
+    succeed(&mut archive(&source));
+    let before = lull();
+    let given = ask(&mut source.connect(0), DRAW);
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, before));
+    assert_eq!(
+        ask(&mut target.connect(0), &format!("SELECT nextval('cards_id_seq') > {given}")),
+        "t"
+    );
+}
+
+#[test]
 fn a_promotion_pauses_the_expiry_of_published_tables_only() {
     let (source, standby) = standby::with_cards(1);
     let tables = "CREATE TABLE private (at date) WITH (ttl_expiration_expression = 'at');

@@ -1,4 +1,4 @@
-//! The original goes on drawing from its sequences after the instant that its standby is promoted to.
+//! The original goes on drawing from its sequences after the instant that a cluster is restored or promoted to.
 //!
 //! Nothing can tell how far, since no draw waits for the archive. So each sequence skips what it could well have
 //! given in minutes, but never so much of its range that it would run out.
@@ -25,7 +25,7 @@ fn numbers_to_skip(sequence: &Sequence, column: Option<Type>) -> i128 {
     (range / i128::from(sequence.increment).abs() / RANGE_PARTS).min(wanted)
 }
 
-/// Adds to a promotion's change of a partition. Only the system partition has a catalog, and so gets any.
+/// Adds to a new cluster's first change of a partition. Only the system partition has a catalog, and so gets any.
 pub fn skip_lost_numbers(rows: &Rows, change: &mut Batch) {
     let skip = |sequence: &mut Sequence, column| {
         sequence.first += numbers_to_skip(sequence, column) * i128::from(sequence.increment);

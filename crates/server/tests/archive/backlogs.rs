@@ -174,6 +174,32 @@ fn an_outage_does_not_fill_a_disk_that_is_smaller_than_the_memory() {
     });
 }
 
+/// The disk has four and a half times the rows.
+#[test]
+fn a_short_outage_leaves_no_gap_on_a_tight_disk() {
+    let source = Cluster::start_with(1, &["--partitions", "8", "--", "--memory-limit", "4GiB"]);
+    source.kill(0);
+    std::fs::write(source.dir().join("size"), (400 << 20).to_string()).unwrap();
+    succeed(&mut crate::limits::bad_disks(&source)(source.command(&["start"])));
+    run(&source, "CREATE TABLE t (n int PRIMARY KEY, padding text)");
+    for n in 0..8 {
+        run(
+            &source,
+            &format!(
+                "INSERT INTO t SELECT {n}000 + n, repeat('x', 10000) FROM generate_series(0, 999) n"
+            ),
+        );
+    }
+    succeed(&mut archive(&source));
+    let (away, client) = (take_store_away(&source, 1), &mut source.connect(0));
+    for round in 0..300 {
+        let update = format!("UPDATE t SET padding = repeat('{}', 10000) WHERE n < 10", round % 10);
+        assert_eq!(ask(client, &update), "");
+    }
+    super::faults::put_back(&away, &source);
+    assert_no_gap(&source);
+}
+
 /// Stores and deletes rows of 3 MB, one at a time.
 fn pass_large_rows(source: &Cluster, count: u32) {
     let client = &mut source.connect(0);

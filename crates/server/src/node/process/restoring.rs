@@ -19,7 +19,7 @@ use shardline_archive::{
     Archive, FileStore, Index, Keep, Point, Position, Progress, Reading, Source, THREAD,
 };
 use shardline_replication::{ClusterId, Genesis, Member, NodeId, PartitionId, Placement};
-use shardline_sql::{first_change_after_restore, pause_expiry_after_restore};
+use shardline_sql::{first_change_after_restore, pause_expiry_after_restore, skip_lost_numbers};
 use shardline_store::{File, Rows, clock_header};
 
 use super::Storage;
@@ -215,7 +215,11 @@ impl Site {
         let write = |partition, mut rows: Rows| {
             reading.copy_files(&plan.source, (partition, &rows), &files)?;
             if plan.purpose == Purpose::Restore {
-                let change = first_change_after_restore(&rows, plan.point.clock, plan.cluster);
+                let mut change = first_change_after_restore(&rows, plan.point.clock, plan.cluster);
+                // Both replicas must do the same, and until then one may run a release that does not.
+                if version >= shardline_replication::ClusterVersion::RELEASE_0_7 {
+                    skip_lost_numbers(&rows, &mut change);
+                }
                 let (clock, pauses) =
                     (clock_header(plan.point.clock_by_now()), pause_expiry_after_restore(&rows));
                 rows.apply(&[&clock, change.as_bytes(), pauses.as_bytes()].concat());

@@ -34,15 +34,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Fix:** it looks the same as listed-6 from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
 - [Its case](../../tests/known-issues/cases/machines/one-reverted-machine-with-two-disks-stops-the-cluster.py).
 
-## failures-10. A short outage leaves a gap on a disk of the least advised size (a regression, b8542c9f; archive.md has the rule)
-- **Class:** instants that can never be restored. **Promise:** sizing.md's "four times a node's rows" is what a 0.6 operator may have.
-- **0.6:** drops nothing, and has no gap (1 of 1).
-- **It takes:** a disk of 1 GiB with 225 MiB of rows (4.5 times), and 120 MB of updates in an outage of about 30 s. 60 MB of a more uniform text passed.
-- **Seen:** primaries drop 6 backlogs, and the gap covers the outage, 2 of 2. The disks were half empty, and the memory 54% used. With 4 GiB there are no drops.
-- **Cause:** once the rows pass a fifth of the disk, `weigh_files` allows no spill, and `RoomInLog::usual` falls to a 32nd of the disk. `RoomInLog::most`, which is the safe bound, is an eighth at least.
-- **Fix:** in an outage drop only at `most`. Or have sizing.md ask for more disk with an archive, and say so in the changelog.
-- [Its case](../../tests/known-issues/cases/machines/a-short-outage-leaves-a-gap-on-a-disk-of-the-advised-size.py).
-
 ## tenants-8: `CHECKPOINT` fills a nearly full node, so payments' inserts are refused (a regression, 11d23d3b)
 - **Class:** refused payments. **Promise:** 5; full-nodes.md, by which a node is full only above 15/16. **0.6:** no insert is refused, and memory rises by 3 MB.
 - **Takes:** one node of 300 MiB at 89%, whose big table has lost a column. No fault. It was not tried on a larger node, where the rise may be a smaller share.

@@ -3,22 +3,6 @@
 Found by a tester of clients and connectors, at 5cc6f0e2. The causes were read, and no fix has been tried. drivers-10 [is fixed](a-pools-reset-is-refused-after-a-commit.md).
 Promises go by their numbers in [the list](../promise-list.md), and paths leave out `crates/`.
 
-## drivers-1: one ordinary change of two publications stops their slot for good
-- **Class:** hang, and then lost changes: the slot can never pass that commit. **Promise:** 96, 100, 102; change-feed.md, "column lists … are PostgreSQL's".
-- **It takes** plain use. One subscription reads two publications that have the same column list for a table, as two row filters or shares do. A migration gives both a new list, even in one transaction, with no write in between.
-- **Seen:** the stream fails with `0A000`, "using different column lists", at every start: 28 times in 15 s, in 3 of 3 runs. No later change of any table arrives. The lists are equal before and after the commit, so there is nothing to mend. PostgreSQL 15 streams the same script. It also streams while the lists differ for a table that nobody writes, and Shardline does not.
-- **Cause** (read): `FeedStream::decode` in `sql/src/feed/stream.rs` builds a whole `Decoder` at each `Event::Schema`, which is one for each statement. `Sent::new` in `feed/decode.rs` refuses the state between the two statements, and the history replays that state for ever.
-- **Fix:** keep a table's error in its `Sent`, and raise it only for a row of that table, as `Rule::doubt` does. Do so for every error of `Decoder::new`. Better still, refuse or warn at the commit that leaves a slot's publications with different lists, since a row written then stops the slot for good too.
-- [Its case](../../tests/known-issues/cases/feed/two-column-lists-changed-together-stop-a-slot-for-good.py).
-
-## drivers-2: a subscriber can never copy a table that is over about a tenth of one node's memory
-- **Class:** broken promise. **Promise:** 96, 264; change-feed.md, "It copies their rows, and then follows", and "Catching up an archive". Only `pg_dump` is documented to pass a table through one node.
-- **It takes** plain use: `CREATE SUBSCRIPTION` for a ledger that has rows, or the recipe after a lost slot.
-- **Seen:** a million narrow rows, 51 MB, on three nodes that used 160 of their 512 MiB. Each try of the first copy got `53200`, and no row arrived, in 4 of 4 runs. With a tenth of the rows it passes. A statement never gets over 2 GiB, so no size of node helps Kestrel's ledger. A lost slot is then final, and the manual says not to resume expiry until the copy is done, so the table grows until the nodes are full. Each try also makes a slot, which pauses the expiry of every published table.
-- **Cause** (read): `copy_command` in `postgres/src/command/copy.rs` runs `COPY … TO` as one query, and `Answers::copy_out` gets all its rows as one `Vec` of decoded values. Debezium's first snapshot reads by a portal, which is kept whole too (not tried).
-- **Fix:** on a snapshot, stream a plain scan with a filter and a column list page by page, as `shardline backup` does, for `COPY TO` and for portals. That would lift the limit of `pg_dump` too. Until then, name the limit in change-feed.md, with a recipe that copies by ranges of keys from the slot's exported snapshot.
-- [Its case](../../tests/known-issues/cases/feed/a-table-bigger-than-one-statement-is-never-copied.py).
-
 ## drivers-3: a block that gave way never commits if it is retried through a pool
 - **Class:** hang: a client that retries starves. **Promise:** 50, 252, 260, 94. transactions.md says to retry on the same connection, but the guide's and the example service's `transact` give the connection back first, as all pools do.
 - **It takes** plain use, and no fault. A block reads a row that payments write, takes over 0.25 s, as for a call to a card processor, and then writes anything.
@@ -28,7 +12,7 @@ Promises go by their numbers in [the list](../promise-list.md), and paths leave 
 - [Its case](../../tests/known-issues/cases/clients/a-retry-through-a-pool-never-commits.py).
 
 ## drivers-5: a subscriber stays on a node that is cut off, in silence, until its slot is lost
-- **Class:** lost changes. **Promise:** 99, 96; the promises, "One machine is killed, paused or cut off". With drivers-2, the archive of a big table can then never be mended.
+- **Class:** lost changes. **Promise:** 99, 96; the promises, "One machine is killed, paused or cut off".
 - **It takes** one ordinary fault: the consumer's node is cut off from the other nodes, and the consumer still reaches it. A subscriber in the zone that is cut off is enough.
 - **Seen:** the other two nodes went on committing. The subscriber named all three and had `wal_receiver_timeout = 5s`, but met no error and had 1 of 70,001 rows after 70 s. It stayed so in 7 of 7 runs. Its slot was `lost` in the 5 whose `--max-feed-bytes` was small enough for that time. If that node is killed instead, it gets every row.
 - **Cause** (read): `Sender::tick` in `postgres/src/replication/sender.rs` sends a keepalive four times a second, whatever has become of the feed. `save_positions` swallows `40001` and `08007` without limit, and `FeedFetcher::fetch` takes every unavailable partition for one that "holds the feed up, and no more". So nothing tells a node that is alone from a cluster that is partly down.
@@ -58,22 +42,6 @@ Promises go by their numbers in [the list](../promise-list.md), and paths leave 
 - **Cause** (read): `Startup::fresh_catalog` in `postgres/src/authentication.rs` waits without a limit of its own, and maps the failure by `refusal::failed`. libpq goes to its next host only for `57P03`, which `confirmed_catalog` in `startup.rs` gives after 1 s. It is another path than that of clients-9.
 - **Fix:** let no login end in `40001`. Give `57P03` before AuthenticationOk, after a second or two.
 - [Its case](../../tests/known-issues/cases/cut-off/libpq-does-not-get-past-a-cut-off-first-host.py).
-
-## drivers-9: one batch that takes over five seconds stops a partition's expiry for good
-- **Class:** hang, which ends in full nodes. **Promise:** 106, 262. expiry.md says that "the transaction must end within 5 seconds", but the user cannot choose its 256 rows.
-- **It takes** plain use: a trigger or a cascade that costs over 20 ms a row, with 256 expired rows in a partition.
-- **Seen:** with a trigger of 30 ms, none of 1,200 expired rows had gone after 90 s, and `failed` was 0: 3 of 3 runs. With 3 ms they go. A cascade to two million rows with no index on the foreign key costs 36 ms a row. Beside that one, inserts into the child waited 5 s at a time, and 34 s of 70 in all. That table did expire in part, since lock timeouts halved its batches (one run).
-- **Cause** (read): `Sweep::submit` in `sql/src/expiry/sweeper.rs` gives `None` at `LONGEST_TRANSACTION`. `Sweep::delete` halves a batch only for an error, and leaves at `None` with `progress.from` reset. So every sweep begins with the same batch. One row with a huge cascade would block all those behind it in the same way.
-- **Fix:** treat a timeout on a serving partition as that batch's error, so that it is halved and a lone row is passed over. Remember the size that worked, and aim at batches of well under a second, since they hold their locks.
-- [Its case](../../tests/known-issues/cases/expiry/a-batch-that-takes-five-seconds-stops-expiry-for-good.py).
-
-## drivers-12: with the manual's shares, a `TRUNCATE` wipes the other share's later rows from the archive
-- **Class:** lost data in the subscriber, by the manual's recipe. PostgreSQL's row filters would do the same. **Promise:** 100, "in an order that can be applied"; change-feed.md, "Several consumers for one table" and "One row's changes stay in order".
-- **It takes** two shares that go into one table, a `TRUNCATE`, later inserts, and one subscription that is behind the other.
-- **Seen:** both slots had acknowledged everything, and the archive had 52 of 100 rows: 3 of 3 runs. With `DELETE` it has all. The `TRUNCATE` does pause expiry, but the manual's test for resuming, every `srsubstate` being `'r'`, passes.
-- **Cause** (read): `Decoder::truncate` in `sql/src/feed/decode.rs` ignores filters, so each share is sent the whole table's `TRUNCATE`. The recipe leaves `publish` at its default.
-- **Fix:** refuse `TRUNCATE` of a table that a publication with a `shardline_share` filter would send it for. Or give the recipe `publish = 'insert, update, delete'`, and say why.
-- [Its case](../../tests/known-issues/cases/feed/a-truncate-wipes-another-shares-later-rows.py).
 
 ## Leads
 

@@ -1,4 +1,4 @@
-"""Rows have expired too soon, and are put back from a dump by pg_restore --data-only. They should stay, or the operator be told.
+"""Rows have expired too soon, and are put back from a dump of INSERTs by pg_restore --data-only. They should stay, or the operator be told.
 
 A restore that brings the schema pauses the table. CONTROL=1 pauses it by hand.
 """
@@ -36,7 +36,7 @@ with Cluster(3, start=["--partitions", 4], flags=["--cores", 1]) as c:
         "CREATE TABLE fares (id int PRIMARY KEY, at timestamptz) WITH (ttl_expiration_expression = 'at')",
         "INSERT INTO fares SELECT generate_series(1, 100), now() + interval '8 s'",
     )
-    assert tool("pg_dump", "-Fc", "-f", dump).returncode == 0
+    assert tool("pg_dump", "-Fc", "--inserts", "-f", dump).returncode == 0
     assert rows_after(client, 60, 0) == 0, "the rows did not expire"
     if os.environ.get("CONTROL"):
         must(client, "SELECT shardline_pause_expiry('fares')")

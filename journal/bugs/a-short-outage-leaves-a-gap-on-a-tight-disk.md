@@ -9,7 +9,10 @@ With 225 MiB of rows on 1 GiB, 120 MB of updates in an outage left a gap. The di
 Once the rows passed a fifth of the disk, nothing was spilled, and records were dropped at a 32nd of the disk. That is where writers should wait for a slow store, and not the safe bound.
 
 ## Fix
-The disk makes a node drop records only at `RoomInLog::most`. Files may also take a third of what lies between four and five times the rows, since a record takes less there than in the log.
+The disk makes a node drop records only at `RoomInLog::most`.
+
+Also tried: to let files take a third of what lies between four and five times the rows. The case passed, but only since it counts the drops from memory.
+The log's overhead left that disk barely four times its rows. So a few MB of files made the node refuse inserts, and drop those files.
 
 ## Test
 `a_short_outage_leaves_no_gap_on_a_tight_disk`.

@@ -428,10 +428,7 @@ fn weigh_files(cx: &mut Local, replicas: &Replicas, summaries: &mut Summaries, r
     let own = replicas.values().filter_map(Replica::rows).map(file_bytes_for_archive).sum();
     summaries.backlog_file_bytes[cx.shard.index()] = own;
     let bytes = summaries.backlog_file_bytes.iter().sum::<u64>();
-    let log_room = cx.backlogs.log_room.unwrap_or(u64::MAX);
-    // A record takes far less of the disk in a file than in the log, so even a tight disk has some files.
-    let tight = log_room.saturating_sub((LOG_ROOM_A_BYTE - 1) * rows).min(rows);
-    let spare = log_room.saturating_sub(LOG_ROOM_A_BYTE * rows).max(tight);
+    let spare = cx.backlogs.log_room.unwrap_or(u64::MAX).saturating_sub(LOG_ROOM_A_BYTE * rows);
     let has_disk = spare > 0 && bytes < cx.config.backlog_file_bytes.unwrap_or(spare / 3);
     (cx.backlogs.file_bytes, cx.backlogs.has_disk) = (bytes, has_disk);
 }

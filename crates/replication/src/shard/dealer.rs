@@ -12,6 +12,8 @@ use crate::shard::Local;
 use crate::{Malformed, NodeId, PartitionId, Recipient, ShardId};
 
 const USUAL_PART_BYTES: usize = 1000;
+/// A shard with the highest handicap is dealt no backups, unless others have one too.
+pub(super) const HANDICAP_STEPS: u32 = 8;
 const UNPOISONED: &str = "dealing does not panic";
 
 /// It changes only under the node's lock, but can be read without that.
@@ -22,6 +24,10 @@ struct Table {
     owners: FxHashMap<PartitionId, (ShardId, Role)>,
     /// How many replicas each shard has, by their roles at its last tick.
     counts: Vec<[u32; 3]>,
+    /// See [`strain`](super::strain).
+    handicaps: Vec<u32>,
+    /// How many backups each step of a handicap counts as.
+    handicap_step: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +50,8 @@ impl Role {
 impl Table {
     /// How many replicas a shard has in a role, and how many that take work.
     fn burden(&self, shard: ShardId, role: Role) -> (u32, u32) {
-        let count = self.counts[shard.index()];
+        let mut count = self.counts[shard.index()];
+        count[Role::Backup as usize] += self.handicaps[shard.index()] * self.handicap_step;
         (count[role as usize], count[Role::Primary as usize] + count[Role::Backup as usize])
     }
 
@@ -75,6 +82,8 @@ impl Dealer {
             node,
             owners: FxHashMap::default(),
             counts: vec![[0; 3]; shards],
+            handicaps: vec![0; shards],
+            handicap_step: 0,
         }))
     }
 
@@ -161,6 +170,14 @@ impl Dealer {
         // A backup moves at no cost, so it also does to even out the totals.
         let evens_totals = role == Role::Backup && here.0 > there.0 && here.1 > there.1 + 1;
         (here.0 > there.0 + 1 || evens_totals).then_some(to)
+    }
+
+    pub(super) fn set_handicap(&self, shard: ShardId, handicap: u32) {
+        let table = &mut *self.0.write().expect(UNPOISONED);
+        table.handicaps[shard.index()] = handicap;
+        let backups: u32 = table.counts.iter().map(|it| it[Role::Backup as usize]).sum();
+        let siblings = table.counts.len() as u32 - 1;
+        table.handicap_step = (backups.div_ceil(siblings) + 1).div_ceil(HANDICAP_STEPS);
     }
 
     fn release(&self, partition: PartitionId) {

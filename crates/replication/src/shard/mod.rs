@@ -19,6 +19,7 @@ pub(crate) mod notices;
 mod outlet;
 mod relief;
 mod start;
+pub(crate) mod strain;
 pub(crate) mod summaries;
 pub(crate) mod watermarks;
 

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::Local;
 use super::relief::Relief;
+use super::strain::Strain;
 use crate::control::Control;
 use crate::message::Loads;
 use crate::replica::Replica;
@@ -20,6 +21,7 @@ pub(crate) struct Summaries {
     /// Those of each shard's primaries.
     pub(super) loads: Vec<Loads>,
     pub(super) relief: Relief,
+    pub(super) strain: Strain,
     pub row_bytes: Vec<u64>,
     pub tail_bytes: Vec<u64>,
     /// What each shard keeps for the archive.
@@ -47,6 +49,7 @@ impl Summaries {
             replicas: BTreeMap::new(),
             loads: vec![Loads::new(); shards],
             relief: Relief::default(),
+            strain: Strain::new(shards),
             row_bytes: vec![0; shards],
             tail_bytes: vec![0; shards],
             backlog_bytes: vec![0; shards],

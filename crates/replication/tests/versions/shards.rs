@@ -1,9 +1,11 @@
 //! What a shard does by itself, and what it needs the rest of its node for.
 
+use std::time::Duration;
+
 use shardline_replication::timeouts::FAILOVER;
 use shardline_replication::{
     Address, ClusterVersion, Config, CopyState, Destination, MemberState, PartitionId, Placement,
-    Recipient, Replay, Replication, ShardId, Time,
+    Recipient, Replay, Replication, ShardId, Time, Turns,
 };
 use shardline_store::Batch;
 
@@ -180,6 +182,34 @@ fn two_busy_primaries_of_one_shard_are_parted_once() {
     assert_eq!((busy.len(), moved.len()), (6, 3));
     assert_eq!(moved_after(8000), moved);
     assert_eq!(led_by(&cluster, 0).len(), 6);
+}
+
+#[test]
+fn a_strained_shard_gives_up_its_backups_and_no_primary_and_later_takes_them_back() {
+    let mut cluster = Cluster::sharded(2, RELEASE);
+    let terms = |it: &Cluster| {
+        let shards = it.processes[0].node.shards.iter().map(|it| &it.replication);
+        Vec::from_iter(shards.flat_map(|it| partitions().map(|id| it.term(id))))
+    };
+    let before = terms(&cluster);
+    let mut backups_after = |micros: [u64; 2]| {
+        for _ in 0..150 {
+            for (shard, micros) in cluster.processes[0].node.shards.iter_mut().zip(micros) {
+                let mean_length = Duration::from_micros(micros);
+                shard.replication.report_turns(Turns { mean_length, is_saturated: true });
+            }
+            (0..10).for_each(|_| cluster.step());
+        }
+        let copies =
+            cluster.processes[0].node.shards.iter().map(|it| it.replication.status().copies);
+        Vec::from_iter(
+            copies.map(|all| all.iter().filter(|it| it.state == CopyState::Backup).count()),
+        )
+    };
+    assert_eq!(backups_after([110, 100]), [2, 2]);
+    assert_eq!(backups_after([300, 100]), [0, 4]);
+    assert_eq!(backups_after([90, 100]), [2, 2]);
+    assert_eq!(terms(&cluster), before);
 }
 
 #[test]

@@ -145,6 +145,7 @@ impl Driver {
             let instant = Instant::now();
             let now = self.clock.time(instant);
             starvation.on_turn(instant - due);
+            polling.on_turn();
             if instant - due > NOTABLY_LATE {
                 warn!(by = ?(instant - due), "the event loop was late, because of overload or CPU starvation");
             }
@@ -178,6 +179,7 @@ impl Driver {
                 let elapsed = instant - next_maintenance + peers::MAINTENANCE_INTERVAL;
                 next_maintenance = instant + peers::MAINTENANCE_INTERVAL;
                 host.maintain(instant, starvation.check(node, elapsed));
+                node.report_turns(polling.take_turns(elapsed));
                 polling.check(elapsed, ThreadTimes::read);
                 port.report();
             }

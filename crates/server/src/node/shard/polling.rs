@@ -10,6 +10,8 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use shardline_replication::Turns;
+
 use super::starvation::ThreadTimes;
 
 const WINDOW: Duration = Duration::from_millis(1);
@@ -44,6 +46,7 @@ pub struct Polling {
     /// Since the last check.
     had_short_waits: bool,
     waited: Duration,
+    turns: u32,
     is_saturated: bool,
     cpus: Cpus,
     checks_until_free: u8,
@@ -77,6 +80,10 @@ impl Polling {
         self.is_saturated
     }
 
+    pub fn on_turn(&mut self) {
+        self.turns += 1;
+    }
+
     pub fn on_wait(&mut self, lasted: Duration) {
         self.waited += lasted;
         self.credit = match lasted < WINDOW / 2 {
@@ -85,8 +92,15 @@ impl Polling {
         };
     }
 
+    /// Sums up the turns since the last call.
+    pub fn take_turns(&mut self, elapsed: Duration) -> Turns {
+        let (waited, count) = (std::mem::take(&mut self.waited), std::mem::take(&mut self.turns));
+        self.is_saturated = waited < elapsed.mul_f32(SATURATED);
+        let mean_length = elapsed.saturating_sub(waited) / count.max(1);
+        Turns { mean_length, is_saturated: self.is_saturated }
+    }
+
     pub fn check(&mut self, elapsed: Duration, read: impl FnOnce() -> Option<ThreadTimes>) {
-        self.is_saturated = std::mem::take(&mut self.waited) < elapsed.mul_f32(SATURATED);
         let times = std::mem::take(&mut self.had_short_waits).then(read).flatten();
         let both = std::mem::replace(&mut self.times, times).zip(times);
         let latest = both.map(|(then, now)| (now.queued - then.queued).div_duration_f32(elapsed));

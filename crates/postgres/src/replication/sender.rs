@@ -12,6 +12,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Timeline};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState};
+use tokio::task::yield_now;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::acknowledged::Acknowledged;
@@ -126,7 +127,7 @@ pub async fn stream_changes(
     let ended = {
         let both = async {
             tokio::select! {
-                ended = sender.run(batches) => ended,
+                ended = sender.run(one_a_turn(batches)) => ended,
                 error = save_positions(&slot, &acknowledged, &quiet) => Err(error.into()),
                 () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
             }
@@ -160,6 +161,14 @@ fn with_later<T: Clone>(
         Ok::<_, SqlError>(stream::iter(chunks).map_ok(pair))
     });
     groups.try_flatten()
+}
+
+/// Lets the shard take a turn before each item. A task that only woke itself would be run again first.
+fn one_a_turn<T>(items: impl Stream<Item = T>) -> impl Stream<Item = T> {
+    items.then(async |item| {
+        yield_now().await;
+        item
+    })
 }
 
 /// Returns why the slot can no longer be used.
@@ -217,7 +226,6 @@ impl Sender<'_> {
                 self.link.output.append(messages);
                 self.position = position;
                 self.quiet.update(|[start, _]| [start.max(last_message), position]);
-                // The node's other work has a turn after each batch.
                 cx.waker().wake_by_ref();
             }
             Poll::Pending
@@ -281,6 +289,10 @@ impl Sender<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use futures_util::FutureExt;
 
     use super::*;
@@ -292,6 +304,21 @@ mod tests {
             chunk.messages.copy_data(|body| body.put_u8(b'w'));
         }
         Ok(chunk)
+    }
+
+    #[tokio::test]
+    async fn the_shard_takes_a_turn_between_chunks_that_are_all_ready() {
+        let (sent, mut seen) = (Arc::new(AtomicUsize::new(0)), BTreeSet::new());
+        let count = sent.clone();
+        let sender = tokio::spawn(one_a_turn(stream::iter(0..8)).for_each(move |_| {
+            count.fetch_add(1, Relaxed);
+            std::future::ready(())
+        }));
+        while !sender.is_finished() {
+            seen.insert(sent.load(Relaxed));
+            yield_now().await;
+        }
+        assert!(seen.is_superset(&(0..8).collect()), "{seen:?}");
     }
 
     #[test]

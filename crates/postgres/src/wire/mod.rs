@@ -6,6 +6,7 @@
 mod buffer;
 mod input;
 mod output;
+mod records;
 mod socket;
 
 pub use buffer::Body;

@@ -19,6 +19,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::buffer::{Body, Input};
 use super::input::unknown_message;
+use super::records::Records;
 use super::{Frame, violation};
 use crate::clock;
 use crate::handshakes::CLIENT_HANDSHAKES;
@@ -78,6 +79,11 @@ impl From<SqlError> for Closed {
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn tcp(&self) -> Option<&TcpStream>;
 
+    /// None if it is encrypted.
+    fn into_plain(self: Box<Self>) -> Option<TcpStream> {
+        None
+    }
+
     fn client_certificate(&self) -> Option<&[u8]> {
         None
     }
@@ -87,11 +93,15 @@ impl Stream for TcpStream {
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self)
     }
+
+    fn into_plain(self: Box<Self>) -> Option<TcpStream> {
+        Some(*self)
+    }
 }
 
-impl Stream for TlsStream<Box<dyn Stream>> {
+impl Stream for TlsStream<Records> {
     fn tcp(&self) -> Option<&TcpStream> {
-        self.get_ref().0.tcp()
+        Some(&self.get_ref().0.0)
     }
 
     fn client_certificate(&self) -> Option<&[u8]> {
@@ -184,6 +194,7 @@ impl Socket {
     /// Returns whether the client has named our protocol.
     async fn shake_hands(&mut self, config: Arc<rustls::ServerConfig>) -> io::Result<bool> {
         let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        let plain = Records(plain.into_plain().ok_or(io::ErrorKind::InvalidInput)?);
         let secure = CLIENT_HANDSHAKES.run(TlsAcceptor::from(config).accept(plain)).await?;
         let is_named = secure.get_ref().1.alpn_protocol() == Some(crate::tls::PROTOCOL);
         self.stream = Box::new(secure);

@@ -1,6 +1,6 @@
 //! An open connection that belongs to no thread or runtime. None of its calls blocks.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -100,7 +100,7 @@ impl Wire {
         loop {
             let mut tls = self.tls.as_ref().map(|tls| tls.lock());
             while let Some(tls) = tls.as_mut().filter(|tls| tls.wants_write()) {
-                tls.write_tls(&mut &self.socket)?;
+                tls.write_tls(&mut Records(&self.socket))?;
             }
             let count = match (&bytes[*written..], &mut tls) {
                 ([], _) => return Ok(()),
@@ -112,6 +112,23 @@ impl Wire {
             }
             *written += count;
         }
+    }
+}
+
+/// Rustls writes even a single record by `writev`, which costs more than `send`.
+struct Records<'a>(&'a TcpStream);
+
+impl Write for Records<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        if let [only] = records { self.write(only) } else { self.0.write_vectored(records) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -16,24 +16,27 @@ const STEP: usize = 16;
 const LARGEST: usize = 4096;
 const DEPTH: usize = 119;
 
-/// Freed blocks of one size. They are not chained through themselves, since many have left the
+/// Freed blocks of each size. They are not chained through themselves, since many have left the
 /// cache, and whoever took one would wait to learn where the next is.
-struct Stack {
-    height: Cell<usize>,
-    blocks: [Cell<*mut u8>; DEPTH],
+struct Stacks {
+    /// Side by side, so that they stay in the cache.
+    heights: [Cell<u8>; LARGEST / STEP],
+    blocks: [Stack; LARGEST / STEP],
 }
 
+type Stack = [Cell<*mut u8>; DEPTH];
+
 thread_local! {
-    static STACKS: Cell<&'static [Stack]> = const { Cell::new(&[]) };
+    static STACKS: Cell<Option<&'static Stacks>> = const { Cell::new(None) };
 }
 
 pub struct Allocator;
 
 /// Gives the calling thread stacks. It must live as long as the process, or their blocks are lost.
 pub fn reuse_on_this_thread() {
-    let empty =
-        |_| Stack { height: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] };
-    STACKS.set((0..LARGEST / STEP).map(empty).collect::<Vec<_>>().leak());
+    let heights = [const { Cell::new(0) }; _];
+    let blocks = [const { [const { Cell::new(ptr::null_mut()) }; DEPTH] }; _];
+    STACKS.set(Some(Box::leak(Box::new(Stacks { heights, blocks }))));
 }
 
 /// Returns the calling thread's spare memory to the system.
@@ -71,14 +74,15 @@ fn block_layout(size: usize) -> Layout {
 }
 
 #[inline]
-fn stack_of(size: usize) -> Option<&'static Stack> {
-    STACKS.get().get(size / STEP - 1)
+fn stack_of(size: usize) -> Option<(&'static Cell<u8>, &'static Stack)> {
+    let (Stacks { heights, blocks }, index) = (STACKS.get()?, size / STEP - 1);
+    heights.get(index).zip(blocks.get(index))
 }
 
 #[inline]
 fn pop(size: usize) -> Option<*mut u8> {
-    let Stack { height, blocks } = stack_of(size)?;
-    let top = blocks.get(height.get().wrapping_sub(1))?;
+    let (height, blocks) = stack_of(size)?;
+    let top = blocks.get(usize::from(height.get()).wrapping_sub(1))?;
     height.update(|height| height - 1);
     Some(top.get())
 }
@@ -87,8 +91,8 @@ fn pop(size: usize) -> Option<*mut u8> {
 /// The block must have `block_layout(size)`, and be the caller's to give up.
 #[inline]
 unsafe fn push(block: *mut u8, size: usize) {
-    if let Some(Stack { height, blocks }) = stack_of(size)
-        && let Some(top) = blocks.get(height.get())
+    if let Some((height, blocks)) = stack_of(size)
+        && let Some(top) = blocks.get(usize::from(height.get()))
     {
         top.set(block);
         height.update(|height| height + 1);

@@ -38,6 +38,7 @@ pub(crate) use retention::trim_for_erasure;
 pub use retention::{FeedMetrics, retain_for_ever, trim_feed};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
+use shardline_store::varint;
 use shardline_transaction::CommandId;
 pub use stream::{FeedBatch, FeedStart, FeedStream};
 pub use switch::FeedSwitch;
@@ -49,6 +50,15 @@ use crate::catalog::{Oid, RowChange};
 /// write that it makes and each job that it sends on, and the events under one are numbered.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Order(pub CommandId, pub u32);
+
+impl Order {
+    /// From the front of an encoded event, as postcard would.
+    #[inline]
+    fn split_off(mut event: &[u8]) -> Option<(Order, &[u8])> {
+        let (command, number) = (varint::take(&mut event)?, varint::take(&mut event)?);
+        Some((Order(command.into(), number.try_into().ok()?), event))
+    }
+}
 
 /// A key and a row, as they are stored.
 pub type Stored<'a> = (&'a Bytes, &'a Bytes);
@@ -113,8 +123,10 @@ pub(crate) fn table_of(event: &[u8]) -> Option<Oid> {
 /// The same with its hash. It reads only the number of the variant, and those two fields.
 #[inline]
 fn head_of(event: &[u8]) -> Option<(Oid, Option<u32>)> {
-    let (Order(..), rest) = postcard::take_from_bytes(event).ok()?;
-    postcard::from_bytes(rest.strip_prefix(&[0])?).ok()
+    let mut rest = Order::split_off(event)?.1.strip_prefix(&[0])?;
+    let mut number = || u32::try_from(varint::take(&mut rest)?).ok();
+    let table = Oid(number()?);
+    Some((table, if number()? == 0 { None } else { Some(number()?) }))
 }
 
 /// The table and the key of the row that an encoded event has written, if any.
@@ -138,4 +150,24 @@ fn row_of(event: &[u8]) -> Option<(Oid, &Bytes)> {
 fn changes_sending(event: &[u8], table: Oid) -> bool {
     let Ok((Order(..), Event::Schema(rows))) = postcard::from_bytes(event) else { return false };
     rows.iter().any(|row| row.rewrites(table) || row.may_republish(|id| id == table))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_head_of_an_event_is_read_as_it_was_encoded() {
+        let row = (Bytes::new(b"key"), Bytes::new(b"row"));
+        for number in [0, 1, 127, 128, 1 << 21, u32::MAX] {
+            let (order, table) = (Order((u64::from(number) << 32).into(), number), Oid(number));
+            for hash in [None, Some(number)] {
+                let event = Event::Row { table, hash, change: Change::Insert(row) };
+                let event = crate::job::encode(&(order, event));
+                assert_eq!(Order::split_off(&event).unwrap().0, order);
+                assert_eq!(head_of(&event), Some((table, hash)));
+            }
+            assert_eq!(head_of(&crate::job::encode(&(order, Event::Schema(Vec::new())))), None);
+        }
+    }
 }

@@ -76,8 +76,7 @@ impl Entry {
                 (_, rows) => split_field(split_field(rows)?.1)?.1,
             };
             let timestamp = Timestamp(u64::from_le_bytes(*timestamp));
-            let key =
-                (timestamp, u128::from_le_bytes(*transaction), postcard::from_bytes(event).ok()?);
+            let key = (timestamp, u128::from_le_bytes(*transaction), Order::split_off(event)?.0);
             let end = page.len() - rest.len();
             let bounds = [end - event.len(), end, page.len() - after.len()];
             Some(Entry { key, page: page.clone(), bounds })

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
+use shardline_replication::encode_into;
 use shardline_store::{Rows, varint};
 use smallvec::SmallVec;
 
@@ -66,6 +67,19 @@ pub(super) struct Commit<'a> {
 }
 
 impl<'a> Commit<'a> {
+    #[inline]
+    pub fn encode(&self, to: &mut Vec<u8>) {
+        let ([], &[(index, event)]) = (&self.additions[..], &self.events[..]) else {
+            return encode_into(self, to);
+        };
+        varint::append::<32>(to, |head| {
+            let head = head.bytes(self.resolved.0.to_le_bytes());
+            let head = head.bytes(self.applied_at.0.to_le_bytes());
+            head.bytes([0, 1]).number(index).length(event.len())
+        });
+        to.extend_from_slice(event);
+    }
+
     #[inline]
     fn decode(row: &'a [u8]) -> Commit<'a> {
         let whole = || postcard::from_bytes(row).expect("a commit is as it was written");
@@ -153,6 +167,9 @@ mod tests {
                 let row = encode(&Commit { resolved, applied_at, additions: Vec::new(), events });
                 assert_eq!(Commit::with_one_event(&row).is_some(), count == 1);
                 assert_eq!(encode(&Commit::decode(&row)), row);
+                let mut again = Vec::new();
+                Commit::decode(&row).encode(&mut again);
+                assert_eq!(again, row);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde_bytes::Bytes;
-use shardline_replication::{PartitionId, Replication, Time, encode_into};
+use shardline_replication::{PartitionId, Replication, Time};
 use shardline_store::{Batch, Rows, Space};
 
 use super::Timestamp;
@@ -303,7 +303,7 @@ impl Primary {
         }
         writes.events().for_each(|(key, row)| commit.events.push((index_in(key), Bytes::new(row))));
         let mut row = self.outbox.spare_row.take();
-        encode_into(&commit, &mut row);
+        commit.encode(&mut row);
         put(COMMITS, &commit_key(timestamp, u128::from_be_bytes(attempt.key())), &row);
         if row.capacity() <= KEPT_ROW_BYTES {
             row.clear();

@@ -23,7 +23,7 @@ use crate::pipeline::Pipeline;
 use crate::refusal;
 use crate::stop::{Handled, Stop};
 use crate::watch::Interruption;
-use crate::wire::{Closed, Direction, Format, Message, Signal, violation};
+use crate::wire::{Closed, Direction, Format, Mark, Message, Signal, violation};
 
 /// How often an acknowledged position is saved, and an idle consumer told how far the feed is.
 const TICK: Duration = Duration::from_millis(250);
@@ -237,7 +237,8 @@ impl Sender<'_> {
         let Link { socket, output, .. } = self.link;
         std::task::ready!(socket.poll_send(cx, output.bytes(), &mut self.written))
             .map_err(Closed::from)?;
-        output.clear();
+        // The next chunk brings its own buffer. To shrink this one would interrupt all the node's threads.
+        output.truncate(Mark::default());
         self.written = 0;
         Poll::Ready(Ok(()))
     }

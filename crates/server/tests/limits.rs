@@ -263,6 +263,20 @@ pub fn bad_disks(cluster: &Cluster) -> impl Fn(Command) -> Command {
     }
 }
 
+/// They are empty, so the placement driver takes them to fit, and orders their moves again and again.
+#[test]
+fn partitions_whose_move_finds_no_room_are_seen_to_serve() {
+    let cluster = Cluster::start_with(3, &["--partitions", "12"]);
+    cluster.kill(2);
+    fs::remove_dir_all(cluster.node_dir(2).join("log")).unwrap();
+    fs::write(cluster.dir().join("size"), "1000000").unwrap();
+    assert_eq!(ask(&mut cluster.connect(0), "CREATE TABLE t (id int); TABLE t"), "");
+    succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
+    eventually("a move finds no room", || cluster.metrics(2).contains("copy_waits_for_room"));
+    // It ends once it has seen every partition serve.
+    cluster.run(&["start"]);
+}
+
 #[test]
 fn disks_that_are_nearly_full_refuse_new_rows_and_hold_all_else() {
     const SIZE: u64 = 110 << 20;

@@ -20,6 +20,8 @@ pub fn log_in(cluster: &Cluster, role: &str) -> Client {
 }
 
 fn code(error: Error) -> String {
+    // Shown if the test fails.
+    println!("{error:?}");
     error.code().map_or("closed".into(), |code| code.code().into())
 }
 

@@ -264,11 +264,12 @@ impl Leader {
         let is_current = |peer: Peer| {
             cx.directory.members().get(&peer.node).map(|m| m.incarnation) == Some(peer.incarnation)
         };
+        let is_at_rest = |it: &Switchover| it.only_awaits_handover() || it.only_awaits_room(cx.now);
         match self.backup.iter().chain(&self.learner).find(|follower| !follower.complete) {
             Some(follower) if self.has_begun() => {
                 CopyState::Copying { to: follower.peer.node, sent_bytes }
             }
-            None if self.switchover.as_ref().is_none_or(Switchover::only_awaits_handover)
+            None if self.switchover.as_ref().is_none_or(is_at_rest)
                 && self.is_fully_replicated()
                 && self.is_stocked()
                 && cx.replicated(partition) == self.epoch

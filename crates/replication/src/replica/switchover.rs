@@ -21,6 +21,8 @@ pub(crate) struct Switchover {
     ends_term: bool,
     /// Whether the placement driver has given its order since it was last told of a wait.
     owes_answer: bool,
+    /// Until then the target is out of reach, since its learner has had no room.
+    lacks_room_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +53,11 @@ impl Switchover {
         self.ends_term && self.target.is_none() && !self.is_draining()
     }
 
+    /// Whether the partition serves where it is, for as long as another node is full.
+    pub(super) fn only_awaits_room(&self, now: Time) -> bool {
+        self.step.is_none() && now < self.lacks_room_until
+    }
+
     /// Ends the step under way. Returns whether there may be more to take.
     pub(super) fn finish_step(&mut self) -> bool {
         self.step = None;
@@ -69,7 +76,8 @@ impl Leader {
     /// For one that has no room for the rows. The log would be kept for it without end.
     pub(super) fn dismiss_learner(&mut self, now: Time) {
         self.learner = None;
-        self.switchover.get_or_insert_default().backoff_until = now + EXPIRY;
+        let switchover = self.switchover.get_or_insert_default();
+        (switchover.backoff_until, switchover.lacks_room_until) = (now + EXPIRY, now + EXPIRY);
     }
 
     /// The step that replaces an incomplete backup by a returned replica or a substitute, once that has caught up.

@@ -74,8 +74,11 @@ impl Primary {
                 }
                 (None, Some(sender)) if is_idle() => {
                     let is_busy = is_only_busy(replication, sender.peer.node, waited);
+                    // A block's client would see the abort, so a hiccup of its node is not enough.
                     if replication.is_failed(sender.peer, branch.since)
-                        || is_contended && replication.is_unreachable(sender.peer.node)
+                        || is_contended
+                            && replication.is_unreachable(sender.peer.node)
+                            && (!branch.is_block() || replication.is_gone(sender.peer.node))
                     {
                         orphans.push(attempt);
                     } else if is_due && !is_busy {

@@ -746,3 +746,20 @@ fn a_job_that_is_dropped_as_it_waits_leaves_the_queue() {
     reply.unwrap();
     cluster.commit(block).unwrap();
 }
+
+#[test]
+fn a_block_that_is_waited_for_keeps_its_locks_until_its_node_has_failed() {
+    for (pause, is_kept) in [(450, true), (800, false)] {
+        let cluster = &mut Cluster::start();
+        let (partition, write) = (cluster.partition_on(1), cluster.putter(b"a", b""));
+        let block = cluster.begin(partition, write.clone());
+        let waiter = cluster.spawn(cluster.client(1).submit(partition, write));
+        cluster.run(millis(200));
+        cluster.paused = Some(0);
+        cluster.run(millis(pause));
+        assert_eq!(cluster.count("orphan_aborted") == 0, is_kept);
+        cluster.paused = None;
+        assert_eq!(cluster.commit(block).is_ok(), is_kept);
+        assert!(cluster.wait(millis(1000), waiter).is_ok());
+    }
+}

@@ -19,7 +19,7 @@ A subquery that needs no row runs first, a join may read either side first, and 
 
 ## Cost
 Some such statements gave the intended rows by the luck of their plan, and are refused too. A statement that cannot change a setting is planned as before.
-A trigger's changes are not watched, nor are reads by dynamic SQL.
+[Triggers and reads by dynamic SQL](a-trigger-changed-the-tenant-under-its-statement.md) came later.
 
 ## What a tester of the fix found
 - With a computed name on both sides there was no test at all (tenants-6). Such a call now compares all the settings.

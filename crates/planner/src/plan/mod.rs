@@ -72,7 +72,7 @@ use repeats::Kept;
 pub use repeats::{canonical, has_volatile_call};
 pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
-pub use setting_order::PolicyFacts;
+pub use setting_order::{FixedSetting, PolicyFacts};
 use shardline_value::{Function, Result, Value};
 pub use simplify::may_fail;
 pub use slots::Slots;

@@ -2,7 +2,7 @@
 //!
 //! In `WITH c AS (SELECT set_config('app.city', …)) SELECT … FROM c, wallets`, the plan would decide
 //! which city's policy applies. A function may only seem to change a setting, or may put it back, so
-//! such a call is left to run, and fails if the setting then has another value.
+//! such a call is left to run, and fails if the setting then has another value. So does a `BEFORE` trigger.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +10,10 @@ use shardline_value::SqlError;
 
 use super::footprint::{SettingName, reads_zone};
 use super::repeats::slots_set_in;
-use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot};
+use super::trigger::Triggers;
+use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot, Write};
 use crate::cache::Database;
-use crate::catalog::Oid;
+use crate::catalog::{FunctionId, Oid};
 use crate::system::Builtin;
 
 /// What a plan no longer shows of its policies.
@@ -22,6 +23,13 @@ pub struct PolicyFacts {
     pub knows_role: bool,
     /// Those that they call.
     pub routines: BTreeSet<Oid>,
+}
+
+/// A setting that must be the same after some call as before it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FixedSetting {
+    pub read: Expr,
+    pub violation: SqlError,
 }
 
 #[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
@@ -34,6 +42,16 @@ enum Name {
     /// A parameter has it, as it has any literal of a client's.
     Given(Slot),
     Any,
+    /// One that some routines both read and set. It does not matter which of those runs first.
+    Among(Sharers, Box<Name>),
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Sharers {
+    /// Those that keep a cache in it.
+    Caches,
+    /// The calls of one routine that has dynamic SQL.
+    CallsOf(Oid),
 }
 
 type NameSet = BTreeSet<Name>;
@@ -67,20 +85,43 @@ pub fn guard_settings(database: &Database, plan: &mut Plan, policies: &PolicyFac
     let mut survey = Survey { database, policies, own_slots, variables, contested };
     let mut sets_any = false;
     plan.visit_exprs(&mut |it| sets_any |= !survey.call(it).sets.is_empty());
+    plan.visit_plans(&mut |it| sets_any |= !survey.set_by(before(&it.operator)).is_empty());
     if !sets_any {
         return;
     }
     survey.own_slots.extend(slots_set_in(plan));
     survey.plan(plan);
     let mut guard = |call: &mut Expr| {
-        let sets = survey.call(call).sets;
-        for name in survey.contested.iter().filter(|name| sets.iter().any(|it| it.may_be(name))) {
-            *call = unless_changed(name, std::mem::replace(call, Expr::NULL));
+        for fixed in survey.fixed_among(&survey.call(call).sets) {
+            *call = unless_changed(fixed, std::mem::replace(call, Expr::NULL));
         }
     };
     plan.visit_plans_mut(&mut |plan| {
         plan.operator.exprs_mut().into_iter().for_each(|it| it.visit_mut(&mut guard));
+        let fixed = survey.fixed_among(&survey.set_by(before(&plan.operator)));
+        match &mut plan.operator {
+            Operator::Write(write) => fix_in(write, &fixed),
+            Operator::Triggers(triggers) => triggers.fixed_settings = fixed,
+            _ => {}
+        }
     });
+}
+
+/// The triggers that run within the statement. The others run once it has its rows.
+fn before(operator: &Operator) -> Vec<&Triggers> {
+    match operator {
+        Operator::Write(write) => write.parts().map(|it| &it.triggers.before).collect(),
+        Operator::Triggers(triggers) => vec![&triggers.before],
+        _ => Vec::new(),
+    }
+}
+
+fn fix_in(write: &mut Write, fixed: &[FixedSetting]) {
+    write.triggers.fixed_settings = fixed.to_vec();
+    for leaf in write.leaves.iter_mut().flatten() {
+        let parts = leaf.moves.iter_mut().flatten().chain([&mut leaf.write]);
+        parts.for_each(|it| fix_in(it, fixed));
+    }
 }
 
 impl Name {
@@ -98,7 +139,15 @@ impl Name {
 
     fn may_be(&self, other: &Name) -> bool {
         shardline_fiber::step(1);
-        self == other || !(self.is_known() && other.is_known())
+        if matches!((self, other), (Name::Among(one, _), Name::Among(next, _)) if one == next) {
+            return false;
+        }
+        let (one, other) = (self.bare(), other.bare());
+        one == other || !(one.is_known() && other.is_known())
+    }
+
+    fn bare(&self) -> &Name {
+        if let Name::Among(_, name) = self { name } else { self }
     }
 }
 
@@ -113,8 +162,7 @@ fn aggregate_over(plan: &Plan, slot: Slot) -> Option<&Plan> {
     }
 }
 
-/// The call's result, if the setting is the same after it as before.
-fn unless_changed(name: &Name, call: Expr) -> Expr {
+fn fixed(name: &Name) -> FixedSetting {
     let setting =
         |name| Expr::Apply(Op::Builtin(Builtin::CurrentSetting), vec![name, Expr::constant(true)]);
     let (read, what) = match name {
@@ -122,6 +170,7 @@ fn unless_changed(name: &Name, call: Expr) -> Expr {
         Name::Zone => (setting(Expr::constant("timezone")), "the time zone"),
         Name::Known(name) => (setting(Expr::constant(name.as_str())), name.as_str()),
         Name::Given(slot) => (setting(Expr::Variable(*slot)), "a setting"),
+        Name::Among(_, name) => return fixed(name),
         Name::Any => {
             let all = vec![Expr::constant(""), Expr::constant(true), Expr::constant(true)];
             (Expr::Apply(Op::Builtin(Builtin::CurrentSetting), all), "a setting")
@@ -131,6 +180,11 @@ fn unless_changed(name: &Name, call: Expr) -> Expr {
         "changing {what} in a statement whose policies, conditions or subqueries depend on it"
     ))
     .with_hint("Change it in an earlier statement. That can be part of the same message.");
+    FixedSetting { read, violation }
+}
+
+/// The call's result, if the setting is the same after it as before.
+fn unless_changed(FixedSetting { read, violation }: FixedSetting, call: Expr) -> Expr {
     let is_same = Expr::Apply(Op::IsDistinct, vec![Expr::Column(0), Expr::Column(2)]).negated();
     let demand = Op::Constrain(DomainConstraint { condition: Expr::Column(0), violation }.into());
     let result = vec![Expr::Apply(demand, vec![is_same]), Expr::Column(1), Expr::NULL];
@@ -167,34 +221,54 @@ impl Survey<'_> {
                 Builtin::CurrentSetting => reads.extend([self.name(&arguments[0])]),
                 _ => reads.extend(builtin.asks_role().then_some(Name::Role)),
             },
-            Expr::Apply(Op::Routine(id), _) => match self.database.function(*id) {
-                Ok(function) => {
-                    let own = &function.footprint;
-                    sets.extend(own.settings_changed.iter().map(Name::new));
-                    reads.extend(own.session_use.settings.iter().map(Name::new));
-                    // One that reads what it sets sees to the order itself. If it is stable or a
-                    // policy's, it is a cache, and what it sets is nobody else's concern.
-                    if function.routine.is_stable || self.policies.routines.contains(&id.id) {
-                        sets.retain(|it| !reads.contains(it));
-                    } else {
-                        reads.retain(|it| !sets.contains(it));
-                    }
-                    sets.extend(own.may_change_settings.then_some(Name::Any));
-                    reads.extend(own.session_use.asks_role.then_some(Name::Role));
-                    reads.extend(own.reads_zone.then_some(Name::Zone));
-                }
-                Err(_) => sets.extend([Name::Any]),
-            },
+            Expr::Apply(Op::Routine(id), _) => return self.routine(*id),
             _ => {}
         }
         Uses { sets, reads, ..Uses::default() }
     }
 
+    fn routine(&self, id: FunctionId) -> Uses {
+        let Ok(function) = self.database.function(id) else {
+            return Uses { sets: [Name::Any].into(), ..Uses::default() };
+        };
+        let own = &function.footprint;
+        let mut sets = NameSet::from_iter(own.settings_changed.iter().map(Name::new));
+        let mut reads = NameSet::from_iter(own.session_use.settings.iter().map(Name::new));
+        // One that reads what it sets sees to the order itself. If it is stable or a policy's, it is a cache.
+        let is_cache = function.routine.is_stable || self.policies.routines.contains(&id.id);
+        let mut shared = Vec::new();
+        for name in &sets & &reads {
+            reads.remove(&name);
+            if is_cache {
+                sets.remove(&name);
+                shared.push(Name::Among(Sharers::Caches, name.into()));
+            }
+        }
+        if own.may_change_settings {
+            shared.push(Name::Among(Sharers::CallsOf(id.id), Name::Any.into()));
+        }
+        sets.extend(shared.clone());
+        reads.extend(shared);
+        reads.extend(own.session_use.asks_role.then_some(Name::Role));
+        reads.extend(own.reads_zone.then_some(Name::Zone));
+        Uses { sets, reads, ..Uses::default() }
+    }
+
+    fn set_by(&self, triggers: Vec<&Triggers>) -> NameSet {
+        triggers.into_iter().flatten().flat_map(|&(_, id)| self.routine(id.into()).sets).collect()
+    }
+
+    fn fixed_among(&self, sets: &NameSet) -> Vec<FixedSetting> {
+        let is_set = |name: &&Name| sets.iter().any(|it| it.may_be(name));
+        self.contested.iter().filter(is_set).map(fixed).collect()
+    }
+
     fn contest(&mut self, sets: &NameSet, reads: &NameSet) {
         for read in reads {
             let shared = sets.iter().filter(|it| it.may_be(read));
-            self.contested
-                .extend(shared.map(|set| if *read == Name::Any { set } else { read }).cloned());
+            self.contested.extend(
+                shared.map(|set| if *read.bare() == Name::Any { set } else { read }.bare().clone()),
+            );
         }
     }
 
@@ -315,7 +389,20 @@ impl Survey<'_> {
                     let checks = self.exprs(&write.conditions);
                     self.contest(&below.sets, &checks.reads);
                 }
+                let by_triggers = self.set_by(before(&plan.operator));
+                if below.has_several_rows {
+                    self.contest(&by_triggers, &(&below.reads | &own.reads));
+                    own.sets_ahead.extend(by_triggers.clone());
+                }
+                own.early.values().for_each(|reads| self.contest(&by_triggers, reads));
+                own.sets.extend(by_triggers);
                 self.contest(&(&below.sets | &own.sets), &role);
+            }
+            // They run before their input, but for what is worked out ahead of that.
+            Operator::Triggers(_) => {
+                own.sets = self.set_by(before(&plan.operator));
+                below.early.values().for_each(|reads| self.contest(&own.sets, reads));
+                self.contest(&own.sets, &(&below.reads & &role));
             }
             other => {
                 self.side_by_side(&below, &own);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
-use super::{Operator, Plan};
+use super::{FixedSetting, Operator, Plan};
 use crate::catalog::{Oid, Operation, Schema};
 use crate::refuse;
 
@@ -22,6 +22,9 @@ pub struct RowTriggers {
     pub columns_read: Vec<usize>,
     /// Whether any that runs as the row is written, or a check, may need more than the row's own partition.
     pub need_coordinator: bool,
+    /// What those before must not change. One that may do so needs the coordinator, so this never travels.
+    #[serde(skip)]
+    pub fixed_settings: Vec<FixedSetting>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -31,6 +34,9 @@ pub struct StatementTriggers {
     pub after: Triggers,
     /// A view's triggers do its writing, so the plan has no `Write` for it.
     pub is_on_view: bool,
+    /// What those before must not change.
+    #[serde(skip)]
+    pub fixed_settings: Vec<FixedSetting>,
 }
 
 impl RowTriggers {
@@ -45,7 +51,8 @@ impl RowTriggers {
 
 impl StatementTriggers {
     pub fn on(relation: Oid) -> StatementTriggers {
-        StatementTriggers { relation, before: Vec::new(), after: Vec::new(), is_on_view: false }
+        let (before, after, fixed_settings) = Default::default();
+        StatementTriggers { relation, before, after, is_on_view: false, fixed_settings }
     }
 
     pub fn around(mut self, write: Plan) -> Plan {

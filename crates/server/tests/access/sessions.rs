@@ -135,3 +135,37 @@ fn a_counter_or_a_cache_in_a_setting_is_not_refused() {
     assert_eq!(ask(&mut admin, setup), "");
     assert_eq!(ask(&mut tenant, "SELECT id FROM wallets JOIN members USING (city)"), "1");
 }
+
+#[test]
+fn no_trigger_cache_or_dynamic_sql_leaves_a_statement_with_the_previous_tenant() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = format!(
+        "CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM set_config(TG_ARGV[0], coalesce(NEW.balance, 2)::text, true); RETURN NEW; END $$;
+         CREATE FUNCTION switch() RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN
+            RETURN current_setting('app.city') || {ENTER}; END $$;
+         CREATE FUNCTION asked() RETURNS text LANGUAGE plpgsql AS $$ DECLARE it text; BEGIN
+            EXECUTE 'SELECT current_setting(''app' || '.city'')' INTO it; RETURN it; END $$;
+         CREATE TRIGGER a BEFORE INSERT ON wallets FOR EACH ROW EXECUTE FUNCTION enter('app.city');
+         CREATE TRIGGER b BEFORE DELETE ON wallets EXECUTE FUNCTION enter('app.city');
+         CREATE TRIGGER c BEFORE UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION enter('app.note')"
+    );
+    assert_eq!(ask(&mut admin, &setup), "");
+    let insert = "INSERT INTO wallets (id, city, balance) VALUES";
+    for (sql, answer) in [
+        (format!("{insert} (3, 2, 1), (4, 2, 2)"), "0A000"),
+        (format!("WITH w AS ({insert} (3, 2, 2) RETURNING 1) SELECT id FROM wallets, w"), "0A000"),
+        ("DELETE FROM wallets WHERE city = (SELECT min(city) FROM wallets)".into(), "0A000"),
+        ("SELECT balance FROM wallets, switch()".into(), "0A000"),
+        (format!("SELECT city FROM members, {ENTER} WHERE asked() = '1'"), "0A000"),
+        // The order of these is certain, or makes no difference.
+        (format!("{insert} (3, 2, 2) RETURNING id"), "3"),
+        (format!("{insert} (3, 1, 1), (4, 1, 1) RETURNING id"), "3\n4"),
+        ("DELETE FROM wallets RETURNING id".into(), "2"),
+        ("UPDATE wallets SET holder = current_setting('app.city') RETURNING id".into(), "1"),
+        ("SELECT id FROM wallets WHERE asked() = '1'".into(), "1"),
+    ] {
+        assert_eq!(ask(&mut tenant, &format!("BEGIN; {sql}")), answer, "{sql}");
+        ask(&mut tenant, "ROLLBACK");
+    }
+}

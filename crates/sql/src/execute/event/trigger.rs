@@ -9,7 +9,7 @@ use super::{Cause, Event};
 use crate::cache::Relation;
 use crate::catalog::{Oid, Operation, Timing};
 use crate::execute::{Change, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{Plan, StatementTriggers, Write};
+use crate::plan::{FixedSetting, Plan, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
 /// Triggers fire in the order of their names, and in PostgreSQL a foreign key's begin with this.
@@ -68,6 +68,26 @@ impl Run {
         let rows = firing.records(change.new, change.old)?;
         let arguments = rows.into_iter().chain(firing.variables(operation, tables)).collect();
         Box::pin(self.call(firing.trigger.id.into(), arguments, is_result_needed)).await
+    }
+
+    /// Fails if triggers change a setting that their statement has read, or may have.
+    pub(crate) async fn with_fixed<T>(
+        &self,
+        frame: &Frame<'_>,
+        settings: &[FixedSetting],
+        triggers: impl Future<Output = Flow<T>>,
+    ) -> Flow<T> {
+        let mut values = Vec::new();
+        for setting in settings {
+            values.push(Box::pin(self.evaluate(frame, &setting.read, &[])).await?);
+        }
+        let result = triggers.await?;
+        for (setting, value) in settings.iter().zip(values) {
+            if Box::pin(self.evaluate(frame, &setting.read, &[])).await? != value {
+                return Err(setting.violation.clone().into());
+            }
+        }
+        Ok(result)
     }
 
     /// Lets the `BEFORE` triggers change a new row. Says whether the change is to be made at all.
@@ -150,7 +170,7 @@ impl Run {
         sink: Sink<'_>,
     ) -> Flow<bool> {
         self.check_writable("a write")?;
-        self.before_statement(triggers).await?;
+        self.with_fixed(frame, &triggers.fixed_settings, self.before_statement(triggers)).await?;
         let wants_more = self.stream(frame, input, sink).await?;
         self.after_statement(triggers).await?;
         Ok(wants_more)

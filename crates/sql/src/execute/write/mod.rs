@@ -210,12 +210,13 @@ impl Run {
             });
             breathe!(self);
         }
-        self.before_rows(write, relation, &mut batch).await?;
+        self.before_rows(frame, write, relation, &mut batch).await?;
         Ok(batch)
     }
 
     pub(super) async fn before_rows(
         &self,
+        frame: &Frame<'_>,
         write: &Write,
         relation: &Relation,
         batch: &mut Batch,
@@ -223,7 +224,11 @@ impl Run {
         if !write.triggers.before.is_empty() {
             self.skip_changed(write, relation, batch).await?;
             for [old, mut new] in self.draws.batch(batch.len(), batch.take().into_iter()) {
-                if self.before_row(write, relation.width(), old.as_deref(), new.as_mut()).await? {
+                let triggers =
+                    self.before_row(write, relation.width(), old.as_deref(), new.as_mut());
+                if Box::pin(self.with_fixed(frame, &write.triggers.fixed_settings, triggers))
+                    .await?
+                {
                     batch.push([old, new]);
                 }
                 breathe!(self);

@@ -127,7 +127,7 @@ impl Run {
                     let mut new = self.assign(frame, write, &both).await?;
                     new.truncate(relation.width());
                     let mut change = Bulk(vec![[Some(old), Some(new)]]);
-                    self.before_rows(write, relation, &mut change).await?;
+                    self.before_rows(frame, write, relation, &mut change).await?;
                     self.complete(frame, write, plan, &mut change).await?;
                     if let [[old, Some(new)]] = &mut change[..] {
                         let rows = (old.as_deref(), &mut new[..]);

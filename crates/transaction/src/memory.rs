@@ -221,6 +221,12 @@ impl Txn {
         Some(self.shared.state().replication.lesser_room_of_backup(here)? as usize)
     }
 
+    /// This shard's part of what the node can take before it is full.
+    pub fn room_before_short(&self) -> usize {
+        let memory = &self.shared.state().memory;
+        memory.room.saturating_sub(memory.reserve)
+    }
+
     /// How far the node is below its memory limit.
     pub fn memory_room(&self) -> usize {
         self.shared.state().memory.room

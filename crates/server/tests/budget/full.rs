@@ -244,3 +244,19 @@ fn wrong_passwords_count_while_the_system_partition_takes_no_writes() {
     assert_eq!(log_in("guess").err(), refusal);
     assert_eq!(log_in("right").err(), refusal);
 }
+
+#[test]
+fn clearing_a_dropped_column_does_not_fill_a_nearly_full_node() {
+    let flags = ["--partitions", "64", "--", "--cores", "1", "--memory-limit", "300MiB"];
+    let cluster = Cluster::start_with(1, &flags);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, phone text, v text)").unwrap();
+    let load =
+        "INSERT INTO t (phone, v) SELECT '5550100', repeat('x', 1000) FROM generate_series(1, 200)";
+    while memory(&cluster, 0, "VmRSS") < 264 {
+        client.batch_execute(load).unwrap();
+    }
+    client.batch_execute("ALTER TABLE t DROP phone").unwrap();
+    client.batch_execute("CHECKPOINT").unwrap();
+    assert!(!cluster.messages(0).contains("at the memory limit"));
+}

@@ -18,6 +18,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::{PATIENCE, Patience, databases, within};
 use crate::cache::{Database, Relation};
 use crate::catalog::{Oid, Presence, Table};
+use crate::commit_room::COMMIT_FACTOR;
 use crate::execute::{Access, Flow, Place, Run, Verb, breathe};
 use crate::{Outcome, Reply, Script, Session, Settings, SqlEngine, error};
 
@@ -25,6 +26,8 @@ const PARTITIONS_AT_ONCE: usize = 8;
 /// So much is locked at once, for some milliseconds.
 const MOST_ROWS: usize = 1024;
 const MOST_BYTES: usize = 1 << 20;
+/// On a node that is full.
+const FEWEST_BYTES: usize = 16 << 10;
 const MOST_BYTES_SEARCHED: usize = 8 << 20;
 /// A row's other writers queue behind a batch that waits for it, so the first wait is short.
 const FIRST_LOCK_TIMEOUT_MS: u32 = 50;
@@ -48,16 +51,25 @@ pub struct Clearing {
 struct Search {
     keys: Vec<Vec<u8>>,
     bytes: usize,
+    most_bytes: usize,
     searched_bytes: usize,
     /// Where the next batch starts, if there is one.
     next: Option<Vec<u8>>,
 }
 
 impl Search {
+    /// The batches that are under way must not make a node full, which would refuse others' inserts.
+    fn new(run: &Run) -> Search {
+        let room =
+            run.txn.room_before_short().min(run.txn.lesser_room_of_backup().unwrap_or(usize::MAX));
+        let share = room / (2 * COMMIT_FACTOR * PARTITIONS_AT_ONCE);
+        Search { most_bytes: share.clamp(FEWEST_BYTES, MOST_BYTES), ..Search::default() }
+    }
+
     /// Returns false once the batch is full.
     fn examine(&mut self, relation: &Relation, key: &[u8], row: &[u8]) -> bool {
         if self.keys.len() >= MOST_ROWS
-            || self.bytes >= MOST_BYTES
+            || self.bytes >= self.most_bytes
             || self.searched_bytes >= MOST_BYTES_SEARCHED
         {
             self.next = Some(key.to_vec());
@@ -93,7 +105,7 @@ impl Clearing {
     }
 
     async fn clear_here(&self, run: &Run, relation: &Relation) -> Flow<Option<Vec<u8>>> {
-        let (mut search, space) = (Search::default(), self.space);
+        let (mut search, space) = (Search::new(run), self.space);
         let mut cursor = run.txn.scan_unlocked(space, &self.from, None).await?;
         'search: while let Some(batch) = cursor.next_batch().await? {
             for (key, row) in batch.rows() {
@@ -117,7 +129,7 @@ impl Clearing {
     }
 
     async fn clear_in_catalog(&self, run: &Run, relation: &Relation) -> Flow<Option<Vec<u8>>> {
-        let (mut search, space, catalog) = (Search::default(), self.space, run.txn.catalog());
+        let (mut search, space, catalog) = (Search::new(run), self.space, run.txn.catalog());
         for (key, row) in catalog.rows.tree(space).range(&self.from, None) {
             if !search.examine(relation, key, row) {
                 break;

@@ -279,3 +279,30 @@ fn a_change_that_would_have_done_nothing_misses_no_other_that_it_comes_after() {
         Vec::from_iter(all.filter(|(it, is_whole)| !comes_after(it.0, it.1, it.2, *is_whole)));
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
+
+#[test]
+fn a_new_label_fails_only_the_blocks_that_have_seen_its_absence() {
+    let setup = "CREATE TYPE e AS ENUM ('a', 'z');
+        CREATE TABLE cards (id int PRIMARY KEY, n int, kind e DEFAULT 'a'); INSERT INTO cards VALUES (1, 0);
+        CREATE TABLE counted (kind e CHECK (kind < enum_last(kind)));
+        CREATE VIEW lasts AS SELECT enum_last(kind) FROM cards";
+    let add = "ALTER TYPE e ADD VALUE 'b' BEFORE 'z'";
+    let pay = "UPDATE cards SET n = n + 1 WHERE id = 1";
+    check_blocks(true, &[(setup, pay, add)]);
+    let caught = |sql| format!("DO $$BEGIN {sql}; EXCEPTION WHEN others THEN END$$");
+    check_blocks(
+        false,
+        &[
+            (setup, "SELECT enum_range(kind) FROM cards", add),
+            (setup, "TABLE lasts", add),
+            (setup, "INSERT INTO counted VALUES ('a')", add),
+            (setup, &caught("UPDATE cards SET kind = 'b'"), add),
+            (
+                setup,
+                &caught("PERFORM json_populate_record(cards, '{\"kind\": \"b\"}') FROM cards"),
+                add,
+            ),
+            (setup, pay, "ALTER TYPE e RENAME TO f"),
+        ],
+    );
+}

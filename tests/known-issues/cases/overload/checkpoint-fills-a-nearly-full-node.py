@@ -1,4 +1,4 @@
-"""A node is at 89% of its memory, below the line of 15/16. A column is dropped, and CHECKPOINT runs beside small inserts.
+"""A node of four partitions is at 91% of its memory, below the line of 15/16. A column is dropped, and CHECKPOINT runs beside small inserts.
 
 None may be refused, as under 0.6. CONTROL=1 never drops the column. ROWS=999999 loads until the node is just full.
 """
@@ -14,7 +14,7 @@ with Cluster(1, ["--partitions", 4], ["--cores", 1], memory="300MiB") as cluster
     client, payer, rows = cluster.connect(timeout=150), cluster.connect(), 0
     must(client, "CREATE TABLE riders (id int PRIMARY KEY, phone text, rest text)", "CREATE TABLE fares (id int PRIMARY KEY, amount int)")
     insert = "INSERT INTO riders SELECT g, '5550100', repeat(md5(g::text), 30) FROM generate_series({0} + 1, {0} + 1000) g".format
-    while rows < int(os.environ.get("ROWS", "205000")) and not client.run(insert(rows)).code:
+    while rows < int(os.environ.get("ROWS", "212000")) and not client.run(insert(rows)).code:
         rows += 1000
     time.sleep(2)
     if not os.environ.get("CONTROL"):

@@ -12,19 +12,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Since then:** the manual and the upgrade notes say so, and a one-shot victim no longer makes additions exclusive. The rest stays: see [the design](../turns-to-draw.md#what-is-left).
 - [Its case](../../tests/known-issues/cases/core/opposite-transfers-deadlock-at-their-turns.py).
 
-## restores-2: `ALTER TYPE … ADD VALUE` aborts every open payment on a table with such a column (a regression)
-- **Class:** needless 40001. **Promise:** 5 (a change of schema holds up only those who need its rows). The new text of schema.md ("or anything that is made of it") does allow it, so this may be a choice.
-- **0.6:** no; all commit.
-- **Takes:** a new enum label, the most common online migration, beside open blocks that touch only other columns.
-- **Seen:** 10 of 10 blocks fail at `COMMIT`, in every run; the control and 0.6 pass. A matrix of 488 pairs (block, change) against 0.6 found these other new aborts:
-  `ALTER TYPE … RENAME TO` and `ALTER DOMAIN … SET DEFAULT` (the same payments); `ALTER TABLE … OWNER` on the table or on a sibling partition, with no row security;
-  a migration with `CREATE TABLE IF NOT EXISTS t` beside `TRUNCATE t`, `ALTER TABLE t ADD` or a rename of its index; one with a SQL function that reads `t` beside `CREATE INDEX CONCURRENTLY ON t`;
-  a block that makes a temporary *table* beside `ALTER DEFAULT PRIVILEGES … ON SEQUENCES` for its role.
-- **Cause:** 7fa66281, `redefinition.rs`: any `changed(&old.types, &new.types)` goes in `definitions`, and `finish` closes that over all tables with such a column.
-- **Fix:** an enum that has only gained labels should redefine the type itself, but not the tables that are made of it.
-  First record the reads of labels that name no type, as by `enum_range(t.e)` or a caught 22P02. Only the table covers those now.
-- [Its case](../../tests/known-issues/cases/core/a-new-label-aborts-open-payments.py).
-
 ## failures-9. One reverted machine with two disks stops the whole cluster (a regression, 19e3b89a; a cost that only the journal admits)
 - **Class:** outage until an operator acts. Nothing is lost. **Promise:** "Starting them is enough", if a machine counts as one disk, as in 0.6. By its letter these are two disks.
 - **0.6:** serves the new rows (1 of 1).
@@ -34,15 +21,6 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **Fix:** it looks the same as listed-6 from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
 - [Its case](../../tests/known-issues/cases/machines/one-reverted-machine-with-two-disks-stops-the-cluster.py).
 
-## tenants-8: `CHECKPOINT` fills a nearly full node, so payments' inserts are refused (a regression, 11d23d3b)
-- **Class:** refused payments. **Promise:** 5; full-nodes.md, by which a node is full only above 15/16. **0.6:** no insert is refused, and memory rises by 3 MB.
-- **Takes:** one node of 300 MiB at 89%, whose big table has lost a column. No fault. It was not tried on a larger node, where the rise may be a smaller share.
-- **Seen:** memory rose from 267 to about 290 MB, and 30 to 241 small inserts into another table got `53200`, 3 of 3. At 86%, one did.
-  From 278 MB, nearly all inserts were refused for 30 to 50 s (0.6: under a tenth), and memory reached 296 to 300 MB. In 2 of 5 such runs `CHECKPOINT` then failed: `55000 … cannot clear the dropped columns … out of memory`.
-- **Cause (likely, not traced):** `dropped_columns.rs` rewrites rows as fast as it can, in up to 8 partitions at once, and never looks at the node's room. The new copies and their log records take memory before the old ones are given back.
-- **Fix:** rest between batches while the node is above seven eighths, and use one partition at a time there.
-- [Its case](../../tests/known-issues/cases/overload/checkpoint-fills-a-nearly-full-node.py).
-
 ## limits-4: Nodes that cannot audit can keep their partitions
 - **Promise:** audit-log.md: statements through the other nodes "fail only for a moment". It is what the fix of access-7 leaves.
 - **It takes:** two of five nodes whose audit logs fail.
@@ -50,13 +28,3 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
 - **The control,** with one such node, passed 2 of 3 runs. In the other, 24 of 120 failed. The host's load average was about 140 a minute later. Three further runs with one such node passed, so load is only the likely reason.
 - **Cause:** an unfit node is treated as a slow one. That failover is optional, and needs a healthy partner that is not crowded, and a healthy arbiter (`degraded_partner` in `crates/replication/src/replica/failover.rs`).
 - [Its case](../../tests/known-issues/cases/limits/two-nodes-that-cannot-audit-keep-their-partitions.py).
-
-## A promotion stalled once
-- **Seen:** `archive::promotions::a_node_that_cannot_fetch_does_not_stop_the_others` failed once at 11d23d3b, on a machine with four times as many busy threads as cores. Partition 4 never recovered.
-- **Likely cause:** `best_beside` in `propose_recovery` (`replication/src/replica/recovery.rs`) chose the node that had rejoined empty, with a full disk, as the backup replica. That one can never log the rows.
-- **Fix:** leave out a node whose disk is full, or propose again without a backup replica that makes no progress. The directory does not seem to say whose disk is full.
-
-## A waiter for an advisory lock failed once
-- **Seen:** in the full suite at 00f9eac3, the waiter of `sessions::a_busy_holder_of_an_advisory_lock_is_no_deadlock` got `40001`. No node logged a failover. The test keeps only the SQLSTATE, so the message is lost.
-- **Tried:** 96 more runs of the test, and 440 of a script with its steps, most of them on starved cores. None failed.
-- **Guesses:** `Sessions::submit` in `sql/src/session/rows.rs` turns any failure of a queue's short transaction into `40001`, an overload's refusal too. Or the block lost its locks while its node was starved.

@@ -192,8 +192,18 @@ impl Startup<'_> {
         ]);
     }
 
+    /// libpq goes on to its next host only for this error's code.
     async fn fresh_catalog(&self) -> Result<Rc<Catalog>, SqlError> {
-        self.frontend.client.fresh_catalog().await.map_err(refusal::failed)
+        let code = SqlState::CANNOT_CONNECT_NOW;
+        tokio::select! {
+            biased;
+            catalog = self.frontend.client.fresh_catalog() => catalog.map_err(|failure| {
+                let mut error = refusal::failed(failure);
+                error.code = code;
+                error
+            }),
+            () = self.frontend.sessions.until_cut_off() => Err(shardline_sql::cut_off(code)),
+        }
     }
 
     /// Records a refusal. Only the log is told `why`.

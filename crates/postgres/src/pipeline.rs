@@ -248,16 +248,28 @@ impl<'a> Pipeline<'a> {
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
+        let Session { frontend, backend, .. } = &self.session;
+        if frontend.sessions.is_cut_off()
+            && self.is_between_transactions(is_in_statement)
+            && Box::pin(frontend.sessions.is_stranded(backend.pid)).await
+        {
+            return Err(shardline_sql::cut_off(SqlState::ADMIN_SHUTDOWN).into());
+        }
         Ok(())
     }
 
     /// Whether the session is between transactions, on a node that is about to stop.
     #[inline(always)]
     fn is_dismissed(&self, is_in_statement: bool) -> bool {
-        let Session { frontend, transaction, parts, .. } = &self.session;
-        frontend.is_closed()
-            && !(is_in_statement || transaction.is_open() || transaction.has_statements)
-            && !parts.has_committed
+        self.session.frontend.is_closed() && self.is_between_transactions(is_in_statement)
+    }
+
+    fn is_between_transactions(&self, is_in_statement: bool) -> bool {
+        let Session { transaction, parts, .. } = &self.session;
+        !(is_in_statement
+            || transaction.is_open()
+            || transaction.has_statements
+            || parts.has_committed)
     }
 
     /// Some drivers report an error that closely follows an answer in place of that answer, which may

@@ -127,7 +127,8 @@ fn unavailable(partition: u32, missing: &[String]) -> SqlError {
         .with_detail(format!("It cannot serve until it hears from {}.", missing.join(", ")))
         .with_hint(format!(
             "Nothing was written. Start the missing nodes, then run the transaction again. If one \
-             is gone for good, say so with \"shardline cluster forget --node {first}\"."
+             is gone for good, say so with \"shardline cluster forget --node {first}\". If they run, \
+             this node is cut off from them, so connect to another."
         ))
 }
 

@@ -22,6 +22,7 @@ mod cold_files;
 mod cold_rows;
 mod console;
 mod cores;
+mod cut_off;
 mod databases;
 mod encodings;
 mod encryption;

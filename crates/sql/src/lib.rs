@@ -64,8 +64,8 @@ pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest, LockQueue,
     Lockout, MOST_SESSIONS, Notification, Paging, Registration, Roster, Running, Seat, Sequences,
-    Session, Sessions, State, first_change_after_restore, pause_expiry_after_restore,
-    recall_lockouts,
+    Session, Sessions, State, cut_off, first_change_after_restore, pause_expiry_after_restore,
+    recall_lockouts, watch_for_cuts,
 };
 pub use settings::{
     Assigned, Assignment, Identity, RESTORING, RESTRICTED, Scopes, Settings, TransactionModes,

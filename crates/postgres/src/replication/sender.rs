@@ -136,6 +136,10 @@ pub async fn stream_changes(
         ended.unwrap_or_else(|why| Err(Closed::Fatal(why).into()))
     };
     sender.link.output.forget(sender.written);
+    // Nothing can be saved from here, and its consumer should not wait to try another node.
+    if ended.is_err() && pipeline.session.frontend.sessions.is_cut_off() {
+        return ended;
+    }
     // A consumer that starts again at once must not be sent what it has acknowledged.
     let saved = acknowledged.save(&slot).await;
     if let Err(Stop::Error(error)) = &ended {

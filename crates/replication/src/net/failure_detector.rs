@@ -364,12 +364,21 @@ impl FailureDetector {
         self.links.entry(node).and_modify(|link| link.vacant_at = Some(now));
     }
 
+    /// Whether a watched node's machine has refused a connection since its last pong.
+    pub fn is_vacant(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.vacant_at > link.pong.map(|(_, sent)| sent))
+    }
+
+    /// Whether over half of the watched nodes are suspected.
+    pub fn suspects_most(&self, now: Time) -> bool {
+        let suspects = self.links.keys().filter(|&&node| self.is_suspected(node, now));
+        2 * suspects.count() > self.links.len()
+    }
+
     /// Whether a failed peer's process is gone, and not just paused or cut off.
     pub fn has_ended(&self, peer: Peer, since: Time, now: Time) -> bool {
-        let is_vacant = |link: &Link| link.vacant_at > link.pong.map(|(_, sent)| sent);
-        self.failure_reason(peer, since, now).is_some_and(|why| {
-            matches!(why, Failure::Restarted) || self.links.get(&peer.node).is_some_and(is_vacant)
-        })
+        self.failure_reason(peer, since, now)
+            .is_some_and(|why| matches!(why, Failure::Restarted) || self.is_vacant(peer.node))
     }
 
     /// Whether some peer is about to be declared failed, so that timers should run more often.

@@ -138,6 +138,14 @@ impl Replication {
         self.is_unreachable(node) && peer.is_some_and(|peer| self.is_known_failed(peer, Time(0)))
     }
 
+    pub fn suspects_most_peers(&self) -> bool {
+        self.node().common.detector.suspects_most(self.local.now)
+    }
+
+    pub fn refuses_connections(&self, node: NodeId) -> bool {
+        self.node().common.detector.is_vacant(node)
+    }
+
     /// Starts a short watch on a node that is late.
     pub fn probe(&mut self, node: NodeId) {
         self.consult(|it| it.probe_soon(node));

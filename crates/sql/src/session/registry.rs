@@ -39,6 +39,7 @@ pub struct Sessions {
     pub(crate) roster: Arc<Roster>,
     pub(super) keeper: Keeper,
     pub(super) lockouts: RefCell<super::lockout::Lockouts>,
+    pub(super) stranded: super::cut_off::Stranded,
     pub(super) counts: RefCell<FxHashMap<Oid, Rc<super::DatabaseCounts>>>,
     pub(crate) last_survey: RefCell<Option<Rc<Survey>>>,
     /// Once it has been read. It is written only as a cluster begins.
@@ -153,6 +154,7 @@ impl Sessions {
             roster,
             keeper,
             lockouts: RefCell::default(),
+            stranded: Default::default(),
             counts: RefCell::default(),
             last_survey: RefCell::default(),
             timeline: Default::default(),

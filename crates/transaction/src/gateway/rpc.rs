@@ -67,6 +67,16 @@ impl Client {
         self.0.state().replication.present_nodes().collect()
     }
 
+    /// Whether most of the nodes that this one pings have stopped answering.
+    pub fn suspects_most_peers(&self) -> bool {
+        self.0.state().replication.suspects_most_peers()
+    }
+
+    /// Whether a node's machine has said that nothing listens at its address.
+    pub fn refuses_connections(&self, node: NodeId) -> bool {
+        self.0.state().replication.refuses_connections(node)
+    }
+
     /// Returns when the failure detector has given a node up. Its word may be out of date, so the node
     /// first gets a moment to answer whatever it has just been asked.
     pub async fn until_gone(&self, node: NodeId) {

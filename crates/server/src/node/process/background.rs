@@ -18,6 +18,7 @@ pub fn start(shard: &Rc<Shard>) {
     spawn_local(keep_running(shard.clone(), shardline_sql::drop_abandoned_indexes_for_ever));
     spawn_local(keep_running(shard.clone(), shardline_sql::measure_databases_for_ever));
     spawn_local(shardline_sql::recall_lockouts(shard.engine.clone(), shard.node().client()));
+    spawn_local(shardline_sql::watch_for_cuts(shard.engine.clone(), shard.node().client()));
     spawn_local(raise::see_through(shard.clone()));
 }
 

@@ -270,7 +270,11 @@ fn partitions_whose_move_finds_no_room_are_seen_to_serve() {
     cluster.kill(2);
     fs::remove_dir_all(cluster.node_dir(2).join("log")).unwrap();
     fs::write(cluster.dir().join("size"), "1000000").unwrap();
-    assert_eq!(ask(&mut cluster.connect(0), "CREATE TABLE t (id int); TABLE t"), "");
+    eventually("the others hold every replica", || {
+        let status = cluster.command(&["status"]).output().unwrap().stdout;
+        let status = String::from_utf8_lossy(&status);
+        status.contains("wait to move until node-2") && !status.contains("lack a copy")
+    });
     succeed(&mut bad_disks(&cluster)(cluster.command(&["start"])));
     eventually("a move finds no room", || cluster.metrics(2).contains("copy_waits_for_room"));
     // It ends once it has seen every partition serve.

@@ -77,7 +77,10 @@ fn a_hang_up_is_seen_behind_a_big_request() {
     let cluster = Cluster::start(1);
     let (mut holder, mut admin) = (cluster.connect(0), cluster.connect(0));
     ask(&mut holder, "CREATE TABLE t (id int PRIMARY KEY, note text)");
-    ask(&mut holder, "BEGIN; INSERT INTO t VALUES (0)");
+    ask(
+        &mut holder,
+        "SET idle_in_transaction_session_timeout = 0; BEGIN; INSERT INTO t VALUES (0)",
+    );
     let note = "x".repeat(230);
     let insert = |id| {
         [&format!("Parse _ : INSERT INTO t VALUES ({id}, '{note}')"), "Bind _ _", "Execute _"]

@@ -129,6 +129,9 @@ pub async fn stream_changes(
             tokio::select! {
                 ended = sender.run(one_a_turn(batches)) => ended,
                 error = save_positions(&slot, &acknowledged, &quiet) => Err(error.into()),
+                () = pipeline.session.frontend.sessions.until_cut_off() => {
+                    Err(Closed::Fatal(shardline_sql::cut_off(SqlState::ADMIN_SHUTDOWN)).into())
+                }
                 () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
             }
         };

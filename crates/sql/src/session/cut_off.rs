@@ -98,7 +98,7 @@ impl Sessions {
                 State::Idle | State::IdleInTransaction | State::IdleInFailedTransaction
             );
             let relies_on_lease = backend.holds_locks() || backend.listens();
-            if backend.is_replication.get() || is_idle && relies_on_lease {
+            if is_idle && relies_on_lease {
                 backend.terminate(cut_off(SqlState::ADMIN_SHUTDOWN));
             }
         }

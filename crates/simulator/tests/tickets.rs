@@ -318,7 +318,6 @@ fn all_bounds(without: Option<Rule>, upsets_all: bool) -> impl Iterator<Item = B
         thirds.iter().flat_map(|&third| seconds.map(|it| bounds(it, Some(third), upsets_all))),
     );
     all.push(bounds(seconds[0], Some(thirds[0]), true));
-    all.push(bounds(seconds[0], Some(thirds[4]), true));
     all.into_iter()
 }
 

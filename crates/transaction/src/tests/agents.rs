@@ -60,6 +60,24 @@ fn a_writer_of_a_hot_row_waits_for_its_ticket_before_it_locks() {
     cluster.wait(millis(100), writer).unwrap();
 }
 
+#[test]
+fn a_writer_that_has_its_ticket_needs_another_if_the_row_is_marked_while_it_queues() {
+    let (mut cluster, agent, to_oracle) = published_hot_row();
+    let reader = cluster.begin(agent, cluster.sharer(b"hot"));
+    let writer = cluster.submit(agent, publisher(&cluster, b"hot"));
+    cluster.until(millis(100), |it| it.count("lock_wait") == 1);
+    cluster.run(millis(5));
+    cluster.held.push(to_oracle);
+    drop(reader);
+    cluster.until(millis(20), |it| it.client(to_oracle.0).longest_lock_wait().is_zero());
+    let stamped = cluster.count("commit_ticketed");
+    cluster.run(millis(20));
+    assert!(!writer.is_done() && cluster.count("commit_ticketed") == stamped);
+    cluster.held.clear();
+    cluster.wait(millis(100), writer).unwrap();
+    assert_eq!(cluster.count("commit_ticketed"), stamped + 1);
+}
+
 /// A writer has its ticket, and then a reader of the hot row begins and ends. Returns whether the writer
 /// needs another, which it must await with the row free.
 fn reader_outdates_ticket(reader_reaches_oracle: bool) -> bool {

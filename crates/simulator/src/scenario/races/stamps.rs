@@ -142,7 +142,7 @@ impl Scenario {
         let sign = Step::Sign(oracle.partition);
         self.transact(oracle.primary, oracle.partition, vec![sign], WAIT).await?;
         self.within(WAIT, submit(vec![at(home.partition, look)])).await?;
-        // The writer's own wait before its lock runs out too: `ticket-after-wait`.
+        // The writer's own wait before its lock runs out too.
         self.sleep(delay + millis(100)).await;
         self.unblock(&apart, &rest);
         self.within(WAIT, slow).await.map(drop)

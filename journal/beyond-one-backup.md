@@ -21,6 +21,12 @@ An entry is a limit only if two runs give the nodes the same input, and call for
 **The order in a restore** could be recorded. Every commit would have to fetch a ticket, as published ones do, or wait out the clocks' error. The first adds a trip to one
 node to every payment, and the second makes an answer depend on a clock. A restore's instant is itself only good to a second, so neither was built.
 
+It was looked at again for 0.7 (listed-11 of 0.6), with the idea of recording a cut once a second for which no payment waits. No code was written, for this reason.
+A cut must fall so that no node acknowledges a commit beyond it while another can still begin one before it. Two nodes cannot cross it at one instant. So the first to cross must hold its answers
+until it hears that all have, or its commits must ask a third. Those are the two ways in which a snapshot is taken: a pause, or tickets.
+So each cut costs the payments of its moment a round trip. None can be made while a partition is away, which is just when a region's last seconds are wanted.
+And a promotion that goes back to the last cut loses up to a second more of acknowledged payments, to put two unrelated ones in order. That seemed the worse loss, and the bug stays open.
+
 **A disk from a cluster's single-machine days** is caught if its node is started with `--join`. The cluster could insist on that, by admitting a second machine only once the first
 has been started so. That needs a restart of the only node, and so an outage, to grow a cluster which today grows while it serves. It would still miss a command line that is put
 back with its disk. It was not built. Instead the node [records its first peer off that disk](bugs/a-lone-disk-without-join-serves-old-rows.md), which misses only the same.

@@ -665,20 +665,33 @@ fn a_copy_warns_of_rows_that_the_next_sweep_will_delete() {
 fn a_dump_that_brings_expired_rows_pauses_their_table_or_is_refused() {
     const DUMP: &str =
         "SELECT pg_catalog.set_config('search_path', '', false); SET check_function_bodies = false";
-    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let cluster = Cluster::start_with(2, &["--partitions", "4"]);
     let client = &mut cluster.connect(0);
-    let schema = "CREATE TABLE t (at date) WITH (ttl_expiration_expression = 'at');
-        CREATE ROLE loader; GRANT INSERT ON t TO loader";
-    client.batch_execute(schema).unwrap();
-    let load = |role: &str| {
-        let mut client = cluster.connect(0);
-        client.batch_execute(&format!("{DUMP}; SET ROLE {role}")).unwrap();
-        let mut copy = client.copy_in("COPY public.t FROM STDIN").unwrap();
-        std::io::Write::write_all(&mut copy, b"2020-01-01\n").unwrap();
-        copy.finish().map_err(|it| it.code().unwrap().code().to_owned())
-    };
-    assert_eq!(["loader", "shardline", "loader"].map(load), [Err("55000".into()), Ok(1), Ok(1)]);
-    expire(client, "t", "at");
-    comes_to(client, "SELECT bool_and(error LIKE '%is paused%') FROM shardline_expiry", "t");
-    assert_eq!(ask(client, "SELECT count(*) FROM t"), "2");
+    client.batch_execute("CREATE ROLE loader").unwrap();
+    for table in ["copied", "inserted"] {
+        let schema = format!(
+            "CREATE TABLE {table} (at date) WITH (ttl_expiration_expression = 'at');
+            GRANT INSERT ON {table} TO loader"
+        );
+        client.batch_execute(&schema).unwrap();
+        let load = |role: &str| {
+            let mut client = cluster.connect(1);
+            client.batch_execute(&format!("{DUMP}; SET ROLE {role}")).unwrap();
+            let count = if table == "copied" {
+                let mut copy = client.copy_in("COPY public.copied FROM STDIN").unwrap();
+                std::io::Write::write_all(&mut copy, b"2020-01-01\n").unwrap();
+                copy.finish()
+            } else {
+                client.execute("INSERT INTO public.inserted VALUES ('2020-01-01')", &[])
+            };
+            count.map_err(|it| it.code().unwrap().code().to_owned())
+        };
+        assert_eq!(
+            ["loader", "shardline", "loader"].map(load),
+            [Err("55000".into()), Ok(1), Ok(1)]
+        );
+        expire(client, table, "at");
+        comes_to(client, "SELECT bool_and(error LIKE '%is paused%') FROM shardline_expiry", "t");
+        assert_eq!(ask(client, &format!("SELECT count(*) FROM {table}")), "2");
+    }
 }

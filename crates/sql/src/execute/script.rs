@@ -334,6 +334,11 @@ impl Run {
         if planned.footprint.clock_order().reads {
             Box::pin(self.txn.lock_before_clock()).await?;
         }
+        if matches!(planned.tag, Tag::Insert(_))
+            && crate::expiry::loads_dump(&self.session.assigned().current)
+        {
+            Box::pin(crate::expiry::before_dumped_insert(self, &planned.needs)).await?;
+        }
         self.announce(&planned)?;
         let columns = planned.columns.as_ref().filter(|_| step.shape.is_none());
         let may_call = matches!(planned.tag, Tag::Other(_));

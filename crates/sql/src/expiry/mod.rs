@@ -20,7 +20,7 @@ mod sweeper;
 
 use std::cell::RefCell;
 
-pub(crate) use arrival::check_arrivals;
+pub(crate) use arrival::{before_dumped_insert, check_arrivals, loads_dump};
 pub use clock::compare_clocks_for_ever;
 pub(crate) use clock::neighbourhood;
 pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};

@@ -25,5 +25,12 @@ A backup replica that has dropped records still does not fetch them again before
 On an optimised build of bc2913bd, [that case](../../tests/known-issues/cases/machines/an-outage-leaves-a-gap-beside-empty-disks.py) left a gap in 5 runs of 5, on a busy machine.
 In one, backup replicas dropped their records 91 times and primaries 6 times. Its writers are faster there, and may outrun the waits. That was not traced.
 
+On an optimised build of 892cd5f3 and a far busier machine, those writers dropped nothing in two runs. So the case now has eight writers of 12 MiB, which make that build drop records too.
+All waiting writers go on at once when the backlog falls under half of its room, and together they bring more than the other half.
+
+Tried, and taken out again: to keep up to 3/8 of the memory while spills get anywhere, however little is left. Primaries still dropped 4 and 6 backlogs in two runs, against 1 in one run without it, and the gap stayed.
+One warning showed spills under way and 73 MiB left. So the node's memory is probably exhausted for a moment, which cuts the limit to a 128th.
+Not tried: to let the waiting writers go one at a time, by their bytes.
+
 ## Cost
 One empty record when a partition falls idle after a large write. In an outage, large writes may wait with their locks.

@@ -485,8 +485,7 @@ pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summarie
     // A gap in the archive is better than payments that are refused for long.
     // Writes are refused in the last sixteenth of the memory, and shipping takes about another once the store is back.
     let limit = match cx.backlogs.memory_room {
-        // Writers wait from half of the room on, but those that are past their wait may bring more than the rest.
-        _ if is_spilling && !cx.ledger.is_exhausted => room_for_backlogs(usual, None),
+        _ if is_spilling && !cx.ledger.is_exhausted => in_memory,
         _ if cx.memory_is_short => usual / 8,
         Some(left) if left / 2 < usual => in_memory.min(usual),
         _ => in_memory,

@@ -1,5 +1,5 @@
-"""While the archive's store is away, documents of 5 MiB are stored and deleted, beside a few payments. The backlog's files take
-under 1 MB. The nodes are then restarted in turn, and the store returns. With CONTROL=1 the documents have 256 KiB, and are many more."""
+"""While the archive's store is away, documents of 12 MiB are stored and deleted, beside a few payments. The backlog's files take
+under 1 MB. The nodes are then restarted in turn, and the store returns. With CONTROL=1 the documents have 244 KiB, and are many more."""
 
 import threading
 import time
@@ -7,8 +7,8 @@ import time
 from _storage import CONTROL, Nodes, Store, command, do, stamp, within
 from harness import must, verdict
 
-PIECES = 20 if CONTROL else 1
-with Nodes(3, partitions=256, memory="512MiB") as nodes:
+PIECES = 50 if CONTROL else 1
+with Nodes(3, partitions=32, memory="512MiB") as nodes:
     connection, store = nodes.connect(), Store(nodes.root)
     must(connection, "CREATE TABLE documents (id int PRIMARY KEY, body text)", "CREATE TABLE payments (id serial PRIMARY KEY, rider int)")
     do("backup", nodes.sql(), "--to", store.place, "--continuous")
@@ -18,13 +18,13 @@ with Nodes(3, partitions=256, memory="512MiB") as nodes:
 
     def store_documents(first):
         writer = nodes.connect(first % 3, timeout=100)
-        for number in range(first, 400 * PIECES, 4):
+        for number in range(first, 400 * PIECES, 8):
             if time.time() < end:
-                refused = writer.run(f"INSERT INTO documents VALUES ({number}, repeat(md5('{number}'), {163840 // PIECES}))").code
+                refused = writer.run(f"INSERT INTO documents VALUES ({number}, repeat(md5('{number}'), {400000 // PIECES}))").code
                 writer.run(f"DELETE FROM documents WHERE id = {number}")
                 time.sleep(0.2 if refused else 0)
 
-    writers = [threading.Thread(target=store_documents, args=[first]) for first in range(4)]
+    writers = [threading.Thread(target=store_documents, args=[first]) for first in range(8)]
     for writer in writers:
         writer.start()
     while any(writer.is_alive() for writer in writers):

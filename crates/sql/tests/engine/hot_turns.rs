@@ -90,6 +90,15 @@ fn payments_that_go_on_to_read_their_account_commit_in_groups() {
     }
 }
 
+#[test]
+fn a_group_draws_for_both_sides_of_its_postings_in_one_trip() {
+    let node = ledger(&format!("{}; {}; {ENTER}; {ENTER}", add("me", -1), add("1", 1)));
+    let mut clients = Clients::new(&node, 128, &|number| format!("SELECT pay({number})"));
+    let rate = clients.commits_a_round_trip(SPAN);
+    let [groups, trips] = ["group", "drawn_for_group"].map(|it| node.count(it));
+    assert!(groups > 10 && 2 * trips < 3 * groups, "{trips} trips for {groups} groups, at {rate}");
+}
+
 /// It could roll back, so none may count on what it has added; or commit, so none may spend what it has taken.
 #[test]
 fn a_group_keeps_within_the_bounds_that_an_open_block_leaves() {

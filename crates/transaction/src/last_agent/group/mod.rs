@@ -61,6 +61,7 @@ struct Queue {
     holder: Borrower,
     waiting: RefCell<VecDeque<Member>>,
     is_served: Cell<bool>,
+    appetite: Cell<numbers::Appetite>,
 }
 
 /// An existing row in another partition, which a group is to lock before it runs anybody.
@@ -145,7 +146,8 @@ impl Primary {
             groups.queues_made = groups.queues_made.wrapping_add(1);
             // No partition lends a row to itself, so this mode is never that of a loan.
             let holder = Borrower { generation: groups.queues_made, ..borrower };
-            Rc::new(Queue { holder, waiting: RefCell::default(), is_served: Cell::default() })
+            let (waiting, is_served, appetite) = Default::default();
+            Rc::new(Queue { holder, waiting, is_served, appetite })
         });
         for key in keys {
             if !groups.have(&key) {

@@ -15,9 +15,13 @@ use crate::message::Body;
 use crate::timeouts::FAILOVER;
 use crate::{Abort, Txn};
 
+/// By counter: how many numbers each member of a queue's last group drew, if that was several.
+pub(super) type Appetite = Vec<(u64, u64)>;
+
 #[derive(Default)]
 pub(super) struct Numbers {
     stocks: Vec<Stock>,
+    expected: Appetite,
     /// How many members have begun to run, and how many have not.
     begun: u64,
     behind: u64,
@@ -36,6 +40,15 @@ struct Stock {
 }
 
 impl Numbers {
+    pub fn expecting(expected: Appetite) -> Numbers {
+        Numbers { expected, ..Numbers::default() }
+    }
+
+    pub fn appetite(&self) -> Appetite {
+        let each = self.stocks.iter().map(|it| (it.source.counter, it.drawn / self.begun));
+        each.filter(|it| it.1 > 1).collect()
+    }
+
     pub fn begin_run(&mut self, behind: usize) {
         (self.begun, self.behind, self.has_run_drawn) = (self.begun + 1, behind as u64, false);
     }
@@ -58,11 +71,12 @@ impl Numbers {
     }
 
     /// How many to ask for. What is left over may become a gap.
-    fn wanted(&self, drawn: u64) -> u64 {
+    fn wanted(&self, counter: u64, drawn: u64) -> u64 {
         // A few times as many members as have lately come between two spoilings.
         let members =
             (8 * self.begun).checked_div(self.spoilt).unwrap_or(u64::MAX).min(self.behind);
-        ((1 + members) * (drawn / self.begun).max(1)).min(MOST_AT_ONCE)
+        let expected = self.expected.iter().find(|it| it.0 == counter).map_or(1, |it| it.1);
+        ((1 + members) * (drawn / self.begun).max(expected)).min(MOST_AT_ONCE)
     }
 }
 
@@ -79,8 +93,10 @@ impl Txn {
         let old = group.numbers.borrow_mut().stocks.extract_if(.., is_its).next();
         let drawn = old.as_ref().map_or(0, |it| it.drawn);
         old.into_iter().for_each(|it| self.give_back_stock(it));
-        let (partition, count) =
-            (self.partition_of_counter(source.counter), group.numbers.borrow().wanted(drawn));
+        let (partition, count) = (
+            self.partition_of_counter(source.counter),
+            group.numbers.borrow().wanted(source.counter, drawn),
+        );
         self.shared.state().replication.count("drawn_for_group");
         let trip = self.shared.take_by_next_trip(partition, source, count);
         let left = match self.shared.timeout(FAILOVER, trip).await {

@@ -9,6 +9,7 @@ use shardline_replication::PartitionId;
 use super::additions::Additions;
 use super::copies::{Common, LateKey, Place};
 use super::late::{Finding, LateLocks};
+use super::numbers::Numbers;
 use super::{FoundRow, Member, Queue};
 use crate::coordinator::attempt::Attempt;
 use crate::feed::Span;
@@ -251,7 +252,7 @@ impl Txn {
             began,
             written: RefCell::default(),
             locked: locked.collect(),
-            numbers: RefCell::default(),
+            numbers: Numbers::expecting(queue.appetite.take()).into(),
             held_here: RefCell::default(),
             running_since: started_at.into(),
         });
@@ -268,6 +269,7 @@ impl Txn {
             bytes += run.result.as_ref().map_or(0, Vec::len);
             runs.push(run);
         }
+        queue.appetite.set(common.numbers.borrow().appetite());
         self.give_back_numbers(common.numbers.take());
         *popular = popular_among(&runs, &common);
 

@@ -19,6 +19,10 @@ What was new is only a member's addition at the agent. It claims in the real loc
 - **A row that is hot for another reason.** An addition does not speculate on it beside an idle block, and one that already waits for the row leaves the queue.
   **A wrong guess:** that a retry without escrow could simply take an escrow lock there. Readings of the clock rely on its having none. It diverges again instead, and then locks.
 - **Deadlocks at turns.** One-shot transfers between two accounts deadlock until both turns are hot. That had made additions to both rows exclusive for 10 s, so that the open block stopped them again. Now only a victim that cannot speculate does so.
+- **Two ids for each payment.** A group's first trip asked for one number a member, so `wallet` made 6,560 trips for 2,230 groups. A queue now remembers how many its last group's members drew: 118 trips for 111 groups in the test.
+  A member that has come for a turn also skips the run by itself, which would only stop at the draw.
+
+A mutant in which members took the turn only as `Exists` survived 300 seeds, and was dropped. That mode still keeps out blocks and loans, and the queue orders the members, so it removed no rule.
 
 ## Numbers
 
@@ -32,14 +36,28 @@ Commits a round trip in the nodes' own time, by `engine/hot_turns.rs`: four node
 | Has its entry beside the account, with a foreign key | | 42.4 | 43.3 | 42.4 |
 | First reads another column of the account | | 26.6 | 26.6 | 26.6 |
 | Takes an id only half of the time | | 31.6 | 37.2 | 37.2 |
-| Moves money between two busy accounts, either way, and then takes two ids | | | 6.7 | 6.3 |
-| Posts to one busy account, with an id, and then to another | | 5.0 | 5.0 | 0.2 |
-| The same, either way | | 5.6 | 5.6 | 0.1 |
+| Moves money between two busy accounts, either way, and then takes two ids | | | 12.3 | 14.4 |
+| Posts to one busy account, with an id, and then to another | | 5.0 | 7.5 | 0.2 |
+| The same, either way | | 5.6 | 8.5 | 0.1 |
 | Goes on to read the balance; to search the ledger | | 42.5; 21.6 | 42.5; 21.6 | They wait, as they must |
 
 The figures for 0.6 are those of [the earlier entry](turns-to-draw.md#what-it-costs). In the seventh row, the block was the victim of a deadlock before.
+With the hot turn alone, and three trips for two ids, the seventh to ninth rows made 6.7, 5.0 and 5.6.
+
+On three or four real nodes, with 128 clients, on a host with a load of 180. So only large differences count. These are transactions a second, with the hot turn but before the change of trips.
+
+| | 0.6 | Before | Now |
+|---|--:|--:|--:|
+| `scripts/idioms/run pay`, two runs | 9,672; 11,432 | 6,636; 6,329 | 6,762; 7,461 |
+| `pay-returning` | 7,875; 7,159 | 6,476; 7,835 | 6,399; 7,374 |
+| `scripts/measure --nodes 3 --cores 1 wallet` | 3,254 | 1,008 | 1,817 |
+| Its user CPU for a transaction, in µs | 536 | 1,722 | 959 |
+
+A second run of `wallet`, for its counts, made 914. Nearly every payment committed in a group at its first try.
 
 ## What is left
+
+**Both are still slower than in 0.6.** An ordered payment runs twice, and waits for its group's turn and trips. In `wallet` it also fetches read sets from about six partitions. 0.6 did none of that, and gave no order.
 
 A function that draws between two additions is slow beside the block. Its first run stops at the draw, so the second account is a late key, which a group can lock only alone.
 We tried having first runs go on past the draw once such a retry had fallen back to locks. That gave 0.1 again: the transactions that still locked deadlocked with the loans, 875 times, and each victim locked in turn.

@@ -12,7 +12,7 @@ Waits for the account's turn made the row hot. Its payments then went to groups,
 [The turn is hot instead](../hot-turns.md), and a group's members add in escrow.
 
 ## Tests
-`sql/tests/engine/hot_turns.rs`, the seeds from 3,600,000,000, and the mutants `group-late-turns`, `group-holds-turn`, `group-claims`, `group-adds` and `group-addition-events`.
+`sql/tests/engine/hot_turns.rs`, the seeds from 3,600,000,000, and the mutants `group-late-turns`, `group-claims`, `group-adds` and `group-addition-events`.
 
 ## Cost
 None that was measured. A function that draws between two additions goes on beside such a block, but one at a time.

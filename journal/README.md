@@ -29,7 +29,7 @@ Each tells what was found at the time. Some of the remedies have since been repl
 [power cuts for 0.6](power-cuts-for-0.6.md) · [the tail at the peak](the-tail.md), and [`live`'s](live-at-the-peak.md), with [its spells traced](the-spells-traced.md) · what [a statement](the-cost-of-a-statement.md), [a block](what-a-block-costs.md) and [a real schema](a-real-schema.md) cost · [the wallet's trips](the-wallets-trips.md) ·
 [cold lines](cold-lines.md) · [other ways to send a statement](other-ways-to-send-a-statement.md) · [busy tenants](busy-tenants.md) · [small machines](small-machines.md) and [their cores](cores-of-a-small-machine.md) ·
 [rows and fields](rows-and-fields.md) · [the bill below SQL](the-bill-below-sql.md) · [overload](metastable-overload.md), [its causes and the rules tried](overload-trials.md), and [small collapses](simulated-collapses.md) · [admission](admission.md) ·
-[the runtime](the-runtimes-targets.md), [`production`](production-measured.md) and [release 0.4](release-0.4-measured.md), measured · [swamped nodes](swamped-nodes.md) and [gaps on links](link-gaps.md), also [on noisy hosts](noisy-hosts.md) · [a real schema on separate machines](a-real-schema-on-separate-machines.md) ·
+[the runtime](the-runtimes-targets.md), [`production`](production-measured.md) and [release 0.4](release-0.4-measured.md), measured · [swamped nodes](swamped-nodes.md) and [gaps on links](link-gaps.md), also [on noisy hosts](noisy-hosts.md) · [quiet machines](quiet-machines.md) · [a real schema on separate machines](a-real-schema-on-separate-machines.md) ·
 [a newcomer follows the manual](a-newcomer-follows-the-manual.md) · [release 0.6, measured](release-0.6-measured.md) · [a review before 0.6](a-review-before-0.6.md)
 
 ## Superseded

@@ -145,6 +145,19 @@ fn all_go_by_one_ranking_that_follows_a_lasting_delay_and_not_a_brief_one() {
 }
 
 #[test]
+fn a_machine_whose_delay_hovers_at_a_bound_changes_class_once() {
+    let mut world = World::new(LATEST);
+    let other = (0..NODES).find(|it| !world.oracle().contains(it)).unwrap();
+    world.delays = [10; NODES];
+    for delay in [30, 20, 30, 20] {
+        world.delays[other] = delay;
+        world.run(15);
+        assert_eq!(world.classes()[other], Slow);
+    }
+    assert_eq!(world.cluster.count("ranking_published"), 1);
+}
+
+#[test]
 fn the_oracle_leaves_slow_machines_within_seconds_by_planned_moves_and_stays_away() {
     let mut world = World::new(LATEST);
     let old = world.slow_down_the_oracle();

@@ -96,7 +96,7 @@ The default stays at five shards. Six were within the noise, with a longer tail,
 | It no longer shrinks its buffer, for which the allocator called `madvise` | That had 1% of its shard in interrupts to other CPUs. Not timed after |
 | A lone TLS record goes by `send`, not `writev`, and a client's socket has one box fewer | `vfs_writev` and `fdget_pos` had 0.9% of the shards' time. The former is gone, and `fdget` has 0.6% |
 | The heights of the allocator's stacks lie side by side | `alloc` had 0.7% before, and 0.8% in another run after. None shown |
-| An event's head is read, and a lone event filed, without serde | COUNTS |
+| An event's head is read, and a lone event filed, without serde | A `production` tap went from 71,870 instructions to 71,060, and `pay` from 141,490 to 140,820. The plain ones, which it does not touch, moved by +320 and −1,190 |
 
 ## What failed
 

@@ -28,9 +28,9 @@ All 900 were then answered in under 15 s, in a debug build. `of_a_crowd_of_long_
 
 ## What is left
 
-The excess is not refused. Of 8,160 tries by 900 clients that never stopped, on one core of a crowded host, 9 were answered (`tests/known-issues/cases/overload/costly-statements-are-not-refused.py`).
+The excess is not refused. Of 8,160 tries by 900 clients that never stopped, on one core of a crowded host, 9 were answered.
 The reports' rule would not help, since 256 of these take far longer than their clients wait, and a limit low enough would fail a burst of patient ones. So none was built.
 0.6 refuses the excess of one-shot transactions: of 9,625 tries 9,517 got `40001`, 44 an answer and 64 neither. In a block, 5,442 of 5,460 got neither, so the case now sends blocks.
-[A block's first statement](../admission.md#a-blocks-first-statement) has since come to take turns too. The case's costly statement is now the second.
+[A block's first statement](../admission.md#a-blocks-first-statement) has since come to take turns too. So [have later ones](stress-5-costs-that-fell-between-the-rules.md).
 Work that belongs to no transaction, such as planning at the gateway, only has its turn in the round; the lead about `cluster add` was not tried.
 Overload by payments on many machines (listed-31) has [its own file](impatient-clients-lower-the-rate.md).

@@ -44,6 +44,11 @@ impl Congestion {
         (delay * QUEUES_PASSED).clamp(SHORTEST_LEASE, LONGEST_LEASE)
     }
 
+    /// How late the tick at hand is, if it was asked for.
+    pub fn lateness_at(&self, now: Instant) -> Option<Duration> {
+        self.next_tick.map(|due| now - due)
+    }
+
     /// Asks for another tick, since something still waits.
     pub fn schedule(&mut self) {
         self.next_tick = Some(self.last_tick + TICK);

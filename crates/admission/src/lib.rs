@@ -6,10 +6,14 @@
 mod congestion;
 mod lobby;
 mod logins;
+mod refusals;
+mod resends;
 mod slots;
+mod surplus;
 mod transactions;
 
 pub use lobby::LOBBY_SIZE;
 pub use logins::Logins;
+pub use resends::Waste;
 pub use slots::Slot;
 pub use transactions::{Admission, DEFAULT_MAX_WAIT, Pass, Priority, Verdict};

@@ -4,11 +4,14 @@
 //! for a *slot*, holding no locks, and is refused if it waits too long.
 //!
 //! - **How many slots.** As many as the shard has lately finished transactions in a target latency.
-//!   By Little's law, those that are admitted then take about that long, whatever each costs.
+//!   By Little's law, those that are admitted then take about that long, whatever each costs. An overloaded
+//!   shard has fewer, if they would only queue for its thread; see `surplus`.
 //! - **How long one lasts.** A transaction that is blocked must not keep others out, so its slot
 //!   expires. That happens soon unless the cluster is congested (see `congestion`) and the
 //!   transactions that do finish are slow too.
 //! - **Who is next.** The one that has waited longest, of the highest priority.
+//! - **When a refusal is answered.** Late, if there are many; see `refusals`.
+//! - **What a refusal further on leads to.** Its client's next try is paced; see `resends`.
 
 use std::collections::BTreeMap;
 use std::task::{Poll, Waker};
@@ -17,7 +20,10 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::congestion::{Congestion, SHORTEST_LEASE};
+use crate::refusals::Refusals;
+use crate::resends::{Resends, Waste};
 use crate::slots::{LONGEST_LEASE, Slot, Slots};
+use crate::surplus::Surplus;
 
 pub const DEFAULT_MAX_WAIT: Duration = Duration::from_secs(1);
 /// How long an admitted transaction should take, beyond what a small one loses in queues.
@@ -34,9 +40,6 @@ const OUTLIER: u32 = 4;
 /// While a shard is refusing transactions, the longest wait is divided by this. A queue absorbs a burst,
 /// but under lasting overload it only delays every answer.
 const OVERLOAD_WAIT_DIVISOR: u32 = 4;
-/// Clients resend at once, so refusals cost the thread time. It ticks less often the busier it is, so this
-/// limit on those that come before the longest wait leaves most of it for the admitted work.
-const EARLY_REFUSALS_PER_TICK: u32 = 96;
 /// Low priority gets one slot in this many while both wait, so that it does not starve.
 const LOW_PRIORITY_SHARE: u64 = 32;
 
@@ -58,8 +61,18 @@ pub enum Verdict {
 pub struct Pass(Place);
 
 enum Place {
-    Waiting { priority: Priority, number: u64 },
-    Running { slot: Slot, since: Instant },
+    Waiting {
+        priority: Priority,
+        number: u64,
+    },
+    Running {
+        slot: Slot,
+        since: Instant,
+    },
+    /// Its client may not be due to hear so yet.
+    Refused {
+        number: u64,
+    },
     Left,
 }
 
@@ -76,6 +89,11 @@ pub struct Admission {
     slots: Slots,
     congestion: Congestion,
     finished: Finished,
+    surplus: Surplus,
+    /// The part of the slots that `finished` has earned which are given, in 256ths.
+    given: usize,
+    refusals: Refusals,
+    resends: Resends<(Priority, Waiter)>,
     /// For each priority, by number of arrival. A connection has at most one entry, which bounds them.
     queues: [BTreeMap<u64, Waiter>; 2],
     /// The waiters that have been admitted or refused, and have yet to hear of it.
@@ -99,6 +117,10 @@ impl Admission {
                 last_at: now,
                 mean_nanos: 0,
             },
+            surplus: Surplus::new(now),
+            given: 256,
+            refusals: Refusals::new(max_wait, now),
+            resends: Resends::new(now),
             queues: Default::default(),
             decided: FxHashMap::default(),
             arrivals: 0,
@@ -131,19 +153,45 @@ impl Admission {
         Pass(Place::Waiting { priority, number: self.arrivals })
     }
 
+    /// A refusal here has cost so many more requests, such as a block's `BEGIN` and `ROLLBACK`.
+    pub fn charge_requests(&mut self, count: u32) {
+        self.refusals.charge(count);
+    }
+
+    /// A transaction that was admitted has been refused further on.
+    pub fn note_refusal(&mut self, waste: Waste, now: Instant) {
+        self.resends.note_refusal(waste, now + self.max_wait);
+    }
+
+    /// Whether the next try of such a transaction's client must [wait](Admission::enqueue_resend).
+    pub fn paces_resends(&self, now: Instant) -> bool {
+        self.resends.are_paced(now)
+    }
+
+    /// As [`Admission::enqueue`].
+    pub fn enqueue_resend(&mut self, priority: Priority, now: Instant) -> Pass {
+        self.arrivals += 1;
+        self.resends.waiting.insert(self.arrivals, (priority, Waiter { since: now, waker: None }));
+        Pass(Place::Waiting { priority, number: self.arrivals })
+    }
+
     pub fn poll(&mut self, pass: &mut Pass, waker: &Waker) -> Poll<Verdict> {
         if let Place::Waiting { priority, number } = pass.0 {
-            if let Some(waiter) = self.queues[priority as usize].get_mut(&number) {
+            let queued = self.queues[priority as usize].get_mut(&number);
+            let paced = self.resends.waiting.get_mut(&number).map(|it| &mut it.1);
+            if let Some(waiter) = queued.or(paced) {
                 waiter.waker = Some(waker.clone());
                 return Poll::Pending;
             }
             pass.0 = self.decided.remove(&number).expect("it left the queue with a verdict");
         }
-        Poll::Ready(if matches!(pass.0, Place::Left) {
-            Verdict::Refused
-        } else {
-            Verdict::Admitted
-        })
+        match pass.0 {
+            Place::Refused { number } => {
+                self.refusals.poll(number, waker).map(|()| Verdict::Refused)
+            }
+            Place::Left => Poll::Ready(Verdict::Refused),
+            Place::Running { .. } | Place::Waiting { .. } => Poll::Ready(Verdict::Admitted),
+        }
     }
 
     /// The transaction has ended, was refused, or waits no longer. One that was cut short, as by a
@@ -153,9 +201,14 @@ impl Admission {
         let mut place = std::mem::replace(&mut pass.0, Place::Left);
         if let Place::Waiting { priority, number } = place {
             self.queues[priority as usize].remove(&number);
+            self.resends.waiting.remove(&number);
             place = self.decided.remove(&number).unwrap_or(Place::Left);
         }
-        let Place::Running { slot, since } = place else { return };
+        let (slot, since) = match place {
+            Place::Running { slot, since } => (slot, since),
+            Place::Refused { number } => return self.refusals.forget(number),
+            Place::Waiting { .. } | Place::Left => return,
+        };
         self.running -= 1;
         self.slots.free(slot);
         if has_finished {
@@ -172,14 +225,22 @@ impl Admission {
 
     /// Expires slots, and admits or refuses waiters. `peers_delay` is the queueing delay at other nodes.
     pub fn tick(&mut self, now: Instant, peers_delay: Duration) {
+        let lateness = self.congestion.lateness_at(now).filter(|_| self.is_overloaded(now));
+        let surplus = TARGET_LATENCY.mul_f32(self.surplus.tick(lateness, now));
         let lease = self.congestion.tick(now, peers_delay);
         let usual = Duration::from_nanos(self.finished.mean_nanos).max(now - self.finished.last_at);
         self.slots.expire(now, lease.min(usual * OUTLIER).max(SHORTEST_LEASE));
         self.finished.window = (TARGET_LATENCY + peers_delay * ROUND_TRIPS).min(LONGEST_TARGET);
         self.finished.decay(now);
+        self.given = (256.0 * (1.0 - surplus.div_duration_f32(self.finished.window))) as usize;
+        while let Some((number, (priority, waiter))) = self.resends.take_due(now) {
+            self.queues[priority as usize].insert(number, waiter);
+        }
         self.admit_waiters(now);
         self.refuse_waiters(now);
-        if self.waiting() > 0 {
+        let waiting = self.waiting() as usize + self.resends.waiting.len();
+        self.refusals.release(waiting + self.running as usize, now);
+        if waiting > 0 || !self.refusals.is_empty() {
             self.congestion.schedule();
         }
     }
@@ -203,7 +264,7 @@ impl Admission {
 
     #[inline]
     fn has_free_slot(&self) -> bool {
-        self.slots.held() < MOST_SLOTS.min(FEWEST_SLOTS + self.finished.count)
+        self.slots.held() < MOST_SLOTS.min(FEWEST_SLOTS + self.finished.count * self.given / 256)
     }
 
     #[inline]
@@ -224,7 +285,8 @@ impl Admission {
             };
             self.dequeued += 1;
             let place = self.start(now);
-            self.decide(number, waiter, place);
+            self.decided.insert(number, place);
+            waiter.waker.into_iter().for_each(Waker::wake);
         }
     }
 
@@ -234,22 +296,26 @@ impl Admission {
         } else {
             self.max_wait
         };
-        let mut early = EARLY_REFUSALS_PER_TICK;
         for priority in [Priority::Low, Priority::Normal] {
             while let Some(oldest) = self.queues[priority as usize].first_entry()
-                && now - oldest.get().since >= if early > 0 { limit } else { self.max_wait }
+                && now - oldest.get().since >= limit
             {
-                early = early.saturating_sub(1);
                 let (number, waiter) = oldest.remove_entry();
-                self.decide(number, waiter, Place::Left);
+                self.refuse(number, waiter);
                 self.refused_at = Some(now);
             }
         }
+        while let Some(oldest) = self.resends.waiting.first_entry()
+            && now - oldest.get().1.since >= self.max_wait / OVERLOAD_WAIT_DIVISOR
+        {
+            let (number, (_, waiter)) = oldest.remove_entry();
+            self.refuse(number, waiter);
+        }
     }
 
-    fn decide(&mut self, number: u64, waiter: Waiter, place: Place) {
-        self.decided.insert(number, place);
-        waiter.waker.into_iter().for_each(Waker::wake);
+    fn refuse(&mut self, number: u64, Waiter { since, waker }: Waiter) {
+        self.refusals.hold(number, since, waker);
+        self.decided.insert(number, Place::Refused { number });
     }
 }
 

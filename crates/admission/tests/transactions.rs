@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use shardline_admission::{Admission, DEFAULT_MAX_WAIT, Pass, Priority, Verdict};
+use shardline_admission::{Admission, DEFAULT_MAX_WAIT, Pass, Priority, Verdict, Waste};
 
 const STEP: Duration = Duration::from_millis(1);
 /// How many times a transaction passes through the run queue.
@@ -36,6 +36,9 @@ struct Model {
     /// Each with its time from arrival to answer.
     served: Vec<(Work, Duration)>,
     refused: Vec<Duration>,
+    /// How late each tick is, by its number.
+    lateness: fn(u32) -> Duration,
+    ticks: u32,
 }
 
 impl Model {
@@ -48,6 +51,8 @@ impl Model {
             running,
             served,
             refused,
+            lateness: |_| Duration::ZERO,
+            ticks: 0,
         }
     }
 
@@ -67,7 +72,9 @@ impl Model {
         });
         let (share, queue) =
             (STEP / costs.clone().count().max(1) as u32, costs.sum::<Duration>() / HOPS);
-        if self.admission.next_tick().map_or(self.admission.waiting() > 0, |due| due <= self.now) {
+        let is_due = |due| due + (self.lateness)(self.ticks) <= self.now;
+        if self.admission.next_tick().map_or(self.admission.waiting() > 0, is_due) {
+            self.ticks += 1;
             self.admission.tick(self.now, queue);
         }
         for mut it in std::mem::take(&mut self.waiting) {
@@ -97,6 +104,17 @@ impl Model {
                 self.send(rate * (step + 1) / 1000 - rate * step / 1000, work, priority);
             }
             self.step();
+        }
+    }
+
+    /// Each client that is answered sends again at once, while `resends` says so of the count of refusals.
+    fn loop_clients(&mut self, millis: usize, work: Work, resends: impl Fn(usize) -> bool) {
+        (self.served, self.refused) = Default::default();
+        for _ in 0..millis {
+            let (served, refused) = (self.served.len(), self.refused.len());
+            self.step();
+            let again = (refused..self.refused.len()).filter(|&it| resends(it)).count();
+            self.send(self.served.len() - served + again, work, Priority::Normal);
         }
     }
 
@@ -173,4 +191,63 @@ fn one_that_stops_waiting_leaves_nothing_behind() {
     admission.leave(&mut second, false, now);
     assert_eq!(admission.poll(&mut third, Waker::noop()), Poll::Ready(Verdict::Admitted));
     assert_eq!((admission.running(), admission.waiting()), (running.len() as u64, 0));
+}
+
+const COSTLY: Work = Work::Compute(Duration::from_micros(1001));
+
+fn crowd_of(clients: usize) -> Model {
+    let mut model = Model::new();
+    for _ in 0..clients / 5 {
+        model.send(5, COSTLY, Priority::Normal);
+        model.loop_clients(1, COSTLY, |_| true);
+    }
+    model.loop_clients(3000, COSTLY, |_| true);
+    model
+}
+
+#[test]
+fn a_crowd_that_resends_at_once_gets_few_refusals_and_none_late() {
+    for (clients, most_a_second) in [(2000, 2400), (6000, 6000)] {
+        let mut model = crowd_of(clients);
+        model.loop_clients(2000, COSTLY, |_| true);
+        assert!(model.refused.len() <= 2 * most_a_second, "{}", model.refused.len());
+        assert!(model.refused.iter().all(|&wait| wait <= DEFAULT_MAX_WAIT + 3 * STEP));
+        assert!(model.latencies(COSTLY).last() < Some(&DEFAULT_MAX_WAIT.mul_f32(0.6)));
+    }
+}
+
+#[test]
+fn a_crowd_that_is_giving_up_is_answered_sooner() {
+    let mut model = crowd_of(2500);
+    model.loop_clients(1200, COSTLY, |refusals| refusals % 3 > 0);
+    assert!(model.waiting.len() < 900, "{}", model.waiting.len());
+}
+
+#[test]
+fn an_overloaded_shard_runs_fewer_at_once_only_if_every_tick_is_late() {
+    let running = |clients, lateness| {
+        let mut model = crowd_of(clients);
+        model.lateness = lateness;
+        model.loop_clients(2000, COSTLY, |_| true);
+        model.running.len()
+    };
+    let usual = running(3000, |_| Duration::ZERO);
+    assert!(running(3000, |_| 4 * STEP) < usual / 2);
+    assert!(running(3000, |tick| tick % 4 * 4 * STEP) > usual * 3 / 4);
+    assert!(running(500, |_| 4 * STEP) > usual * 3 / 4, "nobody is refused");
+}
+
+#[test]
+fn resends_of_what_was_refused_further_on_are_paced_while_that_goes_on_and_others_are_not() {
+    let mut model = Model::new();
+    model.admission.note_refusal(Waste::Request, model.now);
+    for _ in 0..1000 {
+        let (pass, came) = (model.admission.enqueue_resend(Priority::Normal, model.now), model.now);
+        model.waiting.push_back(Transaction { pass, work: BLOCKED, left: Duration::MAX, came });
+    }
+    model.admission.tick(model.now, Duration::ZERO);
+    model.offer(1010, &[(1000, PAYMENT, Priority::Normal)]);
+    assert!(model.latencies(PAYMENT)[990] < 10 * STEP);
+    assert!((850..950).contains(&model.refused.len()), "{}", model.refused.len());
+    assert!(!model.admission.paces_resends(model.now));
 }

@@ -228,7 +228,7 @@ impl<'a> Connection<'a> {
         {
             return Ok(());
         }
-        if self.pipeline.session.frontend.admission.borrow().waiting() > 0 {
+        if crate::dispatch::Pass::would_wait(&self.pipeline.session) {
             Box::pin(self.pipeline.dispatch().admit_unparsed(text)).await?;
         }
         run_query(&mut self.pipeline, text).await

@@ -266,3 +266,48 @@ fn the_log_names_the_table_whose_row_refuses_transactions() {
         cluster.messages(0).lines().any(names_it)
     });
 }
+
+/// One node with a row that takes 10 ms to update, and so many sessions that have each sent that.
+fn crowd_at_a_row(max_wait: &str, setup: &str, count: usize) -> (Cluster, Vec<Wire>) {
+    let cluster = Cluster::start_with(1, &["--", "--cores", "1", "--max-queue-wait", max_wait]);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+        CREATE FUNCTION hurried() RETURNS void LANGUAGE sql SET lock_timeout = '1ms'
+        AS 'UPDATE t SET n = n * 1 WHERE id = 1'";
+    cluster.connect(0).batch_execute(schema).unwrap();
+    let mut crowd = Vec::from_iter((0..count).map(|_| Wire::log_in(cluster.sql_port(0))));
+    for wire in &mut crowd {
+        wire.send(&encode(&format!("Query {setup}")));
+        wire.receive_until_ready();
+    }
+    crowd.iter_mut().for_each(|it| it.send(&encode(SLOW_UPDATE)));
+    (cluster, crowd)
+}
+
+const SLOW_UPDATE: &str =
+    "Query UPDATE t SET n = n * 1 + 1 + length(pg_sleep(0.01)::text) WHERE id = 1 RETURNING n";
+
+#[test]
+fn a_statement_that_limits_its_wait_for_a_lock_takes_no_turn_at_a_crowded_row() {
+    let (cluster, _crowd) = crowd_at_a_row("60s", "SELECT", 900);
+    let mut client = cluster.connect(0);
+    eventually("the crowd queues", || metric(&cluster, "transactions_running") > 500);
+    for text in [
+        "SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT",
+        "SELECT FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED",
+        "SELECT set_config('lock_timeout', '1ms', true); UPDATE t SET n = n * 1 WHERE id = 1",
+        "SELECT hurried()",
+    ] {
+        _ = client.batch_execute(text);
+    }
+    assert!(metric(&cluster, "transactions_running") > 50, "one has waited for the whole crowd");
+}
+
+#[test]
+fn low_priority_waits_behind_others_at_a_crowded_row() {
+    let (cluster, _low) = crowd_at_a_row("60s", "SET shardline.priority = low", 900);
+    let mut normal = Wire::log_in(cluster.sql_port(0));
+    eventually("all have begun", || metric(&cluster, "transactions_running") > 500);
+    normal.send(&encode(SLOW_UPDATE));
+    normal.receive_until_ready();
+    assert!(metric(&cluster, "transactions_running") > 100);
+}

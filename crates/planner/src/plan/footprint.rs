@@ -49,6 +49,8 @@ pub struct Footprint {
     pub may_change_settings: bool,
     /// The names that it gives `set_config`.
     pub settings_changed: BTreeSet<SettingName>,
+    /// Whether it may well limit a wait for a lock: by `NOWAIT`, `SKIP LOCKED` or its own `lock_timeout`.
+    pub limits_waits: bool,
     /// Whether it may ask what a sequence last gave.
     pub reads_sequences: bool,
     /// Whether it asks the time of day, and so must not be deferred.
@@ -69,6 +71,10 @@ fn setting_named(argument: &Expr) -> SettingName {
         Expr::Constant(name) => name.as_str().map(String::from),
         _ => None,
     }
+}
+
+fn is_lock_timeout(setting: &str) -> bool {
+    setting.eq_ignore_ascii_case("lock_timeout")
 }
 
 /// What its answers depend on that a `SET` can change.
@@ -254,7 +260,9 @@ impl Footprint {
                 if *builtin == Builtin::CurrentSetting {
                     self.session_use.settings.insert(setting_named(&arguments[0]));
                 } else if *builtin == Builtin::SetConfig {
-                    self.settings_changed.insert(setting_named(&arguments[0]));
+                    let name = setting_named(&arguments[0]);
+                    self.limits_waits |= name.as_deref().is_some_and(is_lock_timeout);
+                    self.settings_changed.insert(name);
                 }
             }
             _ => {}
@@ -300,6 +308,7 @@ impl Footprint {
                 self.add_table(scan.table);
                 let table = &database.schema.tables[&scan.table];
                 if scan.wait != Wait::Block {
+                    self.limits_waits = true;
                     self.add_clock_step(ClockStep::Peek);
                 }
                 // It reads without locks, so its answer depends on its moment, as the clock's does.
@@ -422,6 +431,7 @@ impl Footprint {
             });
             Some(expr).filter(Expr::is_steady)
         });
+        self.limits_waits |= callee.routine.settings.iter().any(|it| is_lock_timeout(&it.0));
         if callee.routine.settings.iter().any(|it| it.0.eq_ignore_ascii_case("timezone")) {
             self.reads_zone = read_zone;
         }
@@ -448,6 +458,7 @@ impl Footprint {
         self.means_to_write |= other.means_to_write;
         self.reads_clock |= other.reads_clock;
         self.reads_zone |= other.reads_zone;
+        self.limits_waits |= other.limits_waits;
         self.changes_settings |= other.changes_settings;
         self.may_change_settings |= other.may_change_settings;
         self.settings_changed.extend(other.settings_changed.iter().cloned());

@@ -893,6 +893,8 @@ impl<'a> Compiler<'a> {
                 Ok(_) | Err(_) => {
                     footprint.add_anything();
                     footprint.changes_settings |= unit.is_ok();
+                    // It may be a `SET`.
+                    footprint.limits_waits |= unit.is_ok();
                 }
             }
             if self.program.executed.iter().any(|it| it.0 == number) {

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shardline_admission::{Admission, Priority, Verdict};
+use shardline_admission::{Admission, Priority, Verdict, Waste};
 use shardline_sql::Script;
 use shardline_transaction::Client;
 use shardline_value::Result;
@@ -36,9 +36,26 @@ pub struct Pass<'a> {
 
 impl<'a> Pass<'a> {
     #[inline(always)]
-    pub fn try_enter(frontend: &'a Frontend) -> Option<Pass<'a>> {
+    pub fn try_enter(session: &Session<'a>) -> Option<Pass<'a>> {
+        if is_paced(session) {
+            return None;
+        }
+        let frontend = session.frontend;
         let pass = frontend.admission.borrow_mut().try_enter(clock::instant())?;
         Some(Pass::new(frontend, pass))
+    }
+
+    #[inline(always)]
+    pub fn would_wait(session: &Session) -> bool {
+        session.frontend.admission.borrow().waiting() > 0 || is_paced(session)
+    }
+
+    /// The session's transaction was admitted, and has been refused further on.
+    pub fn note_refusal(session: &Session) {
+        let Frontend { admission, client, .. } = session.frontend;
+        let waste = if client.has_queue_of_long_jobs() { Waste::Slices } else { Waste::Request };
+        admission.borrow_mut().note_refusal(waste, clock::instant());
+        session.was_refused.set(true);
     }
 
     #[inline(always)]
@@ -49,12 +66,15 @@ impl<'a> Pass<'a> {
 
     /// Waits for a slot, and fails if the transaction is refused.
     async fn enter(
-        frontend: &'a Frontend,
+        session: &Session<'a>,
         priority: Priority,
         watch: &mut Watch<'_>,
     ) -> Result<Pass<'a>> {
-        let (Frontend { admission, client, .. }, came) = (frontend, clock::instant());
-        let mut pass = Pass::new(frontend, admission.borrow_mut().enqueue(priority, came));
+        let (frontend, came) = (session.frontend, clock::instant());
+        let Frontend { admission, client, .. } = frontend;
+        let enqueue =
+            if is_paced(session) { Admission::enqueue_resend } else { Admission::enqueue };
+        let mut pass = Pass::new(frontend, enqueue(&mut admission.borrow_mut(), priority, came));
         if admission.borrow().next_tick().is_none() && tick(admission, client).is_some() {
             spawn_local(keep_ticking(admission.clone(), client.clone()));
         }
@@ -62,8 +82,12 @@ impl<'a> Pass<'a> {
         if watch.over(verdict).await.map_err(refusal::interrupted)? == Verdict::Refused {
             let metrics = &mut *frontend.metrics.borrow_mut();
             (metrics.shed, metrics.shed_at) = (metrics.shed + 1, Some(clock::instant()));
+            if session.transaction.status != Status::Idle {
+                admission.borrow_mut().charge_requests(2);
+            }
             return Err(refusal::overloaded());
         }
+        session.was_refused.set(false);
         pass.wait_left = admission.borrow().wait_left(clock::instant() - came);
         Ok(pass)
     }
@@ -74,6 +98,16 @@ impl Drop for Pass<'_> {
     fn drop(&mut self) {
         self.admission.borrow_mut().leave(&mut self.pass, self.has_finished, clock::instant());
     }
+}
+
+/// Whether the session's next transaction counts as the resend of one that was refused further on.
+#[inline(always)]
+fn is_paced(session: &Session) -> bool {
+    let Session { was_refused, frontend, .. } = session;
+    if was_refused.get() {
+        was_refused.set(frontend.admission.borrow().paces_resends(clock::instant()));
+    }
+    was_refused.get()
 }
 
 pub(super) async fn wait_for_slot<'a>(
@@ -88,7 +122,7 @@ pub(super) async fn wait_for_slot<'a>(
         return Ok(*pass);
     }
     let came = clock::instant();
-    let pass = Pass::enter(session.frontend, priority, watch).await;
+    let pass = Pass::enter(session, priority, watch).await;
     session.transaction.timing.admission += clock::instant() - came;
     pass
 }
@@ -127,19 +161,16 @@ impl Dispatch<'_, '_> {
         let Dispatch { session, peer } = self;
         let mut words = text.trim_start().split(|it: char| !it.is_ascii_alphabetic());
         let is_query = |word: &str| QUERIES.iter().any(|it| it.eq_ignore_ascii_case(word));
-        let is_named = |name: &&str| {
-            text.as_bytes().windows(name.len()).any(|it| it.eq_ignore_ascii_case(name.as_bytes()))
-        };
         if session.transaction.status == Status::Idle
             && session.transaction.is_unstarted()
             && words.next().is_some_and(is_query)
-            && !TIDYING.iter().any(is_named)
+            && !TIDYING.iter().any(|name| has_name(text, name))
         {
             let (backend, limit) =
                 (session.backend.share(), session.settings.current.statement_timeout);
             let watch = &mut Watch::new(*peer, &backend, limit);
             let came = clock::instant();
-            let pass = Pass::enter(session.frontend, priority_of_role(session), watch).await;
+            let pass = Pass::enter(session, priority_of_role(session), watch).await;
             let (waited, transaction) = (clock::instant() - came, &mut session.transaction);
             transaction.timing.admission += waited;
             transaction.timing.busy += waited;
@@ -150,6 +181,15 @@ impl Dispatch<'_, '_> {
         }
         Ok(())
     }
+}
+
+/// In any case of letters. The name has an underscore, which is quick to look for.
+fn has_name(text: &str, name: &str) -> bool {
+    let before = name.find('_').expect("it has an underscore");
+    text.match_indices('_').any(|(at, _)| {
+        let found = at.checked_sub(before).and_then(|it| text.get(it..it + name.len()));
+        found.is_some_and(|it| it.eq_ignore_ascii_case(name))
+    })
 }
 
 /// Returns when the next tick is due.

@@ -190,7 +190,7 @@ impl Dispatch<'_, '_> {
         // A block that holds locks never waits here, since others may be waiting for it.
         let mut pass = None;
         if !session.transaction.has_run {
-            pass = session.early_pass.is_none().then(|| Pass::try_enter(frontend)).flatten();
+            pass = session.early_pass.is_none().then(|| Pass::try_enter(session)).flatten();
             if pass.is_none() && !only_tidies(session, script, is_whole, limit) {
                 pass = Some(Box::pin(wait_for_slot(session, watch, script, limit)).await?);
             }
@@ -309,6 +309,7 @@ fn route(session: &Session, script: &Script, limit: Option<Duration>) -> Coordin
 #[cold]
 fn log_if_overloaded(session: &Session, failure: &Failure, coordinator: Coordinator) {
     let &Failure::Aborted(Abort::Overloaded(partition)) = failure else { return };
+    Pass::note_refusal(session);
     let (frontend, database) = (session.frontend, session.settings.current.database);
     let table =
         frontend.engine.describe_first_table(&frontend.client.catalog(), database, coordinator);

@@ -50,6 +50,8 @@ pub struct Session<'a> {
     pub parts: Parts,
     /// The slot that the simple query at hand got before it was parsed.
     pub early_pass: Option<Box<crate::dispatch::Pass<'a>>>,
+    /// Whether the last transaction that was admitted was then refused for overload.
+    pub was_refused: std::cell::Cell<bool>,
 }
 
 /// How far a session is with all that its client sends for one ReadyForQuery.
@@ -86,6 +88,7 @@ impl<'a> Session<'a> {
             owes_written_rows: false,
             parts: Parts::default(),
             early_pass: None,
+            was_refused: false.into(),
         }
     }
 

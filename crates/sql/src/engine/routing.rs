@@ -58,9 +58,15 @@ impl SqlEngine {
     ) -> Option<Coordinator> {
         let database = self.database_for(catalog, &script.session.settings).ok()?;
         let mut best: Option<(Stake, Coordinator)> = None;
+        // A wait for a turn is no wait for a lock, so no such limit would end it.
+        let mut limits_waits = false;
         for entry in &script.entries {
             let Entry::Statement { query, values, .. } = entry else { continue };
             let Ok(planned) = database.plan(&query.source.key) else { break };
+            let names_timeout =
+                |it: &Value| it.as_str().is_some_and(|it| it.eq_ignore_ascii_case("lock_timeout"));
+            limits_waits |= planned.footprint.limits_waits
+                || planned.footprint.changes_settings && values.iter().any(names_timeout);
             if planned.footprint.needs_session {
                 return Some(Coordinator::Gateway);
             }
@@ -79,7 +85,7 @@ impl SqlEngine {
                 let row = parts.fold(FxBuildHasher.hash_one((hash, table)), |row, part| {
                     FxBuildHasher.hash_one((row, part))
                 });
-                let row = (!only_reads).then_some(row);
+                let row = (!only_reads && !limits_waits).then_some(row);
                 best = Some((stake, Coordinator::Partition(map.partition_of(hash), row, table)));
             }
         }

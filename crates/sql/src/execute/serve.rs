@@ -31,6 +31,7 @@ pub async fn run_job(engine: SqlEngine, txn: Txn, bytes: Vec<u8>) -> Result<Vec<
     let settings = engine.settings(settings).map_err(halt)?;
     txn.set_command(header.command);
     txn.set_lock_timeout(settings.lock_timeout);
+    txn.set_low_priority(settings.has_low_priority);
     txn.set_nowait(header.is_nowait);
     let database = engine.database(&txn.catalog(), settings.database).map_err(halt)?;
     let mut run = Run {

@@ -122,6 +122,11 @@ impl Participants {
         full.map_or(Ok(()), |(&partition, _)| Err(Abort::Overloaded(partition)))
     }
 
+    /// Whether an abort for this one's overload came from there, and not from flow control.
+    pub fn has_refused(&self, partition: PartitionId) -> bool {
+        self.get(&partition).is_some_and(|it| it.steps > 0 && !it.is_held_back)
+    }
+
     pub fn are_ending(&self) -> bool {
         self.are_ending
     }

@@ -34,6 +34,7 @@ pub(crate) struct Progress {
     observations: Cell<u64>,
     pauses: Cell<u64>,
     pub(super) exclusion: Exclusion,
+    pub slices: crate::coordinator::long_turns::JobSlices,
 }
 
 impl Progress {

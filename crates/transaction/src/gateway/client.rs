@@ -69,6 +69,11 @@ impl Client {
         }
     }
 
+    /// Whether jobs that compute for long are waiting for their turns at this shard.
+    pub fn has_queue_of_long_jobs(&self) -> bool {
+        self.0.state().long_turns.waiting() > 0
+    }
+
     /// Whether clients' transactions are waiting for this shard to have time for them.
     pub fn is_backlogged(&self) -> bool {
         let state = self.0.state();

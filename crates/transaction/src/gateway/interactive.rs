@@ -144,6 +144,7 @@ impl Interactive {
             }
             self.txn = Some(txn.clone());
             long_turn.iter().for_each(|it| it.pass_on(&txn));
+            txn.begin_counting_slices(job.as_deref());
             let had_snapshot = txn.reads_snapshot();
             let guard = Guard(&self.shared, txn.attempt);
             let step = async {

@@ -131,6 +131,7 @@ impl State {
         if attempt == probe.initiator.attempt && attempt != probe.victim.owner.attempt {
             return self.on_returned_probe(partition, probe);
         }
+        self.row_turns.note_awaited((attempt, partition));
         let clock = self.age_clock();
         let running_for = |it: Owner| Duration::from_micros(clock.saturating_sub(it.age.micros));
         let Some(primary) = self.primaries.get_mut(&partition) else { return };

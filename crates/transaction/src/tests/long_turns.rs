@@ -1,4 +1,4 @@
-//! Whole transactions and blocks' first steps that compute for long take turns at their thread.
+//! Jobs that compute for long take turns at their thread.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -130,4 +130,50 @@ fn a_crowd_of_blocks_is_refused_but_neither_a_short_one_nor_one_that_has_begun_w
         replies(cluster, all).into_iter().partition(Result::is_ok);
     assert!(refused.iter().all(|it| matches!(it, Err(Failure::Aborted(Abort::Overloaded(_))))));
     assert!(served.len() >= 64 && refused.len() >= 200, "{} were served", served.len());
+}
+
+#[test]
+fn brief_jobs_do_not_queue_for_slices_where_no_gateway_would_see_it() {
+    let cluster = &mut Cluster::start();
+    let all = rush(cluster, 2000, &costly(cluster, 3).0);
+    cluster.until(millis(100), |_| all.iter().all(Pending::is_done));
+    assert_eq!(cluster.count("abort_for_long_turn"), 0);
+}
+
+fn assert_mostly_refused(replies: Vec<Reply>) {
+    let (served, refused): (Vec<_>, Vec<_>) = replies.into_iter().partition(Result::is_ok);
+    assert!(refused.iter().all(|it| matches!(it, Err(Failure::Aborted(Abort::Overloaded(_))))));
+    assert!(served.len() >= 128 && refused.len() >= 200, "{} were served", served.len());
+}
+
+fn rush_later_steps(cluster: &mut Cluster, count: usize, job: &Job) -> Vec<Pending<Reply>> {
+    let begin = |_| {
+        let (mut block, first, job) =
+            (cluster.client(HOME).begin(None), costly(cluster, 0).0, job.clone());
+        cluster.spawn(async move {
+            block.step(first).await?;
+            block.step(job).await
+        })
+    };
+    Vec::from_iter((0..count).map(begin))
+}
+
+#[test]
+fn a_crowd_of_later_steps_is_refused_in_part_but_a_batch_is_not() {
+    let cluster = &mut Cluster::start();
+    let (job, _) = costly(cluster, 50);
+    let batch = rush_later_steps(cluster, 120, &job);
+    assert!(replies(cluster, batch).iter().all(Result::is_ok));
+    let crowd = rush_later_steps(cluster, 500, &job);
+    assert_mostly_refused(replies(cluster, crowd));
+}
+
+#[test]
+fn a_crowd_that_computes_in_another_partition_is_refused_in_part_but_a_batch_is_not() {
+    let cluster = &mut Cluster::start();
+    let job = cluster.calls(&[(cluster.partition_on(1), costly(cluster, 50).0)]);
+    let batch = rush(cluster, 120, &job);
+    assert!(replies(cluster, batch).iter().all(Result::is_ok));
+    let crowd = rush(cluster, 500, &job);
+    assert_mostly_refused(replies(cluster, crowd));
 }

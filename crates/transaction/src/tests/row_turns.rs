@@ -252,3 +252,113 @@ fn nor_is_a_row_that_grows_slow() {
     });
     assert!(most <= 30, "{most}");
 }
+
+/// Locks a row of its own elsewhere, and then the busy one for 20 ms.
+fn pieces_to_second_row(cluster: &Cluster, own: usize) -> [(PartitionId, Job); 2] {
+    let first =
+        cluster.job(async move |txn| put(txn, &own.to_be_bytes(), b"").await.map(|()| Vec::new()));
+    let second = cluster.job(async |txn| {
+        put(txn, b"row", b"").await?;
+        txn.shared.sleep(millis(20)).await;
+        Ok(Vec::new())
+    });
+    [(cluster.partition_on(0), first), (cluster.partition_on(HOME), second)]
+}
+
+fn at_second_row(cluster: &Cluster, own: usize) -> [Job; 2] {
+    pieces_to_second_row(cluster, own).map(|it| cluster.calls(&[it]))
+}
+
+fn send_steps(cluster: &mut Cluster, steps: Vec<Job>) -> Pending<Reply> {
+    let mut block = cluster.client(1).begin(None);
+    cluster.spawn(async move {
+        for step in steps {
+            block.step(step).await?;
+        }
+        block.commit().await.map(|()| Vec::new())
+    })
+}
+
+fn rush_to_second_row(cluster: &mut Cluster, count: usize) -> Vec<Pending<Reply>> {
+    let send = |own| {
+        let steps = at_second_row(cluster, own);
+        send_steps(cluster, steps.into())
+    };
+    Vec::from_iter((0..count).map(send))
+}
+
+#[test]
+fn patient_blocks_take_turns_at_their_second_row_and_none_is_refused() {
+    let cluster = &mut Cluster::start();
+    let (home, row) = (cluster.partition_on(HOME), crate::locks::Target::space(SPACE));
+    let all = rush_to_second_row(cluster, 300);
+    cluster.until(PATIENT, |cluster| {
+        let queued =
+            cluster.client(HOME).0.state().primaries[&home].locks.key_waiters(&row).count();
+        assert!(queued < 50, "{queued}");
+        all.iter().all(Pending::is_done)
+    });
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+#[test]
+fn blocks_are_refused_at_a_second_row_once_many_have_given_up() {
+    let cluster = &mut Cluster::start();
+    let patient = rush_to_second_row(cluster, 400);
+    for own in 400..450 {
+        let (client, [first, second]) = (cluster.client(1), at_second_row(cluster, own));
+        cluster.spawn(async move {
+            let mut block = client.begin(None);
+            block.step(first).await.unwrap();
+            client.0.timeout(millis(500), block.step(second)).await
+        });
+    }
+    let served = replies(cluster, patient).iter().flatten().count();
+    assert!((128..300).contains(&served), "{served}");
+}
+
+#[test]
+fn nobody_is_refused_at_a_second_row_behind_an_idle_block() {
+    let cluster = &mut Cluster::start();
+    let idle = cluster.begin(cluster.partition_on(HOME), cluster.putter(b"row", b""));
+    let all = rush_to_second_row(cluster, 300);
+    cluster.run(millis(3000));
+    cluster.commit(idle).unwrap();
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+#[test]
+fn one_that_waits_for_a_turn_holds_up_nobody_with_its_earlier_lock() {
+    let cluster = &mut Cluster::start();
+    let all = rush_to_second_row(cluster, 120);
+    cluster.run(millis(100));
+    let (home, queue) = (cluster.partition_on(HOME), crate::locks::Target::space(SPACE));
+    let queued = |cluster: &Cluster| {
+        cluster.client(HOME).0.state().primaries[&home].locks.key_waiters(&queue).count()
+    };
+    let before = queued(cluster);
+    for own in 100..120 {
+        let [first, _] = at_second_row(cluster, own);
+        send_steps(cluster, vec![first]);
+    }
+    cluster.run(millis(50));
+    assert!(queued(cluster) > before + 15, "{before}, and then {}", queued(cluster));
+    assert!(replies(cluster, all).iter().all(Result::is_ok));
+}
+
+#[test]
+fn blocks_of_low_priority_take_their_turns_last() {
+    let cluster = &mut Cluster::start();
+    let [low, normal] = [true, false].map(|is_low| {
+        let job = cluster.job(async move |txn| {
+            txn.set_low_priority(is_low);
+            put(txn, b"row", b"").await?;
+            txn.shared.sleep(millis(20)).await;
+            Ok(Vec::new())
+        });
+        let step = cluster.calls(&[(cluster.partition_on(HOME), job)]);
+        Vec::from_iter((0..60).map(|_| send_steps(cluster, vec![step.clone()])))
+    });
+    cluster.until(PATIENT, |_| normal.iter().filter(|it| it.is_done()).count() >= 20);
+    assert!(low.iter().filter(|it| it.is_done()).count() < 40);
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use shardline_store::{Probe, Rows, Space};
 
 use super::source::RowSource;
+use crate::coordinator::lock_turns::Newcomer;
 use crate::ids::{AttemptId, Key};
 use crate::locks::{Grant, IfBlocked, LockMode, Target, without_claims};
 use crate::message::HotRows;
@@ -125,18 +126,20 @@ impl Txn {
         if self.is_shadow() {
             return self.require_in_shadow(target, mode, inserts);
         }
-        let timeout = self.lock_timeout.get();
+        let mut timeout = self.lock_timeout.get();
         if timeout == Some(Duration::ZERO) {
             Box::pin(self.require_free(target, mode)).await?;
         }
-        // A wait for a turn is no wait for a lock, so no timeout would end it.
-        let mut turn = None;
-        if timeout.is_none()
-            && self.with_primary(|it, _| it.is_new_block_in_crowd(self, target, mode)) == Ok(true)
-        {
-            turn = Some(Box::pin(self.take_blocks_turn(target.start())).await?);
+        let (asked, newcomer, mut turn) = (mode, self.needs_turn_at(target, mode), None);
+        if let Some(newcomer) = newcomer {
+            // It may be able to speculate, and then needs no lock.
+            if newcomer == Newcomer::Other
+                && self.try_protect(target, (&mut mode, inserts), IfBlocked::Refuse)?
+            {
+                return Ok(());
+            }
+            turn = Box::pin(self.take_turn_at((target.start(), newcomer), &mut timeout)).await?;
         }
-        let asked = mode;
         let count = |primary: &Primary| primary.locks.targets_of(self.attempt).len();
         while !self.try_protect(target, (&mut mode, inserts), IfBlocked::Queue)? {
             let held = self.with_primary(|primary, _| count(primary))?;
@@ -149,9 +152,14 @@ impl Txn {
                 }
             };
             let wait = async |left| self.wait_for_lock(left, leaves).await;
-            if Box::pin(self.within_limit(target, timeout, wait)).await? {
+            let granted = Box::pin(self.within_limit(target, timeout, wait)).await;
+            if matches!(granted, Ok(true) | Err(Abort::Deadlock)) {
+                self.note_movement_at(target.start());
+            }
+            if granted? {
+                let earns = newcomer == Some(Newcomer::Block);
                 turn.iter_mut()
-                    .for_each(|it| (it.has_succeeded, it.has_finished_at_once) = (true, true));
+                    .for_each(|it| (it.has_succeeded, it.has_finished_at_once) = (true, earns));
                 return self.with_primary(|it, _| {
                     it.note_locked_read(self.attempt, target, count(it) > held)
                 })?;

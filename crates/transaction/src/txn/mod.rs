@@ -264,8 +264,10 @@ impl Txn {
     pub async fn rest(&self, span: Duration) -> Result<(), Abort> {
         self.note_long_run()?;
         self.progress.note_pause();
-        let _runnable = if span.is_zero() { self.end_slice()? } else { None };
-        self.take_turn(span).await
+        match span.is_zero() {
+            true => self.wait_for_next_slice().await,
+            false => self.take_turn(span).await,
+        }
     }
 
     /// The same, for this crate's own waits.
@@ -276,6 +278,10 @@ impl Txn {
         // A lot, since the oldest's client is about to leave. All shards draw the same for an attempt.
         let lot = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, self.attempt);
         self.shared.next_turn_for(Some((self.progress.pauses() / PAUSES_A_RANK, lot))).await;
+        self.check_wanted()
+    }
+
+    pub(crate) fn check_wanted(&self) -> Result<(), Abort> {
         match self.here {
             Some(_) => self.with_branch(|_| ()),
             None => self.with_attempt(|_, _| ()),

@@ -205,7 +205,7 @@ mod tests {
         for number in 0..5000 {
             let attempt = AttemptId::new(Incarnation(0), number);
             let owner = Owner { age: Age { micros: number, tie: 0 }, attempt };
-            assert!(holders.grant(Request { owner, mode: LockMode::Escrow, yields: false }));
+            assert!(holders.grant(Request::new(owner, LockMode::Escrow)));
             list.push(attempt);
             let staying = if number % 1000 < 800 { 2 } else { 0 };
             while list.len() > dice.usize(staying..20) {

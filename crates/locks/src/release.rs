@@ -117,6 +117,30 @@ impl LockTable {
         self.grant_all(hopeful)
     }
 
+    /// Parks a waiter for a key, or lets it be granted again.
+    pub fn set_parked(&mut self, attempt: AttemptId, is_parked: bool) -> Vec<AttemptId> {
+        self.requeue(attempt, |request| request.is_parked = is_parked)
+    }
+
+    /// Gives a waiter for a key the place of one with this age. It is no longer parked.
+    pub fn move_up(&mut self, owner: Owner) -> Vec<AttemptId> {
+        if self.wanted(owner.attempt).is_some_and(|(_, it)| it.owner == owner && !it.is_parked) {
+            return Vec::new();
+        }
+        self.requeue(owner.attempt, |request| (request.owner, request.is_parked) = (owner, false))
+    }
+
+    fn requeue(&mut self, attempt: AttemptId, change: impl FnOnce(&mut Request)) -> Vec<AttemptId> {
+        let Some((target, mut request)) = self.take_wanted(attempt) else { return Vec::new() };
+        change(&mut request);
+        self.enqueue(&target, request);
+        let mut hopeful = vec![request.owner];
+        if request.is_parked {
+            self.collect_waiters(&target, &request, &mut hopeful);
+        }
+        self.grant_all(hopeful)
+    }
+
     /// Replaces an owner's barriers. Whoever was queued behind those that they hold up may now go first.
     pub fn raise_barriers(
         &mut self,
@@ -125,7 +149,7 @@ impl LockTable {
         mode: LockMode,
     ) -> Vec<AttemptId> {
         self.barriers.retain(|(_, it)| it.owner.attempt != owner.attempt);
-        let request = Request { owner, mode, yields: false };
+        let request = Request::new(owner, mode);
         self.barriers.extend((!targets.is_empty()).then_some((targets, request)));
         let waiters = self.owners.values().filter_map(|it| Some(it.wanted.as_ref()?.1.owner));
         self.grant_all(waiters.collect())
@@ -228,7 +252,7 @@ impl LockTable {
         if !queue.waiters.is_empty() && !queue.holders.has_two_sharers() {
             // Nobody passes an exclusive waiter but those who hold the key or a range over it, or
             // who want only its existence; or anybody, while it waits at a barrier.
-            let is_barrier = |it: &Request| it.mode.is_exclusive() && !it.yields;
+            let is_barrier = |it: &Request| it.mode.is_exclusive() && !it.stands_aside();
             let barrier = queue.waiters.iter().position(is_barrier);
             let front = barrier.filter(|_| !may_be_passed).unwrap_or(usize::MAX);
             let waiters = queue.waiters.iter().enumerate().filter(|&(place, waiter)| {
@@ -267,7 +291,7 @@ impl LockTable {
             && !mode.is_exclusive()
         {
             let queue = self.keys.get(key).expect("a waiter is in its key's queue");
-            let alike = queue.waiters.iter().filter(|it| it.mode == *mode);
+            let alike = queue.waiters.iter().filter(|it| it.mode == *mode && !it.is_parked);
             let alike = alike.map(|it| it.owner.attempt);
             phase.extend(alike.filter(|&it| it != first && !self.waits_at_barrier(it)));
         }

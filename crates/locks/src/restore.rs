@@ -16,7 +16,7 @@ impl LockTable {
     ) -> bool {
         let conflicts = self.request(owner, target, mode, IfBlocked::Refuse) == Grant::Refused;
         if conflicts {
-            self.grant_beside_conflict(target, Request { owner, mode, yields: false });
+            self.grant_beside_conflict(target, Request::new(owner, mode));
         }
         if let Some(queue) = self.keys.get_mut(target.start()).filter(|_| !claims.is_empty()) {
             queue.add_claims(owner.attempt, claims);

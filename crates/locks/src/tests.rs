@@ -5,6 +5,8 @@
 //!     claim t1 apple 10 -4 0..20   on a counter that is now 10: add -4, and stay within 0..=20
 //!     blockers t1                  the holders that t1 waits for
 //!     yield t1                     let others pass t1
+//!     park t1                      the same, and do not grant it; `unpark` ends that
+//!     move-up t5 t1                give t5 the place of one as old as t1
 //!     release t1
 
 use std::cell::Cell;
@@ -58,6 +60,14 @@ fn run(table: &mut LockTable, command: &str, out: &mut String) -> std::fmt::Resu
             .try_for_each(|holder| writeln!(out, "{who} waits for {}", name(holder))),
         ["yield", who] => (table.set_yielding(owner(who).attempt, true).into_iter())
             .try_for_each(|granted| writeln!(out, "wake {}", name(granted))),
+        [verb @ ("park" | "unpark"), who] => {
+            (table.set_parked(owner(who).attempt, verb == "park").into_iter())
+                .try_for_each(|granted| writeln!(out, "wake {}", name(granted)))
+        }
+        ["move-up", who, like] => {
+            (table.move_up(Owner { age: owner(like).age, ..owner(who) }).into_iter())
+                .try_for_each(|granted| writeln!(out, "wake {}", name(granted)))
+        }
         ["release", who] => (table.release(owner(who).attempt).into_iter())
             .try_for_each(|granted| writeln!(out, "wake {}", name(granted))),
         _ => panic!("no such command: {command}"),
@@ -86,6 +96,25 @@ fn scripts() {
 /// `release` looks only at the waiters that it might have freed. It must miss none.
 #[test]
 fn nobody_waits_behind_nobody() {
+    lock_at_random(|table, who, dice| drop(table.set_yielding(who.attempt, dice.bool())));
+}
+
+#[test]
+fn nor_when_waiters_are_parked_and_moved_up() {
+    lock_at_random(|table, who, dice| {
+        let is_for_key = matches!(table.wanted_by(who.attempt), Some((Target::Key(_), _)));
+        drop(match dice.u8(..4) {
+            0 | 1 if is_for_key => table.set_parked(who.attempt, dice.bool()),
+            2 if is_for_key => {
+                let age = table.wanted(who.attempt).unwrap().1.owner.age;
+                table.move_up(Owner { age: Age { micros: dice.u64(..=age.micros), tie: 0 }, ..who })
+            }
+            _ => table.set_yielding(who.attempt, dice.bool()),
+        });
+    });
+}
+
+fn lock_at_random(change_waiter: impl Fn(&mut LockTable, Owner, &mut fastrand::Rng)) {
     const OWNERS: u64 = 9;
     for seed in 0..1000 {
         let (mut dice, mut table) = (fastrand::Rng::with_seed(seed), LockTable::default());
@@ -112,7 +141,7 @@ fn nobody_waits_behind_nobody() {
             } else if dice.f32() < 0.05 {
                 table.release_after(who.attempt, dice.usize(..3));
             } else if table.wanted_by(who.attempt).is_some() {
-                table.set_yielding(who.attempt, dice.bool());
+                change_waiter(&mut table, who, &mut dice);
             } else if (mode.is_exclusive() || matches!(mode, LockMode::Exists | LockMode::Shared))
                 && dice.f32() < ranges
             {
@@ -230,7 +259,7 @@ fn the_index_of_ranges_finds_what_a_list_would_in_its_order() {
                 assert!(index.remove(request.owner.attempt, &target).is_some(), "{seed}");
             } else {
                 let owner = owner(&format!("t{step}"));
-                let request = Request { owner, mode: LockMode::Shared, yields: false };
+                let request = Request::new(owner, LockMode::Shared);
                 index.push(RangeLock { target: range.clone(), request });
                 list.push(RangeLock { target: range, request });
             }

@@ -47,3 +47,14 @@ fn a_gateway_queues_a_crowd_and_refuses_those_that_wait_too_long() {
     let events = report.events();
     assert!((1..events["admission_waited"]).contains(&events["admission_refused"]));
 }
+
+#[test]
+fn blocks_that_all_read_and_then_write_busy_rows_go_on_committing() {
+    let words = "run --nodes 4 -w busy-blocks -D accounts=1000 -D busy_blocks=100 -D form=2 --clients 25 \
+                 --rate 2000 --no-backlog --seconds 6 --warmup 3 --median-steal 0 --max-steal 0";
+    let experiment: Experiment = clap::Parser::parse_from(words.split_whitespace());
+    let report = experiment.run().unwrap();
+    assert_eq!(report.violations, [""; 0]);
+    let rate = report.throughput(report.measured());
+    assert!(rate > 50.0, "{rate}");
+}

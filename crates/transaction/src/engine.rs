@@ -58,6 +58,9 @@ pub trait Engine {
         None
     }
 
+    /// A block with this [`Txn::id`] has been cut short by a deadlock. This is said in each shard that it used.
+    fn note_lost_deadlock(&self, _txn: u128) {}
+
     /// For a split. It must never change for a space. With none, the space's rows stay where they are.
     fn distribution(&self, _catalog: &Catalog, _space: Space) -> Option<Distribution> {
         None

@@ -83,6 +83,10 @@ impl Engine for SqlEngine {
         crate::feed::table_of(event).map(|table| table.0)
     }
 
+    fn note_lost_deadlock(&self, txn: u128) {
+        self.upgrades().forget_reads_of(txn);
+    }
+
     fn distribution(&self, catalog: &Catalog, space: Space) -> Option<Distribution> {
         let hash = self.key_hash(catalog, space)?;
         Some(Box::new(move |key| hash.of(key)))

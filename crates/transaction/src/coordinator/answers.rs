@@ -102,7 +102,7 @@ impl State {
         match (message, attempt.participants.get_mut(&partition)) {
             (ToCoordinator::Probe(probe), _) => self.forward_probe(id, probe),
             (ToCoordinator::Trace(trace), _) => self.forward_trace(id, trace),
-            (ToCoordinator::LockNews(news), _) => attempt.on_lock_news(*news),
+            (ToCoordinator::LockNews(news), _) => attempt.on_lock_news(&self.replication, *news),
             (ToCoordinator::RunsLong, _) => self.check_long_run(id),
             (ToCoordinator::Part(part), _) => self.on_part(from, id, partition, part),
             (ToCoordinator::AfterParts { length, done, publishes }, _) => {
@@ -206,6 +206,9 @@ impl State {
         }
         if let Err(why) = attempt.on_done(from, partition, done, now) {
             return self.abort(id, why);
+        }
+        if attempt.policy.holds_busy_row {
+            attempt.tell_last_awaited(&mut self.replication);
         }
         if has_more && let Some(participant) = attempt.participants.get_mut(&partition) {
             let (later, answered) = (std::mem::take(&mut participant.later), participant.answered);

@@ -167,6 +167,9 @@ impl State {
                 tracing::debug!(?id, age = attempt.age.micros, attempt.tries, ?why, "aborted");
                 attempt.phase = Phase::Aborted(why);
                 attempt.wake();
+                if why == Abort::Deadlock {
+                    attempt.tell_of_lost_deadlock(&mut self.replication);
+                }
                 attempt.abandon(&mut self.replication);
                 attempt.snapshot.release();
                 if let Some(primary) =

@@ -66,9 +66,11 @@ impl Txn {
         if timeout.is_none() && self.with_primary(|it, _| is_new(it)).ok()? {
             return Some(Newcomer::Block);
         }
-        // A short timeout bounds the crowd by itself. A last agent's run has others' rows with it.
+        // A short timeout bounds the crowd by itself. A last agent's run has others' rows with it,
+        // and a block that holds a busy row has a crowd behind it.
         if timeout.is_some_and(|it| it <= 2 * self.max_wait())
             || self.rerun.is_some()
+            || self.with_branch(|it| it.policy.holds_busy_row).ok()?
             || row.space() < FIRST_ENGINE_SPACE
         {
             return None;

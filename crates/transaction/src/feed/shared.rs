@@ -11,7 +11,7 @@ use super::filing::event_key;
 use crate::ids::{FEED, Key, Row};
 use crate::participant::writes::Change;
 use crate::timeouts::{GIVE_UP, POLL};
-use crate::{Abort, Txn};
+use crate::{Abort, Mode, Txn};
 
 /// Followed by a timestamp below its commit's, and a unique part. Since cluster version 3.
 const SIZES: &[u8] = b"size";
@@ -35,6 +35,8 @@ pub(super) fn forget_sizes(rows: &Rows, through: Timestamp, batch: &mut Batch) {
 impl Txn {
     /// As `publish`. Returns whether there was room for it.
     pub fn publish_shared(&self, event: &[u8]) -> Result<bool, Abort> {
+        // It takes no lock, so nothing else would refuse it on a snapshot.
+        self.source(FEED, Mode::Exclusive)?;
         self.publish(event);
         let (size, clock, id) = (event.len() + OVERHEAD, self.clock(), self.id());
         self.with_writes(|writes| {

@@ -148,7 +148,8 @@ impl Interactive {
             let had_snapshot = txn.reads_snapshot();
             let guard = Guard(&self.shared, txn.attempt);
             let step = async {
-                txn.with_attempt(|attempt, _| {
+                txn.with_attempt(|attempt, node| {
+                    attempt.count_idle_time(node.now());
                     (attempt.phase, attempt.policy.is_read_only) = (Phase::Running, false);
                     attempt.snapshot.allow(first && retries.may_snapshot);
                     attempt.make_rare().slices.is_first_step = first_job.is_some();

@@ -102,6 +102,7 @@ impl Rare {
             long_run: _,
             asking: _,
             carriage: _,
+            is_last_awaited: _,
         } = self;
         change.is_unused() && inputs.is_none()
     }

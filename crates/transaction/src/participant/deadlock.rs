@@ -4,6 +4,7 @@
 //! knows where it may be waiting in turn. A probe that comes back to its initiator has found a cycle.
 //! Waiters probe at once, so the one that closes a cycle finds it. They probe again in case that was
 //! lost, but those probes go on only through younger waiters: the oldest in a cycle is enough.
+//! A block that nobody is known to wait for is unlikely to be in one, so it repeats them seldom.
 //!
 //! A probe can be late, and its initiator may have gone on to take the lock at which it ends. So before
 //! it costs another its transaction, it goes on to the initiator, which must still be in the same wait.
@@ -41,6 +42,11 @@ use crate::txn::account::LockNews;
 /// A reader of a hot row waits for hundreds. It probes the first few, who have stayed the longest,
 /// and in every other round some of the rest.
 pub(crate) const FAN_OUT: usize = 8;
+/// Where many share locks, each probe would reach every waiter by many paths. So a waiter that has passed on
+/// so many since it sent its own passes each further one to a single holder, at random.
+const MOST_PROBES_FANNED_OUT: usize = 8;
+/// Two that both wait to upgrade one lock are a cycle for certain, so at first each probes only the other.
+const ROUNDS_FOR_RIVAL: u8 = 3;
 /// An attempt that awaits more partitions than that is *wide*. It passes on only older attempts'
 /// probes, which is enough, since every cycle has an oldest; and each one's only this often.
 const WIDE_PROBE_PERIOD: Duration = POLL.saturating_mul(4);
@@ -144,6 +150,9 @@ impl State {
             let granted = primary.locks.pass_barriers(waiter);
             primary.wake_all(granted);
         }
+        if attempt != probe.initiator.attempt {
+            primary.note_awaited(attempt);
+        }
         let branch = primary.branches.get_mut(&attempt);
         let Some(wait) = branch.and_then(|branch| branch.wait.as_mut()) else { return };
         if wait.is_victim {
@@ -192,16 +201,25 @@ impl State {
             return;
         }
         let (owner, is_awaited) = (wait.id.waiter(), probe.initiator.attempt != attempt);
+        let is_swamped = wait.probes.len() > MOST_PROBES_FANNED_OUT;
         let in_the_way = primary.long_in_the_way_of(replication, attempt);
         // Its own probe cannot tell whether anybody waits for it, and a hot row has hundreds queued.
         if is_awaited && !in_the_way.is_empty() {
             let trace = Trace { initiator: owner, number: self.next_number() };
             return in_the_way.into_iter().for_each(|it| self.on_trace(partition, it, trace));
         }
-        let groups = primary.locks.holders_blocking(attempt).count().div_ceil(FAN_OUT).max(1);
+        let count = primary.locks.holders_blocking(attempt).count();
+        let groups = count.div_ceil(FAN_OUT).max(1);
         let group =
             if probe.round.is_multiple_of(2) { 0 } else { replication.random() as usize % groups };
-        for holder in primary.locks.holders_blocking(attempt).skip(group * FAN_OUT).take(FAN_OUT) {
+        let (mut first, mut most) = (group * FAN_OUT, FAN_OUT);
+        if is_swamped && count > 1 {
+            (first, most) = (first + replication.random() as usize % FAN_OUT.min(count - first), 1);
+        }
+        let is_early = !is_awaited && probe.round < ROUNDS_FOR_RIVAL;
+        let rival = is_early.then(|| primary.locks.rival_upgrader(attempt)).flatten();
+        let holders = primary.locks.holders_blocking(attempt).skip(first).take(most);
+        for holder in holders.filter(|_| rival.is_none()).chain(rival) {
             let is_here = self.attempts.contains_key(&holder);
             let node = primary.branches[&holder].attempt_node(replication, is_here);
             replication.count("deadlock_probe");
@@ -229,6 +247,9 @@ impl State {
         }
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         attempt.note_waiter(probe.initiator);
+        if attempt.note_busy_row(&self.replication) {
+            attempt.tell_last_awaited(&mut self.replication);
+        }
         if attempt.is_running_reader()
             && self.replication.version() >= ClusterVersion::RELEASE_0_6
             && let Some(partition) = attempt.awaited().chain(attempt.coordinator).min()

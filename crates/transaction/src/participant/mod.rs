@@ -4,6 +4,7 @@ pub mod activity;
 pub mod big_replies;
 pub mod branch;
 pub mod bulk;
+mod busy_rows;
 pub mod carry;
 pub mod deadlock;
 pub mod key_times;

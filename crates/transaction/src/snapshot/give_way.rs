@@ -146,6 +146,7 @@ impl State {
         }
         if !std::mem::replace(&mut attempt.make_rare().giving_way.is_interrupted, true) {
             self.replication.count("reader_interrupted");
+            attempt.tell_of_lost_deadlock(&mut self.replication);
         }
         for (&partition, it) in attempt.participants.iter().filter(|(_, it)| it.is_awaited()) {
             let interrupt = ToPrimary::Interrupt { attempt: id, steps: it.steps };

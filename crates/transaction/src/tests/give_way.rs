@@ -40,6 +40,17 @@ fn an_idle_reader_gives_way_and_fails_only_when_it_writes() {
 }
 
 #[test]
+fn one_that_then_publishes_a_shared_event_fails_as_a_writer() {
+    let cluster = &mut Cluster::start();
+    let partition = cluster.partition_on(1);
+    let block = cluster.begin(partition, cluster.getter(b"k", Mode::Shared));
+    cluster.transact(partition, cluster.putter(b"k", b"new"));
+    let publish = cluster.job(async |txn| Ok(vec![txn.publish_shared(b"event")?.into()]));
+    let (_, reply) = cluster.next_step(block, PartitionId::SYSTEM, publish);
+    assert_eq!(reply, Err(Failure::Aborted(Abort::WroteOnSnapshot)));
+}
+
+#[test]
 fn short_pauses_add_up() {
     let cluster = &mut Cluster::start();
     let (partition, get) = (cluster.partition_on(1), cluster.getter(b"k", Mode::Shared));

@@ -5,6 +5,7 @@ mod agents;
 mod barriers;
 mod blocks;
 mod bulk;
+mod busy_rows;
 mod carry;
 pub(crate) mod cluster;
 mod cold;

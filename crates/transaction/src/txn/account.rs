@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::PartitionId;
+use shardline_replication::{PartitionId, Replication};
 use shardline_store::Space;
 
 use crate::Txn;
@@ -70,7 +70,8 @@ impl Attempt {
         self.account.iter().for_each(|account| account.update(|it| it + costs));
     }
 
-    pub fn on_lock_news(&mut self, news: LockNews) {
+    pub fn on_lock_news(&mut self, replication: &Replication, news: LockNews) {
+        self.note_busy_row(replication);
         let row = |key: Key| (key.space(), key.bytes().to_vec());
         match news {
             LockNews::Waited(span) => {
@@ -126,7 +127,7 @@ impl Txn {
 impl State {
     pub fn tell_of_lock(&mut self, partition: PartitionId, id: AttemptId, news: LockNews) {
         if let Some(attempt) = self.attempts.get_mut(&id) {
-            attempt.on_lock_news(news);
+            attempt.on_lock_news(&self.replication, news);
         } else if let Some(sender) = self.branch(partition, id).and_then(|it| it.sender) {
             self.send(
                 sender,

@@ -352,7 +352,14 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) {
     let Work { attempt, age, step, catalog, cut: _, policy, breadth, ops, finish, omits_read_set } =
         work;
     let Versions { base, draft: _, must_be_latest, definers } = catalog;
-    let Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded } = *policy;
+    let Policy {
+        hot_rows,
+        is_cheap_to_retry,
+        is_read_only,
+        is_degraded,
+        holds_busy_row,
+        idle_micros,
+    } = *policy;
     let (finish, coordinator) = match *finish {
         Finish::Nothing => (0, None),
         Finish::Confirm => (1, None),
@@ -363,14 +370,23 @@ fn put_work(partition: PartitionId, work: &Work, to: &mut Vec<u8>) {
         Finish::Lend { .. } => unreachable!("it is plain"),
     };
 
-    let bits =
-        flags([*must_be_latest, is_cheap_to_retry, is_read_only, is_degraded, *omits_read_set]);
+    let bits = flags([
+        *must_be_latest,
+        is_cheap_to_retry,
+        is_read_only,
+        is_degraded,
+        *omits_read_set,
+        holds_busy_row,
+    ]);
     append::<80>(to, |head| {
         let head = head.bytes([WORK, bits, hot_rows as u8, finish]).and(*attempt).and(*age);
         let head = head.and(*base).and(partition).and(coordinator.unwrap_or_default());
         head.and(*step).and(*breadth).length(definers.len())
     });
     put_definers(definers, to);
+    if holds_busy_row {
+        append::<8>(to, |head| head.and(idle_micros));
+    }
     for op in ops {
         let (Op::Job(job) | Op::Assumed(job)) = op else { unreachable!("it is plain") };
         append::<8>(to, |head| {
@@ -384,11 +400,24 @@ fn read_work(mut bytes: &[u8], work: &mut Work) -> Option<PartitionId> {
     let Work { attempt, age, step, catalog, cut, policy, breadth, ops, finish, omits_read_set } =
         work;
     let Versions { base, draft, must_be_latest, definers } = catalog;
-    let Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded } = policy;
+    let Policy {
+        hot_rows,
+        is_cheap_to_retry,
+        is_read_only,
+        is_degraded,
+        holds_busy_row,
+        idle_micros,
+    } = policy;
     let from = &mut bytes;
     (*cut, *draft) = (None, None);
-    [*must_be_latest, *is_cheap_to_retry, *is_read_only, *is_degraded, *omits_read_set] =
-        unpack_flags(from)?;
+    [
+        *must_be_latest,
+        *is_cheap_to_retry,
+        *is_read_only,
+        *is_degraded,
+        *omits_read_set,
+        *holds_busy_row,
+    ] = unpack_flags(from)?;
     let kinds =
         [HotRows::Speculate, HotRows::SpeculateWithoutEscrow, HotRows::Lock, HotRows::LockForWhole];
     *hot_rows = *kinds.get(usize::from(*from.split_off_first()?))?;
@@ -406,6 +435,7 @@ fn read_work(mut bytes: &[u8], work: &mut Work) -> Option<PartitionId> {
         _ => return None,
     };
     *definers = take_definers(Field::take(from)?, from)?;
+    *idle_micros = if *holds_busy_row { Field::take(from)? } else { 0 };
     ops.clear();
     while let Some([is_assumed]) = unpack_flags(from) {
         let job = take_bytes(from)?;

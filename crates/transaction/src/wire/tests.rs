@@ -101,7 +101,13 @@ impl Dice {
                 definers: self.definers(),
             },
             cut: None,
-            policy: Policy { hot_rows, is_cheap_to_retry, is_read_only, is_degraded },
+            policy: Policy {
+                hot_rows,
+                is_cheap_to_retry,
+                is_read_only,
+                is_degraded,
+                ..Policy::default()
+            },
             breadth: self.small(),
             ops: (0..self.0.u8(..4)).map(|_| op(self)).collect(),
             finish: self

@@ -72,6 +72,16 @@ impl<K: Copy + Eq + std::hash::Hash, V: Default> Recent<K, V> {
     }
 }
 
+impl Upgrades {
+    /// For a deadlock's victim, which had no chance to upgrade the rest. In a storm of deadlocks nearly all
+    /// are victims, and their reads would keep the lesson that ends it from being learnt.
+    pub fn forget_reads_of(&self, txn: u128) {
+        for Read { history, .. } in std::mem::take(self.reads.borrow_mut().entry(txn)) {
+            history.reads.update(|count| count.saturating_sub(1));
+        }
+    }
+}
+
 impl History {
     fn is_usually_upgraded(&self) -> bool {
         self.upgrades.get() >= FEWEST_UPGRADES && 2 * self.upgrades.get() > self.reads.get()

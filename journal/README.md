@@ -24,7 +24,7 @@ Each tells what was found at the time. Some of the remedies have since been repl
 
 [The baseline](baseline.md) · [CPU time](processor-time.md) · [tail latency](the-slowest-percent.md) ·
 [the second after a failure](the-second-after-a-failure.md) · [long waits](long-waits.md) · [black-box checks](black-box-checks.md) ·
-[12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [holding the peak on 200](two-hundred-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md) · · [where the time goes on 200](where-the-time-goes.md) · [the overload targets, simulated](the-overload-table.md)
+[busy rows on 48 and 200 machines](busy-rows-on-machines.md) · [12 machines to 200](scale.md), and [its runs](earlier-machines.md) · [holding the peak on 200](two-hundred-machines.md) · [failover storms](storms.md) · [a thousand processes](a-thousand-processes.md) · · [where the time goes on 200](where-the-time-goes.md) · [the overload targets, simulated](the-overload-table.md)
 [benchmarks until 0.3](benchmarks-until-0.3.md) · [the cost of 0.4's fixes](the-cost-of-0.4s-fixes.md), and [what they cost on 32 cores](what-the-fixes-of-0.4-cost.md) · [the rebuilt path, measured](the-rebuilt-path-measured.md) · [a million seeds](a-million-seeds.md), and [those for 0.4](seeds-and-mutants-for-0.4.md) and [for 0.6](seeds-and-mutants-for-0.6.md) · [the promises on separate machines](promises-on-separate-machines.md) ·
 [power cuts for 0.6](power-cuts-for-0.6.md) · [the tail at the peak](the-tail.md), and [`live`'s](live-at-the-peak.md), with [its spells traced](the-spells-traced.md) and [its cost](the-cost-of-live.md) · what [a statement](the-cost-of-a-statement.md), [a block](what-a-block-costs.md) and [a real schema](a-real-schema.md) cost · [the wallet's trips](the-wallets-trips.md) ·
 [cold lines](cold-lines.md) · [other ways to send a statement](other-ways-to-send-a-statement.md) · [busy tenants](busy-tenants.md) · [blocks at busy rows](blocks-at-busy-rows.md) · [small machines](small-machines.md) and [their cores](cores-of-a-small-machine.md) ·

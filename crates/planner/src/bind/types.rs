@@ -294,7 +294,6 @@ impl Binder<'_> {
         let ty = types.iter().find(|ty| ty.kind() == Kind::Enum);
         let missing = || NoOverload::Missing.for_function(name, &types);
         let ty = *ty.ok_or_else(missing)?;
-        self.use_type(ty.base());
         let labels = self.database.schema.labels(ty).unwrap_or_default();
         let labels: Vec<Value> = labels.iter().cloned().map(Value::Enum).collect();
         let empty = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "enum {ty} contains no values");

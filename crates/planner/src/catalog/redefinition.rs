@@ -9,7 +9,7 @@ use std::mem::take;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::{Definer, Index, Oid, Presence, Schema, Table, TypeBody, UserType, named_by};
+use super::{Definer, Index, Oid, Presence, Schema, Table, named_by};
 use crate::access::{Access, Grant, PUBLIC, Privilege, Rights, Role};
 use crate::{codec, system};
 
@@ -21,17 +21,15 @@ struct Redefinition<'a> {
     objects: Vec<Oid>,
     /// The same, but these have another [definition](Definer::Definition) too.
     definitions: Vec<Oid>,
-    /// Enums that have only gained labels. That changes no row, and so the definition of no table.
-    extended: Vec<Oid>,
     numbers: BTreeSet<u32>,
 }
 
 impl Schema {
     /// The numbers of the definitions that could mean something else under a later schema.
     pub fn redefined_by(&self, later: &Schema) -> BTreeSet<u32> {
-        let (objects, definitions, extended, numbers) = Default::default();
+        let (objects, definitions, numbers) = Default::default();
         let mut redefinition =
-            Redefinition { old: self, new: later, objects, definitions, extended, numbers };
+            Redefinition { old: self, new: later, objects, definitions, numbers };
         redefinition.add_changed_objects();
         redefinition.add_catalog_entries();
         redefinition.add_to_lists();
@@ -119,16 +117,11 @@ impl Redefinition<'_> {
                 || old.views.get(id).is_some_and(|it| !it.is_invoker)
                 || old.routines.get(id).is_some_and(|it| it.is_definer)
         });
-        let (extended, retyped): (Vec<_>, Vec<_>) =
-            changed(&old.types, &new.types).partition(|id| {
-                new.types.get(id).is_some_and(|it| only_gains_labels(&old.types[id], it))
-            });
-        self.extended = extended;
         let definitions = (old.tables_apart_from(new).filter(is_reshaped).map(|it| it.id))
             .chain(changed(&old.views, &new.views))
             .chain(old.sequences.keys().copied().filter(|id| !new.sequences.contains_key(id)))
             .chain(changed(&old.routines, &new.routines))
-            .chain(retyped)
+            .chain(changed(&old.types, &new.types))
             .chain(changed(&old.extensions, &new.extensions))
             .chain(relations.map(|it| it.relation).filter(|id| old.views.contains_key(id)))
             .chain(casts.flat_map(|cast| [cast.from, cast.to]).filter_map(named_by))
@@ -362,8 +355,7 @@ impl Redefinition<'_> {
         };
         objects.retain(is_shared);
         definitions.retain(is_shared);
-        self.extended.retain(is_shared);
-        objects.extend(definitions.iter().chain(&self.extended));
+        objects.extend(&definitions);
         let users = if objects.is_empty() { BTreeMap::new() } else { users(old) };
         let closure = |mut unseen: Vec<Oid>, leads_to: &dyn Fn(Oid, Oid) -> bool| {
             let mut seen = BTreeSet::new();
@@ -379,24 +371,12 @@ impl Redefinition<'_> {
         closure(objects, &|_, _| true).into_iter().for_each(|id| self.add(Definer::Object(id)));
         // A trigger's function is relied on by those for whom it has fired.
         let is_part = |id, user| old.triggers.get(&user).is_none_or(|it| it.routine != id);
-        // Whoever lists the labels relies on the type, and whoever has one refused on the table as an object.
-        let is_no_table = |id, user| is_part(id, user) && !old.tables.contains_key(&user);
-        let extended = closure(take(&mut self.extended), &is_no_table);
-        for id in closure(definitions, &is_part).into_iter().chain(extended) {
-            self.add(Definer::Definition(id));
-        }
+        closure(definitions, &is_part).into_iter().for_each(|id| self.add(Definer::Definition(id)));
         if !self.numbers.is_empty() {
             self.add(Definer::Anything);
         }
         self.numbers
     }
-}
-
-fn only_gains_labels(old: &UserType, new: &UserType) -> bool {
-    let (TypeBody::Enum(had), TypeBody::Enum(has)) = (&old.body, &new.body) else { return false };
-    let has = BTreeSet::from_iter(has.iter().map(codec::encode));
-    (&old.name, old.namespace) == (&new.name, new.namespace)
-        && had.iter().all(|label| has.contains(&codec::encode(label)))
 }
 
 /// For each object, those that cannot be used without using it. A sequence is relied on when it is

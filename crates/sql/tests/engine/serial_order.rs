@@ -281,14 +281,14 @@ fn a_change_that_would_have_done_nothing_misses_no_other_that_it_comes_after() {
 }
 
 #[test]
-fn a_new_label_fails_only_the_blocks_that_have_seen_its_absence() {
+fn a_new_label_fails_the_blocks_that_have_seen_its_absence() {
     let setup = "CREATE TYPE e AS ENUM ('a', 'z');
         CREATE TABLE cards (id int PRIMARY KEY, n int, kind e DEFAULT 'a'); INSERT INTO cards VALUES (1, 0);
         CREATE TABLE counted (kind e CHECK (kind < enum_last(kind)));
+        CREATE TABLE names (name text CHECK (name <> ALL (enum_range(NULL::e)::text[])));
         CREATE VIEW lasts AS SELECT enum_last(kind) FROM cards";
     let add = "ALTER TYPE e ADD VALUE 'b' BEFORE 'z'";
     let pay = "UPDATE cards SET n = n + 1 WHERE id = 1";
-    check_blocks(true, &[(setup, pay, add)]);
     let caught = |sql| format!("DO $$BEGIN {sql}; EXCEPTION WHEN others THEN END$$");
     check_blocks(
         false,
@@ -296,6 +296,7 @@ fn a_new_label_fails_only_the_blocks_that_have_seen_its_absence() {
             (setup, "SELECT enum_range(kind) FROM cards", add),
             (setup, "TABLE lasts", add),
             (setup, "INSERT INTO counted VALUES ('a')", add),
+            (setup, "INSERT INTO names VALUES ('b')", add),
             (setup, &caught("UPDATE cards SET kind = 'b'"), add),
             (
                 setup,

@@ -8,6 +8,8 @@ mod background;
 mod backlogs;
 #[path = "versions/clocks.rs"]
 mod clocks;
+#[path = "versions/cold_starts.rs"]
+mod cold_starts;
 #[path = "versions/direct.rs"]
 mod direct;
 #[path = "versions/drains.rs"]

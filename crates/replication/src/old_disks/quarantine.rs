@@ -13,6 +13,7 @@
 //! answer and uphold it; see [`crate::old_disks::starts`]. A cold start waits for them in any case.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,10 @@ use crate::{
 
 /// Other machines that are asked, so that two good ones are heard even if one more is a rehearsal's.
 const LEAST_MACHINES: usize = 3;
+
+/// How many repeated questions a node gets in a heartbeat, from all members together. Each takes time in
+/// proportion to the partitions, and after a power cut every node asks most of the others.
+const REPEATS_A_HEARTBEAT: usize = 8;
 
 /// Of each partition in which a node has a role or that has been through an accepted loss, of the
 /// system partition, and in a reply of those in the question. Since cluster version 3.
@@ -57,9 +62,9 @@ pub(crate) struct Quarantine {
     review_at: Time,
     /// Since when this node has been able to send, which it is not until its start is fsynced.
     asks_since: Option<Time>,
-    /// Whom to ask, and when each was last asked.
+    /// Whom to ask, when each was last asked, and how long it is left alone after that.
     wanted: BTreeSet<NodeId>,
-    asked_at: BTreeMap<NodeId, Time>,
+    asked_at: BTreeMap<NodeId, (Time, Duration)>,
 }
 
 struct Answer {
@@ -326,12 +331,19 @@ impl Control<'_> {
         if self.meets_foreign_loss(theirs.iter().map(|(&id, it)| (id, it.replicated.number))) {
             return false;
         }
+        // The peer names few partitions, and a search for each of the many ancestors would be slow.
+        let mut is_unnamed = vec![true; self.cx.routes.len()];
+        for id in theirs.keys().chain(their_chosen.keys()) {
+            is_unnamed.get_mut(id.index()).into_iter().for_each(|it| *it = false);
+        }
         // An epoch has records, which win a recovery, before it is fully replicated.
-        let is_ruled_out =
-            self.cx.directory.ancestry().chain(self.chosen()).any(|(partition, epoch)| {
+        let epochs = self.cx.directory.ancestry().chain(self.chosen());
+        let is_ruled_out = epochs.filter(|(id, _)| is_unnamed.get(id.index()) != Some(&true)).any(
+            |(partition, epoch)| {
                 theirs.get(&partition).is_some_and(|progress| progress.rules_out(epoch))
                     || their_chosen.get(&partition).is_some_and(|it| it.contradicts(epoch))
-            });
+            },
+        );
         // The peer is not told of the partitions in which this node has no role.
         let mut known = theirs.iter().filter(|(id, _)| id.index() < self.cx.routes.len());
         !is_ruled_out && !known.any(|(&id, it)| self.progress_of(id).rules_out(it.replicated))
@@ -343,12 +355,16 @@ impl Control<'_> {
             quarantine.review_at = now + HEARTBEAT;
             self.cx.review_quarantine();
         }
+        let longest = HEARTBEAT * self.cx.cache.present.div_ceil(REPEATS_A_HEARTBEAT).max(1) as u32;
         let Some(Quarantine { wanted, asked_at, is_cleared, .. }) = &mut self.cx.quarantine else {
             return;
         };
         let (mut due, is_cleared) = (std::mem::take(wanted), *is_cleared);
-        due.retain(|node| asked_at.get(node).is_none_or(|&at| now - at >= HEARTBEAT));
-        asked_at.extend(due.iter().map(|&node| (node, now)));
+        due.retain(|node| asked_at.get(node).is_none_or(|&(at, pause)| now - at >= pause));
+        for &node in &due {
+            let pause = asked_at.get(&node).map_or(HEARTBEAT, |it| longest.min(2 * it.1));
+            asked_at.insert(node, (now, pause));
+        }
         for node in due {
             // A testimony grows with the cluster, and a cleared node needs none.
             let question = if is_cleared {

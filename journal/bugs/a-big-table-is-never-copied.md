@@ -9,7 +9,7 @@ A million narrow rows, on nodes of 512 MiB, gave `53200` at every try of the fir
 `COPY TO` and portals kept all of their rows in one reply.
 
 ## Fix
-In a read-only block on a snapshot, a query that takes each row by itself is read in pages of about 1 MB (`cursor/pages.rs`). Each page is a step, and the connection keeps a key for each partition.
+In a read-only block on a snapshot, a `COPY` that takes each row by itself is read in pages of about 1 MB (`cursor/pages.rs`). Each page is a step, and the connection keeps a key for each partition.
 
 | Other option | Why not |
 |---|---|
@@ -20,8 +20,8 @@ In a read-only block on a snapshot, a query that takes each row by itself is rea
 So a filter runs on the coordinator. That would slow a selective report, and only replication connections get pages with one.
 
 ## Tests
-`a_big_table_is_copied_and_fetched_as_of_its_snapshot` and `a_subscriber_copies_a_big_table_through_its_row_filter`.
+`a_big_table_is_copied_as_of_its_snapshot` and `a_subscriber_copies_a_big_table_through_its_row_filter`.
 
 ## Cost
-Pages are not read ahead. Each counts as a statement in the statistics and the audit log. A portal now needs its snapshot until its last fetch.
-A declared cursor, and a `COPY` outside a read-only block, are still kept whole.
+Pages are not read ahead. Each counts as a statement in the statistics and the audit log.
+A portal, a declared cursor, and a `COPY` outside a read-only block, are still kept whole.

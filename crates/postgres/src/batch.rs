@@ -10,7 +10,7 @@
 
 use std::mem::take;
 
-use shardline_sql::{LocalRequest, Outcome, Paging, Prepared, Query, Reply, Script, SettingsUse};
+use shardline_sql::{LocalRequest, Outcome, Prepared, Query, Reply, Script, SettingsUse};
 
 use crate::results::{Shape, Sink};
 use crate::retained::InTransit;
@@ -89,10 +89,10 @@ impl Batch {
         self.request.rows_asked.push((self.waiting.len() - 1, rows));
     }
 
-    /// The same, and it need not read more than a page beyond them.
-    pub fn ask_for_page(&mut self, rows: usize, paging: Paging) {
-        self.ask_for(rows);
-        self.request.paged.push((self.waiting.len() - 1, paging));
+    /// Asks for a page of the batch's only statement: a `COPY` that began at that time.
+    pub fn ask_for_page(&mut self, statement_start: i64) {
+        self.ask_for(1);
+        self.request.paged_since = Some(statement_start);
     }
 
     #[inline(always)]

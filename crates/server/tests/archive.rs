@@ -139,6 +139,19 @@ fn a_restored_cluster_repeats_no_number_that_was_drawn_after_its_instant() {
 }
 
 #[test]
+fn a_restore_does_not_use_up_a_sequence_that_starts_near_its_end() {
+    let (source, target) = (start(1), start(1));
+    run(&source, "CREATE SEQUENCE up START 6011000000000000 MAXVALUE 6011000000012800");
+    run(&source, "CREATE SEQUENCE down INCREMENT -1 START -6000000000 MINVALUE -6000012800");
+    succeed(&mut archive(&source));
+    let before = lull();
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, before));
+    let next = ask(&mut target.connect(0), "SELECT nextval('up') || ' ' || nextval('down')");
+    assert_eq!(next, "6011000000000100 -6000000100");
+}
+
+#[test]
 fn a_promotion_pauses_the_expiry_of_published_tables_only() {
     let (source, standby) = standby::with_cards(1);
     let tables = "CREATE TABLE private (at date) WITH (ttl_expiration_expression = 'at');

@@ -1,4 +1,4 @@
-//! A read-only transaction copies or fetches a table that would not fit in one statement.
+//! A read-only transaction copies a table that would not fit in one statement.
 
 use std::io::{BufRead, BufReader};
 
@@ -40,18 +40,12 @@ fn assert_all(mut ids: Vec<i32>, first: i32) {
 }
 
 #[test]
-fn a_big_table_is_copied_and_fetched_as_of_its_snapshot() {
+fn a_big_table_is_copied_as_of_its_snapshot() {
     let cluster = with_big_table();
     let [mut client, mut writer] = [0, 1].map(|node| cluster.connect(node));
     let mut block = client.build_transaction().read_only(true).start().unwrap();
-    let portal = block.bind("TABLE whole", &[]).unwrap();
-    let mut ids = Vec::new();
-    while let rows @ [_, ..] = &block.query_portal(&portal, 7001).unwrap()[..] {
-        ids.extend(rows.iter().map(|it| it.get::<_, i32>(0)));
-        let delete = format!("DELETE FROM whole WHERE id = {}", ids.len());
-        writer.batch_execute(&delete).unwrap();
-    }
-    assert_all(ids, 0);
+    block.query("SELECT count(*) FROM whole", &[]).unwrap();
+    writer.batch_execute("DELETE FROM whole WHERE id % 7001 = 0").unwrap();
 
     let text = block.copy_out("COPY late TO STDOUT (FORMAT csv, HEADER)").unwrap();
     let lines = BufReader::new(text).lines().skip(1);
@@ -62,6 +56,26 @@ fn a_big_table_is_copied_and_fetched_as_of_its_snapshot() {
     let binary = block.copy_out("COPY (TABLE whole) TO STDOUT (FORMAT binary)").unwrap();
     let rows = BinaryCopyOutIter::new(binary, &[Type::INT4; COLUMNS]);
     assert_all(rows.map(|it| Ok(it.get(0))).collect().unwrap(), 0);
+}
+
+#[test]
+fn a_query_of_a_read_only_block_keeps_one_meaning_for_all_of_its_rows() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let fares = "CREATE TABLE fares (id int PRIMARY KEY, at timestamptz);
+        INSERT INTO fares SELECT generate_series(1, 40000), '2020-01-01 20:00+00'";
+    client.batch_execute(fares).unwrap();
+    let mut block = client.build_transaction().read_only(true).start().unwrap();
+    let text = block.copy_out("COPY (SELECT statement_timestamp() FROM fares) TO STDOUT").unwrap();
+    let mut times = Vec::from_iter(BufReader::new(text).lines().map(Result::unwrap));
+    times.dedup();
+    assert_eq!(times.len(), 1);
+
+    let portal = block.bind("SELECT at < '2020-01-02' FROM fares", &[]).unwrap();
+    let mut rows = block.query_portal(&portal, 10).unwrap();
+    block.batch_execute("SET LOCAL timezone = 'Asia/Tokyo'").unwrap();
+    rows.extend(block.query_portal(&portal, 0).unwrap());
+    assert_eq!(rows.iter().filter(|it| it.get(0)).count(), 40_000);
 }
 
 #[test]

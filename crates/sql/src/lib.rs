@@ -63,8 +63,8 @@ pub use request_part::RequestPart;
 pub use script::{Prepared, Script, SettingsUse};
 pub use session::{
     Backend, Commit, Cursor, Cursors, DrawnAhead, HeldSlot, LocalReply, LocalRequest, LockQueue,
-    Lockout, MOST_SESSIONS, Notification, Paging, Registration, Roster, Running, Seat, Sequences,
-    Session, Sessions, State, cut_off, first_change_after_restore, pause_expiry_after_restore,
+    Lockout, MOST_SESSIONS, Notification, Registration, Roster, Running, Seat, Sequences, Session,
+    Sessions, State, cut_off, first_change_after_restore, pause_expiry_after_restore,
     recall_lockouts, watch_for_cuts,
 };
 pub use settings::{

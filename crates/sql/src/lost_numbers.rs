@@ -9,7 +9,7 @@ use shardline_value::Type;
 
 use crate::catalog::{SCHEMA_SPACE, Schema, Sequence};
 
-/// No more than one part in so many of a sequence's range is skipped.
+/// No more than one part in so many of a sequence's range is skipped, counted from where it starts.
 const RANGE_PARTS: i128 = 128;
 
 /// `column` is the type of the column that owns it. One without may fill an `integer`, whatever its own type.
@@ -21,8 +21,10 @@ fn numbers_to_skip(sequence: &Sequence, column: Option<Type>) -> i128 {
         (Type::INT8, None) => (1 << 24, i32::MAX.into()),
         _ => (1 << 20, i32::MAX.into()),
     };
-    let range = (i128::from(sequence.max) - i128::from(sequence.min)).min(room.into());
-    (range / i128::from(sequence.increment).abs() / RANGE_PARTS).min(wanted)
+    let step = i128::from(sequence.increment);
+    let end = if step > 0 { sequence.max } else { sequence.min };
+    let range = ((i128::from(end) - sequence.first) * step.signum()).clamp(0, room.into());
+    (range / step.abs() / RANGE_PARTS).min(wanted)
 }
 
 /// Adds to a new cluster's first change of a partition. Only the system partition has a catalog, and so gets any.

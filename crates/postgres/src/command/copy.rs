@@ -13,13 +13,12 @@ use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use shardline_fiber::guard;
-use shardline_sql::{Copy, CopyPiece, Paging, Prepared};
+use shardline_sql::{Copy, CopyPiece, Prepared, Query};
 use shardline_value::copy::Decoder;
 use shardline_value::{Context, Result, SqlError, SqlState, Type, Value};
 
 use super::bind::decode;
 use super::prepare::prepare;
-use super::suspend::may_read_in_pages;
 use crate::answers::{BINARY_HEADER, BINARY_TRAILER};
 use crate::dispatch::Then;
 use crate::link::within;
@@ -30,7 +29,7 @@ use crate::retained::InTransit;
 use crate::session::Session;
 use crate::stop::Handled;
 use crate::watch::Interruption;
-use crate::wire::{Closed, Direction, Fields, Format, Message, violation};
+use crate::wire::{Closed, Direction, Fields, Format, Message, Status, violation};
 
 /// Small enough that making and sending a piece does not hold up the node's other work for long.
 const PIECE_BYTES: usize = 1 << 20;
@@ -53,13 +52,21 @@ pub async fn copy_command(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
     Ok(())
 }
 
+/// Whether a query is likely to read a snapshot that later steps will have too.
+fn may_read_in_pages(session: &Session, query: &Query) -> bool {
+    session.transaction.status == Status::InBlock
+        && session.modes().read_only
+        && session.only_reads(query)
+}
+
 /// Each page is a step of the block, and is sent before the next is read.
 async fn copy_out_in_pages(pipeline: &mut Pipeline<'_>, copy: &Copy, out: Rc<CopyOut>) -> Handled {
     pipeline.run_batch(Then::Continue).await?;
     let (began, mut rest) = (Instant::now(), None);
+    let (_, statement_start) = pipeline.session.times();
     loop {
         pipeline.defer(Sink::CopyOut(out.clone())).push(&copy.query);
-        pipeline.batch.ask_for_page(1, Paging::Copy);
+        pipeline.batch.ask_for_page(statement_start);
         pipeline.batch.request.resumed = rest;
         pipeline.run_batch(Then::Continue).await?;
         rest = out.rest.take();

@@ -3,13 +3,13 @@
 use std::mem::replace;
 use std::rc::Rc;
 
-use shardline_sql::{Control, Paging, Prepared, Statement, Tag};
+use shardline_sql::{Control, Prepared, Statement, Tag};
 use shardline_value::{Result, SqlError, Value};
 
 use super::control::control_command;
 use super::copy::copy_command;
 use super::cursors::cursor_command;
-use super::suspend::{may_read_in_pages, resume, start_portals_before};
+use super::suspend::{resume, start_portals_before};
 use crate::clock;
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
@@ -232,9 +232,7 @@ fn call_to_limit(pipeline: &mut Pipeline, prepared: &Prepared, values: Vec<Value
     let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
     pipeline.call(prepared, values, shape);
     let may_see_set = prepared.uses_session && pipeline.session.transaction.status != Status::Idle;
-    if let Some(limit) = limit.filter(|_| may_read_in_pages(&pipeline.session, prepared.query())) {
-        pipeline.batch.ask_for_page(limit, Paging::Portal);
-    } else if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set) {
+    if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set) {
         pipeline.batch.ask_for(limit);
     }
 }

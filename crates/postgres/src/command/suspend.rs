@@ -2,17 +2,15 @@
 
 use std::mem::replace;
 
-use shardline_sql::{Control, CursorCommand, Prepared, Query, Statement, Suspended};
+use shardline_sql::{Control, CursorCommand, Prepared, Statement, Suspended};
 use shardline_value::SqlError;
 
 use crate::dispatch::Then;
 use crate::pipeline::Pipeline;
 use crate::results::{Pending, Remainder, Sink};
 use crate::retained::check_room_for_rows;
-use crate::session::Session;
 use crate::session::portals::PortalState;
 use crate::stop::{Handled, Stop};
-use crate::wire::Status;
 
 /// A portal's rows are those of the time of its Bind. So the ones that only read are run before
 /// a statement that may write, and keep their rows. The others can then no longer be run.
@@ -111,11 +109,4 @@ pub async fn resume(
 /// be that of its Bind, or concern the whole transaction.
 fn comes_of_rows(error: &SqlError) -> bool {
     matches!(&error.code.as_str()[..2], "21" | "22" | "23" | "2F" | "P0")
-}
-
-/// Whether a query is likely to read a snapshot that later steps will have too.
-pub fn may_read_in_pages(session: &Session, query: &Query) -> bool {
-    session.transaction.status == Status::InBlock
-        && session.modes().read_only
-        && session.only_reads(query)
 }

@@ -39,7 +39,10 @@ impl Dispatch<'_, '_> {
         if !request.rows_asked.is_empty() || request.resumed.is_some() {
             (lent.rows_asked, lent.resumed) =
                 (take(&mut request.rows_asked), request.resumed.take());
-            lent.paged = take(&mut request.paged);
+            lent.paged_since = request.paged_since.take();
+            if let Some(time) = lent.paged_since {
+                script.session.context.statement_start = time;
+            }
         }
         script.commits = then == Then::Commit;
         script.may_leave_backfill = script.commits && transaction.is_unstarted();
@@ -90,7 +93,7 @@ impl Dispatch<'_, '_> {
         let mut lent = backend.request.borrow_mut();
         swap(&mut lent.cursors, cursors);
         lent.rows_asked.clear();
-        lent.paged.clear();
+        lent.paged_since = None;
         lent.resumed = None;
         drop(lent);
         // A lone statement answers for its commit too.

@@ -192,10 +192,8 @@ pub(super) fn now() -> i64 {
 }
 
 impl Backend {
-    /// That of the statement at hand.
-    pub(crate) fn paging(&self) -> Option<super::Paging> {
-        let request = self.request.borrow();
-        request.paged.iter().find(|it| Some(it.0) == self.statement.get()).map(|it| it.1)
+    pub(crate) fn copies_in_pages(&self) -> bool {
+        self.request.borrow().paged_since.is_some()
     }
 
     pub(crate) fn rows_asked_of(&self, statement: usize) -> Option<usize> {

@@ -13,21 +13,13 @@ use crate::{Suspended, Unfetched};
 pub struct LocalRequest {
     /// The statements whose rows are not all asked for yet, by their positions, and how many are.
     pub rows_asked: Vec<(usize, usize)>,
-    /// Those of them that may read their tables in pages.
-    pub paged: Vec<(usize, Paging)>,
+    /// When its only statement began, if that is a `COPY` that may read its tables in pages. A portal
+    /// may not, since each page binds the query again, and its client could change a setting in between.
+    pub paged_since: Option<i64>,
     /// The query that the script goes on with, if that is all it does.
     pub resumed: Option<Box<Suspended>>,
     /// The connection's, lent so that their names can be looked up.
     pub cursors: Cursors,
-}
-
-/// What becomes of a statement that cannot be read in pages.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Paging {
-    /// It gives all of its rows at once.
-    Copy,
-    /// It goes as any other portal's.
-    Portal,
 }
 
 #[derive(Default)]

@@ -34,7 +34,7 @@ pub use backend::{Backend, State};
 pub use cursors::{Cursor, Cursors};
 pub use cut_off::{cut_off, watch_for_cuts};
 pub use database_counts::DatabaseCounts;
-pub use local::{LocalReply, LocalRequest, Paging};
+pub use local::{LocalReply, LocalRequest};
 pub use lock_queues::LockQueue;
 pub use lockout::{Lockout, recall_lockouts};
 pub use notify::{Commit, Notification};

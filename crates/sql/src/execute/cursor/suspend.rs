@@ -25,7 +25,7 @@ use crate::plan::{
 };
 use crate::settings::Settings;
 use crate::system::Builtin;
-use crate::{Direction, DrawnAhead, Paging, Query, refuse};
+use crate::{Direction, DrawnAhead, Query, refuse};
 
 /// What a statement leaves for the rows that have not been asked for.
 #[derive(Debug, Default)]
@@ -283,16 +283,12 @@ impl Run {
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
-        let paging = self.session.backend().and_then(|it| it.paging());
-        if (paging.is_some()
-            || resumed.as_ref().is_some_and(|it| matches!(*it.opener, Opener::Paged(_))))
-            && let Some(left) =
-                Box::pin(self.fetch_page(frame, (planned, plan), resumed.as_ref(), asked, sink))
-                    .await?
-        {
-            return Ok(left);
-        } else if paging == Some(Paging::Copy) {
-            return self.stream(frame, plan, sink).await.map(|_| Unfetched::default());
+        if self.session.backend().is_some_and(|it| it.copies_in_pages()) {
+            let page = self.fetch_page(frame, (planned, plan), resumed.as_ref(), asked, sink);
+            return match Box::pin(page).await? {
+                Some(left) => Ok(left),
+                None => self.stream(frame, plan, sink).await.map(|_| Unfetched::default()),
+            };
         } else if asked == 0 {
             refuse_locks_at_each_fetch(plan)?;
         }

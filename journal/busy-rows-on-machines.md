@@ -91,7 +91,7 @@ Agents were also replaced 84 times a second, not 13, and 8 partitions a second w
 
 ## What else it showed
 
-- **200 nodes that start together from copies of their data did not serve in four minutes.** Their event loops were up to 43 s late. On 48 machines it took 81 s with 0.6, and 41 with the new build.
+- **200 nodes that start together from copies of their data did not serve in four minutes.** Their event loops were up to 43 s late. On 48 machines it took 81 s with 0.6, and 41 with the new build. [A plain restart had the same cause](bugs/a-start-of-200-nodes-drowns-in-comparisons.md).
 - **Rows with foreign keys and indexes load slowly on many machines.** 0.6 took 1.4 million of the ledger's in 45 s on 200, and 220,000 a second on 48. Wallets, which have neither, load at over 10 million a second. The cause is not known.
 - **The report that sums the ledger takes over a second on 200 machines.** Most of its tries passed the clients' timeout, so 21 of 90 ended. The hot account was read 226 times, where the workload asks for 900.
 - The feed's reader ended 18 s behind, after 90 s at the full rate.

@@ -1,7 +1,7 @@
 # Open: what the tests of the first fixes of 0.7 found
 
 Found by testers of contended rows (contention), of restores and the schema (restores), of failures (failures), of tenants (tenants) and of limits (limits), at 94fbe536, 11d23d3b and bc2913bd.
-The causes were read, and no fix has been tried. Their other finds are fixed, and have pages of their own. Promises go by their numbers in [the list](../promise-list.md).
+The causes were read, and no fix has been tried unless an entry says so. Their other finds are fixed, and have pages of their own. Promises go by their numbers in [the list](../promise-list.md).
 
 ## contention-5: transfers in opposite directions deadlock at their turns
 - **Class:** deadlock. **A regression** from a82298e2: 0.6 commits them all. PostgreSQL would deadlock on the rows too, so no promise is broken, but hot-rows.md and the journal name only another case, and users of 0.6 had no reason to order their additions.
@@ -42,3 +42,15 @@ The causes were read, and no fix has been tried. Their other finds are fixed, an
   First record the reads of labels that name no type, as by `enum_range(t.e)` or a caught 22P02. Only the table covers those now.
 - **Tried, and undone:** 847d1a1c did that. A tester of the fixes showed that a block then committed a row which a `CHECK` on the labels refuses, since a check's needs are not the statement's. Blocks with a literal or a default of the enum still failed.
 - [Its case](../../tests/known-issues/cases/core/a-new-label-aborts-open-payments.py).
+
+## Waiters behind one open block are refused as overload
+Found by a tester of the work on speed, at f1238e65. 892cd5f3 has it too.
+- **It takes:** eight blocks that take turns at a row, 0.12 s each. One then keeps it for 2.5 s while 250 others arrive. About 120 get `40001`, 3 of 3, though overload.md says that such a wait is no overload.
+- **Cause (read):** `admit_waiters` in `row_turns.rs` calls a row blocked only after four usual turns, up to 3 s. Waiters are refused after 1 s.
+- [Its case](../../tests/known-issues/cases/overload/waiters-behind-one-open-block-are-refused.py).
+
+## A trigger's unread setting refuses updates (a regression, 74e60977)
+Found by a tester of the fixes, at f1238e65. The fix stays, since without it a policy could go by another tenant.
+- **It takes:** a `BEFORE` trigger that sets any setting, and a policy whose helper calls `current_setting(name)`, or a function with `EXECUTE`. Every update gets `0A000`.
+- **Cause (read):** such a routine reads `Name::Any` in `setting_order.rs`, which contests whatever a trigger sets. **Fix:** record the names that are really read, and compare only those.
+- [Its case](../../tests/known-issues/cases/core/a-triggers-unread-setting-refuses-updates.py).

@@ -92,7 +92,8 @@ Three nodes of two cores and their load had eight cores of a 32-core VM, beside 
 | `fare-caps`, 512 | | 19,438; 16,084; 18,427 | 17,876; 17,552; 18,149 | |
 | `kestrel-statements`, 512 | | 15,286; 15,666; 15,625 | **12,730; 12,693; 12,676** | |
 
-**`kestrel-statements` lost 18%, and we have not found why.** The two builds differ by much other work too. In the scale simulator, below capacity, it rests no row and has the same latency and packets with these rules as without.
+**The 18% that `kestrel-statements` lost did not repeat.** Each build always had the same CPUs in those runs. With the CPUs swapped, 14 pairs on a crowded host differed by 1%, give or take 3, and took equal CPU time. 892cd5f3 differed from itself by over a quarter.
+That is not settled on a quiet machine. In the scale simulator, below capacity, it rests no row and has the same latency and packets with these rules as without.
 
 **Waits of over 1 s remain.** Clients that never pause all end up at the busy rows, so their mean wait there is their number over the busy blocks' rate: 400 over 300 a second is 1.3 s. The p99.9 is now close to that where the rows are equally busy.
 With skew, the busiest row is held nearly all the time, and only a shorter commit would help. `opposite-order` has no crowds, and gains only in probes, of which it sends a third as many.

@@ -10,6 +10,8 @@ mod backlogs;
 mod clocks;
 #[path = "versions/cold_starts.rs"]
 mod cold_starts;
+#[path = "versions/detours.rs"]
+mod detours;
 #[path = "versions/direct.rs"]
 mod direct;
 #[path = "versions/drains.rs"]

@@ -459,7 +459,13 @@ impl PlacementDriver {
     fn end_detours(&mut self, cx: &Context) {
         let roles = roles_needed(cx.directory.members().values());
         let is_over = |&id: &PartitionId| {
-            cx.replicated(id).placement() == self.goal(id) || !self.may_move(cx, id, roles)
+            let goal = self.goal(id);
+            // No switchover brings two replicas together on one machine. Each would only replace the other.
+            let is_out_of_reach = self.newcomers(cx, id).next().is_some()
+                && goal.backup.is_some_and(|it| !cx.directory.are_apart(goal.primary, it));
+            cx.replicated(id).placement() == goal
+                || is_out_of_reach
+                || !self.may_move(cx, id, roles)
         };
         for partition in Vec::from_iter(self.detours.keys().copied().filter(is_over)) {
             self.detours.remove(&partition);

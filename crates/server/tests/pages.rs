@@ -44,8 +44,11 @@ fn a_big_table_is_copied_as_of_its_snapshot() {
     let cluster = with_big_table();
     let [mut client, mut writer] = [0, 1].map(|node| cluster.connect(node));
     let mut block = client.build_transaction().read_only(true).start().unwrap();
-    block.query("SELECT count(*) FROM whole", &[]).unwrap();
-    writer.batch_execute("DELETE FROM whole WHERE id % 7001 = 0").unwrap();
+    let early = BufReader::new(block.copy_out("COPY early TO STDOUT").unwrap());
+    assert_eq!(early.lines().count(), 100);
+    for id in (7001..ROWS).step_by(7001) {
+        writer.batch_execute(&format!("DELETE FROM whole WHERE id = {id}")).unwrap();
+    }
 
     let text = block.copy_out("COPY late TO STDOUT (FORMAT csv, HEADER)").unwrap();
     let lines = BufReader::new(text).lines().skip(1);

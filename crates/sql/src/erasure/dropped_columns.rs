@@ -31,8 +31,9 @@ const FEWEST_BYTES: usize = 16 << 10;
 const MOST_BYTES_SEARCHED: usize = 8 << 20;
 /// A row's other writers queue behind a batch that waits for it, so the first wait is short.
 const FIRST_LOCK_TIMEOUT_MS: u32 = 50;
-/// The wait doubles up to this, since a row that blocks share is free only once all have ended.
-const LONGEST_LOCK_TIMEOUT_MS: u32 = 800;
+/// The wait doubles up to this, since a row that blocks share is free only once all have ended. A waiter
+/// holds up newcomers for twice as long in each of their generations, so one wait must span about ten.
+const LONGEST_LOCK_TIMEOUT_MS: u32 = 6400;
 /// Such a change waits as it commits, where no `lock_timeout` applies.
 const LONGEST_CHANGE_OF_CATALOG: Duration = Duration::from_secs(2);
 

@@ -98,3 +98,24 @@ Agents were also replaced 84 times a second, not 13, and 8 partitions a second w
 - `backup --continuous` had no instant to restore after 30 s on 200 machines, with either build. On 48 it took 6 to 20 s.
 
 **What we got wrong.** We rehearsed the start from copies on 48 machines, saw it take 81 s, and did not ask why. That cost a third of the time on 200.
+
+## In the simulator
+
+These are of `f1238e65`. Small is [the agent's scenario](busy-rows-at-the-agent.md), with `--settle 12` and drained, on three seeds that no trial had used. Nothing failed, and the books were right.
+
+| Small | Seed 21 | 22 | 23 |
+|---|--:|--:|--:|
+| Cross-shard p50 / p99, against a target of 1,700 | 116 / 1,684 | 132 / 1,671 | 118 / 1,059 |
+
+That meets the target, narrowly. Seeds 11 and 12 had missed it, with 2,301 and 2,373.
+
+    run -w kestrel-households -D households=250 -D busy=5000 --zones 3 --variant production --nodes 1000 --riders 1000000 --clients 270 \
+        --timeout-ms 1500 --seconds 6 --ramp 1 --warmup 2 --fault kill@3-6:zone-2 --seed 1 --progress --no-drain --threads 12
+
+| 1,000 nodes, offered 1.1 million a second | Second 2 | 3 | 4, after the loss | 5 | 6 |
+|---|--:|--:|--:|--:|--:|
+| Thousands served | 1,100 | 1,087 | 386 | 296 | 292 |
+
+**That is a collapse,** to 27%, and worse than [the 71%](the-overload-table.md) of a run with fewer clients and other busy rows. It is one run, of 32 CPU-minutes and 29 GB, and its books are unchecked.
+0.6 was not run with these settings, so we do not know whether this is a regression. In about the fifth second commits waited for a ticket 5 million times, and their clocks passed their tickets 4 million times.
+That is the sign of tickets with too little room, which cured 200 machines. The room is limited by `MOST_OPEN_GENERATIONS`, so look there first. Ordinary payments are as late as the households', and most of their time is the wait for a connection.

@@ -19,3 +19,7 @@ The wait doubles with each failed try, up to 0.8 s. New blocks queue behind it, 
 ## Cost
 
 That row's writers can wait 0.8 s. Blocks that always overlap and each last longer than that still make `CHECKPOINT` fail.
+
+## The first fix won only by luck
+That test then failed once in CI. A waiter holds up newcomers for a few milliseconds at first, and for twice as long in each of their generations. Every try began that anew, and 0.8 s spanned too few.
+The clearing took 12 to 22 s in eight runs, where 30 are allowed. A try may now last 6.4 s, and it took 5.5 s in each of six runs.

@@ -107,7 +107,7 @@ These are of `f1238e65`. Small is [the agent's scenario](busy-rows-at-the-agent.
 |---|--:|--:|--:|
 | Cross-shard p50 / p99, against a target of 1,700 | 116 / 1,684 | 132 / 1,671 | 118 / 1,059 |
 
-That meets the target, narrowly. Seeds 11 and 12 had missed it, with 2,301 and 2,373.
+That meets the target, narrowly. Seeds 11 and 12 had missed it, with 2,301 and 2,373. In these three runs the feed's reader read nothing after the loss, probably because it was in that zone.
 
     run -w kestrel-households -D households=250 -D busy=5000 --zones 3 --variant production --nodes 1000 --riders 1000000 --clients 270 \
         --timeout-ms 1500 --seconds 6 --ramp 1 --warmup 2 --fault kill@3-6:zone-2 --seed 1 --progress --no-drain --threads 12

@@ -10,7 +10,7 @@ Found by a tester of tenants, tenants-1, at 11d23d3b. Blocks of 0.2 s added to o
 
 ## Fix
 
-The wait doubles with each failed try, up to 0.8 s. New blocks queue behind it, and the old ones end.
+The wait doubles with each failed try, up to 6.4 s. New blocks queue behind it, and the old ones end.
 
 ## Test
 
@@ -18,7 +18,7 @@ The wait doubles with each failed try, up to 0.8 s. New blocks queue behind it, 
 
 ## Cost
 
-That row's writers can wait 0.8 s. Blocks that always overlap and each last longer than that still make `CHECKPOINT` fail.
+That row's writers can wait for about as long as the blocks before them last. Blocks that always overlap and each last for seconds can still make `CHECKPOINT` fail.
 
 ## The first fix won only by luck
 That test then failed once in CI. A waiter holds up newcomers for a few milliseconds at first, and for twice as long in each of their generations. Every try began that anew, and 0.8 s spanned too few.

@@ -115,3 +115,8 @@ A shorter form there would save 30. To name that copy at commit would save 55 mo
   More shards do not help: with 28 in place of 20, a transaction took 125 µs of work in long turns, against 109. We take it that the 32 CPUs share 16 cores.
 - **A p99 of 25 ms at 220,000** is asked at nine tenths of the capacity. At 85% of it, above, two runs of three met that for 20 s, both before and after.
   A hot row's shard fills first, since it keeps its clients and its primaries. [The disk's spells](the-spells-traced.md) are as they were.
+
+## With guided builds
+
+[The benchmarks](../docs/reference/benchmarks.md#07-against-06) have three rounds against 0.6. Flat out, `live` did 282 to 300 thousand, and 0.6 did 280 and 288 in its quiet rounds.
+At 220,000 the p50 was 5 ms in every quiet run, and the p99 was 15 to 664. So on that machine the tail comes of stalls, and not of a standing queue. We did not trace them.

@@ -20,13 +20,31 @@ fn session(cluster: &Cluster, sql: &str) -> Wire {
     wire
 }
 
-fn stream(cluster: &Cluster) -> Wire {
+fn consumer(cluster: &Cluster) -> Wire {
     let mut wire = Wire::open(cluster.sql_port(0));
     wire.send(&with_length(b"\0\x03\0\0user\0shardline\0replication\0database\0\0"));
     wire.receive_until_ready();
-    let start = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')";
-    wire.send(&encode(&format!("Query {start}")));
     wire
+}
+
+fn stream(mut consumer: Wire) -> Wire {
+    let start = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')";
+    consumer.send(&encode(&format!("Query {start}")));
+    consumer
+}
+
+#[test]
+fn a_consumer_is_sent_away_as_its_stream_starts() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE PUBLICATION p").unwrap();
+    ask(&mut client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    let consumer = consumer(&cluster);
+
+    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    let _resume =
+        scopeguard::guard((), |()| (1..3).for_each(|it| cluster.signal(it, Signal::CONT)));
+    assert_eq!(stream(consumer).receive().unwrap(), "FATAL 57P01");
 }
 
 #[test]
@@ -37,7 +55,7 @@ fn a_cut_off_node_sends_its_clients_away_but_lets_the_superuser_look() {
     ask(&mut idle, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
     let [listener, holder, mut payer] =
         ["LISTEN jobs", "SELECT pg_advisory_lock(7)", "SELECT"].map(|it| session(&cluster, it));
-    let mut consumer = stream(&cluster);
+    let mut consumer = stream(consumer(&cluster));
     let is_read = "SELECT active FROM pg_replication_slots";
     eventually("the slot is read", || ask(&mut idle, is_read) == "t");
     let config = format!("host=127.0.0.1 port={} user=app password=pw", cluster.sql_port(0));

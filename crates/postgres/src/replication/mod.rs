@@ -6,15 +6,15 @@ mod pgoutput;
 mod sender;
 pub mod snapshot;
 
-use shardline_sql::{AuditedAction, Column, ReplicationCommand, SlotSnapshot};
+use shardline_sql::{AuditedAction, Column, ReplicationCommand, SlotSnapshot, cut_off};
 use shardline_transaction::Interactive;
 use shardline_value::{Encoding, Result, SqlError, SqlState, Type, Value};
 
 use self::sender::stream_changes;
 use self::snapshot::{take_snapshot, wait, watch};
 use crate::pipeline::Pipeline;
-use crate::stop::Handled;
-use crate::wire::{Formats, Status};
+use crate::stop::{Handled, Stop};
+use crate::wire::{Closed, Formats, Status};
 
 #[derive(Default)]
 pub struct Replication {
@@ -30,6 +30,17 @@ impl Replication {
         wait(&mut watch(pipeline.link, backend, settings), backend.note_replication_query(text))
             .await?;
         let Some(command) = ReplicationCommand::parse(text)? else { return Ok(false) };
+        let is_stream = matches!(command, ReplicationCommand::Start { .. });
+        match self.run(pipeline, command).await {
+            // However far its stream had got, a consumer should try another node.
+            Err(Stop::Error(_)) if is_stream && pipeline.session.frontend.sessions.is_cut_off() => {
+                Err(Closed::Fatal(cut_off(SqlState::ADMIN_SHUTDOWN)).into())
+            }
+            ended => ended.map(|()| true),
+        }
+    }
+
+    async fn run(&mut self, pipeline: &mut Pipeline<'_>, command: ReplicationCommand) -> Handled {
         let (client, engine) =
             (&pipeline.session.frontend.client, &pipeline.session.frontend.engine);
         let catalog = pipeline.dispatch().fresh_catalog().await?;
@@ -109,7 +120,7 @@ impl Replication {
             }
         };
         pipeline.link.output.complete(tag);
-        Ok(true)
+        Ok(())
     }
 
     async fn create_slot(

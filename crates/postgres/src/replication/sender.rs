@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Timeline};
+use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Sessions, Timeline, cut_off};
 use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::task::yield_now;
@@ -48,6 +48,17 @@ struct Sender<'a> {
     timeout: Option<Duration>,
 }
 
+async fn unless_cut_off<T>(
+    sessions: &Sessions,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = sessions.until_cut_off() => Err(cut_off(SqlState::ADMIN_SHUTDOWN)),
+        done = work => done,
+    }
+}
+
 pub async fn stream_changes(
     pipeline: &mut Pipeline<'_>,
     slot: &str,
@@ -58,7 +69,7 @@ pub async fn stream_changes(
 ) -> Handled {
     let (client, settings) =
         (&pipeline.session.frontend.client, &pipeline.session.settings.current);
-    let backend = &*pipeline.session.backend;
+    let (backend, sessions) = (&*pipeline.session.backend, &pipeline.session.frontend.sessions);
     let action =
         AuditedAction::begin(("stream", slot), Some(&publications), settings, backend.pid)?;
     let start = async {
@@ -85,6 +96,7 @@ pub async fn stream_changes(
         Box::pin(slot.note_reader(&claimed, wanted, settings)).await.map_err(SqlError::from)?;
         Ok((slot, claimed.position.unwrap_or_default(), position, feed, timeline))
     };
+    let start = unless_cut_off(sessions, start);
     let started = wait(&mut watch(pipeline.link, backend, settings), start).await;
     action.end(started.as_ref().err());
     let (slot, saved, position, start, timeline) = started?;
@@ -129,9 +141,7 @@ pub async fn stream_changes(
             tokio::select! {
                 ended = sender.run(one_a_turn(batches)) => ended,
                 error = save_positions(&slot, &acknowledged, &quiet) => Err(error.into()),
-                () = pipeline.session.frontend.sessions.until_cut_off() => {
-                    Err(Closed::Fatal(shardline_sql::cut_off(SqlState::ADMIN_SHUTDOWN)).into())
-                }
+                () = sessions.until_cut_off() => Err(cut_off(SqlState::ADMIN_SHUTDOWN).into()),
                 () = canceled => Err(refusal::interrupted(Interruption::Canceled).into()),
             }
         };
@@ -139,15 +149,15 @@ pub async fn stream_changes(
         ended.unwrap_or_else(|why| Err(Closed::Fatal(why).into()))
     };
     sender.link.output.forget(sender.written);
-    // Nothing can be saved from here, and its consumer should not wait to try another node.
-    if ended.is_err() && pipeline.session.frontend.sessions.is_cut_off() {
-        return ended;
-    }
     // A consumer that starts again at once must not be sent what it has acknowledged.
-    let saved = acknowledged.save(&slot).await;
-    if let Err(Stop::Error(error)) = &ended {
-        slot.note_failure(error).await;
-    }
+    let save = async {
+        let saved = acknowledged.save(&slot).await;
+        if let Err(Stop::Error(error)) = &ended {
+            slot.note_failure(error).await;
+        }
+        saved
+    };
+    let saved = unless_cut_off(sessions, save).await;
     ended.and(saved.map(drop).map_err(Stop::from))
 }
 

@@ -83,7 +83,10 @@ impl<'a> Connection<'a> {
         self.pipeline.session.discard_temporary();
         self.pipeline.session.note_for_audit(closed.code());
         self.pipeline.session.audit_failure();
-        self.pipeline.session.parts.word_closing(closed)
+        match self.pipeline.session.request == Request::Awaited && self.pipeline.has_follow_up() {
+            true => Closed::Gone,
+            false => self.pipeline.session.parts.word_closing(closed),
+        }
     }
 
     async fn serve_messages(&mut self, working_set: &WorkingSet) -> Result<Infallible, Closed> {
@@ -129,9 +132,13 @@ impl<'a> Connection<'a> {
                         }
                         // The answer to one transaction must not wait for the next.
                         self.pipeline.answers().flush().await?;
-                        let has_committed = self.pipeline.session.parts.has_committed;
+                        let Session { parts, transaction, .. } = &self.pipeline.session;
+                        let may_have_committed =
+                            parts.has_committed || transaction.status == Status::Idle;
                         self.end_request();
-                        if has_committed && self.pipeline.session.backend.termination().is_some() {
+                        if may_have_committed
+                            && self.pipeline.session.backend.termination().is_some()
+                        {
                             Box::pin(self.pipeline.pause_before_error()).await;
                         }
                         if self.is_in_doubt {

@@ -22,6 +22,7 @@ mod clock;
 mod command;
 mod connection;
 mod dispatch;
+mod follow_up;
 mod frontend;
 mod handshakes;
 mod hba;

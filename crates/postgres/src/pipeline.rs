@@ -20,6 +20,8 @@ use crate::stop::{Handled, Started, finish, later};
 use crate::wire::{Closed, Status};
 use crate::{clock, refusal};
 
+const MOST_LATE_REQUESTS: u8 = 4;
+
 pub struct Pipeline<'a> {
     pub session: Session<'a>,
     pub link: &'a mut Link,
@@ -242,20 +244,30 @@ impl<'a> Pipeline<'a> {
         let deadline = self.session.idle_timeout(is_in_statement).map(|span| Instant::now() + span);
         while !poll_fn(|cx| self.poll_input(cx, deadline, is_in_statement)).await? {
             if self.is_dismissed(is_in_statement) {
-                Box::pin(self.pause_before_error()).await;
-                return Err(refusal::leaving(SqlState::ADMIN_SHUTDOWN).into());
+                return Box::pin(self.dismiss()).await;
             }
             self.answers().write_notifications();
             self.answers().flush().await?;
         }
-        let Session { frontend, backend, .. } = &self.session;
+        let frontend = self.session.frontend;
         if frontend.sessions.is_cut_off()
             && self.is_between_transactions(is_in_statement)
-            && Box::pin(frontend.sessions.is_stranded(backend.pid)).await
+            && !self.has_follow_up()
+            && Box::pin(frontend.sessions.is_stranded(self.session.backend.pid)).await
         {
             return Err(shardline_sql::cut_off(SqlState::ADMIN_SHUTDOWN).into());
         }
         Ok(())
+    }
+
+    /// Closes the session, unless its next request only follows up the last. A few of those are served.
+    async fn dismiss(&mut self) -> Result<(), Closed> {
+        self.pause_before_error().await;
+        self.session.late_requests += 1;
+        match self.session.late_requests <= MOST_LATE_REQUESTS && self.has_follow_up() {
+            true => Ok(()),
+            false => Err(refusal::leaving(SqlState::ADMIN_SHUTDOWN).into()),
+        }
     }
 
     /// Whether the session is between transactions, on a node that is about to stop.

@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use shardline_sql::HeldSlot;
 use shardline_value::{Lsn, Result};
 
-#[derive(Default)]
 pub struct Acknowledged {
     position: Cell<Lsn>,
     /// That of the last message up to there, until it has been saved. Keepalives do not count, since
@@ -17,8 +16,10 @@ pub struct Acknowledged {
 }
 
 impl Acknowledged {
-    pub fn new(position: Lsn) -> Acknowledged {
-        Acknowledged { position: position.into(), ..Acknowledged::default() }
+    /// A consumer has every message up to the `start` that it asks for, acknowledged or not.
+    pub fn new(position: Lsn, start: Lsn) -> Acknowledged {
+        let (position, message) = (position.into(), Some(start).into());
+        Acknowledged { position, message, chunks: RefCell::default() }
     }
 
     pub fn position(&self) -> Lsn {
@@ -48,8 +49,9 @@ impl Acknowledged {
     /// Returns the position that it has saved.
     pub async fn save(&self, slot: &HeldSlot<'_>) -> Result<Lsn> {
         let position = self.position.get();
-        if let Some(message) = self.message.get() {
-            slot.note_received(message).await?;
+        if let Some(message) = self.message.get()
+            && slot.note_received(message).await?
+        {
             self.message.update(|latest| latest.filter(|&it| it != message));
         }
         slot.advance(position).await?;
@@ -63,13 +65,13 @@ mod tests {
 
     #[test]
     fn an_acknowledged_keepalive_stands_for_the_message_before_it() {
-        let acknowledged = Acknowledged::new(Lsn(5));
+        let acknowledged = Acknowledged::new(Lsn(5), Lsn(7));
         acknowledged.note_sent(Lsn(10), Lsn(20));
         acknowledged.note_sent(Lsn(30), Lsn(40));
         let messages = [10, 15, 30, 12, 50].map(|position| {
             acknowledged.raise(Lsn(position));
             acknowledged.message.get().map(|it| it.0)
         });
-        assert_eq!(messages, [None, Some(15), Some(20), Some(20), Some(40)]);
+        assert_eq!(messages, [Some(7), Some(15), Some(20), Some(20), Some(40)]);
     }
 }

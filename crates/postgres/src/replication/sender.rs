@@ -94,12 +94,13 @@ pub async fn stream_changes(
         let feed =
             FeedStart::new(client, &catalog, settings, (publications, switch), position).await?;
         Box::pin(slot.note_reader(&claimed, wanted, settings)).await.map_err(SqlError::from)?;
-        Ok((slot, claimed.position.unwrap_or_default(), position, feed, timeline))
+        let acknowledged = Acknowledged::new(claimed.position.unwrap_or_default(), wanted);
+        Ok((slot, acknowledged, position, feed, timeline))
     };
     let start = unless_cut_off(sessions, start);
     let started = wait(&mut watch(pipeline.link, backend, settings), start).await;
     action.end(started.as_ref().err());
-    let (slot, saved, position, start, timeline) = started?;
+    let (slot, acknowledged, position, start, timeline) = started?;
     let engine = &pipeline.session.frontend.engine;
     let context = pipeline.session.display_context();
     let decoding = Decoding { start, context, timeline: timeline.clone(), is_binary, has_messages };
@@ -123,7 +124,7 @@ pub async fn stream_changes(
     });
 
     pipeline.link.output.copy_response(Direction::Both, Format::Text, 0);
-    let (acknowledged, quiet) = (Acknowledged::new(saved), Cell::new([position; 2]));
+    let quiet = Cell::new([position; 2]);
     let mut sender = Sender {
         link: pipeline.link,
         timeline,

@@ -47,6 +47,8 @@ pub struct Session<'a> {
     pub request: Request,
     /// Whether the request's answers have the rows of a committed write, which cannot be asked for again.
     pub owes_written_rows: bool,
+    /// How many requests it has waited for since its node closed.
+    pub late_requests: u8,
     pub parts: Parts,
     /// The slot that the simple query at hand got before it was parsed.
     pub early_pass: Option<Box<crate::dispatch::Pass<'a>>>,
@@ -86,6 +88,7 @@ impl<'a> Session<'a> {
             inherited_age: None,
             request: Request::Awaited,
             owes_written_rows: false,
+            late_requests: 0,
             parts: Parts::default(),
             early_pass: None,
             was_refused: false.into(),

@@ -256,6 +256,10 @@ impl Socket {
         self.input.first().copied()
     }
 
+    pub fn unread(&self) -> &[u8] {
+        &self.input
+    }
+
     #[inline(always)]
     fn take_body(&mut self, tag_length: usize, limit: usize) -> Result<Option<Body>, Closed> {
         let header = self.input.get(tag_length..).and_then(<[u8]>::split_first_chunk);

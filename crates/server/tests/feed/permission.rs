@@ -243,6 +243,31 @@ fn a_stream_ends_the_permission_unless_it_continues_the_last() {
     }
 }
 
+#[test]
+fn a_consumer_must_keep_the_rows_that_it_acknowledged_on_a_later_stream() {
+    let (cluster, mut client) = expiring_cluster(1);
+    create_slot(&mut client, "p");
+    let mut reader = Reader::of(&cluster, 0, "p", 0);
+    let ends = [1, 2].map(|day| {
+        client.batch_execute(&format!("INSERT INTO t VALUES ('2999-01-0{day}')")).unwrap();
+        reader.next().unwrap().end
+    });
+    drop(reader);
+    let mut reader = Reader::of(&cluster, 0, "p", ends[1]);
+    let end = postgres::types::PgLsn::from(ends[1]);
+    let is_saved = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+    eventually("the rows are acknowledged", || {
+        reader.event().unwrap();
+        reader.acknowledge(u64::MAX);
+        ask(&mut client, &is_saved) == "t"
+    });
+    drop(reader);
+    client.batch_execute(RESUME).unwrap();
+    drop(Reader::of(&cluster, 0, "p", ends[0]));
+    await_sweeps(&mut client);
+    assert!(why_paused(&mut client, "t").contains("is paused"));
+}
+
 /// Neither transaction sees the other's work, whichever commits first.
 #[test]
 fn a_permission_does_not_cover_a_change_that_was_still_open() {

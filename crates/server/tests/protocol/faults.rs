@@ -442,6 +442,37 @@ fn a_terminated_session_hears_of_its_commit() {
 }
 
 #[test]
+fn a_termination_does_not_answer_what_a_driver_sends_after_a_commit() {
+    let cluster = Cluster::start_with(3, &["--partitions", "1"]);
+    let mut admin = cluster.connect(0);
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
+    let primary: u16 = ask(&mut admin, sql).parse().unwrap();
+    let others = [1, 2].map(|it| (primary + it) % 3);
+    let [mut client, mut terminator] =
+        [(); 2].map(|()| Session::open_on(&cluster, primary, Protocol::Simple));
+    client.must(&["INSERT INTO t VALUES (0)"]);
+    terminator.must(&["BEGIN", "SELECT"]);
+
+    // The insert is logged, and can no longer be called off, as it waits for its backup replica.
+    others.into_iter().for_each(|node| pause(&cluster, node));
+    client.send(&["INSERT INTO t VALUES (1)"]);
+    terminator
+        .send(&["SELECT pg_sleep(0.3)", &format!("SELECT pg_terminate_backend({})", client.pid)]);
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    others.into_iter().for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
+    let mut heard = client.hear();
+    terminator.hear();
+    heard.extend(client.run(&["DEALLOCATE ALL"]));
+    let mut rows = None;
+    eventually("the rows can be read", || {
+        rows = admin.execute("SELECT FROM t WHERE id = 1", &[]).ok();
+        rows.is_some()
+    });
+    assert!(rows == Some(0) || matches!(error_in(&heard), None | Some("08007")), "{heard:?}");
+}
+
+#[test]
 fn a_change_of_schema_cannot_come_between_a_value_and_its_column() {
     let (cluster, mut admin) = bank();
     let mut client = Session::open(&cluster, Protocol::Simple);

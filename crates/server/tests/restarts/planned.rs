@@ -71,6 +71,37 @@ fn a_session_that_has_only_prepared_is_closed_and_libpq_goes_on_to_its_next_host
 }
 
 #[test]
+fn what_a_driver_sends_after_a_commit_is_served_before_its_session_is_closed() {
+    let cluster = Cluster::start(3);
+    let reset = "Query SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;";
+    let level =
+        "Parse _ : SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    let extended = [level, "Bind _ _", "Describe P _", "Execute _", "Sync"];
+    let follow_ups = [&["Close S s", "Sync"][..], &["Query DEALLOCATE ALL"], &[reset], &extended];
+    let mut sessions = follow_ups.map(|follow_up| {
+        let mut wire = Wire::log_in(cluster.sql_port(1));
+        wire.send(&encode("Query BEGIN; SELECT 1"));
+        wire.receive_until_ready();
+        (wire, follow_up)
+    });
+    let mut idle = cluster.connect(1);
+    let words = ["restart", "--node", "1", "--prepare", "--notice", "0"];
+    let mut prepare = cluster.command(&words).spawn().unwrap();
+    assert_dismissed(&mut idle);
+    for (wire, follow_up) in &mut sessions {
+        wire.send(&encode("Query COMMIT"));
+        wire.receive_until_ready();
+        wire.send(&follow_up.iter().flat_map(|it| encode(it)).collect::<Vec<_>>());
+        let answer = wire.receive().unwrap();
+        assert!(!answer.contains("57P01"), "{follow_up:?} got {answer}");
+        wire.receive_until_ready();
+        wire.send(&["Close S s", "Parse _ : SELECT 1", "Sync"].map(encode).concat());
+        assert_eq!(wire.receive().unwrap(), "FATAL 57P01");
+    }
+    assert!(prepare.wait().unwrap().success());
+}
+
+#[test]
 fn a_planned_restart_lets_open_transactions_finish_and_moves_no_rows() {
     let (cluster, others) = (start(4, &[]), [0, 2, 3]);
     let payments = Payments::start(&cluster, &others);

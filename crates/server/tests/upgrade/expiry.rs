@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use postgres::Client;
-use shardline_client::feed::Consumer;
+use shardline_client::feed::{Consumer, Event};
 
 use crate::harness::{Cluster, PROGRAM, ask, eventually};
 use crate::{older_release, oldest_release, previous_release, restart};
@@ -100,6 +100,43 @@ fn a_permit_holds_on_nodes_of_both_releases() {
     eventually("its rows expire", || kept(old, "t") == "0");
     run(new, &["ALTER PUBLICATION p SET (publish = 'insert')"]);
     assert_eq!(kept(old, "t"), "50");
+}
+
+#[test]
+#[ignore = "run by make test-upgrade"]
+fn a_consumer_that_has_lost_rows_from_before_finalizing_ends_the_permit() {
+    let cluster = start(&previous_release(), 1, &["t"]);
+    let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+    run(&mut cluster.connect(0), &["CREATE PUBLICATION p FOR TABLE t", slot]);
+    ["stop", "start"].into_iter().for_each(|verb| drop(cluster.run(&[verb])));
+    let (client, address) = (&mut cluster.connect(0), cluster.sql_address(0));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let stream = |position| {
+        let connect = Consumer::connect(&address, "shardline", "shardline");
+        let mut reader = runtime.block_on(connect).unwrap();
+        eventually("the slot is free", || {
+            runtime.block_on(reader.start("s", "p", position)).is_ok()
+        });
+        reader
+    };
+    let mut reader = stream(0);
+    let ends = [101, 102].map(|id| {
+        run(client, &[&format!("INSERT INTO t VALUES ({id})")]);
+        loop {
+            if let Event::Transaction(it) = runtime.block_on(reader.next()).unwrap() {
+                break it.end;
+            }
+        }
+    });
+    runtime.block_on(reader.acknowledge(ends[1])).unwrap();
+    let end = postgres::types::PgLsn::from(ends[1]);
+    let is_saved = format!("SELECT confirmed_flush_lsn >= '{end}' FROM pg_replication_slots");
+    eventually("the rows are acknowledged", || ask(client, &is_saved) == "t");
+    cluster.run(&["finalize"]);
+    drop(reader);
+    run(client, &[RESUME]);
+    drop(stream(ends[0]));
+    assert_eq!(kept(client, "t"), "52");
 }
 
 /// No table expires while the new release runs, so each change must leave a pause itself.

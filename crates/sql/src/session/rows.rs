@@ -135,15 +135,15 @@ pub enum Operation {
     StorePassword(super::lockout::PasswordAttempt),
     /// Deletes that row. Since cluster version 7.
     ForgetFailures(Oid),
-    /// As `EndPermits`, unless a stream that starts there continues the slot's last. Since cluster version 7.
+    /// As `EndPermits`, unless this reader continues the slot's last. Since cluster version 7.
     NoteReader {
         slot: String,
         database: Oid,
         reader: SlotReader,
-        start: Lsn,
+        was_read: bool,
     },
-    /// Says that a slot's holder has had this message acknowledged. Since cluster version 7.
-    NoteReceived(String, Entry, Lsn),
+    /// Says what the consumer of a slot's holder has. Since cluster version 7.
+    NoteReceived(String, Entry, SlotReader),
 }
 
 #[derive(Deserialize, Serialize)]
@@ -248,11 +248,11 @@ impl Operation {
                 }
                 Vec::new()
             }
-            Operation::NoteReader { slot, database, reader, start } => {
-                job::encode(&Box::pin(rows.note_reader(&slot, database, reader, start)).await?)
+            Operation::NoteReader { slot, database, reader, was_read } => {
+                job::encode(&Box::pin(rows.note_reader(&slot, database, reader, was_read)).await?)
             }
-            Operation::NoteReceived(name, holder, message) => {
-                job::encode(&Box::pin(rows.note_received(&name, holder, message)).await?)
+            Operation::NoteReceived(name, holder, reader) => {
+                job::encode(&Box::pin(rows.note_received(&name, holder, reader)).await?)
             }
             Operation::CountPassword(attempt) => {
                 let Some(sessions) = engine.sessions() else { refuse!("a node without sessions") };
@@ -430,23 +430,23 @@ impl Rows<'_> {
         slot: &str,
         database: Oid,
         reader: SlotReader,
-        start: Lsn,
+        was_read: bool,
     ) -> Flow<()> {
         let key = job::encode(&Key::Reader(slot));
         match self.get::<SlotReader>(&key, Mode::Exclusive).await? {
-            Some(last) if last.is_continued_by(&reader, start) => return Ok(()),
-            Some(_) => self.end_permits(database).await?,
-            None => {}
+            Some(last) if last.is_continued_by(&reader) => return Ok(()),
+            None if !was_read => {}
+            _ => self.end_permits(database).await?,
         }
         self.set(&key, Some(&reader)).await
     }
 
-    async fn note_received(&self, slot: &str, holder: Entry, message: Lsn) -> Flow<()> {
+    async fn note_received(&self, slot: &str, holder: Entry, mut reader: SlotReader) -> Flow<()> {
         let key = job::encode(&Key::Reader(slot));
-        if self.holds_slot(slot, holder).await?
-            && let Some(mut reader) = self.get::<SlotReader>(&key, Mode::Exclusive).await?
-        {
-            reader.has_through = reader.has_through.max(message);
+        if self.holds_slot(slot, holder).await? {
+            if let Some(last) = self.get::<SlotReader>(&key, Mode::Exclusive).await? {
+                reader.has_through = reader.has_through.max(last.has_through);
+            }
             self.set(&key, Some(&reader)).await?;
         }
         Ok(())

@@ -181,6 +181,7 @@ pub struct HeldSlot<'a> {
     /// A position after the start of its reader.
     pub read_since: Option<Lsn>,
     inheritance: Cell<inherited::Inheritance>,
+    reader: Option<reader::SlotReader>,
 }
 
 impl Drop for HeldSlot<'_> {
@@ -222,6 +223,7 @@ impl Backend {
             holder,
             read_since: None,
             inheritance: Cell::default(),
+            reader: None,
         })
     }
 

@@ -21,6 +21,7 @@ use crate::http::client::{Api, for_all};
 use crate::http::standby::{STANDBY, step_path};
 use crate::node::process::directory::NEXT_LOG;
 use crate::node::process::disk_space::DiskWatch;
+use crate::node::process::memory::room_below;
 use crate::node::restoring::{Site, start_again};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
@@ -113,7 +114,28 @@ impl Standby {
     }
 
     fn is_full(&self) -> bool {
-        self.store.lock().as_ref().is_some_and(|it| it.bytes() > self.restorer.site.memory_limit)
+        let limit = self.restorer.site.memory_limit;
+        self.row_bytes() > limit || self.row_bytes() > limit / 3 * 2 && self.memory_left() == 0
+    }
+
+    /// It goes on following, since the rows are worth more than the room.
+    fn check_room_to_serve(&self) -> Result<()> {
+        let limit = self.restorer.site.memory_limit;
+        let is_short = self.row_bytes() > limit / 2 && self.memory_left() <= limit / 8;
+        ensure!(
+            !is_short,
+            "its memory is nearly full, so it would soon refuse writes if it were promoted"
+        );
+        Ok(())
+    }
+
+    fn row_bytes(&self) -> u64 {
+        self.store.lock().as_ref().map_or(0, |it| it.bytes())
+    }
+
+    /// By what the process holds. That counts only beside many rows, since the rest soon passes.
+    fn memory_left(&self) -> u64 {
+        room_below(self.restorer.site.memory_limit)().unwrap_or(u64::MAX)
     }
 
     async fn fetch(&self) -> Result<()> {
@@ -214,7 +236,7 @@ impl Standby {
             }
             store.checkpoint(self.config.checkpoint_bytes.min(store.room_for_log(free) / 2))
         })?;
-        limit.map(drop)
+        limit.and_then(|_| self.check_room_to_serve())
     }
 
     fn is_crowded(&self) -> bool {

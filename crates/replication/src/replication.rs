@@ -21,7 +21,7 @@ use crate::shard::lock::Shared;
 use crate::shard::notices::Notice;
 use crate::shard::watermarks::Watermark;
 use crate::shard::{Local, Outlet};
-use crate::timeouts::{FAILOVER, SUSPICION};
+use crate::timeouts::SUSPICION;
 use crate::{
     Address, Barrier, Clock, ClusterId, ClusterVersion, Config, Dealer, Epoch, EpochNumber, Event,
     LogQueue, LogWrite, LogicalTime, Lsn, Malformed, MemberState, NodeId, Packet, PartitionId,
@@ -101,13 +101,7 @@ impl Replication {
         if self.local.now - self.local.ticked_at > SUSPICION {
             self.consult(|node| node.cx.detector.reset_all(node.cx.now));
             self.local.ticked_at = self.local.now;
-            self.local.woke_at = Some(self.local.now);
         }
-    }
-
-    /// Whether it may have been deposed in a pause, and not have heard of that yet.
-    pub fn has_just_woken(&self) -> bool {
-        self.local.woke_at.is_some_and(|at| self.local.now - at < FAILOVER)
     }
 
     /// Handles a frame, or returns it with its sender if it is for the layer above. It must be given

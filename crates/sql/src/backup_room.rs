@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use serde::{Deserialize, Serialize};
-use shardline_transaction::replication::{Claim, ClusterVersion, NodeId, ShardId};
+use shardline_transaction::replication::{Claim, NodeId, ShardId};
 use shardline_transaction::{Client, Rpc, Txn};
 
 use crate::commit_room::{self, COMMIT_FACTOR};
@@ -92,8 +92,6 @@ pub(crate) async fn reserve(txn: &Txn, pool: Pool, at_most: usize) -> bool {
         let (needed, key) = (client.bytes_written_for(backup).min(at_most), (backup, pool));
         if needed <= RESERVED.with_borrow(|all| all.get(&key).copied().unwrap_or(SPARE_BYTES)) {
             return true;
-        } else if pool == Pool::Smaller && client.cluster_version() < ClusterVersion::RELEASE_0_6 {
-            return false;
         }
         let (bytes, most_bytes) = (needed + SPARE_BYTES, commit_room::of_backup(txn));
         let response = pin!(ask(&client, key, bytes, most_bytes).response(PATIENCE));

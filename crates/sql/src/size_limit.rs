@@ -141,11 +141,6 @@ struct Limited {
     other_spaces: Vec<Space>,
 }
 
-/// A node of release 0.5 stores the setting as one of the user's own, and neither counts nor obeys it.
-fn has_limits(version: ClusterVersion) -> bool {
-    version >= ClusterVersion::RELEASE_0_6
-}
-
 fn limited_databases(engine: &SqlEngine, client: &Client) -> Result<BTreeMap<Oid, Limited>> {
     let (catalog, mut all) = (client.catalog(), BTreeMap::new());
     let access = &engine.database(&catalog, DATABASE_ID)?.schema.access;
@@ -226,8 +221,7 @@ pub async fn measure_databases_for_ever(engine: SqlEngine, client: Client) {
         client.rest(PERIOD).await;
         engine.size_limits().forget_ended(&client);
         let is_leader = client.led_partitions().contains(&PartitionId::SYSTEM);
-        let limited = (is_leader && has_limits(client.cluster_version()))
-            .then(|| guard(|| limited_databases(&engine, &client)));
+        let limited = is_leader.then(|| guard(|| limited_databases(&engine, &client)));
         match (engine.sessions(), limited) {
             (Some(sessions), Some(Ok(Ok(limited)))) if !limited.is_empty() => {
                 let shards =
@@ -288,9 +282,6 @@ impl Run {
 
     #[inline(never)]
     fn grow_within(&self, (id, limit): (Oid, u64), bytes: u64, growth: Growth) -> Result<()> {
-        if !has_limits(self.txn.cluster_version()) {
-            return Ok(());
-        }
         let mut all = self.engine.size_limits().usages.borrow_mut();
         let usage = all.entry(id).or_default();
         if usage.admit(bytes, growth, limit) {

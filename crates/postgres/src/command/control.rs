@@ -231,9 +231,8 @@ async fn set(
             )?
         }
         _ => {
-            shardline_sql::check_as_expiry(&pipeline.session.frontend.client, name)?;
-            let client = &pipeline.session.frontend.client;
-            shardline_sql::check_snapshot_tables(client, (name, value), local)?;
+            shardline_sql::check_as_expiry(name)?;
+            shardline_sql::check_snapshot_tables((name, value), local)?;
             Assignment::new(name, value)?
         }
     };

@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardline_sql::{AuditedAction, FeedStart, HeldSlot, Sessions, Timeline, cut_off};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Lsn, Result, SqlError, SqlState};
 use tokio::task::yield_now;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -110,10 +109,7 @@ pub async fn stream_changes(
     let batches = with_later(batches, &fresh_catalog).and_then(async |(mut chunk, catalog)| {
         if let Some(catalog) = catalog {
             engine.require_replication(&catalog, settings)?;
-            // Before the upgrade is finalized there are no policies, and no role can have `BYPASSRLS`.
-            if client.cluster_version() >= ClusterVersion::RELEASE_0_6 {
-                engine.require_all_rows(&catalog, settings, chunk.tables.iter().copied())?;
-            }
+            engine.require_all_rows(&catalog, settings, chunk.tables.iter().copied())?;
             Box::pin(slot.note_use()).await?;
         }
         if let Some(signature) = slot.signature().filter(|_| chunk.last_message > position) {

@@ -1,7 +1,6 @@
 //! Tells the audit log how a session's transactions end.
 
 use shardline_sql::{AuditTrail, Ending, Reply};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::SqlState;
 
 use super::Session;
@@ -21,11 +20,7 @@ impl Session<'_> {
         let is_due = match &reply.audited {
             Some(events) => !events.is_empty(),
             // It was stopped from outside, and may have logged anything by then.
-            None => {
-                reply.error.is_some()
-                    && self.transaction.has_run
-                    && self.frontend.client.cluster_version() >= ClusterVersion::RELEASE_0_6
-            }
+            None => reply.error.is_some() && self.transaction.has_run,
         };
         if is_due {
             let start = self.transaction.start.map(|(_, time)| time);

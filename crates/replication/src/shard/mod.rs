@@ -99,7 +99,6 @@ pub(crate) struct Local {
     /// From sending a run of records to a backup until it says that it has fsynced them.
     pub backup_acks: crate::Histogram,
     pub ticked_at: Time,
-    pub woke_at: Option<Time>,
     pub tick_at: Time,
     pub watermarks: Watermarks,
     /// Other acknowledgements that wait for an fsync, each with the write that it depends on.
@@ -147,7 +146,6 @@ impl Local {
             events: VecDeque::new(),
             counts: FxHashMap::default(),
             ticked_at: now,
-            woke_at: None,
             tick_at: now,
             watermarks: Watermarks::default(),
             gated: VecDeque::new(),

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use std::sync::OnceLock;
 
 pub use outcome::{AuditTrail, AuditedAction, AuditedEvent, Ending};
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Context, Result, SqlError, SqlState, Value};
 
 use crate::access::{Need, Privilege};
@@ -166,9 +165,7 @@ impl Run {
 
     fn reports_outcomes(&self) -> bool {
         let is_backfill = self.audit.get().is_some_and(|it| it.is_backfill.get());
-        self.is_coordinator
-            && !is_backfill
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_6
+        self.is_coordinator && !is_backfill
     }
 
     /// For what can cost a consumer its changes, or give another a slot to read.

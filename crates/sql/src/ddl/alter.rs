@@ -191,7 +191,6 @@ impl Editor<'_> {
             (Command::AT_DisableRowSecurity, _) => _ = self.schema.access.secured.remove(&id),
             (Command::AT_NoForceRowSecurity, _) => _ = self.schema.security.forced.remove(&id),
             (Command::AT_ForceRowSecurity, _) => {
-                self.require_version_6("FORCE ROW LEVEL SECURITY")?;
                 self.schema.security.forced.insert(id);
             }
             _ => refuse!("this form of ALTER TABLE"),

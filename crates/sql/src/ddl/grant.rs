@@ -371,7 +371,6 @@ impl Editor<'_> {
             if named.cols().is_empty() {
                 all.extend(meant);
             } else if let Some(relation) = object.filter(|_| kind == GrantKind::Table) {
-                self.require_version_6("a privilege on a column")?;
                 for column in named.cols().iter().filter_map(|it| it.sval()) {
                     let position = self.column_of(relation, column)?;
                     if ColumnUse::Select.on(position).column().is_none() {

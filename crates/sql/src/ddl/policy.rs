@@ -3,7 +3,6 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::{AlterPolicyStmt, CreatePolicyStmt, RangeVar};
 use pg_raw_parse::raw::RoleSpecType;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use super::Editor;
@@ -14,16 +13,7 @@ use crate::parse::lexer::Lexer;
 use crate::parse::tree;
 
 impl Editor<'_> {
-    /// A node of release 0.5 would ignore what this stores.
-    pub(super) fn require_version_6(&self, what: &str) -> Result<()> {
-        match self.run.txn.cluster_version() >= ClusterVersion::RELEASE_0_6 {
-            true => Ok(()),
-            false => Err(crate::expiry::needs_finalizing(what)),
-        }
-    }
-
     pub(super) fn create_policy(&mut self, create: &CreatePolicyStmt) -> Result<()> {
-        self.require_version_6("CREATE POLICY")?;
         let table = self.owned_table(create.table())?;
         let (name, command) = (create.policy_name().unwrap_or_default(), create.cmd_name());
         let is_meant =

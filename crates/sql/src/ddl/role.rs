@@ -64,9 +64,6 @@ impl Editor<'_> {
             self.administered(&name)?;
         }
         let clause = alter.setstmt().map_or(Node::None, Node::VariableSetStmt);
-        if super::session::sets_lockout(clause) {
-            self.require_version_6("a lockout after failed logins")?;
-        }
         let (caller, settings) = (self.caller, &mut self.role(&name).settings);
         super::session::edit_stored(run, caller, (Keeper::RoleOrRoutine, settings), clause)
     }
@@ -95,7 +92,6 @@ impl Editor<'_> {
                 if !tree::option_is_on(option)? {
                     self.schema.security.bypassers.remove(&id);
                 } else if self.schema.access.is_superuser(self.caller) {
-                    self.require_version_6("BYPASSRLS")?;
                     self.schema.security.bypassers.insert(id);
                 } else {
                     bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to change bypassrls attribute")
@@ -137,10 +133,7 @@ impl Editor<'_> {
         let text = tree::scalar_text(option.arg()).unwrap_or_else(|| "-1".into());
         self.lock(Subject::ConnectionLimit(id));
         match text.parse() {
-            Ok(limit @ 0..=0x7fff_ffff) => {
-                self.require_version_6("CONNECTION LIMIT")?;
-                self.schema.connection_limits.insert(id, limit)
-            }
+            Ok(limit @ 0..=0x7fff_ffff) => self.schema.connection_limits.insert(id, limit),
             _ if text == "-1" => self.schema.connection_limits.remove(&id),
             _ => bail!(INVALID_PARAMETER_VALUE, "invalid connection limit: {text}"),
         };

@@ -4,7 +4,6 @@
 use pg_raw_parse::Node;
 use pg_raw_parse::nodes::VariableSetStmt;
 use pg_raw_parse::raw::VariableSetKind;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::Result;
 
 use crate::access::lockout::{FAILED_LOGIN_ATTEMPTS, PASSWORD_LOCK_TIME};
@@ -60,10 +59,8 @@ fn is_restricted(name: &str) -> bool {
     name == MAX_SIZE || RESTRICTED.contains(&name)
 }
 
-fn check_max_size(run: &Run, size: &str) -> Result<()> {
-    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_6 {
-        return Err(crate::expiry::needs_finalizing(MAX_SIZE));
-    } else if bytes_in(size).is_none() {
+fn check_max_size(size: &str) -> Result<()> {
+    if bytes_in(size).is_none() {
         return Err(error!(
             INVALID_PARAMETER_VALUE,
             "invalid value for parameter \"{MAX_SIZE}\": \"{size}\""
@@ -106,9 +103,9 @@ pub fn edit_stored(
     {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
     }
-    crate::check_snapshot_tables(&run.txn.client(), (&name, value.as_deref()), false)?;
+    crate::check_snapshot_tables((&name, value.as_deref()), false)?;
     match value.as_deref().filter(|_| name == MAX_SIZE && keeper == Keeper::Database) {
-        Some(size) => check_max_size(run, size)?,
+        Some(size) => check_max_size(size)?,
         None => _ = settings.assignment(&run.database().schema.access, &name, value.as_deref())?,
     }
     stored.retain(|(known, _)| *known != name);

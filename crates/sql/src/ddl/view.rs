@@ -92,7 +92,6 @@ impl Editor<'_> {
         options: impl Iterator<Item = &'n DefElem>,
         resets: bool,
     ) -> Result<()> {
-        let may_be_barrier = self.require_version_6("security_barrier");
         let view = self.schema.views.get_mut(&id).expect("the view was found by its name");
         for option in if resets { options.collect() } else { tree::distinct_parameters(options)? } {
             let value = tree::scalar_text(option.arg());
@@ -109,7 +108,6 @@ impl Editor<'_> {
                     self.schema.security.barriers.remove(&id);
                 }
                 ("security_barrier", _) => {
-                    may_be_barrier.clone()?;
                     self.schema.security.barriers.insert(id);
                 }
                 (other, _) => refuse!("the view option {other}"),

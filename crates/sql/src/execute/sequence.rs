@@ -14,7 +14,6 @@ use std::mem;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Abort, CatalogVersion, Drawer, Source};
 use shardline_value::Result;
 
@@ -269,12 +268,6 @@ impl Run {
             self.remember(sequence, number);
             return Ok(number);
         }
-        if self.txn.cluster_version() < ClusterVersion::RELEASE_0_6
-            && self.is_schema_in_doubt()
-            && self.draws.with(sequence, |own| own.last.is_none())
-        {
-            Box::pin(self.confirm_rights(|_| ())).await?;
-        }
         self.pay_owed(|it| it.counter == sequence.counter).await?;
         let number = sequence.number(match sequence.cache {
             1 => self.draw_in_order(sequence).await?,
@@ -297,7 +290,6 @@ impl Run {
     ) -> Flow<u64> {
         let counter = sequence.counter;
         if self.session_role() != SUPERUSER_ID
-            && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_6
             && let Some(sessions) = self.engine.sessions()
         {
             let known = self.txn.latest_catalog();

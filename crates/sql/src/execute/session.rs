@@ -196,8 +196,8 @@ impl Run {
                 format!("cannot set parameter \"{name}\" within security-definer function");
             bail!(INSUFFICIENT_PRIVILEGE, "{message}");
         }
-        crate::check_as_expiry(&self.txn.client(), name)?;
-        crate::check_snapshot_tables(&self.txn.client(), (name, value), is_local)?;
+        crate::check_as_expiry(name)?;
+        crate::check_snapshot_tables((name, value), is_local)?;
         let assignment = self.settings().assignment(&self.database().schema.access, name, value)?;
         self.assign_setting(assignment, is_local)
     }

@@ -26,8 +26,7 @@ pub(crate) use clock::neighbourhood;
 pub(crate) use pause::{Pause, PauseCause, PauseEdit, end_permits};
 pub use permission::check_as_expiry;
 pub(crate) use permission::{
-    Permissions, Permit, SlotChange, has_permits, held_tables, needs_finalizing, paused_tables,
-    set_paused, tidy_permissions,
+    Permissions, Permit, SlotChange, held_tables, paused_tables, set_paused, tidy_permissions,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

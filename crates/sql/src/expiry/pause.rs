@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::has_permits;
 use crate::catalog::{Oid, Schema, Table};
 use crate::execute::{Flow, Run};
 use crate::session::Slots;
@@ -71,17 +70,6 @@ impl Pause {
         Pause { database: schema.database, cause: PauseCause::Requested, tables }
     }
 
-    /// For nodes of 0.5: of the published tables that no stored pause of its cause covers yet.
-    /// Such a node ends the pauses of other causes by itself.
-    pub fn of_published(schema: &Schema, stored: &[Pause]) -> Pause {
-        let requested = || stored.iter().filter(|it| it.cause == PauseCause::Requested);
-        Pause::requested(schema, |table| {
-            table.partitioning.is_none()
-                && schema.has_been_published(table)
-                && !is_paused(requested(), schema, table)
-        })
-    }
-
     /// Whether it pauses a table, unless that or a table between the two has been resumed.
     pub(super) fn lists(&self, table: Oid) -> bool {
         self.cause != PauseCause::Resumed && !self.cause.is_note() && self.tables.contains(&table)
@@ -113,21 +101,7 @@ pub(super) fn is_paused<'a>(
 pub async fn end_permits(run: &Run, schema: &mut Schema) -> Flow<()> {
     let before = &run.database().schema;
     let mut tables = BTreeSet::new();
-    if has_permits(&run.txn.client()) {
-        schema.raise_sending_versions(before);
-    } else {
-        let mut raised = schema.clone();
-        raised.raise_sending_versions(before);
-        tables.extend(raised.feed.versions.keys());
-        let is_new =
-            |it: &Table| !before.tables.get(&it.id).is_some_and(|it| before.has_been_published(it));
-        tables.extend(
-            Pause::requested(schema, |it| {
-                it.partitioning.is_none() && schema.is_published(it) && is_new(it)
-            })
-            .tables,
-        );
-    }
+    schema.raise_sending_versions(before);
     // A backup from an earlier release does not pause every table that expires.
     if run.is_restoring() {
         let had_expiry = |id| before.tables.get(&id).is_some_and(|it| it.expiry.is_some());

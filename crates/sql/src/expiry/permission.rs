@@ -17,7 +17,6 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use shardline_fiber::guard;
 use shardline_transaction::Client;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_value::{Result, SqlError};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -56,28 +55,17 @@ pub struct Permissions {
     pub slot_changes: Vec<SlotChange>,
 }
 
-pub fn has_permits(client: &Client) -> bool {
-    client.cluster_version() >= ClusterVersion::RELEASE_0_6
-}
-
 /// For a parameter that is being set. If [`AS_EXPIRY`] were ignored, an archive would be sent plain
-/// deletes. So it is refused while a node of 0.5 may run, and so is a misspelt name.
-pub fn check_as_expiry(client: &Client, parameter: &str) -> Result<()> {
+/// deletes. So a misspelt name is refused.
+pub fn check_as_expiry(parameter: &str) -> Result<()> {
     let is = |name: &str| parameter.eq_ignore_ascii_case(name);
     let is_ours =
         parameter.split_once('.').is_some_and(|it| it.0.eq_ignore_ascii_case("shardline"));
-    if is(AS_EXPIRY) && !has_permits(client) {
-        return Err(needs_finalizing(AS_EXPIRY));
-    } else if is_ours && ![AS_EXPIRY, MAX_SIZE, RESTORING, SNAPSHOT_TABLES].into_iter().any(is) {
+    if is_ours && ![AS_EXPIRY, MAX_SIZE, RESTORING, SNAPSHOT_TABLES].into_iter().any(is) {
         return Err(error!(INVALID_NAME, "invalid configuration parameter name \"{parameter}\"")
             .with_detail("\"shardline\" is a reserved prefix."));
     }
     Ok(())
-}
-
-pub fn needs_finalizing(what: &str) -> SqlError {
-    SqlError::unsupported(format!("{what} before the upgrade is finalized"))
-        .with_hint("Run shardline cluster finalize.")
 }
 
 impl Permissions {
@@ -90,9 +78,6 @@ impl Permissions {
             // Its rows are in its partitions, each of which has a permit of its own.
             _ if table.partitioning.is_some() => return None,
             (Some(slot), _) => format!("replication slot \"{}\" was lost and must be dropped", slot.name),
-            _ if is_published && !has_permits(client) => {
-                "it is or was published, and the upgrade has yet to be finalized".into()
-            }
             (_, None) if is_published => "it is or was published, and its owner has not allowed expiry".into(),
             _ if is_paused(&self.pauses, schema, table) => {
                 "it was restored or paused by hand, or an earlier release paused it".into()
@@ -145,17 +130,13 @@ pub async fn set_paused(run: &Run, table: Oid, is_pause: bool) -> Flow<()> {
     run.audit_change_of(table.id)?;
     let family = BTreeSet::from_iter(schema.family(table.id));
     // An order replaces the earlier resumes of the table's partitions.
-    let replaced = has_permits(&client)
-        .then(|| PauseEdit::Remove(Pause::resumed(schema, family.iter().copied())));
+    let replaced = PauseEdit::Remove(Pause::resumed(schema, family.iter().copied()));
     if is_pause {
         let pause = PauseEdit::Add(Pause::requested(schema, |it| it.id == table.id));
-        return slots.edit_pauses([pause].into_iter().chain(replaced).collect()).await;
+        return slots.edit_pauses(vec![pause, replaced]).await;
     }
     let published =
         Vec::from_iter(schema.leaves(table.id).filter(|it| schema.has_been_published(it)));
-    if !published.is_empty() && !has_permits(&client) {
-        return Err(needs_finalizing("resuming the expiry of a published table").into());
-    }
     let now = slots.permissions().await?;
     let mut edits = Vec::new();
     for pause in now.pauses.iter().filter(|it| it.database == schema.database) {
@@ -165,11 +146,8 @@ pub async fn set_paused(run: &Run, table: Oid, is_pause: bool) -> Flow<()> {
         edits.push(PauseEdit::Remove(Pause { tables, ..pause.clone() }));
     }
     published.iter().try_for_each(|it| require_owner(it))?;
-    edits.extend(replaced);
+    edits.push(replaced);
     if schema.ancestry(table).nth(1).is_some_and(|it| is_paused(&now.pauses, schema, it)) {
-        if !has_permits(&client) {
-            return Err(needs_finalizing("resuming one partition of a paused table").into());
-        }
         edits.push(PauseEdit::Add(Pause::resumed(schema, [table.id])));
     }
     slots.edit_pauses(edits).await?;
@@ -225,7 +203,7 @@ pub async fn tidy_permissions(
     for pause in &stored.pauses {
         let mut tables = BTreeSet::new();
         for &id in &pause.tables {
-            if is_gone(pause.database, id)? || pause.cause.is_note() && has_permits(client) {
+            if is_gone(pause.database, id)? || pause.cause.is_note() {
                 tables.insert(id);
             }
         }

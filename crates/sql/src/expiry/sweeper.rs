@@ -4,7 +4,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -18,10 +17,7 @@ use shardline_value::{Context, Lsn, Result, SqlError};
 
 use super::clock::{ClusterTime, TOLERATED_MICROS, neighbourhood};
 use super::pace::{MOST_LANES, PERIOD, Pace};
-use super::{
-    Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, Pause, PauseEdit, Work, has_permits,
-    paused_during_sweep,
-};
+use super::{Candidate, DELETED_BYTES, DELETED_ROWS, ExpiryStep, Found, Work, paused_during_sweep};
 use crate::access::Role;
 use crate::catalog::{CALLER, DEFAULT_SEARCH_PATH, Oid, Schema};
 use crate::feed::{Written, timestamp_before};
@@ -261,14 +257,9 @@ async fn find_delivered(
     let Some(sessions) = engine.sessions().filter(|_| !tables.is_empty()) else { return Ok(()) };
     let catalog = client.fresh_catalog().await.map_err(|_| error!(QUERY_CANCELED, "no catalog"))?;
     let permissions = Slots::new(&sessions, None).permissions().await?;
-    let mut unpaused = BTreeMap::new();
     for expiring in tables {
         let database = guard(|| engine.database(&catalog, expiring.settings.database))??;
         let (schema, table) = (&database.schema, database.schema.table(expiring.table)?);
-        if !has_permits(client) {
-            let pause = || PauseEdit::Add(Pause::of_published(schema, &permissions.pauses));
-            unpaused.entry(schema.database).or_insert_with(pause);
-        }
         let reached = schema.cascades_from(table);
         expiring.pause = reached.iter().find_map(|it| permissions.why_paused(client, schema, it));
         let readers = permissions.slots.iter();
@@ -290,9 +281,6 @@ async fn find_delivered(
             Rc::make_mut(&mut expiring.settings).mark_as_sweep(Some(table.id));
         }
     }
-    // Nodes of 0.5 may have made or resumed these. An open transaction may have locked their pause.
-    let pausing = Slots::new(&sessions, None).edit_pauses(unpaused.into_values().collect());
-    select(pin!(pausing), pin!(client.rest(IDLE_POLL))).await;
     Ok(())
 }
 

@@ -33,8 +33,6 @@ struct Gap {
 }
 
 impl Timeline {
-    pub(crate) const UNBROKEN: Timeline = Timeline(Vec::new());
-
     /// For a new cluster. Each replica works this out by itself, so the length follows from the cluster's random id.
     pub(crate) fn fork(&mut self, instant: Lsn, cluster: u64) {
         let extra = Duration::from_micros(cluster % LEAST_GAP.as_micros() as u64);

@@ -8,9 +8,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::PartitionId;
-use shardline_transaction::replication::{
-    ClusterVersion, ErasureStep, Incarnation, NodeId, ShardId,
-};
+use shardline_transaction::replication::{ErasureStep, Incarnation, NodeId, ShardId};
 
 use super::Sessions;
 use super::registry::Request;
@@ -69,10 +67,6 @@ impl Sessions {
 
 pub async fn checkpoint(run: &Run) -> Flow<()> {
     run.require_superuser("do CHECKPOINT")?;
-    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_6 {
-        let warning = error!(WARNING, "CHECKPOINT does nothing until `shardline cluster finalize`");
-        return Ok(run.notify(Severity::Warning, warning)?);
-    }
     // Away from its session's node it has a branch in a partition, whose move would wait for it.
     run.go_to_session()?;
     if run.txn.has_changes().await? {

@@ -159,8 +159,7 @@ pub async fn recall_lockouts(engine: SqlEngine, client: Client) {
     loop {
         client.sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause + pause / 4);
-        let is_known = client.cluster_version() >= ClusterVersion::RELEASE_0_6;
-        let Some(sessions) = engine.sessions().filter(|_| is_known) else { continue };
+        let Some(sessions) = engine.sessions() else { continue };
         // It has links to those in any case, to compare clocks.
         let mut asked = neighbourhood(&client);
         asked.remove(&client.node());
@@ -183,8 +182,7 @@ pub async fn recall_lockouts(engine: SqlEngine, client: Client) {
 impl Sessions {
     /// Must precede any answer to a password. It does the same for a right one as for a wrong one.
     pub async fn count_password(self: &Rc<Self>, role: &Role, is_right: bool) -> Result<Lockout> {
-        let is_known = self.client.cluster_version() >= ClusterVersion::RELEASE_0_6;
-        let Some((most_failures, lock_time)) = role.lockout().filter(|_| is_known) else {
+        let Some((most_failures, lock_time)) = role.lockout() else {
             return Ok(Lockout::Open);
         };
         let (role, asked_at) = (role.id, Instant::now());

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::try_join;
 use rustc_hash::FxHashSet;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{FinalOutcome, Mode};
 use shardline_value::{Result, Type, Value};
 
@@ -118,9 +117,6 @@ pub async fn call(function: Function, run: &Run, arguments: &[Value]) -> Flow<Va
 
 /// Returns whether every node has answered.
 async fn unlock_role(run: &Run, name: &str) -> Flow<bool> {
-    if run.txn.cluster_version() < ClusterVersion::RELEASE_0_6 {
-        return Err(crate::expiry::needs_finalizing("shardline_unlock_role").into());
-    }
     let id_in = |access: &Access| access.roles.get(name).map(|it| it.id);
     run.confirm_rights(|access| (access.is_superuser(run.current_role()), id_in(access))).await?;
     run.require_superuser("unlock a role")?;

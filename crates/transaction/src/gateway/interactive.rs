@@ -419,10 +419,6 @@ impl Txn {
         Client(self.shared.clone()).settled_catalog()
     }
 
-    pub fn has_just_woken(&self) -> bool {
-        self.shared.state().replication.has_just_woken()
-    }
-
     /// For a step that has done its work: a committed catalog whose schema was current at some instant
     /// of the call. It has the step's own partitions confirm it early, so it waits for no other.
     pub async fn catalog_after_step(&self) -> Result<Rc<Catalog>, Abort> {

@@ -7,29 +7,21 @@
 use std::collections::BTreeSet;
 
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
-use shardline_transaction::{Abort, Client};
+use shardline_transaction::Abort;
 use shardline_value::{Result, SqlError};
 
 use crate::access::Privilege;
 use crate::catalog::{Oid, Schema};
 use crate::execute::{Flow, Run};
-use crate::expiry::needs_finalizing;
 use crate::parse::QualifiedName;
 use crate::parse::lexer::Lexer;
 use crate::settings::SNAPSHOT_TABLES;
 use crate::{bail, error, job, refuse};
 
 /// For a parameter that is being set. On a pooled connection, a lasting one would weaken others' transactions.
-pub fn check_snapshot_tables(
-    client: &Client,
-    (name, value): (&str, Option<&str>),
-    is_local: bool,
-) -> Result<()> {
+pub fn check_snapshot_tables((name, value): (&str, Option<&str>), is_local: bool) -> Result<()> {
     if !name.eq_ignore_ascii_case(SNAPSHOT_TABLES) || value.is_none_or(|it| it.trim().is_empty()) {
         Ok(())
-    } else if client.cluster_version() < ClusterVersion::RELEASE_0_6 {
-        Err(needs_finalizing(SNAPSHOT_TABLES))
     } else if !is_local {
         let message = format!("{SNAPSHOT_TABLES} can be set only for one transaction");
         Err(error!(INVALID_PARAMETER_VALUE, "{message}").with_hint("Use SET LOCAL."))

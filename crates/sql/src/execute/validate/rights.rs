@@ -197,18 +197,6 @@ impl Run {
         Ok(())
     }
 
-    /// Whether a step may go by a right that is gone, as far as its node can tell by itself. Only draws
-    /// before cluster version 6 ask, since their counters cannot tell.
-    #[inline]
-    pub(crate) fn is_schema_in_doubt(&self) -> bool {
-        self.here.is_none()
-            && self.session.backend().is_some()
-            && self.session_role() != SUPERUSER_ID
-            && (self.txn.has_just_woken()
-                || (self.txn.settled_catalog())
-                    .is_none_or(|it| it.version > self.txn.committed_catalog().version))
-    }
-
     /// Whether a script only reads, among other things a table, for a user who has nothing to write to.
     pub(crate) fn reads_without_right_to_write(&self, steps: &[Step]) -> bool {
         let settings = self.settings();

@@ -12,7 +12,6 @@ use shardline_transaction::PartitionId;
 use crate::cache::Relation;
 use crate::execute::remote::access::{Place, Spot};
 use crate::execute::{Change, Flow, Run};
-use crate::expiry::check_as_expiry;
 use crate::feed::{self, Delivery, Operation};
 use crate::session::Slots;
 use crate::settings::AS_EXPIRY;
@@ -31,7 +30,6 @@ impl Run {
         {
             return Ok(false);
         }
-        check_as_expiry(&self.txn.client(), AS_EXPIRY)?;
         let (schema, table) = (&self.database().schema, &relation.table);
         if !schema.access.has_rights_of(self.session_role(), schema.owner_of(table.id)) {
             bail!(

@@ -4,7 +4,6 @@
 //! unusual here writes nothing, and is left to `apply`, which has the waits and the errors.
 
 use shardline_store::Space;
-use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{Claim, Keys, PartitionId, RowHandle};
 use smallvec::SmallVec;
 
@@ -77,8 +76,7 @@ impl Run {
                 continue;
             };
             if let (&RowEffect::Entry { index, .. }, Some(_)) = (effect, target.hash)
-                && !(relation.table.indexes[index].mirrors_rows()
-                    && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_6)
+                && !relation.table.indexes[index].mirrors_rows()
             {
                 target.hash = None;
             }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use shardline_store::{Batch, Rows};
 use shardline_transaction::feed::Timestamp;
-use shardline_transaction::replication::{ClusterId, ClusterVersion};
+use shardline_transaction::replication::ClusterId;
 use shardline_transaction::{Client, Node};
 use shardline_value::Lsn;
 
@@ -89,11 +89,8 @@ impl Inheritance {
 impl Backend {
     /// Every LSN that goes to a client, or comes from one, must pass through it.
     pub async fn timeline(&self) -> Flow<&Timeline> {
-        static UNBROKEN: Timeline = Timeline::UNBROKEN;
         let sessions = &self.sessions;
-        if sessions.client.cluster_version() < ClusterVersion::RELEASE_0_6 {
-            return Ok(&UNBROKEN);
-        } else if let Some(known) = sessions.timeline.get() {
+        if let Some(known) = sessions.timeline.get() {
             return Ok(known);
         }
         let mut stored: Vec<Timeline> = sessions.submit(rows::Operation::PeekTimeline).await?;

@@ -308,7 +308,6 @@ impl HeldSlot<'_> {
         let slot = self.find().await?;
         claim(&slot)?;
         Box::pin(pauses::check_names(self.slots, &slot, publications.unwrap_or_default())).await?;
-        Box::pin(self.slots.before_read(slot.database)).await?;
         self.edit(claim).await
     }
 

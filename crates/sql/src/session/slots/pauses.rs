@@ -8,12 +8,12 @@ use std::rc::Rc;
 
 use shardline_fiber::guard;
 use shardline_transaction::Catalog;
-use shardline_value::{Lsn, Result, SqlError, SqlState};
+use shardline_value::{Lsn, Result, SqlError};
 
 use super::{Slot, Slots};
 use crate::catalog::{Oid, Schema};
 use crate::execute::Flow;
-use crate::expiry::{Pause, PauseEdit, Permissions, Permit, has_permits};
+use crate::expiry::{Pause, PauseEdit, Permissions, Permit};
 use crate::session::Backend;
 use crate::session::rows::Operation;
 use crate::{error, feed};
@@ -46,38 +46,13 @@ impl Slots<'_> {
         let (name, versions) = (name.into(), Box::new([old.cloned(), new]));
         let operation = match database {
             None => Operation::SwapSlot(name, versions),
-            Some(database) if has_permits(&self.sessions.client) => {
-                Operation::SwapSlotAndEndPermits(name, versions, database)
-            }
-            Some(database) => Operation::SwapSlotAndPauses(
-                name,
-                versions,
-                Box::pin(self.pauses_for_0_5(database)).await?,
-            ),
+            Some(database) => Operation::SwapSlotAndEndPermits(name, versions, database),
         };
         self.run(operation).await
     }
 
     pub(super) async fn end_permits(self, database: Oid) -> Flow<()> {
-        match has_permits(&self.sessions.client) {
-            true => self.run(Operation::EndPermits(database)).await,
-            false => self.edit_pauses(self.pauses_for_0_5(database).await?).await,
-        }
-    }
-
-    /// For a slot that is about to be read. Nodes of 0.5 rely on notes of its readers, and get none.
-    pub(super) async fn before_read(self, database: Oid) -> Flow<()> {
-        if has_permits(&self.sessions.client) { Ok(()) } else { self.end_permits(database).await }
-    }
-
-    async fn pauses_for_0_5(self, database: Oid) -> Flow<Vec<PauseEdit>> {
-        let schema = match schema_in(self, database).await {
-            // The slot is being cleared away after its database.
-            Err(error) if error.code == SqlState::INVALID_CATALOG_NAME => return Ok(Vec::new()),
-            schema => schema?,
-        };
-        let edit = PauseEdit::Add(Pause::of_published(&schema, &self.pauses().await?));
-        Ok(Vec::from_iter(Some(edit).filter(PauseEdit::has_tables)))
+        self.run(Operation::EndPermits(database)).await
     }
 
     pub(crate) async fn pauses(self) -> Flow<Vec<Pause>> {
@@ -86,11 +61,7 @@ impl Slots<'_> {
 
     /// It takes no lock.
     pub(crate) async fn permissions(self) -> Flow<Permissions> {
-        if has_permits(&self.sessions.client) {
-            return self.run(Operation::PeekPermissions).await;
-        }
-        let (slots, pauses) = (self.run(Operation::PeekDelivered).await?, self.pauses().await?);
-        Ok(Permissions { slots, pauses, ..Permissions::default() })
+        self.run(Operation::PeekPermissions).await
     }
 
     pub(crate) async fn edit_pauses(self, mut edits: Vec<PauseEdit>) -> Flow<()> {
@@ -157,10 +128,6 @@ async fn catalog(slots: Slots<'_>) -> Result<Rc<Catalog>> {
 }
 
 pub(super) async fn schema_of(slots: Slots<'_>, slot: &Slot) -> Flow<Schema> {
-    Ok(schema_in(slots, slot.database).await?)
-}
-
-async fn schema_in(slots: Slots<'_>, database: Oid) -> Result<Schema> {
     let catalog = catalog(slots).await?;
-    guard(|| Schema::load(&catalog.rows, database))?
+    Ok(guard(|| Schema::load(&catalog.rows, slot.database)).map_err(SqlError::from)??)
 }

@@ -54,8 +54,3 @@ Found by a tester of the fixes, at f1238e65. The fix stays, since without it a p
 - **It takes:** a `BEFORE` trigger that sets any setting, and a policy whose helper calls `current_setting(name)`, or a function with `EXECUTE`. Every update gets `0A000`.
 - **Cause (read):** such a routine reads `Name::Any` in `setting_order.rs`, which contests whatever a trigger sets. **Fix:** record the names that are really read, and compare only those.
 - [Its case](../../tests/known-issues/cases/core/a-triggers-unread-setting-refuses-updates.py).
-
-## A test's load of 5 MB was refused once
-`budget::many_connections_cannot_fill_a_node_with_deferred_events` got `53200` as it loaded its rows, with "holding 14 MiB", on new nodes that used 50 of their 128 MiB.
-32 repeats with 5 or 7 MB passed, and 9 MB is always refused with the same words, by 0.6 too. So the load was near the limit, and something lowered that once; probably a look at the node's memory in mid-statement.
-The test is unchanged, since that insert has shown [a real bug](a-new-node-refuses-big-statements.md) before, and so it may fail again. **Not explained:** the manual gives a statement about half of the free memory, which is 39 MiB here.

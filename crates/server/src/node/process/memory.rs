@@ -67,8 +67,19 @@ pub struct MemoryWatch {
 
 /// What a gauge needs of the kernel and the allocator.
 trait Process: Sync + 'static {
-    fn resident(&self) -> Option<u64>;
+    fn size(&self) -> Option<Size>;
     fn return_free_memory(&self);
+
+    fn resident(&self) -> Option<u64> {
+        Some(self.size()?.resident)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    resident: u64,
+    /// The part of that which is mapped from files.
+    program: u64,
 }
 
 #[derive(Default)]
@@ -84,6 +95,8 @@ struct Gauge<P = ThisProcess> {
     at_rest: AtomicU64,
     /// Resident memory, following a rise only over several seconds, unless that is the rows'.
     settled: AtomicU64,
+    /// How much of the program was resident at the last reading.
+    program: AtomicU64,
     /// For rows that have yet to come. Statements may not take it.
     reserved: AtomicU64,
     /// Whether the node refuses new rows.
@@ -308,7 +321,7 @@ impl MemoryWatch {
     }
 
     pub fn resident(&self) -> Option<u64> {
-        self.gauge.process.resident()
+        self.gauge.resident()
     }
 }
 
@@ -322,11 +335,20 @@ impl<P: Process + Default> Gauge<P> {
         Box::leak(Box::new(gauge))
     }
 
+    /// Code is read in as it is first run, tens of mebibytes in all, and that is no statement's growth.
+    fn resident(&self) -> Option<u64> {
+        let Size { resident, program } = self.process.size()?;
+        if program != self.program.load(Relaxed) {
+            self.settle(program.saturating_sub(self.program.swap(program, Relaxed)), resident);
+        }
+        Some(resident)
+    }
+
     fn headroom(&'static self, limit: u64) -> isize {
         self.checks_since_asked.store(0, Relaxed);
         // Read first, so that `used` is from after any purge that has ended.
         let is_purging = self.is_purging.load(Acquire);
-        let used = self.process.resident().unwrap_or(0);
+        let used = self.resident().unwrap_or(0);
         // Once no row can take the reserve, those who delete rows may have a part of it.
         let of_reserve = if self.is_short.load(Relaxed) { limit / RESERVE / 4 } else { 0 };
         let working_limit = self.at_rest.load(Relaxed) + WORKING_BYTES.max(of_reserve);
@@ -357,8 +379,12 @@ impl<P: Process + Default> Gauge<P> {
 
     /// Rows that have been stored are no statement's, however quickly they have come.
     fn note_rows(&self, added_bytes: u64, most_resident: u64) {
+        self.settle(added_bytes * GROWTH_BY_ROWS, most_resident);
+    }
+
+    fn settle(&self, growth: u64, most_resident: u64) {
         for level in [&self.settled, &self.at_rest] {
-            let grown = level.load(Relaxed).saturating_add(added_bytes * GROWTH_BY_ROWS);
+            let grown = level.load(Relaxed).saturating_add(growth);
             level.fetch_max(grown.min(most_resident), Relaxed);
         }
     }
@@ -403,11 +429,13 @@ impl Process for ThisProcess {
         mimalloc::collect(true);
     }
 
-    fn resident(&self) -> Option<u64> {
+    fn size(&self) -> Option<Size> {
         let mut text = [0; 128];
         let length = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;
-        let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(pages * rustix::param::page_size() as u64)
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
+        let mut next =
+            || Some(fields.next()?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+        Some(Size { resident: next()?, program: next()? })
     }
 }
 
@@ -433,13 +461,16 @@ mod tests {
     struct Fake {
         in_use: AtomicU64,
         freed: AtomicU64,
+        program: AtomicU64,
         /// Holds up a purge.
         gate: Mutex<()>,
     }
 
     impl Process for Fake {
-        fn resident(&self) -> Option<u64> {
-            Some(self.in_use.load(Relaxed) + self.freed.load(Relaxed))
+        fn size(&self) -> Option<Size> {
+            let program = self.program.load(Relaxed);
+            let resident = self.in_use.load(Relaxed) + self.freed.load(Relaxed) + program;
+            Some(Size { resident, program })
         }
 
         fn return_free_memory(&self) {
@@ -487,6 +518,16 @@ mod tests {
         let gauge = Gauge::of(Fake { in_use: (limit / 2).into(), ..Fake::default() });
         assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
         gauge.tick(limit / 2, 0);
+        assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
+    }
+
+    #[test]
+    fn code_that_is_run_for_the_first_time_is_not_taken_for_growth() {
+        let limit = 128 << 20;
+        let gauge = Gauge::of(Fake { in_use: (limit / 16).into(), ..Fake::default() });
+        gauge.tick(limit / 16, 0);
+        gauge.process.program.store(limit / 4, Relaxed);
+        gauge.process.in_use.store(limit / 4, Relaxed);
         assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 3);
     }
 

@@ -19,13 +19,18 @@ A batch is sized so that all of them together take half of what the node has lef
 | Now, with 64 partitions | 4 MB |
 | Now, with 4 partitions and no checkpoint of the log | 4 MB |
 
-**What stays open:** a checkpoint of the log keeps the old rows of the partition that it is writing, as under any bulk update. That matters where a partition is a large part of the memory.
-To rest meanwhile would not help, since other writes set a checkpoint's pace.
+The rest was a checkpoint of the log, which kept the old rows of the partition that it is writing, as under any bulk update. That matters where a partition is a large part of the memory.
+To rest meanwhile would not help, since other writes set a checkpoint's pace. So:
+
+- An image of a partition lets go of the rows that it has given out, a mebibyte at a time. Copies to other nodes and the archive's bases gain that too.
+- A checkpoint hurries once others have written a quarter of the node's room since it pinned its rows.
+
+With 4 partitions the rise was then 5 MB on a debug build, and no insert was refused. The two were not measured apart.
 
 ## Test
 
-`budget::full::clearing_a_dropped_column_does_not_fill_a_nearly_full_node`.
+`budget::full::clearing_a_dropped_column_does_not_fill_a_nearly_full_node`, `rows_are_let_go_once_they_have_been_given_out` and `a_checkpoint_hurries_if_the_rows_that_it_pins_could_fill_the_node`.
 
 ## Cost
 
-On a nearly full node the clearing takes more and smaller transactions.
+On a nearly full node the clearing takes more and smaller transactions, and more commits wait behind a checkpoint's 128 kB. An image looks at each row's size twice, which was not timed.

@@ -10,14 +10,21 @@ use crate::{
     clock_header,
 };
 
+/// Letting go of a tree's first rows copies a path through it.
+const MOST_SPENT_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Image {
-    /// Each space is let go once it has been given out, so that it pins no old leaves.
+    /// The spaces that have not been started. Rows are let go once they have been given out, so that
+    /// it pins no old leaves.
     remaining: Rows,
-    /// What is left of the first remaining space. It is empty until that has been started.
+    /// The space that has been, and what is left of it.
+    space: Space,
     parts: VecDeque<Part>,
     /// Where to go on in the first part.
     next_key: Vec<u8>,
+    /// How much of that part it has given out, and still has.
+    spent_bytes: usize,
     /// The same for the slots, which come last.
     next_slot: u32,
     /// Whoever receives the image may yet have to fetch their files, so it keeps them from deletion.
@@ -51,13 +58,14 @@ fn parts_of(view: &View) -> VecDeque<Part> {
 impl Image {
     pub fn new(rows: Rows) -> Image {
         let (_runs, parts) = (rows.runs().cloned().collect(), VecDeque::new());
-        Image { remaining: rows, parts, next_key: Vec::new(), next_slot: 0, _runs }
+        let (space, next_key) = (Space(0), Vec::new());
+        Image { remaining: rows, space, parts, next_key, spent_bytes: 0, next_slot: 0, _runs }
     }
 
     /// A batch that puts the next rows: as many as fit in `max_bytes`, but at least one while any
     /// remains.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Vec<u8> {
-        let mut header = Vec::with_capacity(max_bytes.min(self.remaining.bytes()));
+        let mut header = Vec::with_capacity(max_bytes.min(self.bytes()));
         header.extend(self.remaining.clock.take().into_iter().flat_map(clock_header));
         let (header_bytes, mut chunk) = (header.len(), Batch::from(header));
         let has_room = |chunk: &Batch, size: usize| {
@@ -65,7 +73,8 @@ impl Image {
         };
         while let Some(space) = self.current_space() {
             if self.parts.is_empty() {
-                self.parts = parts_of(self.remaining.view(space));
+                (self.space, self.parts) = (space, parts_of(self.remaining.view(space)));
+                self.remaining.set_tree(space, Tree::new());
             }
             while let Some(part) = self.parts.front() {
                 let mut add = |change: &LayerChange| {
@@ -90,12 +99,13 @@ impl Image {
                 };
                 if let Some((key, _)) = left_out {
                     self.next_key = key.to_vec();
+                    self.let_go(chunk.as_bytes().len());
                     return chunk.into_bytes();
                 }
                 self.parts.pop_front();
                 self.next_key.clear();
+                self.spent_bytes = 0;
             }
-            self.remaining.set_tree(space, Tree::new());
         }
         for (space, slots) in (0..).map(SlotSpace).zip(&mut self.remaining.slots) {
             if slots.bytes() == 0 {
@@ -118,6 +128,40 @@ impl Image {
     }
 
     fn current_space(&self) -> Option<Space> {
-        self.remaining.spaces().next()
+        self.parts.front().map(|_| self.space).or_else(|| self.remaining.spaces().next())
+    }
+
+    fn bytes(&self) -> usize {
+        let bytes = |part: &Part| if let Part::Rows(tree) = part { tree.bytes() } else { 0 };
+        self.remaining.bytes() + self.parts.iter().map(bytes).sum::<usize>()
+    }
+
+    fn let_go(&mut self, given_bytes: usize) {
+        self.spent_bytes += given_bytes;
+        if self.spent_bytes >= MOST_SPENT_BYTES
+            && let Some(Part::Rows(tree)) = self.parts.front_mut()
+        {
+            tree.remove_below(&self.next_key);
+            self.spent_bytes = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_let_go_once_they_have_been_given_out() {
+        let (mut rows, mut batch, mut copy) = (Rows::default(), Batch::new(), Rows::default());
+        (0..10_000_u32).for_each(|key| batch.put(Space(100), &key.to_be_bytes(), &[0; 1000]));
+        rows.apply(batch.as_bytes());
+        let mut image = Image::new(rows.clone());
+        while !image.is_finished() {
+            copy.apply(&image.next_chunk(50_000));
+            assert!(image.bytes() + copy.bytes() < rows.bytes() + 2 * MOST_SPENT_BYTES);
+        }
+        let [all, copied] = [&rows, &copy].map(|it| it.tree(Space(100)).range(&[], None));
+        assert!(all.eq(copied));
     }
 }

@@ -50,6 +50,10 @@ pub(crate) struct Checkpointer {
     due: Vec<Subject>,
     /// The rows being written, and their replica's redo point once they are.
     rows: Option<(PartitionId, RedoPoint, SnapshotReader)>,
+    /// The node's other bytes when those rows were pinned.
+    pinned_at_bytes: u64,
+    /// Writes copy the rows that are pinned. After so many bytes of them it hurries, lest they fill the node.
+    unhurried_bytes: u64,
     wrote_at: Time,
     wrote_at_bytes: u64,
     /// What earlier turns owed, and have yet to write.
@@ -128,6 +132,7 @@ impl Checkpointer {
             cx.tick_soon();
         }
         self.is_late = overdue > 0;
+        self.unhurried_bytes = cx.ledger.part(1).saturating_sub(cx.ledger.rows()) / 4;
         cx.rebuild_pressure = match cx.log_is_full {
             true => RebuildPressure::Full,
             false => RebuildPressure::of(replicas, transfers, own, self.is_late, cx.ledger),
@@ -196,7 +201,9 @@ impl Checkpointer {
         let written = cx.log.foreground_bytes().saturating_sub(self.wrote_at_bytes);
         let debt = self.debt + (written as f64 * self.pace) as u64;
         let most = MAX_CHUNKS_PER_TURN * 4 * piece;
-        let is_free = self.is_late && (cx.log_is_full || cx.log.is_quiet(cx.now));
+        let since_pinned = cx.log.foreground_bytes().saturating_sub(self.pinned_at_bytes);
+        let is_free = self.is_late && (cx.log_is_full || cx.log.is_quiet(cx.now))
+            || self.rows.is_some() && since_pinned > self.unhurried_bytes;
         let wanted = if is_free { most } else { debt.min(most) };
         if cx.now < self.wrote_at + 2 * TICK && wanted < piece {
             return self.wrote_at + 2 * TICK;
@@ -265,6 +272,7 @@ impl Checkpointer {
             Some(Subject::Replica(partition)) => {
                 let replica = replicas.get_mut(&partition).filter(|r| r.can_checkpoint());
                 let Some(replica) = replica else { return true };
+                self.pinned_at_bytes = cx.log.foreground_bytes();
                 match replica.checkpoint(cx) {
                     Some(reader) => self.rows = Some((partition, redo_point, reader)),
                     None => replica.redo_point = redo_point,

@@ -42,6 +42,16 @@ fn a_late_checkpoint_adds_little_to_each_commit_and_still_shortens_the_log() {
 }
 
 #[test]
+fn a_checkpoint_hurries_if_the_rows_that_it_pins_could_fill_the_node() {
+    let [roomy, full] = [u64::MAX, 0].map(|capacity| {
+        let mut cluster = Cluster::behind_with_checkpoints();
+        cluster.processes[0].node.set_row_capacity(capacity);
+        cluster.checkpointed_beside_commits(30)
+    });
+    assert!(full > roomy + roomy / 4, "{full} bytes on a full node, and {roomy} on another");
+}
+
+#[test]
 fn checkpoints_do_not_pile_up_behind_a_slow_fsync() {
     let mut cluster = Cluster::behind_with_checkpoints();
     // It hears of no more fsyncs.

@@ -29,8 +29,13 @@ use crate::{History, Incarnation, Lsn, PartitionId, RecordId, Replication, Time}
 
 /// A log is left this much room for each byte of rows, a little more than it takes to have writes refused.
 const LOG_ROOM_A_BYTE: u64 = 5;
+/// The log has so much room besides what it is said to have.
+const SLIGHT_IN_LOG: u64 = 16 << 20;
 /// A store that has answered nothing for so long, besides twice its last round, may not use up the last memory.
 const LATE: Duration = Duration::from_secs(3);
+
+/// While spills get anywhere, room that backlogs have had is theirs for between once and twice this.
+const RESPITE: Duration = Duration::from_secs(5);
 
 /// How far a node's writers have outrun a store that is well.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -82,6 +87,26 @@ impl RoomInLog {
     }
 }
 
+/// The most room that backlogs have lately had. A large write or its spill takes much memory for a moment,
+/// and the spills then free a backlog nearly as soon as dropping it would.
+#[derive(Default)]
+struct RecentRoom {
+    since: Time,
+    most: u64,
+    most_before: u64,
+}
+
+impl RecentRoom {
+    fn note(&mut self, room: u64, now: Time) -> u64 {
+        if now - self.since > RESPITE {
+            let most_before = if now - self.since > 2 * RESPITE { 0 } else { self.most };
+            *self = RecentRoom { since: now, most: 0, most_before };
+        }
+        self.most = self.most.max(room);
+        self.most.max(self.most_before)
+    }
+}
+
 /// What the threads of a replay may keep for the archive. The log still has the records that were dropped
 /// before the restart, and a node that kept them all could pass its memory limit at every start.
 pub struct ReplayRoom {
@@ -125,10 +150,13 @@ pub(crate) struct Pressure {
     pub log_room: Option<u64>,
     /// What the whole node's backlogs may take, as of the last tick.
     pub room: u64,
+    recent_room: RecentRoom,
     /// Whether the store is away, and spills get anywhere.
     is_spilling: bool,
     /// The last tick at which the backlogs were too small for any writer to wait.
     calm_at: Time,
+    /// The last tick at which the log had room for them.
+    fitted_log_at: Time,
     /// The partition that is served first in the next round.
     first_in_round: PartitionId,
     congestion: Congestion,
@@ -475,8 +503,8 @@ pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summarie
     (pressure.is_away, pressure.is_spilling) = (is_away, is_spilling);
     (pressure.room, pressure.from_outage) = (room, from_outage);
     pressure.congestion = match is_away {
-        true if is_spilling && bytes > room / 2 => Congestion::Unspilled,
-        true if is_spilling => Congestion::of(bytes, room),
+        true if is_spilling && bytes > room / 4 => Congestion::Unspilled,
+        true if is_spilling && bytes > room / 6 => Congestion::Some,
         true => Congestion::None,
         false => Congestion::of(bytes - from_outage, room.saturating_sub(from_outage)),
     };
@@ -490,10 +518,20 @@ pub(crate) fn limit_backlogs(cx: &mut Context, replicas: &mut Replicas, summarie
         Some(left) if left / 2 < usual => in_memory.min(usual),
         _ => in_memory,
     };
+    // Small writers never wait, so what is remembered must not be all the memory that was left.
+    let assured = cx.backlogs.memory_room.map_or(limit, |left| limit.min(bytes + left / 2));
+    let recent = cx.backlogs.recent_room.note(assured, now);
+    let limit = if is_spilling { limit.max(recent) } else { limit };
     let excess_over =
         |limit: u64| bytes.saturating_sub(limit).min(own.saturating_sub(limit / shards));
     let gone = drop_backlogs(cx, replicas, excess_over(limit), |it| is_away || it.has_stalled(now));
-    drop_backlogs(cx, replicas, excess_over(in_log.most).saturating_sub(gone), |_| true);
+    // Other files may fill the disk at any moment. A store that is well has time to take what is then too much.
+    let excess = excess_over(in_log.most.max(if is_away { 0 } else { SLIGHT_IN_LOG }));
+    if excess <= gone {
+        cx.backlogs.fitted_log_at = now;
+    } else if is_away || now - cx.backlogs.fitted_log_at > GRACE {
+        drop_backlogs(cx, replicas, excess - gone, |_| true);
+    }
 }
 
 /// Drops whole backlogs until so many bytes have gone, and returns how many have.

@@ -85,7 +85,13 @@ impl Replication {
         if pressure.bytes <= least || !pressure.has_disk || !local.may_have_files() {
             return Vec::new();
         }
-        let waiting = self.replicas.values().filter(|it| it.leader.is_some()).filter_map(|it| {
+        let is_spilling = |it: &Rows| it.view(MARK).frozen().is_some_and(|it| it.job.is_some());
+        let next_of = |partition| Some(self.unspilled(partition).next()?.bytes() as u64);
+        let led = self.replicas.values().filter(|it| it.leader.is_some());
+        let under_way = led.clone().filter(|it| it.rows().is_some_and(is_spilling));
+        let mut taken: u64 =
+            under_way.filter_map(|it| next_of(it.partition)).filter(|&it| it > MOST_BYTES).sum();
+        let waiting = led.filter_map(|it| {
             let (history, rows) = (it.history.as_ref()?, it.rows()?);
             let (marked, spilled) = (key_of(mark_in(rows)?.0), rows.view(MARK));
             let unread =
@@ -94,19 +100,26 @@ impl Replication {
             let is_waiting =
                 pressure.is_away || is_far_behind || history.backlog.has_stalled(local.now);
             // A spill has a stretch in memory a few times over.
-            let next = self.unspilled(it.partition).next()?.bytes() as u64;
+            let next = next_of(it.partition)?;
             let fits =
                 next <= MOST_BYTES || pressure.memory_room.is_none_or(|room| next <= room / 4);
-            let is_free = spilled.frozen().is_none_or(|it| it.job.is_none());
             let bytes = || self.unspilled(it.partition).map(|it| it.bytes() as u64).sum::<u64>();
-            (is_waiting && fits && is_free).then(|| (it.partition, bytes()))
+            (is_waiting && fits && !is_spilling(rows)).then(|| (it.partition, bytes()))
         });
         let waiting = Vec::from_iter(waiting);
         let bytes = waiting.iter().map(|it| it.1).sum::<u64>();
         let is_large = |it: &&(PartitionId, u64)| {
             bytes > least && it.1 > LEAST_BYTES && it.1 * waiting.len() as u64 >= bytes
         };
-        waiting.iter().filter(is_large).map(|it| it.0).collect()
+        // Large records are spilled only a few at a time.
+        let room = pressure.memory_room.unwrap_or(u64::MAX) / 8 / u64::from(local.shard_count);
+        let fits_beside_others = |&partition: &PartitionId| {
+            let Some(next) = next_of(partition).filter(|&it| it > MOST_BYTES) else { return true };
+            let fits = taken == 0 || taken + next <= room;
+            taken += if fits { next } else { 0 };
+            fits
+        };
+        waiting.iter().filter(is_large).map(|it| it.0).filter(fits_beside_others).collect()
     }
 
     /// What a spill is to write.

@@ -102,6 +102,30 @@ fn an_outage_leaves_memory_for_shipping_and_for_writes() {
 }
 
 #[test]
+fn memory_that_is_short_for_a_moment_costs_no_records_while_they_can_be_spilled() {
+    let mut cluster = with_long_backlog_on(&[7]);
+    for (memory_room, seconds, dropped) in [(100 * LIMIT, 1, 0), (0, 3, 0), (0, 10, 1)] {
+        cluster.processes[0].node.set_archive_outage(true, memory_room);
+        cluster.processes[0].node.set_memory_short(memory_room == 0);
+        cluster.processes[0].node.set_memory_exhausted(memory_room == 0);
+        cluster.run(Duration::from_secs(seconds));
+        assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
+    }
+}
+
+#[test]
+fn a_disk_that_other_files_fill_costs_no_records_that_the_store_is_taking() {
+    for (records, dropped_at_last) in [(10, 0), (500, 1)] {
+        let mut cluster = with_backlog(&[7], records);
+        cluster.processes[0].node.set_log_room(0);
+        for (seconds, dropped) in [(5, 0), (15, dropped_at_last)] {
+            cluster.run(Duration::from_secs(seconds));
+            assert_eq!(cluster.count("archive_backlog_dropped"), dropped);
+        }
+    }
+}
+
+#[test]
 fn what_an_outage_has_left_slows_no_writer() {
     let mut cluster = with_long_backlog();
     for (is_away, congestion) in

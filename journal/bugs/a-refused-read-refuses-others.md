@@ -20,5 +20,15 @@ A reader of the catalog is allowed a 64th of its shard's room below the limit, a
 ## Cost
 None.
 
+## Other statements
+Those that held over 256 kB were still refused: 10 of 308 queries of about 1 MB, beside a client that kept asking for 200 MB. There were two causes.
+
+- The rule could not tell a small statement from a piece of a big one. A node now adds up what each transaction's big jobs hold, over all its shards. One that holds under 8 MiB, and under a 32nd of what is left, is not stopped for recent growth.
+- Free memory was returned once between two checks, and the greedy statement used that up just before it was refused. What it then freed counted as growth for up to 0.2 s, so that its own client's next statement failed every time.
+  That also made `pages::a_big_table_is_copied_as_of_its_snapshot` fail now and then. A node of under 512 MiB now returns its memory again once refused statements have freed 4 MiB.
+
+The tests are `quick_growth_stops_the_pieces_of_a_greedy_transaction_and_not_a_modest_one` and `what_a_refused_statement_has_freed_is_not_held_against_the_next`.
+The cost is two atomic additions when a job of over 256 kB pauses, and one more pause to return memory after a big refusal.
+
 ## What is left
-Other statements that hold over 256 kB can still be refused at such a moment, as can those readers where a shard has little room. To spare them all, a transaction must be weighed over all its pieces.
+Larger statements can still be refused at such a moment. Transactions are told apart by a hash into 61, so one may be taken for the greedy one.

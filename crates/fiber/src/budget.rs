@@ -4,10 +4,15 @@
 //! allowance, **it may hold no more than the node has left.** So one statement gets half of the free
 //! memory, several share it without knowing of each other, and one that doubles between two
 //! checkpoints still fits.
+//!
+//! A node that has grown quickly gives no more headroom, since a greedy statement's pieces may each be
+//! small. A transaction whose pieces hold little together is not stopped for that.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::crowd::Member;
+use crate::crowd::{BUCKETS, Member};
 use crate::{Failure, Interrupt, guard, meter};
 
 /// Always allowed, and so never looked into.
@@ -17,6 +22,9 @@ const ALLOWANCE: isize = 256 << 10;
 const CHECKPOINTS_BETWEEN_LOOKS: u32 = 32;
 /// Allowed on any node. Copying or freeing much more would stall it.
 const CEILING: isize = 2 << 30;
+/// A transaction is modest while it holds no more than this, and than this part of what the node has left.
+const MODEST_BYTES: isize = 8 << 20;
+const MODEST_PART: isize = 32;
 
 /// Gives the bytes that the process may still take, which is negative past its limit.
 /// Only statements that are over their allowance ask.
@@ -24,9 +32,15 @@ pub type Headroom = &'static (dyn Fn() -> isize + Sync);
 
 thread_local! {
     pub static HEADROOM: Cell<Option<Headroom>> = const { Cell::new(None) };
+    pub static LEFT: Cell<Option<Headroom>> = const { Cell::new(None) };
     static PARKED: Cell<usize> = const { Cell::new(0) };
     static LIMIT: Cell<usize> = const { Cell::new(usize::MAX) };
 }
+
+/// What the big jobs of all shards held when they last paused, by [`Member::transaction`].
+static BY_TRANSACTION: [AtomicUsize; BUCKETS + 1] = [const { AtomicUsize::new(0) }; _];
+
+static REFUSED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 crate::tally! {
     /// What statements have been allowed in this turn. Until it is touched, the headroom does not show it.
@@ -58,8 +72,22 @@ pub fn set_headroom(headroom: Headroom) {
     HEADROOM.set(Some(headroom));
 }
 
+/// The same for what the node has left, however quickly it has grown.
+pub fn set_memory_left(left: Headroom) {
+    LEFT.set(Some(left));
+}
+
 pub fn headroom() -> isize {
     HEADROOM.get().map_or(isize::MAX, |headroom| headroom())
+}
+
+/// What all the statements that were refused memory have held, and have since freed.
+pub fn refused_bytes() -> usize {
+    REFUSED_BYTES.load(Relaxed)
+}
+
+pub(crate) fn note_refused(held_bytes: usize) {
+    REFUSED_BYTES.fetch_add(held_bytes.min(CEILING.unsigned_abs()), Relaxed);
 }
 
 /// Charges the running statement for memory that was allocated elsewhere, such as a peer's reply.
@@ -78,9 +106,13 @@ pub fn disown(bytes: usize) {
 pub fn afford(bytes: usize) {
     if bytes > ALLOWANCE.unsigned_abs() && guard::may_unwind() {
         let wanted = isize::try_from(bytes).unwrap_or(isize::MAX);
-        let growth = wanted - guard::share().held;
+        let budget = guard::share();
+        let growth = wanted - budget.held;
         let free = || reserve(growth, headroom());
-        if growth > ALLOWANCE && (wanted > CEILING || growth > free() / 2) {
+        if growth > ALLOWANCE
+            && (wanted > CEILING || growth > free() / 2)
+            && !budget.is_modest(wanted)
+        {
             end_reservations();
             guard::raise(Failure::Interrupted(Interrupt::OutOfMemory { held_bytes: bytes }));
         }
@@ -124,7 +156,10 @@ pub fn parked_bytes() -> usize {
 
 /// One statement's part of that.
 #[derive(Default)]
-pub struct Parked(usize);
+pub struct Parked {
+    bytes: usize,
+    transaction: u8,
+}
 
 impl Parked {
     #[inline]
@@ -136,10 +171,17 @@ impl Parked {
         } else {
             0
         };
-        if bytes != self.0 {
-            PARKED.set(PARKED.get() - self.0 + bytes);
-            self.0 = bytes;
+        if bytes != self.bytes {
+            self.change(bytes, budget.transaction);
         }
+    }
+
+    #[cold]
+    fn change(&mut self, bytes: usize, transaction: u8) {
+        PARKED.set(PARKED.get() - self.bytes + bytes);
+        BY_TRANSACTION[usize::from(transaction)].fetch_add(bytes, Relaxed);
+        BY_TRANSACTION[usize::from(self.transaction)].fetch_sub(self.bytes, Relaxed);
+        (self.bytes, self.transaction) = (bytes, transaction);
     }
 }
 
@@ -156,7 +198,7 @@ pub struct JobBudget(Budget);
 impl JobBudget {
     #[inline]
     pub fn new(member: Member) -> JobBudget {
-        JobBudget(Budget { member, ..Budget::default() })
+        JobBudget(Budget { member, transaction: member.transaction(), ..Budget::default() })
     }
 
     #[inline]
@@ -184,6 +226,8 @@ pub struct Budget {
     held_at_last_look: isize,
     checkpoints_since_look: u32,
     member: Member,
+    /// Its member's, which a copy keeps.
+    transaction: u8,
 }
 
 impl Budget {
@@ -197,6 +241,15 @@ impl Budget {
     #[inline]
     pub fn charge(&mut self, bytes: isize) {
         self.held = self.held.wrapping_add(bytes).max(0);
+    }
+
+    /// Whether its transaction would be, if this job held so much.
+    #[cold]
+    fn is_modest(&self, held: isize) -> bool {
+        let all = BY_TRANSACTION[usize::from(self.transaction)].load(Relaxed);
+        // Its own part may be among those, and may have grown since.
+        let bytes = held.max(all as isize);
+        bytes <= MODEST_BYTES && LEFT.get().is_some_and(|left| bytes <= left() / MODEST_PART)
     }
 
     /// If it holds too much, says how much.
@@ -224,6 +277,6 @@ impl Budget {
             // Its pieces on other shards may all double at once, as they encode their replies.
             limit = limit.min(reserve(held, headroom));
         }
-        (held > limit).then_some(held.unsigned_abs())
+        (held > limit && !self.is_modest(held)).then_some(held.unsigned_abs())
     }
 }

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use crate::headroom;
 
 /// Transactions are told apart by a hash.
-const BUCKETS: usize = 61;
+pub const BUCKETS: usize = 61;
 const FEWEST_JOBS: u32 = 32;
 const FEWEST_TRANSACTIONS: u32 = 4;
 const CHECKPOINTS_BETWEEN_LOOKS: u32 = 32;
@@ -49,6 +49,15 @@ impl Member {
     #[inline]
     pub fn of(group: u128) -> Member {
         Member::Short { bucket: ((group ^ group >> 64) as usize % BUCKETS) as u8 }
+    }
+
+    /// Zero if it has no transaction, and at most [`BUCKETS`].
+    #[inline]
+    pub fn transaction(self) -> u8 {
+        match self {
+            Member::Apart => 0,
+            Member::Short { bucket } | Member::Long { bucket } => bucket + 1,
+        }
     }
 
     /// For a checkpoint.

@@ -145,6 +145,11 @@ pub fn catch<T>(call: impl FnOnce() -> T) -> Result<T, Failure> {
 
 #[cold]
 fn explain(payload: Box<dyn Any + Send>) -> Failure {
+    if let Some(&Failure::Interrupted(Interrupt::OutOfMemory { held_bytes })) =
+        payload.downcast_ref()
+    {
+        crate::budget::note_refused(held_bytes);
+    }
     payload.downcast::<Failure>().map(|failure| *failure).unwrap_or_else(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str);
         Failure::Panicked(text.or(payload.downcast_ref().copied()).unwrap_or_default().into())

@@ -32,7 +32,7 @@ use std::time::{Duration, Instant};
 
 pub use budget::{
     Headroom, adopt, afford, allow, disown, end_reservations, headroom, measure, memory_limit,
-    parked_bytes, release, set_headroom, set_memory_limit, weigh,
+    parked_bytes, refused_bytes, release, set_headroom, set_memory_left, set_memory_limit, weigh,
 };
 pub use crowd::has_long_jobs;
 pub use guard::{

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
-use crate::budget::HEADROOM;
+use crate::budget::{HEADROOM, LEFT};
 use crate::stack::{STACK_BYTES, mark_base};
 use crate::{CHECKPOINT_STEPS, Interrupt, SLICE, adopt, current, guard, meter, step, wait};
 
@@ -46,6 +46,7 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
     let (done, result) = mpsc::sync_channel(1);
     let waiting = Arc::new(());
     let (caller, headroom, mut budget) = (Arc::downgrade(&waiting), HEADROOM.get(), guard::share());
+    let left = LEFT.get();
     // Whoever clears it decides: the worker, that it goes on, or the caller, that it is replaced.
     let is_running = Arc::new(AtomicBool::new(false));
     let _watch = scopeguard::guard(is_running.clone(), |is_running| {
@@ -57,6 +58,7 @@ pub fn aside<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T 
     let work = move || {
         is_running.store(true, Relaxed);
         HEADROOM.set(headroom);
+        LEFT.set(left);
         CALLER.set(Some(caller));
         let before = meter::net_bytes();
         let output = guard::guard_with(&mut budget, || {

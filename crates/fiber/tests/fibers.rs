@@ -11,8 +11,8 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use shardline_fiber::{
-    Failure, Interrupt, Metered, aside, guard, guard_future, measure, run, set_headroom, step,
-    step_freeing,
+    Failure, Interrupt, Metered, aside, guard, guard_future, guard_future_in_group, measure, run,
+    set_headroom, set_memory_left, step, step_freeing,
 };
 
 #[global_allocator]
@@ -153,6 +153,29 @@ fn workers_and_nested_fibers_draw_on_one_budget() {
     let nested = async { (hold(5), run(Box::pin(async { guard(|| hold(5)) }), one_turn).await).1 };
     let outer = async { guard_future(pin!(nested)).await };
     assert!(is_out_of_memory(finish(run(Box::pin(outer), one_turn)).flatten().flatten().flatten()));
+}
+
+#[test]
+fn quick_growth_stops_the_pieces_of_a_greedy_transaction_and_not_a_modest_one() {
+    set_headroom(&|| 0);
+    set_memory_left(&|| 32 * 50 * BLOCK as isize);
+    let piece = |transaction| {
+        let work = async {
+            let _held = vec![0_u8; 20 * BLOCK];
+            for _ in 0..100 {
+                hold(1);
+            }
+            std::future::pending::<()>().await
+        };
+        let mut job = guard_future_in_group(transaction, Box::pin(work));
+        let polled = poll(Pin::new(&mut job));
+        (polled.is_pending(), job)
+    };
+    let greedy = [1; 4].map(piece);
+    assert_eq!(greedy.each_ref().map(|it| it.0), [true, true, true, false]);
+    assert!(piece(2).0);
+    drop(greedy);
+    assert!(piece(1).0);
 }
 
 #[test]

@@ -47,6 +47,8 @@ const START_BYTES: u64 = 48 << 20;
 const GROWTH_BY_ROWS: u64 = 3;
 /// About so many times its size is what a retained record takes, with its undo data and spare room.
 const GROWTH_BY_LOG: u64 = 2;
+/// Once refused statements have freed so much, a small node returns it before it refuses another.
+const WORTH_RECLAIMING: u64 = 4 << 20;
 /// How many checks after a big statement its memory is returned. Its result may outlive it.
 const PURGE_AFTER_CHECKS: [u32; 3] = [1, 5, 25];
 
@@ -69,6 +71,8 @@ pub struct MemoryWatch {
 trait Process: Sync + 'static {
     fn size(&self) -> Option<Size>;
     fn return_free_memory(&self);
+    /// What statements have freed so far because they were refused more.
+    fn refused_bytes(&self) -> u64;
 
     fn resident(&self) -> Option<u64> {
         Some(self.size()?.resident)
@@ -106,6 +110,8 @@ struct Gauge<P = ThisProcess> {
     is_purging: AtomicBool,
     /// Whether a statement has had free memory returned since the last check.
     has_reclaimed: AtomicBool,
+    /// The process's `refused_bytes` at that time.
+    refused_before: AtomicU64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -210,8 +216,13 @@ impl MemoryWatch {
 
     pub fn budget(&self, feed_bytes: Option<u64>) -> Budget {
         let MemoryWatch { gauge, limit, .. } = *self;
-        let headroom =
-            self.resident().map(|_| &*Box::leak(Box::new(move || gauge.headroom(limit))) as _);
+        let headroom = self.resident().map(|_| {
+            let left = move || gauge.left(limit, gauge.resident().unwrap_or(0));
+            (
+                &*Box::leak(Box::new(move || gauge.headroom(limit))) as _,
+                &*Box::leak(Box::new(left)) as _,
+            )
+        });
         Budget {
             limit: limit as usize,
             feed_bytes: feed_bytes.unwrap_or(limit / 8) as usize,
@@ -344,6 +355,11 @@ impl<P: Process + Default> Gauge<P> {
         Some(resident)
     }
 
+    fn left(&self, limit: u64, used: u64) -> isize {
+        let ceiling = statements_limit(limit).saturating_sub(self.reserved.load(Relaxed));
+        isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize
+    }
+
     fn headroom(&'static self, limit: u64) -> isize {
         self.checks_since_asked.store(0, Relaxed);
         // Read first, so that `used` is from after any purge that has ended.
@@ -356,16 +372,20 @@ impl<P: Process + Default> Gauge<P> {
             self.checks_since_big.store(0, Relaxed);
         }
         let free_below = |ceiling| isize::try_from(ceiling).unwrap_or(isize::MAX) - used as isize;
-        let free = free_below(statements_limit(limit).saturating_sub(self.reserved.load(Relaxed)));
+        let free = self.left(limit, used);
         // What holds for one statement holds for all together, since the many small pieces of one
         // query may be copied at once: they may not have grown by more than is left.
         let recent_growth = used.saturating_sub(self.settled.load(Relaxed)) as isize;
         // The growth may be only what earlier statements have freed, since the purge waits for a
         // pause between big ones. So that is returned before a statement is refused. A large node
         // cannot wait for it, and meanwhile gives statements the benefit of the doubt.
+        let refused = self.process.refused_bytes();
+        let has_more_to_return =
+            used < LARGE && refused >= self.refused_before.load(Relaxed) + WORTH_RECLAIMING;
         if recent_growth > free.max(WORKING_BYTES as isize)
-            && !self.has_reclaimed.swap(true, Relaxed)
+            && (!self.has_reclaimed.swap(true, Relaxed) || has_more_to_return)
         {
+            self.refused_before.fetch_max(refused, Relaxed);
             if used < LARGE {
                 self.process.return_free_memory();
             } else {
@@ -429,6 +449,10 @@ impl Process for ThisProcess {
         mimalloc::collect(true);
     }
 
+    fn refused_bytes(&self) -> u64 {
+        shardline_fiber::refused_bytes() as u64
+    }
+
     fn size(&self) -> Option<Size> {
         let mut text = [0; 128];
         let length = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;
@@ -462,6 +486,7 @@ mod tests {
         in_use: AtomicU64,
         freed: AtomicU64,
         program: AtomicU64,
+        refused: AtomicU64,
         /// Holds up a purge.
         gate: Mutex<()>,
     }
@@ -476,6 +501,10 @@ mod tests {
         fn return_free_memory(&self) {
             let _open = self.gate.lock().unwrap();
             self.freed.store(0, Relaxed);
+        }
+
+        fn refused_bytes(&self) -> u64 {
+            self.refused.load(Relaxed)
         }
     }
 
@@ -567,6 +596,17 @@ mod tests {
         let limit = LARGE / 2;
         assert_eq!(grown(limit, true).headroom(limit) as u64, limit / 8 * 5);
         assert_eq!(grown(limit, false).headroom(limit), 0);
+    }
+
+    #[test]
+    fn what_a_refused_statement_has_freed_is_not_held_against_the_next() {
+        let limit = LARGE / 2;
+        let gauge = grown(limit, false);
+        assert_eq!(gauge.headroom(limit), 0);
+        let Fake { in_use, freed, refused, .. } = &gauge.process;
+        in_use.fetch_sub(limit / 2, Relaxed);
+        [freed, refused].iter().for_each(|it| it.store(limit / 2, Relaxed));
+        assert_eq!(gauge.headroom(limit) as u64, limit / 8 * 5);
     }
 
     #[test]

@@ -12,15 +12,16 @@ use crate::tuning::{allocator, huge_pages};
 pub struct Budget {
     pub limit: usize,
     pub feed_bytes: usize,
-    /// Absent if resident memory cannot be read.
-    pub headroom: Option<Headroom>,
+    /// With what is left whatever the recent growth. Absent if resident memory cannot be read.
+    pub headroom: Option<(Headroom, Headroom)>,
 }
 
 impl Budget {
     pub(super) fn apply_to_this_thread(self, shards: usize) {
         shardline_fiber::set_shard_count(shards);
         shardline_fiber::set_memory_limit(self.limit);
-        if let Some(headroom) = self.headroom {
+        if let Some((headroom, left)) = self.headroom {
+            shardline_fiber::set_memory_left(left);
             shardline_fiber::set_headroom(headroom);
         }
     }

@@ -24,4 +24,4 @@ So a filter runs on the coordinator. That would slow a selective report, and onl
 
 ## Cost
 Pages are not read ahead. Each counts as a statement in the statistics and the audit log.
-A portal, a declared cursor, and a `COPY` outside a read-only block, are still kept whole.
+A declared cursor, and a `COPY` outside a read-only block, are still kept whole. [Some portals are not](a-fetch-size-does-not-spare-a-big-table.md).

@@ -15,4 +15,4 @@ Portals are no longer read in pages. No client can come between a `COPY`'s pages
 `pages::a_query_of_a_read_only_block_keeps_one_meaning_for_all_of_its_rows`.
 
 ## Cost
-A portal's rows are kept whole again, as in 0.6. So a first snapshot by a JDBC fetch size must fit in one statement.
+A portal's rows are kept whole again, as in 0.6. So a first snapshot by a JDBC fetch size had to fit in one statement, [until pages kept their plan](a-fetch-size-does-not-spare-a-big-table.md).

@@ -1,4 +1,4 @@
-//! A read-only transaction copies a table that would not fit in one statement.
+//! A read-only transaction copies or fetches a table that would not fit in one statement.
 
 use std::io::{BufRead, BufReader};
 
@@ -59,6 +59,28 @@ fn a_big_table_is_copied_as_of_its_snapshot() {
     let binary = block.copy_out("COPY (TABLE whole) TO STDOUT (FORMAT binary)").unwrap();
     let rows = BinaryCopyOutIter::new(binary, &[Type::INT4; COLUMNS]);
     assert_all(rows.map(|it| Ok(it.get(0))).collect().unwrap(), 0);
+}
+
+#[test]
+fn a_big_table_is_fetched_by_a_portal_whatever_changes_between_its_pages() {
+    let cluster = with_big_table();
+    let [mut client, mut writer] = [0, 1].map(|node| cluster.connect(node));
+    writer.batch_execute("CREATE ROLE stranger").unwrap();
+    let mut block = client.build_transaction().read_only(true).start().unwrap();
+    let portal = block.bind("SELECT id + $1, * FROM whole", &[&5]).unwrap();
+    let mut own_changes =
+        ["SET search_path = nowhere", "SET timezone = 'Asia/Tokyo'", "SET ROLE stranger"].iter();
+    let mut others_changes = ["ALTER TABLE whole ADD more int", "ALTER TABLE whole DROP a"].iter();
+    let mut ids = Vec::new();
+    while let rows @ [_, ..] = &block.query_portal(&portal, 7001).unwrap()[..] {
+        assert!(rows.iter().all(|it| it.get::<_, i32>(2) == it.get::<_, i32>(1) % 2));
+        ids.extend(rows.iter().map(|it| it.get::<_, i32>(0) - 5));
+        writer.batch_execute(&format!("DELETE FROM whole WHERE id = {}", ids.len())).unwrap();
+        own_changes.next().into_iter().for_each(|it| block.batch_execute(it).unwrap());
+        others_changes.next().into_iter().for_each(|it| writer.batch_execute(it).unwrap());
+    }
+    assert_all(ids, 0);
+    block.commit().unwrap();
 }
 
 #[test]

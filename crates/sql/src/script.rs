@@ -27,6 +27,8 @@ pub struct Prepared {
     pub(crate) copied_columns: Vec<String>,
     /// Whether it may call a function after it has given its first row.
     pub calls_for_each_row: bool,
+    /// Whether a portal of a read-only block can read it a page at a time.
+    pub has_pages: bool,
     /// With a count of 0.
     pub tag: Tag,
     /// Whether a `SET` between the fetches of its rows could change them.

@@ -53,7 +53,7 @@ pub async fn copy_command(pipeline: &mut Pipeline<'_>, copy: &Copy) -> Handled {
 }
 
 /// Whether a query is likely to read a snapshot that later steps will have too.
-fn may_read_in_pages(session: &Session, query: &Query) -> bool {
+pub fn may_read_in_pages(session: &Session, query: &Query) -> bool {
     session.transaction.status == Status::InBlock
         && session.modes().read_only
         && session.only_reads(query)

@@ -7,7 +7,7 @@ use shardline_sql::{Control, Prepared, Statement, Tag};
 use shardline_value::{Result, SqlError, Value};
 
 use super::control::control_command;
-use super::copy::copy_command;
+use super::copy::{copy_command, may_read_in_pages};
 use super::cursors::cursor_command;
 use super::suspend::{resume, start_portals_before};
 use crate::clock;
@@ -232,7 +232,8 @@ fn call_to_limit(pipeline: &mut Pipeline, prepared: &Prepared, values: Vec<Value
     let limit = shape.limit.as_ref().map(|(limit, _)| *limit);
     pipeline.call(prepared, values, shape);
     let may_see_set = prepared.uses_session && pipeline.session.transaction.status != Status::Idle;
-    if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set) {
+    let has_pages = prepared.has_pages && may_read_in_pages(&pipeline.session, prepared.query());
+    if let Some(limit) = limit.filter(|_| prepared.calls_for_each_row || may_see_set || has_pages) {
         pipeline.batch.ask_for(limit);
     }
 }

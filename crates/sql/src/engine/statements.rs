@@ -75,7 +75,7 @@ impl SqlEngine {
         query: &Query,
         declared: &[Type],
     ) -> Result<Prepared> {
-        let (planned, mut declared, database) = guard(|| -> Result<_> {
+        let (planned, mut declared, database, has_pages) = guard(|| -> Result<_> {
             let database = self.database_for(catalog, settings)?;
             let resolved = declared.iter().map(|ty| match ty.unresolved_oid() {
                 Some(oid) => (database.schema.type_with_oid(oid))
@@ -84,7 +84,13 @@ impl SqlEngine {
             });
             let declared = resolved.collect::<Result<Vec<_>>>()?;
             let planned = database.plan_with_inference(query.text(), &declared)?;
-            Ok((planned.ambiguity.clone().map_or(Ok(planned), Err)?, declared, database.number))
+            let has_pages = crate::execute::portal_has_pages(&database, &planned);
+            Ok((
+                planned.ambiguity.clone().map_or(Ok(planned), Err)?,
+                declared,
+                database.number,
+                has_pages,
+            ))
         })??;
         declared.resize(planned.parameters.len(), Type::UNKNOWN);
         let query = Query::new(query.text(), &planned.parameters);
@@ -114,6 +120,7 @@ impl SqlEngine {
             copied_columns,
             declared: declared.into(),
             calls_for_each_row: planned.calls_for_each_row,
+            has_pages,
             tag: planned.tag.with_count(0),
             uses_session: (!planned.footprint.session_use.is_empty()
                 || planned.footprint.reads_zone)

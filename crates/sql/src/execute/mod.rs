@@ -31,6 +31,7 @@ mod write;
 use std::pin::Pin;
 use std::rc::Rc;
 
+pub(crate) use cursor::pages::portal_has_pages;
 pub use cursor::suspend::{Suspended, Unfetched};
 pub use frame::Frame;
 pub use machine::{Pool, Procedure};

@@ -13,8 +13,7 @@ use crate::{Suspended, Unfetched};
 pub struct LocalRequest {
     /// The statements whose rows are not all asked for yet, by their positions, and how many are.
     pub rows_asked: Vec<(usize, usize)>,
-    /// When its only statement began, if that is a `COPY` that may read its tables in pages. A portal
-    /// may not, since each page binds the query again, and its client could change a setting in between.
+    /// When its only statement began, if that is a `COPY` that may read its tables in pages.
     pub paged_since: Option<i64>,
     /// The query that the script goes on with, if that is all it does.
     pub resumed: Option<Box<Suspended>>,

@@ -2,7 +2,7 @@
 
 mod ahead;
 pub(super) mod open_cursors;
-mod pages;
+pub(super) mod pages;
 pub(super) mod presumed;
 pub(super) mod recheck;
 pub(super) mod suspend;

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 
 use shardline_store::Space;
 use shardline_transaction::{PartitionId, PartitionMap};
-use shardline_value::Value;
+use shardline_value::{SqlError, Value};
 
-use crate::bail;
+use crate::bind::Planned;
 use crate::cache::Database;
+use crate::error;
 use crate::execute::read::index_merge::FirstEntries;
 use crate::execute::read::scan::{AFTER_ALL, MOST_ROWS_LOCKED_APART, after_key};
 use crate::execute::remote::access::{Access, Answer, Place, Verb};
@@ -19,6 +20,8 @@ use crate::plan::{Expr, Intent, Operator, Plan, Route, Scan, Slot, has_volatile_
 
 /// Its rows are in memory a few times over.
 const PAGE_BYTES: usize = 1 << 20;
+/// A portal's first page is larger, since one that ends there needs its snapshot no longer.
+const MOST_FIRST_PAGE_BYTES: usize = 64 << 20;
 const MOST_PARTITIONS_AT_ONCE: usize = 32;
 
 /// Where the next page begins.
@@ -30,6 +33,15 @@ pub(super) struct Bookmark {
     /// Of the next one: each partition that may have more, with the key to go on from.
     unread: VecDeque<(PartitionId, Vec<u8>)>,
     at_once: usize,
+    page_bytes: usize,
+}
+
+impl Bookmark {
+    pub(super) fn for_portal(self) -> Bookmark {
+        let page_bytes =
+            (shardline_fiber::memory_limit() / 64).clamp(PAGE_BYTES, MOST_FIRST_PAGE_BYTES);
+        Bookmark { page_bytes, ..self }
+    }
 }
 
 /// One table's part of a query.
@@ -50,6 +62,22 @@ pub(super) fn parts_of(
     let mut is_plain = only_reads(database, plan) && !has_volatile_call(database, plan);
     plan.visit_exprs(&mut |it| is_plain &= !it.waits());
     is_plain.then(|| split(database, plan, slot, may_filter))?
+}
+
+/// Its client may change any setting between two pages, so none may go into its rows.
+pub(crate) fn portal_has_pages(database: &Database, planned: &Planned) -> bool {
+    let Planned { plan: Some(plan), footprint, free_slot, .. } = planned else { return false };
+    let is_immutable = || {
+        let mut is_immutable = true;
+        plan.visit_exprs(&mut |it| is_immutable &= it.is_immutable());
+        is_immutable
+    };
+    footprint.scatters
+        && footprint.session_use.is_empty()
+        && !footprint.reads_zone
+        && planned.fetched.is_none()
+        && is_immutable()
+        && parts_of(database, plan, *free_slot, false).is_some()
 }
 
 fn split(database: &Database, plan: &Plan, slot: Slot, may_filter: bool) -> Option<Vec<Part>> {
@@ -87,6 +115,10 @@ fn split(database: &Database, plan: &Plan, slot: Slot, may_filter: bool) -> Opti
     }
 }
 
+pub(super) fn lost_snapshot() -> SqlError {
+    error!(SERIALIZATION_FAILURE, "could not go on reading the query's snapshot")
+}
+
 impl Run {
     fn spaces_of(&self, frame: &Frame, parts: &[Part]) -> Flow<Vec<Space>> {
         let space = |it: &Part| Ok(self.relation(frame, it.scan.table)?.table.space);
@@ -104,7 +136,8 @@ impl Run {
             return Ok(None);
         }
         let spaces = self.spaces_of(frame, parts)?;
-        Ok(Some(Bookmark { map: self.map, spaces, unread: self.starts(), at_once: 1 }))
+        let unread = self.starts();
+        Ok(Some(Bookmark { map: self.map, spaces, unread, at_once: 1, page_bytes: PAGE_BYTES }))
     }
 
     /// Gives about a page, and at least the rows that are `asked` for. Returns whether there may be more.
@@ -116,15 +149,20 @@ impl Run {
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<bool> {
+        let has_its_width = |Part { scan, .. }: &Part| {
+            self.relation(frame, scan.table).is_ok_and(|it| it.width() == scan.wanted.len())
+        };
         if !self.txn.reads_snapshot()
             || place.map != self.map
+            || !parts.iter().all(has_its_width)
             || !self.spaces_of(frame, parts)?.starts_with(&place.spaces)
         {
-            bail!(SERIALIZATION_FAILURE, "could not go on reading the query's snapshot");
+            return Err(lost_snapshot().into());
         }
         self.admit_as_report().await?;
         let (mut bytes, mut given) = (0, 0);
-        while !place.spaces.is_empty() && (bytes < PAGE_BYTES || given < asked) {
+        let page_bytes = std::mem::replace(&mut place.page_bytes, PAGE_BYTES);
+        while !place.spaces.is_empty() && (bytes < page_bytes || given < asked) {
             let Part { scan, rest } = &parts[parts.len() - place.spaces.len()];
             let relation = self.relation(frame, scan.table)?;
             let (mut values, mut rows) = (nulls(relation.width()), Vec::new());

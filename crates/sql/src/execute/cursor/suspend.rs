@@ -12,7 +12,7 @@ use std::rc::Rc;
 use shardline_value::{Result, Value};
 
 use super::open_cursors::{CursorTables, refuse_locks_at_each_fetch};
-use super::pages::{Bookmark, parts_of};
+use super::pages::{Bookmark, lost_snapshot, parts_of, portal_has_pages};
 use super::presumed::Presumed;
 use super::recheck::Recheck;
 use crate::bind::Planned;
@@ -79,8 +79,8 @@ enum Opener {
     Client([String; 4]),
     /// With all the variables that the calls use, so that they need no query to go on.
     Detached(Vec<Value>),
-    /// The calls are the whole query, which reads its tables as it goes.
-    Paged(Bookmark),
+    /// The same, but the calls are the whole query, which reads its tables as it goes.
+    Paged(Vec<Value>, Bookmark),
 }
 
 impl Suspended {
@@ -237,35 +237,37 @@ fn query_to_resume(frame: &Frame, planned: &Planned) -> Rc<Query> {
 
 impl Run {
     /// `None` if the query cannot be read in pages.
-    async fn fetch_page(
+    async fn fetch_first_page(
         &self,
         frame: &Frame<'_>,
         (planned, plan): (&Planned, &Plan),
-        resumed: Option<&Suspended>,
         asked: usize,
         sink: Sink<'_>,
     ) -> Flow<Option<Unfetched>> {
+        let (backend, slot) = (self.backend()?, planned.free_slot);
         // A subscriber's first copy has its publications' row filters.
-        let may_filter = self.backend()?.is_replication.get();
-        let (slot, database) = (planned.free_slot, self.database());
-        let parts = parts_of(&database, plan, slot, may_filter);
-        let (place, parts) = match (resumed.map(|it| (&*it.opener, &*it.calls)), parts) {
-            (Some((Opener::Paged(place), then)), Some(parts)) if then == plan => {
-                (Some(place.clone()), parts)
-            }
-            (Some(_), _) => refuse!("changing what the query of an open cursor means"),
-            (None, Some(parts)) => (self.first_page(frame, &parts)?, parts),
-            (None, None) => return Ok(None),
-        };
-        let Some(mut place) = place else { return Ok(None) };
-        let has_more = self.read_page(frame, (&parts, slot), &mut place, asked, sink).await?;
-        let presumed = self.presumed_by(plan, planned.knows_role);
-        let suspended = has_more.then(|| Suspended {
-            query: query_to_resume(frame, planned),
-            opener: Rc::new(Opener::Paged(place)),
+        let parts = parts_of(&self.database(), plan, slot, backend.is_replication.get());
+        let Some(parts) = parts else { return Ok(None) };
+        let Some(place) = self.first_page(frame, &parts)? else { return Ok(None) };
+        let place = if backend.copies_in_pages() { place } else { place.for_portal() };
+        let rest = Suspended {
+            opener: Rc::new(Opener::Paged(frame.variables(), place)),
+            presumed: self.presumed_by(plan, planned.knows_role),
             ..Suspended::detached(Vec::new(), plan.clone(), slot, Buffer::default())
-        });
-        Ok(Some(Unfetched { suspended, presumed, ..Default::default() }))
+        };
+        self.fetch_page(rest, asked, sink).await.map(Some)
+    }
+
+    /// The query is not bound again, so it keeps the meaning that it had.
+    async fn fetch_page(&self, rest: Suspended, asked: usize, sink: Sink<'_>) -> Flow<Unfetched> {
+        let Opener::Paged(variables, place) = &*rest.opener else { unreachable!("it has pages") };
+        let parts = parts_of(&self.database(), &rest.calls, rest.slot, true);
+        let (parts, mut place) = (parts.ok_or_else(lost_snapshot)?, place.clone());
+        let frame = self.frame(variables.clone());
+        let has_more = self.read_page(&frame, (&parts, rest.slot), &mut place, asked, sink).await?;
+        let (opener, presumed) = (Opener::Paged(variables.clone(), place), rest.presumed.clone());
+        let suspended = has_more.then(|| Suspended { opener: Rc::new(opener), ..rest });
+        Ok(Unfetched { suspended, presumed, ..Default::default() })
     }
 
     /// Runs a client's query, or goes on with one, for at least the rows that are `asked` for.
@@ -283,12 +285,18 @@ impl Run {
         {
             return self.go_on(frame, rest.clone(), asked, sink).await;
         }
-        if self.session.backend().is_some_and(|it| it.copies_in_pages()) {
-            let page = self.fetch_page(frame, (planned, plan), resumed.as_ref(), asked, sink);
-            return match Box::pin(page).await? {
-                Some(left) => Ok(left),
-                None => self.stream(frame, plan, sink).await.map(|_| Unfetched::default()),
-            };
+        if let Some(rest) = resumed.as_ref().filter(|it| matches!(*it.opener, Opener::Paged(..))) {
+            return Box::pin(self.fetch_page(rest.clone(), asked, sink)).await;
+        }
+        let is_copy = self.session.backend().is_some_and(|it| it.copies_in_pages());
+        let is_portal = resumed.is_none() && asked > 0 && self.modes.read_only;
+        if (is_copy || is_portal && portal_has_pages(&database, planned))
+            && let Some(left) =
+                Box::pin(self.fetch_first_page(frame, (planned, plan), asked, sink)).await?
+        {
+            return Ok(left);
+        } else if is_copy {
+            return self.stream(frame, plan, sink).await.map(|_| Unfetched::default());
         } else if asked == 0 {
             refuse_locks_at_each_fetch(plan)?;
         }
@@ -465,8 +473,10 @@ impl Run {
         scopeguard::defer!(_ = self.cursors.swap_recheck(outer));
         let kept = std::mem::take(&mut rest.kept);
         let mut frame = match &*rest.opener {
-            Opener::Client(_) | Opener::Paged(_) => frame.fork(),
-            Opener::Detached(variables) => self.frame(variables.clone()),
+            Opener::Client(_) => frame.fork(),
+            Opener::Detached(variables) | Opener::Paged(variables, _) => {
+                self.frame(variables.clone())
+            }
         };
         frame.kept = Some(&kept);
         let mut drawn = DrawnAhead::default();

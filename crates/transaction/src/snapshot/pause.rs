@@ -289,7 +289,8 @@ impl State {
         const LEAST_BYTES: usize = 16 << 20;
         const MOST_COMPARED: usize = 32;
         let (room, reserve) = (self.memory.room(), self.memory.reserve);
-        let least = self.part_of(LEAST_BYTES).max(reserve / 8);
+        // A small node's reserve is less than that. They then keep no more than it has left.
+        let least = self.part_of(LEAST_BYTES).min(room).max(reserve / 8);
         let until_full = room.saturating_sub(reserve);
         let allowed =
             until_full.saturating_sub(reserve).saturating_mul(2).max(until_full).max(least);

@@ -10,8 +10,10 @@ pub struct Capacity {
     proven: (u64, u64),
     /// While resident memory is over the limit: the size of the rows when it got there.
     rows_at_limit: Option<u64>,
-    /// While memory is exhausted: the size of the rows when more of them last took more of it.
+    /// While memory is exhausted: the size of the rows when they last took more of it.
     rows_without_holes: Option<u64>,
+    /// And the most that has been resident.
+    peak: u64,
     /// The most that snapshots have kept. Their holes are of the sizes that rows need.
     pinned: u64,
     /// The rows and the resident memory at the last check.
@@ -35,12 +37,14 @@ impl Capacity {
         let bytes =
             rows_at_limit.map_or(estimate, |most| estimate.clamp(most / 10 * 9, most + pinned));
         // But not for long, if the new rows do not fit into the holes that the old ones left.
-        let have_grown = rows > self.last.0 && resident > self.last.1;
+        // That can be so though rows go faster than they come.
+        let have_grown = rows > self.last.0 && resident > self.last.1 || resident > self.peak;
+        let peak = if is_exhausted { self.peak.max(resident) } else { 0 };
         let rows_without_holes =
             have_grown.then_some(rows).or(self.rows_without_holes).filter(|_| is_exhausted);
         let bytes = rows_without_holes.map_or(bytes, |most| bytes.min(most / 10 * 9));
         let last = (rows, resident);
-        Capacity { bytes, proven, rows_at_limit, rows_without_holes, last, ..self }
+        Capacity { bytes, proven, rows_at_limit, rows_without_holes, peak, last, ..self }
     }
 }
 
@@ -77,6 +81,12 @@ mod tests {
     fn the_holes_of_a_snapshot_are_room_though_the_limit_was_passed_after_it() {
         let during = Capacity::default().with_pinned(80).next(780, 960, 1000, false);
         assert_eq!(during.next(700, 1010, 1000, false).bytes, 770);
+    }
+
+    #[test]
+    fn new_rows_stop_while_an_exhausted_node_grows_though_more_rows_expire() {
+        assert_eq!(after(&[(800, 1005), (700, 1045), (600, 1050)]), 540);
+        assert_eq!(after(&[(800, 1005), (600, 1050), (500, 1045), (400, 1050)]), 540);
     }
 
     #[test]

@@ -54,3 +54,10 @@ Found by a tester of the fixes, at f1238e65. The fix stays, since without it a p
 - **It takes:** a `BEFORE` trigger that sets any setting, and a policy whose helper calls `current_setting(name)`, or a function with `EXECUTE`. Every update gets `0A000`.
 - **Cause (read):** such a routine reads `Name::Any` in `setting_order.rs`, which contests whatever a trigger sets. **Fix:** record the names that are really read, and compare only those.
 - [Its case](../../tests/known-issues/cases/core/a-triggers-unread-setting-refuses-updates.py).
+
+## Readers of large rows lose their connections
+A lead of a tester of stress, on 0.6.
+- **It takes:** 60 clients of one node of 512 MiB, which read rows of 8 MB. 46 got `08007`, "could not send the result", and were closed.
+- **Cause:** `write_guarded` in `postgres/src/answers.rs` is refused the memory for the row's text. It cannot give `53200`, since the transaction may have committed.
+- **Fix:** the reply must say that its transaction wrote nothing. The connection's own `only_reads` goes by a catalog that may be stale, so it could call a commit refused.
+- [Its case](../../tests/known-issues/cases/overload/readers-of-large-rows-lose-their-connections.py).

@@ -25,7 +25,8 @@ It was looked at again for 0.7 (listed-11 of 0.6), with the idea of recording a 
 A cut must fall so that no node acknowledges a commit beyond it while another can still begin one before it. Two nodes cannot cross it at one instant. So the first to cross must hold its answers
 until it hears that all have, or its commits must ask a third. Those are the two ways in which a snapshot is taken: a pause, or tickets.
 So each cut costs the payments of its moment a round trip. None can be made while a partition is away, which is just when a region's last seconds are wanted.
-And a promotion that goes back to the last cut loses up to a second more of acknowledged payments, to put two unrelated ones in order. That seemed the worse loss, and the bug stays open.
+And a promotion that goes back to the last cut loses up to a second more of acknowledged payments, to put two unrelated ones in order. That seemed the worse loss.
+Cuts that hold nobody [were built later](cuts-for-the-archive.md), and narrow the case.
 
 **A disk from a cluster's single-machine days** is caught if its node is started with `--join`. The cluster could insist on that, by admitting a second machine only once the first
 has been started so. That needs a restart of the only node, and so an outage, to grow a cluster which today grows while it serves. It would still miss a command line that is put

@@ -781,3 +781,7 @@ and [`REINDEX` or `CLUSTER` by a role that is not the owner](anyone-may-reindex.
 - [Two moves restarted one report](two-moves-restart-one-report.md)
 - [A crash took the survivors past their memory limits, and deletes made a node grow](a-crash-takes-the-survivors-past-their-limits.md)
 - [A long `CASE` held up its node](a-long-case-holds-up-its-node.md)
+- [A restore had a later commit without an earlier one](a-restore-has-a-later-commit-without-an-earlier.md)
+- [A restore to long ago gave a sequence's numbers again](a-restore-to-long-ago-repeats-numbers.md)
+- [A standby kept rows that `CHECKPOINT` had erased](a-standby-keeps-erased-rows.md)
+- [A sequence's skip overflowed the narrower columns that get its numbers](a-skip-overflows-narrower-columns.md)

@@ -125,7 +125,11 @@ impl Outlook {
         let routes = |clock| self.routes(from, &is_wanted, clock);
         let stride =
             stride(archive, &routes(*window.end())?).await?.filter(|&it| it > from.point.clock);
-        let clock = stride.unwrap_or(u64::MAX).clamp(*window.start(), *window.end());
+        let mut clock = stride.unwrap_or(u64::MAX).clamp(*window.start(), *window.end());
+        if clock < *window.end() {
+            let cut = self.index.cut_for(archive, clock).await?;
+            clock = if cut > from.point.clock { cut } else { clock };
+        }
         let (point, is_latest) = (
             self.index.point_at(archive, clock).await,
             self.latest.is_some_and(|it| it.clock == clock),
@@ -209,7 +213,7 @@ impl Position {
         let (clock, all) = self.read_within(archive, &routes, point.clock, room).await?;
         if clock < point.clock {
             let index = Index::refresh(archive, cache).await?;
-            let is_whole = index.windows().iter().any(|it| it.contains(&clock));
+            let is_whole = index.whole_windows().iter().any(|it| it.contains(&clock));
             ensure!(is_whole, Lost(format!("the archive has a gap after {}", self.point.time)));
             (point, is_latest) = (index.point_at(archive, clock).await, false);
         }

@@ -1,6 +1,7 @@
 //! All the manifests together: which clocks the cluster can be restored to, and from what.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail};
@@ -8,6 +9,7 @@ use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, PartitionId, RecordId};
+use shardline_transaction::Ceiling;
 
 use crate::format::base::{Base, PIECE_BYTES};
 use crate::format::manifest::{Annex, Extent, MANIFESTS, Manifest, Span};
@@ -19,6 +21,8 @@ use crate::timeline::{LOGICAL_BITS, PRECISION, Timeline};
 use crate::{Archive, Lost, Moment};
 
 const READS_AT_ONCE: usize = 32;
+/// They must fit in a request.
+const MOST_CEILINGS: usize = 10_000;
 const WINDOWS_SHOWN: usize = 10;
 
 pub(crate) type Clocks = RangeInclusive<u64>;
@@ -55,6 +59,8 @@ pub struct Index {
     pub flaws: Vec<String>,
     /// Segments whose requests were so late that their volumes had been pruned.
     pub(crate) latecomers: Vec<String>,
+    /// By the end of each of the last whole windows.
+    last_cuts: BTreeMap<u64, u64>,
 }
 
 /// All that there is of one partition.
@@ -107,8 +113,9 @@ fn add_to_logs(logs: &mut BTreeMap<PartitionId, Log>, manifest: &Manifest) {
 }
 
 /// The manifests of the last reading, each with its entity tag. Only a node's latest ever changes.
+/// And that reading's last cuts.
 #[derive(Default)]
-pub struct Cache(BTreeMap<u64, (String, Manifest)>);
+pub struct Cache(BTreeMap<u64, (String, Manifest)>, BTreeMap<u64, u64>);
 
 impl Cache {
     /// With those that do not count.
@@ -178,6 +185,14 @@ impl Index {
             ));
         }
         index.fork = index.fork.into_iter().chain(rival).min();
+        for window in index.whole_windows().iter().rev().take(WINDOWS_SHOWN) {
+            let cut = match cache.1.get(window.end()).filter(|it| window.contains(it)) {
+                Some(&cut) => cut,
+                None => Timeline::of(archive, &index).cut_for(*window.end(), window).await?,
+            };
+            index.last_cuts.insert(*window.end(), cut);
+        }
+        cache.1.clone_from(&index.last_cuts);
         Ok(index)
     }
 
@@ -241,8 +256,14 @@ impl Index {
         all
     }
 
-    /// The clocks at which the whole cluster can be restored, in order.
+    /// The clocks at which the whole cluster can be restored, in order. The last few end with a cut if they can.
     pub(crate) fn windows(&self) -> Vec<Clocks> {
+        let shorten = |it: Clocks| *it.start()..=*self.last_cuts.get(it.end()).unwrap_or(it.end());
+        self.whole_windows().into_iter().map(shorten).collect()
+    }
+
+    /// The clocks for which it has all the records.
+    pub(crate) fn whole_windows(&self) -> Vec<Clocks> {
         let counted = self.extents.iter().map(|it| it.through).max();
         let counted = counted.map(|end| end.min(self.fork.unwrap_or(end)));
         let partitions = self.extents.iter().map(|it| it.partitions).max().unwrap_or(0);
@@ -282,6 +303,13 @@ impl Index {
             None => latest.map(|it| *it.end()),
         };
         if let Some(clock) = clock {
+            if let Some(asked) = time {
+                let cut = self.cut_for(archive, clock).await?;
+                let point = self.point_at(archive, cut).await;
+                if cut < clock && asked <= point.time.plus(PRECISION) {
+                    return Ok(Point { time: point.time.min(asked), ..point });
+                }
+            }
             let point = self.point_at(archive, clock).await;
             // If the nodes' clocks are evenly split, some say that it was much earlier.
             let time = time.filter(|asked| *asked <= point.time.plus(2 * PRECISION));
@@ -318,6 +346,14 @@ impl Index {
         bail!("{} cannot be restored to {asked}: {reasons}", archive.place)
     }
 
+    /// The reading to restore in place of one in a window.
+    pub(crate) async fn cut_for(&self, archive: &Archive, clock: u64) -> Result<u64> {
+        match self.whole_windows().iter().find(|it| it.contains(&clock)) {
+            Some(window) => Timeline::of(archive, self).cut_for(clock, window).await,
+            None => Ok(clock),
+        }
+    }
+
     /// For a clock in one of the windows.
     pub(crate) async fn point_at(&self, archive: &Archive, clock: u64) -> Point {
         let time = Timeline::of(archive, self).time_before(clock).await;
@@ -328,6 +364,15 @@ impl Index {
     pub fn version_at(&self, clock: u64) -> ClusterVersion {
         let begun = self.manifests.iter().filter(|it| it.first_clock() <= clock);
         begun.map(|it| it.annex.version).fold(Annex::default().version, Ord::max)
+    }
+
+    /// How far the original's busiest counters had got by the archive's end, if they were drawn from after a point.
+    pub fn ceilings_after(&self, point: Point) -> Vec<Ceiling> {
+        let later = self.manifests.iter().filter(|it| it.samples[1].clock > point.clock);
+        let mut all = Vec::from_iter(later.flat_map(|it| it.ceilings.values().copied()));
+        all.sort_unstable_by_key(|it| Reverse(it.ceiling));
+        let mut seen = BTreeSet::new();
+        all.into_iter().filter(|it| seen.insert(it.counter)).take(MOST_CEILINGS).collect()
     }
 
     /// Roughly how large each partition is at a point, by its last base.

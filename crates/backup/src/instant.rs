@@ -53,6 +53,10 @@ impl Instant {
         self.index.version_at(self.point.clock)
     }
 
+    pub fn later_ceilings(&self) -> Vec<shardline_transaction::Ceiling> {
+        self.index.ceilings_after(self.point)
+    }
+
     pub fn partition_sizes(&self) -> Vec<u64> {
         self.index.sizes_at(self.point)
     }

@@ -347,6 +347,15 @@ impl Replication {
         })
     }
 
+    /// On the primary: no record above this clock is on its disk, so none has been answered for.
+    pub fn synced_clock(&self, partition: PartitionId) -> u64 {
+        let (is_due, replica) = (self.local.has_watermarks_due(), &self.replicas[&partition]);
+        let synced = replica.leader.as_ref().filter(|_| !is_due).map(|it| it.synced.lsn);
+        let history = self.history(partition);
+        let clock = synced.and_then(|it| history.clock_at(it));
+        clock.or_else(|| history.rows()?.clock()).unwrap_or(0)
+    }
+
     /// On the primary: the rows as of its last durable record.
     pub fn pin_durable(&self, partition: PartitionId) -> Option<(RecordId, Rows)> {
         let replica = self.replicas.get(&partition).filter(|it| it.leader.is_some())?;

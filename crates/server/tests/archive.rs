@@ -7,7 +7,9 @@ mod clones;
 mod cold;
 mod copies;
 mod crossings;
+mod cuts;
 mod deposed;
+mod erasure;
 mod faults;
 mod fitting;
 mod inheritance;
@@ -136,6 +138,43 @@ fn a_restored_cluster_repeats_no_number_that_was_drawn_after_its_instant() {
         ask(&mut target.connect(0), &format!("SELECT nextval('cards_id_seq') > {given}")),
         "t"
     );
+}
+
+/// Each sequence skips only 100 by its range, and the second has given nothing at the instant.
+#[test]
+fn a_restored_sequence_goes_on_from_the_archives_end_however_many_it_gave_since() {
+    let (source, target) = (start(3), start(2));
+    run(&source, "CREATE SEQUENCE used MAXVALUE 12801; CREATE SEQUENCE unused MAXVALUE 12801");
+    run(&source, "CREATE SEQUENCE idle MAXVALUE 12801; SELECT nextval('used'), nextval('idle')");
+    succeed(&mut archive(&source));
+    let before = lull();
+    let draw = "SELECT nextval('used'), nextval('unused') FROM generate_series(1, 1000)";
+    run(&source, draw);
+    source.restart(0);
+    run(&source, draw);
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, before));
+    let next = "SELECT concat(nextval('used') > 2001, nextval('unused') > 2000, nextval('idle'))";
+    assert_eq!(ask(&mut target.connect(0), next), "tt102");
+}
+
+#[test]
+fn a_restored_sequence_skips_no_further_than_the_columns_that_get_its_numbers_can_hold() {
+    const TABLES: &str = "
+        CREATE TABLE payments (id bigserial PRIMARY KEY);
+        CREATE TABLE receipts (payment bigint PRIMARY KEY REFERENCES payments);
+        CREATE TABLE refunds (receipt integer REFERENCES receipts);
+        CREATE SEQUENCE s; CREATE TABLE stations (id smallint DEFAULT nextval('s'));
+        CREATE TABLE taps (id bigserial)";
+    let (source, target) = (start(1), start(1));
+    run(&source, TABLES);
+    succeed(&mut archive(&source));
+    let before = lull();
+    await_success(&mut check(&source, lull()));
+    succeed(&mut restore(&source, &target, before));
+    let next =
+        "SELECT concat_ws(' ', nextval('payments_id_seq'), nextval('s'), nextval('taps_id_seq'))";
+    assert_eq!(ask(&mut target.connect(0), next), "1048577 256 1073741825");
 }
 
 #[test]

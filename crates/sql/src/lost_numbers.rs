@@ -12,7 +12,7 @@ use crate::catalog::{SCHEMA_SPACE, Schema, Sequence};
 /// No more than one part in so many of a sequence's range is skipped, counted from where it starts.
 const RANGE_PARTS: i128 = 128;
 
-/// `column` is the type of the column that owns it. One without may fill an `integer`, whatever its own type.
+/// `column` is the narrowest type that holds its numbers. One without may fill an `integer`, whatever its own type.
 fn numbers_to_skip(sequence: &Sequence, column: Option<Type>) -> i128 {
     let (wanted, room) = match (sequence.ty, column) {
         _ if sequence.cycles => return 0,

@@ -3,6 +3,7 @@
 //! The setting is a row of the catalog, so every node has it, whenever it joins or starts. It names its
 //! cluster, or a restored or copied one would write to its original's archive.
 
+pub(crate) mod cuts;
 pub(crate) mod throttle;
 
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub struct Shipment {
     pub version: ClusterVersion,
     /// Those that have begun since the last shipment.
     pub terms: Vec<Term>,
+    /// The same; see `cuts`.
+    pub cuts: Vec<u64>,
 }
 
 /// When a shard began to lead a partition. That dates commits from before the shipper's first sample.
@@ -178,6 +181,7 @@ impl Client {
             state.advance_clock();
             (state.close_for_archive(marks), state.now() + FAILOVER / 4)
         };
+        self.confirm_cuts().await;
         let is_waiting = |state: &State| {
             let has_passed = |&(it, barrier): &_| state.replication.has_passed(it, barrier);
             state.now() < deadline && !closings.iter().all(has_passed)
@@ -224,8 +228,8 @@ impl Client {
             let by_age = state.physical_time().micros().saturating_sub(state.now().0 - began.0);
             *wall_micros = by_age.min(*wall_micros);
         }
-
-        Shipment { partitions, partition_count: state.partitions_logged(), version, terms }
+        let cuts = std::mem::take(&mut state.archive_cuts.unshipped);
+        Shipment { partitions, partition_count: state.partitions_logged(), version, terms, cuts }
     }
 
     /// For each complete replica, the last record after its mark that it has not kept, if there is one.

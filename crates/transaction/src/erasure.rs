@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
-use shardline_replication::{Barrier, ErasureStep, Orders, PartitionId, Replication, Time};
-use shardline_store::Batch;
+use shardline_replication::{
+    Barrier, ClusterVersion, ErasureStep, Orders, PartitionId, Replication, Time,
+};
+use shardline_store::{Batch, Rows};
 
 use crate::coordinator::participants::Participant;
 use crate::coordinator::replies::SavedReplies;
@@ -19,6 +21,13 @@ use crate::{Abort, Client, Txn};
 
 /// A request that is sent again after its reply has gone has an unknown outcome. This outlasts a failover.
 const REPLIES_SPARED_FOR: Duration = Duration::from_secs(2);
+/// Since cluster version 7. It tells a standby of the order.
+const ERASED: &[u8] = b"erased";
+
+/// The clock at which an archived partition was last settled, or 0.
+pub fn erased_at(rows: &Rows) -> u64 {
+    Timestamp::stored_in(rows, ERASED).unwrap_or_default().0
+}
 
 #[derive(Default)]
 pub(crate) struct Erasure {
@@ -90,7 +99,12 @@ impl Primary {
             return ErasureStep::Working;
         }
         let last_record = *work.last_record.get_or_insert_with(|| {
-            let batch = self.forget_replies(replication, std::mem::take(&mut work.replies));
+            let mut batch = self.forget_replies(replication, std::mem::take(&mut work.replies));
+            if replication.is_archived(self.partition)
+                && replication.version() >= ClusterVersion::RELEASE_0_7
+            {
+                self.clock.tick().store(&mut batch, ERASED);
+            }
             self.append(replication, batch, true)
         });
         match replication.has_passed(self.partition, last_record) {

@@ -1,11 +1,12 @@
 //! What a volume holds. It grows with failovers and bases, not with time, so it is written whole.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use shardline_replication::{ClusterVersion, EpochNumber, Incarnation, PartitionId, RecordId};
+use shardline_transaction::Ceiling;
 
 use super::base::Base;
 use super::encode;
@@ -33,6 +34,9 @@ pub struct Manifest {
     pub extents: Vec<Extent>,
     #[serde(skip)]
     pub annex: Annex,
+    /// Since cluster version 7, these may follow the rest: the last in its records of each counter.
+    #[serde(skip)]
+    pub ceilings: BTreeMap<u64, Ceiling>,
 }
 
 /// Since cluster version 5, this comes before the rest of a manifest.
@@ -90,6 +94,7 @@ impl Manifest {
             bases,
             extents,
             annex: Annex::default(),
+            ceilings: BTreeMap::new(),
         }
     }
 
@@ -110,6 +115,9 @@ impl Manifest {
         }
         let segments = self.segments..self.segments + 1;
         (self.segments, self.samples[1]) = (segments.end, sample);
+        if self.annex.version >= ClusterVersion::RELEASE_0_7 {
+            self.ceilings.extend(parts.iter().flat_map(Part::ceilings).map(|it| (it.counter, it)));
+        }
         for &Part { partition, after, through, closed, ref landmarks, .. } in parts {
             let last = self.spans.iter_mut().rfind(|span| span.partition == partition);
             if let Some(span) = last.filter(|span| span.through == after) {
@@ -130,8 +138,11 @@ impl Manifest {
 
     pub async fn write(&self, archive: &Archive) -> Result<Written> {
         let name = Manifest::name(self.volume);
-        let block = archive.seal(&name).close(WITH_ANNEX, &encode(&(&self.annex, self)));
-        archive.put(&name, block).await
+        let mut bytes = encode(&(&self.annex, self));
+        if !self.ceilings.is_empty() {
+            bytes.extend(encode(&Vec::from_iter(self.ceilings.values())));
+        }
+        archive.put(&name, archive.seal(&name).close(WITH_ANNEX, &bytes)).await
     }
 
     pub async fn read(archive: &Archive, volume: u64) -> Result<Manifest> {
@@ -144,7 +155,13 @@ impl Manifest {
             postcard::from_bytes(&bytes).ok() <= Some(ClusterVersion::LATEST),
             Lost(format!("{}/{name} was written by a later release", archive.place))
         );
-        let (annex, rest) = postcard::from_bytes(&bytes).map_err(|_| archive.damaged(&name))?;
-        Ok(Manifest { annex, ..rest })
+        let ((annex, rest), end) =
+            postcard::take_from_bytes(&bytes).map_err(|_| archive.damaged(&name))?;
+        let ceilings: Vec<Ceiling> = postcard::from_bytes(end).unwrap_or_default();
+        Ok(Manifest {
+            annex,
+            ceilings: ceilings.into_iter().map(|it| (it.counter, it)).collect(),
+            ..rest
+        })
     }
 }

@@ -3,7 +3,7 @@
 //! | Object | What it has |
 //! |---|---|
 //! | `label` | The format, whose archive it is, and a way to tell the right key |
-//! | `segments/VOLUME/NUMBER` | About a second of one node's records |
+//! | `segments/VOLUME/NUMBER` | About a second of one node's records, and its cuts |
 //! | `bases/PARTITION/CLOCK-ID-PIECE` | A piece of one partition's rows |
 //! | `files/PARTITION/NAME` | A file of cold rows. Since cluster version 6 |
 //! | `lists/PARTITION/CLOCK-ID` | Which of those a base names. A partition without files has none |

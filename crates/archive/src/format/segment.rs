@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardline_replication::{Lsn, PartitionId, RecordId, encode_into};
 use shardline_store::{clock_of, varint};
+use shardline_transaction::Ceiling;
 
 use super::encode;
 use super::seal::Seal;
@@ -66,6 +67,10 @@ impl Part {
         self.closed = clock_of(record).map_or(self.closed, |clock| clock.saturating_sub(1));
     }
 
+    pub fn ceilings(&self) -> impl Iterator<Item = Ceiling> {
+        Part::records(&self.bytes).flat_map(|(.., record)| Ceiling::all_in(self.partition, record))
+    }
+
     /// Each record in a part's bytes, after the id of the one before it and its own.
     pub fn records(bytes: &[u8]) -> impl Iterator<Item = (RecordId, RecordId, &[u8])> {
         let mut state = postcard::take_from_bytes::<RecordId>(bytes).ok();
@@ -89,10 +94,23 @@ pub fn name(volume: u64, number: u64) -> String {
 }
 
 pub fn assemble(seal: &Seal, samples: &[Sample], parts: &[Part]) -> Vec<u8> {
+    assemble_with_cuts(seal, samples, &[], parts)
+}
+
+/// Since cluster version 7, cuts may follow the header in its block.
+pub fn assemble_with_cuts(
+    seal: &Seal,
+    samples: &[Sample],
+    cuts: &[u64],
+    parts: &[Part],
+) -> Vec<u8> {
     let blocks = Vec::from_iter(parts.iter().zip(1..).map(|(it, at)| seal.close(at, &it.bytes)));
     let lengths = parts.iter().zip(&blocks).map(|(it, block)| (it.partition, block.len() as u64));
-    let header =
-        seal.close(0, &encode(&Header { samples: samples.to_vec(), parts: lengths.collect() }));
+    let mut header = encode(&Header { samples: samples.to_vec(), parts: lengths.collect() });
+    if !cuts.is_empty() {
+        encode_into(&cuts, &mut header);
+    }
+    let header = seal.close(0, &header);
     let mut bytes = [&(header.len() as u32).to_le_bytes(), &header[..]].concat();
     blocks.iter().for_each(|block| bytes.extend_from_slice(block));
     bytes
@@ -103,6 +121,7 @@ pub struct Segment {
     pub samples: Vec<Sample>,
     /// The last of them.
     pub sample: Sample,
+    pub cuts: Vec<u64>,
     seal: Seal,
     blocks: Vec<((PartitionId, usize), Bytes)>,
 }
@@ -116,8 +135,10 @@ impl Segment {
         if end > HEAD_BYTES {
             head = archive.get_head(name, end).await?.0;
         }
-        let header = head.get(4..end as usize).and_then(|block| seal.decode(block));
-        let Header { samples, parts } = header.ok_or_else(|| archive.damaged(name))?;
+        let block = head.get(4..end as usize).and_then(|block| seal.open(0, block));
+        let header = block.as_deref().and_then(|it| postcard::take_from_bytes(it).ok());
+        let (Header { samples, parts }, rest) = header.ok_or_else(|| archive.damaged(name))?;
+        let cuts = postcard::from_bytes(rest).unwrap_or_default();
         let sample = *samples.last().ok_or_else(|| archive.damaged(name))?;
 
         let (mut blocks, mut beyond, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
@@ -139,7 +160,7 @@ impl Segment {
         if !ranges.is_empty() {
             blocks.extend(beyond.into_iter().zip(archive.get_ranges(name, &ranges).await?));
         }
-        Ok(Segment { samples, sample, seal, blocks })
+        Ok(Segment { samples, sample, cuts, seal, blocks })
     }
 
     /// The bytes of a part that was wanted, which are none if it has no such part. None if it is damaged.

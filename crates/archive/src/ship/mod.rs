@@ -107,6 +107,8 @@ pub trait Shards {
     ) -> impl Future<Output = Vec<Shipment>>;
     /// One from each, which has first taken up `seen`.
     fn read_clocks(&self, seen: u64) -> impl Future<Output = Vec<ClockReading>>;
+    /// Has them try to find a cut for a later shipment. Returns how long to rest before the next try.
+    fn seek_cut(&self) -> impl Future<Output = Duration>;
     /// The node's own, and the latest that it knows of each member.
     fn incarnations(&self) -> impl Future<Output = (Incarnation, Vec<Incarnation>)>;
     /// Only in an outage do they drop records as soon as those pass their limit.
@@ -143,6 +145,8 @@ struct Shipper<'a, S> {
     writer: RefCell<Writer>,
     /// Those that no manifest has yet.
     terms: RefCell<Vec<(PartitionId, EpochNumber, Moment)>>,
+    /// Those that no segment has yet.
+    cuts: RefCell<Vec<u64>>,
 }
 
 impl<S: Shards> Shipper<'_, S> {
@@ -198,6 +202,7 @@ pub async fn ship_for_ever(shards: &impl Shards, monitor: &Monitor, spool: &Path
                 () = change => Ok(()),
                 never = samples.read_for_ever(shards) => match never {},
                 never = spool.keep_for_ever(shards, samples) => match never {},
+                never = seek_cuts(shards) => match never {},
                 never = report_outages(shards, monitor) => match never {},
                 never = ship(shards, monitor, setting, samples, spool) => match never {},
             }
@@ -221,6 +226,12 @@ pub fn recall(monitor: &Monitor, partition: PartitionId, file: FileId) -> Result
             found => Ok(Recalled::Copy(found?.into())),
         }
     })
+}
+
+async fn seek_cuts(shards: &impl Shards) -> Infallible {
+    loop {
+        sleep(shards.seek_cut().await).await;
+    }
 }
 
 /// One failed request is no outage.
@@ -262,6 +273,7 @@ async fn ship(
         bases,
         writer,
         terms,
+        cuts: RefCell::default(),
         files: RefCell::default(),
         files_wanted: Notify::new(),
     };

@@ -71,6 +71,7 @@ impl<S: Shards> Shipper<'_, S> {
         let terms = shipments.iter().flat_map(|it| &it.terms);
         let terms = terms.map(|it| (it.partition, it.epoch, Moment(it.wall_micros as i64)));
         self.terms.borrow_mut().extend(terms);
+        self.cuts.borrow_mut().extend(shipments.iter().flat_map(|it| &it.cuts));
         self.want_files(&shipments).await;
         let parts =
             cursors.advance(shipments, (&bases, &self.files.borrow()), self.setting.run, now);
@@ -173,7 +174,8 @@ impl<S: Shards> Shipper<'_, S> {
         partitions: u32,
     ) -> Written {
         let name = segment::name(manifest.volume, manifest.segments);
-        let bytes = Bytes::from(segment::assemble(&self.archive.seal(&name), &samples, &parts));
+        let (seal, cuts) = (self.archive.seal(&name), self.cuts.take());
+        let bytes = Bytes::from(segment::assemble_with_cuts(&seal, &samples, &cuts, &parts));
         let sample = samples[samples.len() - 1];
         manifest.add_segment(sample, &parts, partitions);
         manifest.bases.extend(bases);

@@ -4,6 +4,7 @@
 //! shipping at an instant vote on what time it was.
 
 mod commits;
+mod cuts;
 mod splits;
 
 use std::time::Duration;

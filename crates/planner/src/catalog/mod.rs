@@ -28,6 +28,7 @@ mod rows;
 mod scope;
 mod sending;
 mod sequence;
+mod sequence_columns;
 mod table;
 mod tables;
 pub mod trace;

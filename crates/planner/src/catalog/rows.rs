@@ -14,6 +14,7 @@ use shardline_fiber as fiber;
 use shardline_store::{Batch, FIRST_ENGINE_SPACE, Space, Tree};
 use shardline_value::{Result, SqlError, Type};
 
+use super::sequence_columns::SequenceColumns;
 use super::{Feed, Oid, Policy, RowSecurity, Schema, Scope, Sequence, Table, Tables};
 use crate::access::Access;
 use crate::{bail, codec};
@@ -409,20 +410,17 @@ impl Schema {
         all
     }
 
-    /// The key and the new row of each sequence of every database. `change` is told the type of its column.
+    /// The key and the new row of each sequence of every database. `change` is told the narrowest type that holds its numbers.
     pub fn with_sequences_changed(
         catalog: &shardline_store::Rows,
         change: impl Fn(&mut Sequence, Option<Type>),
     ) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let tables = Schema::stored_tables(catalog).map(|(database, table)| {
-            ((database, table.id), Vec::from_iter(table.columns.iter().map(|it| it.ty)))
-        });
-        let types = BTreeMap::from_iter(tables);
+        let mut columns = SequenceColumns::default();
+        Schema::stored_tables(catalog).for_each(|(database, table)| columns.add(database, &table));
         let changed = Schema::stored_in(catalog).range(&[], None).filter_map(|(key, row)| {
             let Ok(((database, Part::Sequence), _)) = split_key(key) else { return None };
             let mut sequence: Sequence = codec::decode(row).expect("it is as it was written");
-            let column = (sequence.owner)
-                .and_then(|(table, column)| types.get(&(database, table))?.get(column).copied());
+            let column = columns.narrowest(database, &sequence);
             change(&mut sequence, column);
             Some((key.to_vec(), codec::encode(&sequence)))
         });

@@ -88,15 +88,17 @@ impl Draft {
 
     /// Those that a promotion to the last record would need.
     pub fn runs(&mut self) -> Vec<(PartitionId, Run)> {
-        let mut runs = Vec::new();
-        for (&partition, replica) in &mut self.replay.partitions {
-            if let Some(history) = replica.as_mut().and_then(|it| it.history.as_mut()) {
-                history.apply_all();
-                let own = history.rows().into_iter().flat_map(restored_runs);
-                runs.extend(own.map(|run| (partition, run.clone())));
-            }
-        }
-        runs
+        let all = self.rows();
+        all.flat_map(|(at, rows)| restored_runs(rows).map(move |run| (at, run.clone()))).collect()
+    }
+
+    /// As of the last record.
+    pub fn rows(&mut self) -> impl Iterator<Item = (PartitionId, &Rows)> {
+        self.replay.partitions.iter_mut().filter_map(|(&partition, replica)| {
+            let history = replica.as_mut()?.history.as_mut()?;
+            history.apply_all();
+            Some((partition, history.rows()?))
+        })
     }
 
     /// Makes it the log of a node of this cluster, whose clocks start from that reading.
@@ -133,6 +135,11 @@ impl Draft {
 
     pub fn bytes(&self) -> u64 {
         self.items().map(|(.., bytes)| bytes).sum()
+    }
+
+    /// How many the log has had since it was opened, with those that it had then.
+    pub fn writes(&self) -> u64 {
+        self.replay.end.writes
     }
 
     /// How many of the log's last writes a replay needs, and their bytes.

@@ -7,7 +7,7 @@
 //! A primary applies a record when it appends it, and keeps undo data until the commit point passes.
 //! A follower applies only what the commit point has passed, and so needs none, unless it must lead.
 
-use shardline_store::Rows;
+use shardline_store::{Rows, clock_of};
 
 use super::backlog::{Backlog, SharedRun, is_marked};
 use super::run::RecordRun;
@@ -36,13 +36,24 @@ pub struct History {
     tail: Tail,
     /// It ends with the base, unless it is empty.
     pub(crate) backlog: Backlog,
+    /// The last record that went there, and its clock.
+    last_in_backlog: (RecordId, Option<u64>),
 }
 
 impl History {
     /// A replica that starts after a record known to be at or below the commit point.
     pub fn new(base: RecordId, rows: Option<Rows>) -> History {
-        let (tail, backlog) = Default::default();
-        History { rows, base, commit_point: base.lsn, applied: base.lsn, tip: base, tail, backlog }
+        let ((tail, backlog, last_in_backlog), lsn) = (Default::default(), base.lsn);
+        History {
+            rows,
+            base,
+            commit_point: lsn,
+            applied: lsn,
+            tip: base,
+            tail,
+            backlog,
+            last_in_backlog,
+        }
     }
 
     /// A follower's lack its latest records.
@@ -320,6 +331,17 @@ impl History {
             backlog.push(run, end, self.rows().zip(Some(self.commit_point)));
         }
         self.backlog = backlog;
+        self.last_in_backlog = (self.id_at(through).unwrap_or_default(), self.clock_at(through));
+    }
+
+    /// That of a record in the tail, or of the base if that is known.
+    pub(crate) fn clock_at(&self, lsn: Lsn) -> Option<u64> {
+        match self.id_at(lsn)? {
+            id if id == self.base => {
+                self.last_in_backlog.1.filter(|_| self.last_in_backlog.0 == id)
+            }
+            _ => clock_of(self.tail.batch(self.count_through(lsn) - 1)),
+        }
     }
 
     /// On an idle primary. A follower keeps a record, and all that it has replaced, until it hears that the

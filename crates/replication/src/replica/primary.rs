@@ -60,7 +60,7 @@ pub(crate) struct Leader {
     pub(super) backup: Option<Follower>,
     pub(super) learner: Option<Follower>,
     pub(super) durable: RecordId,
-    synced: RecordId,
+    pub synced: RecordId,
     pub(super) witness: Witness,
     pub(super) stocking: Stocking,
     /// ReadIndex rounds, in which the backup confirms that the epoch is current.

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 pub use feed::{check_feed, feed_has_late_commit};
 pub use history::{Entry, EntryId, History, Kind, Moment, Outcome};
 use order::Claimed;
-pub use restore::check_restore;
+pub use restore::{check_cut, check_restore};
 use shardline_transaction::{Abort, Failure, FinalOutcome};
 
 use crate::workload::program::{

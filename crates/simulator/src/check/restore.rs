@@ -1,6 +1,6 @@
 //! Holds a restored cluster against the history of its original.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::order::{Claimed, find_order};
@@ -10,6 +10,26 @@ use super::{Entry, History, Kind, Moment, Outcome, check_books, check_outcome};
 /// saw, without any other. `is_latest` demands all that were acknowledged.
 pub fn check_restore(history: &History, audit: &Entry, is_latest: bool) -> Result<(), String> {
     check(history, audit, is_latest).map_err(|what| format!("after a restore, {what}"))
+}
+
+/// At a cut it must also have every commit that was acknowledged before one of its own began.
+pub fn check_cut(history: &History, audit: &Entry) -> Result<(), String> {
+    let Outcome::Committed(found) = &audit.outcome else { return Ok(()) };
+    let restored = BTreeSet::from_iter(found.receipts.iter().map(|it| it.0));
+    let (kept, lost): (Vec<_>, Vec<_>) = history
+        .entries
+        .iter()
+        .filter(|it| it.signs())
+        .partition(|it| restored.contains(&it.job.id));
+    let Some(last) = kept.into_iter().max_by_key(|it| it.began) else { return Ok(()) };
+    let mut acknowledged =
+        lost.into_iter().filter(|it| matches!(it.outcome, Outcome::Committed(_)));
+    match acknowledged.find(|it| it.ended.is_some_and(|ended| ended < last.began)) {
+        Some(it) => {
+            Err(format!("a cut has a later commit without an earlier: {last}\n  without {it}"))
+        }
+        None => Ok(()),
+    }
 }
 
 fn check(history: &History, audit: &Entry, is_latest: bool) -> Result<(), String> {

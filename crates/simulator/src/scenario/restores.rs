@@ -66,8 +66,10 @@ impl Scenario {
         archive.complaint.clone().map_or_else(|| archive.check_clocks(), Err).map_err(Wrong)?;
         let last = last?;
         archive.check_gaps(first).map_err(Wrong)?;
-        let clocks = archive.busy_clocks();
-        for clock in (0..RESTORES).filter_map(|_| self.rng.pick_any(&clocks)).chain([last]) {
+        let clocks = [archive.busy_clocks(), archive.busy_cuts()];
+        let picks =
+            clocks.iter().flat_map(|it| (0..RESTORES).filter_map(|_| self.rng.pick_any(it)));
+        for clock in picks.chain([last]) {
             let Some(partitions) = archive.rows_at(clock) else { continue };
             tracing::info!("restoring to {clock}");
             let files = archive.files_at(clock, &partitions).map_err(Wrong)?;
@@ -83,6 +85,10 @@ impl Scenario {
                 self.count("restored with a carried block");
             }
             check::check_restore(&history, &audit, clock == last).map_err(Wrong)?;
+            if archive.cuts.contains(&clock) {
+                check::check_cut(&history, &audit).map_err(Wrong)?;
+                self.count("restored to a cut");
+            }
             self.count("restored");
         }
         Ok(())

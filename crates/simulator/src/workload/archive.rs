@@ -1,7 +1,7 @@
 //! An archive in memory, and a shipper for each shard. They check the rules that a restore relies on.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
@@ -10,7 +10,7 @@ use shardline_store::{FileId, Rows, Run, clock_header, clock_of};
 use shardline_transaction::replication::{
     FileList, MemoryFiles, RecordId, Retention, Unarchived, files_added_by, restored_runs,
 };
-use shardline_transaction::{ArchiveMarks, PartitionId};
+use shardline_transaction::{ArchiveMarks, PartitionId, may_commit};
 
 use super::Session;
 use crate::rng::millis;
@@ -20,6 +20,7 @@ pub struct Archive {
     logs: BTreeMap<PartitionId, Log>,
     /// Up to each of these clocks, there were no more than so many partitions.
     extents: Vec<(u64, u32)>,
+    pub cuts: Vec<u64>,
     pub complaint: Option<String>,
     /// Like any other fault, these end before the scenario demands progress.
     pub has_outages: bool,
@@ -176,6 +177,18 @@ impl Archive {
         records.filter(|it| it.1.len() > MARK_BYTES).filter_map(|it| clock_of(&it.1)).collect()
     }
 
+    /// The cuts that have commits close on both sides, which are the likeliest to be wrong.
+    pub fn busy_cuts(&self) -> Vec<u64> {
+        let records = self.logs.values().flat_map(|log| log.next.values());
+        let commits = records.filter(|it| may_commit(&it.1)).filter_map(|it| clock_of(&it.1));
+        let commits = BTreeSet::from_iter(commits);
+        let has_commit = |ends: &[u64]| {
+            ends[0] < ends[1] && commits.range(ends[0] + 1..=ends[1]).next().is_some()
+        };
+        let busy = self.cuts.windows(3).filter(|it| has_commit(&it[..2]) && has_commit(&it[1..]));
+        busy.map(|it| it[1]).collect()
+    }
+
     /// Those of each partition, unless it lacks some.
     pub fn rows_at(&self, clock: u64) -> Option<Vec<Rows>> {
         let partitions = self.extents.iter().filter(|it| it.0 >= clock).map(|it| it.1).min()?;
@@ -204,6 +217,7 @@ impl Session {
             let shipment =
                 self.client.next_shipment(&marks, self.rng.pick(&[2000, 1 << 20, 1 << 20])).await;
             rest(millis(100)).await;
+            archive.borrow_mut().cuts.extend(&shipment.cuts);
             marks.clear();
             for replica in &shipment.partitions {
                 let partition = replica.partition;
@@ -219,6 +233,19 @@ impl Session {
                     archive.borrow_mut().logs.entry(partition).or_default().bases.insert(at, rows);
                 }
             }
+        }
+    }
+
+    /// It rests less than a server would, so that more of its tries meet a commit or a fault.
+    pub async fn seek_cuts(self) {
+        loop {
+            let mut rest = millis(1000);
+            if self.client.archive_setting().1.is_some() {
+                rest = self.client.seek_cut().await;
+            }
+            let is_seeker = self.client.led_partitions().contains(&PartitionId::SYSTEM);
+            let rest = if is_seeker { self.rng.span(rest / 20, rest) } else { millis(1000) };
+            self.workload.agenda.sleep(Some(self.host), rest).await;
         }
     }
 

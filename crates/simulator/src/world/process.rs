@@ -154,6 +154,8 @@ impl World {
             if self.has_shippers {
                 let session = self.workload.session(id, shard.node.client(), self.rng.fork());
                 shard.add_client(Box::pin(session.ship(Rc::clone(&latest_clock))));
+                let session = self.workload.session(id, shard.node.client(), self.rng.fork());
+                shard.add_client(Box::pin(session.seek_cuts()));
             }
             shard
         }));

@@ -6,6 +6,7 @@
 
 pub mod adders;
 pub mod attest;
+pub mod ceilings;
 pub mod clock;
 pub mod draw;
 pub mod idle_adders;

@@ -33,7 +33,7 @@ impl Stored {
         Key::new(COUNTERS, &counter.to_be_bytes())
     }
 
-    fn read(rows: &Rows, counter: u64) -> Stored {
+    pub fn read(rows: &Rows, counter: u64) -> Stored {
         let row = rows.get(COUNTERS, Stored::key(counter).bytes());
         let row = row.and_then(|row| row.split_first_chunk());
         row.map_or_else(Stored::default, |(ceiling, rest)| Stored {

@@ -124,6 +124,7 @@ fn require_all(survey: &Survey) -> Result<()> {
 pub fn plan(api: &Api, survey: &Survey, instant: Instant, purpose: Purpose) -> Result<Plan> {
     require_all(survey)?;
     let (version, sizes) = (instant.version(), instant.partition_sizes());
+    let ceilings = if purpose == Purpose::Restore { instant.later_ceilings() } else { Vec::new() };
     let Instant { source, point, founded_with, origin, .. } = instant;
     let present = survey.members.values().filter(|member| member.is_present());
     let members = present.filter_map(|it| {
@@ -140,6 +141,7 @@ pub fn plan(api: &Api, survey: &Survey, instant: Instant, purpose: Purpose) -> R
         purpose,
         origin: Some(origin),
         placements: Vec::new(),
+        ceilings,
     };
     // An earlier release would ignore them, and reads no such archive.
     if version >= ClusterVersion::RELEASE_0_7 {

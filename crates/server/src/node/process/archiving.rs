@@ -80,6 +80,11 @@ impl Shards for Remotes {
         self.on_each(async move |client: Client| client.read_clock(seen)).await
     }
 
+    async fn seek_cut(&self) -> Duration {
+        let rests = self.on_each(async |client: Client| client.seek_cut().await);
+        rests.await.into_iter().max().expect("a node has a shard")
+    }
+
     async fn incarnations(&self) -> (Incarnation, Vec<Incarnation>) {
         self.0[0].ask(|shard| shard.node().client().incarnations()).await
     }

@@ -21,6 +21,7 @@ use shardline_archive::{
 use shardline_replication::{ClusterId, Genesis, Member, NodeId, PartitionId, Placement};
 use shardline_sql::{first_change_after_restore, pause_expiry_after_restore, skip_lost_numbers};
 use shardline_store::{File, Rows, clock_header};
+use shardline_transaction::Ceiling;
 
 use super::Storage;
 use super::cold_files::IdleFiles;
@@ -50,6 +51,9 @@ pub struct Plan {
     /// Since cluster version 7. Where the partitions go, unless that is as in any new cluster.
     #[serde(default)]
     pub placements: Vec<Placement>,
+    /// Since cluster version 7. Where a restore's counters go on from, unless they are further.
+    #[serde(default)]
+    pub ceilings: Vec<Ceiling>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq, Deserialize, Serialize)]
@@ -219,6 +223,8 @@ impl Site {
                 // Both replicas must do the same, and until then one may run a release that does not.
                 if version >= shardline_replication::ClusterVersion::RELEASE_0_7 {
                     skip_lost_numbers(&rows, &mut change);
+                    let own = plan.ceilings.iter().filter(|it| it.partition == partition);
+                    own.for_each(|it| it.raise(&rows, &mut change));
                 }
                 let (clock, pauses) =
                     (clock_header(plan.point.clock_by_now()), pause_expiry_after_restore(&rows));

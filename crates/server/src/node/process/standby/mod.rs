@@ -8,6 +8,7 @@
 //! the others ask it. All that it tells them stays true, so two leaders cost only the work.
 
 mod deposing;
+mod erasure;
 mod files;
 mod gaps;
 mod kept;

@@ -15,6 +15,7 @@ use shardline_wal::OVERHEAD_BYTES;
 
 use crate::node::process::Log;
 
+use super::erasure::Erasure;
 use super::files::Files;
 use super::{Promotion, check_can_spare};
 use crate::node::restoring::{Plan, WRITES_AN_FSYNC};
@@ -34,11 +35,14 @@ pub struct State {
 }
 
 pub struct Store {
-    log: Log,
-    draft: Draft,
+    pub(super) log: Log,
+    pub(super) draft: Draft,
     pub plan: Plan,
     pub state: State,
     pub(super) files: Files,
+    /// The mark of the last erasure that has ended. Since cluster version 7 it may follow the state in its note.
+    pub(super) erased: u64,
+    pub(super) erasure: Option<Erasure>,
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -71,7 +75,16 @@ impl Store {
         let plan = draft.notes().next().and_then(|it| serde_json::from_slice(it.1).ok());
         let state: State = read(&draft, STATE)?;
         let files = Files::open(directory, state.fetched.point.clock)?;
-        Ok(Store { plan: plan.context(OTHER_VERSION)?, state, log, draft, files })
+        let erased = read::<(State, u64)>(&draft, STATE).map_or(0, |it| it.1);
+        Ok(Store {
+            plan: plan.context(OTHER_VERSION)?,
+            state,
+            log,
+            draft,
+            files,
+            erased,
+            erasure: None,
+        })
     }
 
     /// Nothing that it has fetched has a later format.
@@ -98,8 +111,12 @@ impl Store {
         needed <= self.room_for_log(free)
     }
 
-    fn commit(&mut self) -> Result<()> {
-        self.draft.set_note(STATE, &encode(&self.state));
+    pub(super) fn commit(&mut self) -> Result<()> {
+        let note = match self.erased {
+            0 => encode(&self.state),
+            erased => encode(&(&self.state, erased)),
+        };
+        self.draft.set_note(STATE, &note);
         Ok(self.log.append(&self.draft.take_writes()).map(drop)?)
     }
 
@@ -147,11 +164,16 @@ impl Store {
         Ok(())
     }
 
-    /// Takes a step towards a log of no more than twice the rows, or else `least_bytes`.
-    pub fn checkpoint(&mut self, least_bytes: u64) -> Result<()> {
+    /// Takes a step towards a log of no more than twice the rows, or else `least_bytes`, and without erased rows.
+    pub fn checkpoint(&mut self, least_bytes: u64, free: u64) -> Result<()> {
         let (most, mut written) = (least_bytes.max(2 * self.draft.bytes()), 0);
         let room = CHECKPOINT_STEP_BYTES.min(most as usize);
-        while written < room && self.draft.needed().1 > most {
+        let old_writes = self.advance_erasure(free)?;
+        let is_due = |draft: &Draft| {
+            let (writes, bytes) = draft.needed();
+            bytes > most || draft.writes() - writes < old_writes
+        };
+        while written < room && is_due(&self.draft) {
             for (write, count) in self.draft.checkpoint().zip(1..) {
                 written += write.len();
                 self.draft.push(write);
@@ -160,7 +182,7 @@ impl Store {
                 }
             }
         }
-        if written > 0 {
+        if written > 0 || old_writes > 0 {
             self.commit()?;
             // Or damage to the checkpoint could pass for a torn write, with the older rows gone.
             self.log.files.seal()?;

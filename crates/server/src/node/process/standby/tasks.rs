@@ -234,7 +234,7 @@ impl Standby {
                 let fetched = store.state.fetched.point;
                 store.apply(limit.filter(|it| it.clock < fetched.clock).unwrap_or(fetched))?;
             }
-            store.checkpoint(self.config.checkpoint_bytes.min(store.room_for_log(free) / 2))
+            store.checkpoint(self.config.checkpoint_bytes.min(store.room_for_log(free) / 2), free)
         })?;
         limit.and_then(|_| self.check_room_to_serve())
     }

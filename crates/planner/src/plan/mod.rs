@@ -72,7 +72,7 @@ use repeats::Kept;
 pub use repeats::{canonical, has_volatile_call};
 pub use scan::{Clause, Intent, KeyPart, Pace, Scan, Wait};
 use serde::{Deserialize, Serialize};
-pub use setting_order::{FixedSetting, PolicyFacts};
+pub use setting_order::{FixedSetting, PolicyFacts, SettingGuards, Watch, changed_under_statement};
 use shardline_value::{Function, Result, Value};
 pub use simplify::may_fail;
 pub use slots::Slots;
@@ -605,7 +605,7 @@ pub fn optimize(
     }
     trigger::check_updates_agree(&database.schema, &plan)?;
     repeats::keep_once(database, slots, &mut plan, Kept::CallsInFrom);
-    setting_order::guard_settings(database, &mut plan, policies);
+    setting_order::guard_settings(database, slots, &mut plan, policies);
     simplify::remove_fences(&mut plan);
     simplify::fold_constants(&mut plan);
     simplify::guard_joins(database, &mut plan);

@@ -3,15 +3,19 @@
 //! In `WITH c AS (SELECT set_config('app.city', …)) SELECT … FROM c, wallets`, the plan would decide
 //! which city's policy applies. A function may only seem to change a setting, or may put it back, so
 //! such a call is left to run, and fails if the setting then has another value. So does a `BEFORE` trigger.
+//!
+//! Some reads show only as the statement runs: those of a computed name, of dynamic SQL, and of a routine
+//! that may have set the value itself. Then the calls on both sides get a [`Watch`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use shardline_value::SqlError;
 
 use super::footprint::{SettingName, reads_zone};
 use super::repeats::slots_set_in;
 use super::trigger::Triggers;
-use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot, Write};
+use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot, Slots, Write};
 use crate::cache::Database;
 use crate::catalog::{FunctionId, Oid};
 use crate::system::Builtin;
@@ -32,6 +36,28 @@ pub struct FixedSetting {
     pub violation: SqlError,
 }
 
+/// A call whose statement fails if it changes a setting that another such call really reads.
+/// Since cluster version 7.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Watch {
+    /// The statement sets it to NULL as it starts.
+    pub slot: Slot,
+    /// Tells the statement's calls apart.
+    pub place: u32,
+    pub routine: Option<Oid>,
+    pub is_cache: bool,
+    /// Whether its reads count, and whether its changes do.
+    pub reads: bool,
+    pub sets: bool,
+}
+
+/// For the `BEFORE` triggers of a write.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SettingGuards {
+    pub fixed: Vec<FixedSetting>,
+    pub watch: Option<Watch>,
+}
+
 #[derive(Clone, Eq, Ord, PartialEq, PartialOrd)]
 enum Name {
     /// Whatever `current_user` depends on.
@@ -42,7 +68,7 @@ enum Name {
     /// A parameter has it, as it has any literal of a client's.
     Given(Slot),
     Any,
-    /// One that some routines both read and set. It does not matter which of those runs first.
+    /// It does not matter which of these sharers runs first. Such a read may not be made at all.
     Among(Sharers, Box<Name>),
 }
 
@@ -50,8 +76,9 @@ enum Name {
 enum Sharers {
     /// Those that keep a cache in it.
     Caches,
-    /// The calls of one routine that has dynamic SQL.
+    /// The calls of a routine, if the statement names it only once.
     CallsOf(Oid),
+    Nobody,
 }
 
 type NameSet = BTreeSet<Name>;
@@ -78,11 +105,30 @@ struct Survey<'a> {
     variables: BTreeMap<Slot, Uses>,
     /// The settings that one part may change and another reads, in no certain order.
     contested: NameSet,
+    /// The same where only a run can tell.
+    watched_reads: NameSet,
+    watched_sets: NameSet,
+    /// How often it names each routine.
+    calls: BTreeMap<Oid, usize>,
 }
 
-pub fn guard_settings(database: &Database, plan: &mut Plan, policies: &PolicyFacts) {
-    let (own_slots, variables, contested) = Default::default();
-    let mut survey = Survey { database, policies, own_slots, variables, contested };
+pub fn guard_settings(
+    database: &Database,
+    slots: &mut Slots,
+    plan: &mut Plan,
+    policies: &PolicyFacts,
+) {
+    let (own_slots, variables, contested, watched_reads, watched_sets, calls) = Default::default();
+    let mut survey = Survey {
+        database,
+        policies,
+        own_slots,
+        variables,
+        contested,
+        watched_reads,
+        watched_sets,
+        calls,
+    };
     let mut sets_any = false;
     plan.visit_exprs(&mut |it| sets_any |= !survey.call(it).sets.is_empty());
     plan.visit_plans(&mut |it| sets_any |= !survey.set_by(before(&it.operator)).is_empty());
@@ -90,21 +136,47 @@ pub fn guard_settings(database: &Database, plan: &mut Plan, policies: &PolicyFac
         return;
     }
     survey.own_slots.extend(slots_set_in(plan));
+    plan.visit_exprs(&mut |it| {
+        routine_of(it).into_iter().for_each(|id| *survey.calls.entry(id).or_default() += 1)
+    });
     survey.plan(plan);
-    let mut guard = |call: &mut Expr| {
-        for fixed in survey.fixed_among(&survey.call(call).sets) {
-            *call = unless_changed(fixed, std::mem::replace(call, Expr::NULL));
-        }
+    let (slot, mut places) = ((!survey.watched_reads.is_empty()).then(|| slots.take()), 0..);
+    let mut guards = |uses: Uses, routine| {
+        let reads = !uses.reads.is_disjoint(&survey.watched_reads);
+        let sets = !uses.sets.is_disjoint(&survey.watched_sets);
+        let is_cache = uses.reads.iter().any(|it| matches!(it, Name::Among(Sharers::Caches, _)));
+        let watch = slot.filter(|_| reads || sets).zip(places.next());
+        let watch =
+            watch.map(|(slot, place)| Watch { slot, place, routine, is_cache, reads, sets });
+        SettingGuards { fixed: survey.fixed_among(&uses.sets), watch }
     };
     plan.visit_plans_mut(&mut |plan| {
-        plan.operator.exprs_mut().into_iter().for_each(|it| it.visit_mut(&mut guard));
-        let fixed = survey.fixed_among(&survey.set_by(before(&plan.operator)));
+        for expr in plan.operator.exprs_mut() {
+            expr.visit_mut(&mut |call| {
+                let SettingGuards { fixed, watch } = guards(survey.call(call), routine_of(call));
+                if let Some(watch) = watch {
+                    let bare = std::mem::replace(call, Expr::NULL);
+                    *call = Expr::Apply(Op::Builtin(Builtin::Watch(watch)), vec![bare]);
+                }
+                for fixed in fixed {
+                    *call = unless_changed(fixed, std::mem::replace(call, Expr::NULL));
+                }
+            });
+        }
+        let sets = survey.set_by(before(&plan.operator));
+        let fixed = guards(Uses { sets, ..Uses::default() }, None);
         match &mut plan.operator {
             Operator::Write(write) => fix_in(write, &fixed),
             Operator::Triggers(triggers) => triggers.fixed_settings = fixed,
             _ => {}
         }
     });
+    let whole = std::mem::replace(plan, Plan::row(Vec::new()));
+    *plan = whole.with_variables(slot.map(|slot| (slot, Expr::NULL)).into_iter().collect());
+}
+
+fn routine_of(call: &Expr) -> Option<Oid> {
+    if let Expr::Apply(Op::Routine(routine), _) = call { Some(routine.id) } else { None }
 }
 
 /// The triggers that run within the statement. The others run once it has its rows.
@@ -116,8 +188,8 @@ fn before(operator: &Operator) -> Vec<&Triggers> {
     }
 }
 
-fn fix_in(write: &mut Write, fixed: &[FixedSetting]) {
-    write.triggers.fixed_settings = fixed.to_vec();
+fn fix_in(write: &mut Write, fixed: &SettingGuards) {
+    write.triggers.fixed_settings = fixed.clone();
     for leaf in write.leaves.iter_mut().flatten() {
         let parts = leaf.moves.iter_mut().flatten().chain([&mut leaf.write]);
         parts.for_each(|it| fix_in(it, fixed));
@@ -139,9 +211,6 @@ impl Name {
 
     fn may_be(&self, other: &Name) -> bool {
         shardline_fiber::step(1);
-        if matches!((self, other), (Name::Among(one, _), Name::Among(next, _)) if one == next) {
-            return false;
-        }
         let (one, other) = (self.bare(), other.bare());
         one == other || !(one.is_known() && other.is_known())
     }
@@ -163,24 +232,27 @@ fn aggregate_over(plan: &Plan, slot: Slot) -> Option<&Plan> {
 }
 
 fn fixed(name: &Name) -> FixedSetting {
-    let setting =
-        |name| Expr::Apply(Op::Builtin(Builtin::CurrentSetting), vec![name, Expr::constant(true)]);
+    let look = |name, is_digest| {
+        let arguments = vec![name, Expr::constant(true), Expr::constant(is_digest)];
+        Expr::Apply(Op::Builtin(Builtin::CurrentSetting), arguments)
+    };
+    let setting = |name| look(name, false);
     let (read, what) = match name {
         Name::Role => (Expr::Apply(Op::Builtin(Builtin::CurrentUser), Vec::new()), "the role"),
         Name::Zone => (setting(Expr::constant("timezone")), "the time zone"),
         Name::Known(name) => (setting(Expr::constant(name.as_str())), name.as_str()),
         Name::Given(slot) => (setting(Expr::Variable(*slot)), "a setting"),
         Name::Among(_, name) => return fixed(name),
-        Name::Any => {
-            let all = vec![Expr::constant(""), Expr::constant(true), Expr::constant(true)];
-            (Expr::Apply(Op::Builtin(Builtin::CurrentSetting), all), "a setting")
-        }
+        Name::Any => (look(Expr::constant(""), true), "a setting"),
     };
-    let violation = SqlError::unsupported(format!(
+    FixedSetting { read, violation: changed_under_statement(what) }
+}
+
+pub fn changed_under_statement(what: &str) -> SqlError {
+    SqlError::unsupported(format!(
         "changing {what} in a statement whose policies, conditions or subqueries depend on it"
     ))
-    .with_hint("Change it in an earlier statement. That can be part of the same message.");
-    FixedSetting { read, violation }
+    .with_hint("Change it in an earlier statement. That can be part of the same message.")
 }
 
 /// The call's result, if the setting is the same after it as before.
@@ -218,7 +290,10 @@ impl Survey<'_> {
             Expr::Apply(Op::Setting(it), _) => reads.extend([Name::Known(it.name.clone())]),
             Expr::Apply(Op::Builtin(builtin), arguments) => match builtin {
                 Builtin::SetConfig => sets.extend([self.name(&arguments[0])]),
-                Builtin::CurrentSetting => reads.extend([self.name(&arguments[0])]),
+                Builtin::CurrentSetting => reads.extend([match self.name(&arguments[0]) {
+                    Name::Any => Name::Among(Sharers::Nobody, Name::Any.into()),
+                    name => name,
+                }]),
                 _ => reads.extend(builtin.asks_role().then_some(Name::Role)),
             },
             Expr::Apply(Op::Routine(id), _) => return self.routine(*id),
@@ -232,23 +307,25 @@ impl Survey<'_> {
             return Uses { sets: [Name::Any].into(), ..Uses::default() };
         };
         let own = &function.footprint;
-        let mut sets = NameSet::from_iter(own.settings_changed.iter().map(Name::new));
-        let mut reads = NameSet::from_iter(own.session_use.settings.iter().map(Name::new));
-        // One that reads what it sets sees to the order itself. If it is stable or a policy's, it is a cache.
+        let set = NameSet::from_iter(own.settings_changed.iter().map(Name::new));
+        let read = NameSet::from_iter(own.session_use.settings.iter().map(Name::new));
+        // One that reads what it sets keeps a cache there, if it is stable or a policy's.
         let is_cache = function.routine.is_stable || self.policies.routines.contains(&id.id);
-        let mut shared = Vec::new();
-        for name in &sets & &reads {
-            reads.remove(&name);
-            if is_cache {
-                sets.remove(&name);
-                shared.push(Name::Among(Sharers::Caches, name.into()));
-            }
-        }
+        let calls = Sharers::CallsOf(id.id);
+        let shared = |name: &Name| {
+            let is_cached = is_cache && set.contains(name) && read.contains(name);
+            Name::Among(if is_cached { Sharers::Caches } else { calls }, name.clone().into())
+        };
+        let as_read = |name: &Name| match name.is_known() && !set.contains(name) {
+            true => name.clone(),
+            false => shared(name),
+        };
+        let mut sets = NameSet::from_iter(set.iter().map(shared));
+        let mut reads = NameSet::from_iter(read.iter().map(as_read));
         if own.may_change_settings {
-            shared.push(Name::Among(Sharers::CallsOf(id.id), Name::Any.into()));
+            sets.insert(Name::Among(calls, Name::Any.into()));
+            reads.insert(Name::Among(calls, Name::Any.into()));
         }
-        sets.extend(shared.clone());
-        reads.extend(shared);
         reads.extend(own.session_use.asks_role.then_some(Name::Role));
         reads.extend(own.reads_zone.then_some(Name::Zone));
         Uses { sets, reads, ..Uses::default() }
@@ -265,10 +342,25 @@ impl Survey<'_> {
 
     fn contest(&mut self, sets: &NameSet, reads: &NameSet) {
         for read in reads {
-            let shared = sets.iter().filter(|it| it.may_be(read));
-            self.contested.extend(
-                shared.map(|set| if *read.bare() == Name::Any { set } else { read }.bare().clone()),
-            );
+            for set in sets.iter().filter(|it| it.may_be(read)) {
+                match (set, read) {
+                    (Name::Among(one, _), Name::Among(other, _))
+                        if one == other && self.agree(*one) => {}
+                    (_, Name::Among(..)) => {
+                        self.watched_reads.insert(read.clone());
+                        self.watched_sets.insert(set.clone());
+                    }
+                    _ => _ = self.contested.insert(read.clone()),
+                }
+            }
+        }
+    }
+
+    fn agree(&self, sharers: Sharers) -> bool {
+        match sharers {
+            Sharers::Caches => true,
+            Sharers::CallsOf(routine) => self.calls.get(&routine).is_none_or(|&count| count < 2),
+            Sharers::Nobody => false,
         }
     }
 

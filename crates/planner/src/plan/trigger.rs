@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
-use super::{FixedSetting, Operator, Plan};
+use super::{Operator, Plan, SettingGuards};
 use crate::catalog::{Oid, Operation, Schema};
 use crate::refuse;
 
@@ -24,7 +24,7 @@ pub struct RowTriggers {
     pub need_coordinator: bool,
     /// What those before must not change. One that may do so needs the coordinator, so this never travels.
     #[serde(skip)]
-    pub fixed_settings: Vec<FixedSetting>,
+    pub fixed_settings: SettingGuards,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -36,7 +36,7 @@ pub struct StatementTriggers {
     pub is_on_view: bool,
     /// What those before must not change.
     #[serde(skip)]
-    pub fixed_settings: Vec<FixedSetting>,
+    pub fixed_settings: SettingGuards,
 }
 
 impl RowTriggers {

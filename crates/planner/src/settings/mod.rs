@@ -442,6 +442,20 @@ impl Settings {
         }
     }
 
+    /// The names of the parameters that have other values than they had, in lower case.
+    pub fn changed_since(&self, earlier: &Settings) -> Vec<String> {
+        if std::ptr::eq(self, earlier) {
+            return Vec::new();
+        }
+        let names = self.values.keys().chain(earlier.values.keys()).map(String::as_str);
+        let differs = |name: &&str| {
+            let shown = [self, earlier].map(|it| it.show(name, TransactionModes::default()).ok());
+            shown[0] != shown[1]
+        };
+        let of_roles = ["role", "session_authorization", "is_superuser"];
+        names.chain(of_roles).filter(differs).map(String::from).collect()
+    }
+
     /// Whether a query that uses these parts of a session could tell the other settings from these.
     pub fn differ_for(&self, used: &SessionUse, now: &Settings) -> bool {
         let is_utc = |it: &Settings| {

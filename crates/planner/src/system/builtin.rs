@@ -13,7 +13,7 @@ pub enum Builtin {
     Session(session::Function),
     CurrentUser,
     SessionUser,
-    /// With a third argument, which no client can give, a digest of all the settings.
+    /// Only the planner gives a third argument. If that is true, this is a digest of all the settings.
     CurrentSetting,
     SetConfig,
     /// In a column's default it has a second argument, which is true.
@@ -51,6 +51,8 @@ pub enum Builtin {
     RestoreKey,
     /// Or resumes it. Since cluster version 4.
     PauseExpiry(bool),
+    /// Its argument, which is a call. Since cluster version 7.
+    Watch(crate::plan::Watch),
 }
 
 /// What a size counts of a table.
@@ -187,6 +189,7 @@ impl Builtin {
                 | Builtin::DumpSequence
                 | Builtin::ShowNames
                 | Builtin::FindNames(_)
+                | Builtin::Watch(_)
         )
     }
 

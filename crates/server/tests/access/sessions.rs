@@ -169,3 +169,59 @@ fn no_trigger_cache_or_dynamic_sql_leaves_a_statement_with_the_previous_tenant()
         ask(&mut tenant, "ROLLBACK");
     }
 }
+
+#[test]
+fn only_a_setting_that_is_really_read_must_not_change() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = format!(
+        "CREATE FUNCTION named(it text) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting(it); END $$;
+         CREATE FUNCTION run(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE it text; BEGIN
+            EXECUTE query INTO it; RETURN it; END $$;
+         CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM set_config(NEW.holder, '2', true); RETURN NEW; END $$;
+         CREATE FUNCTION as_first() RETURNS text LANGUAGE plpgsql AS $$ DECLARE old text := current_setting('app.city'); BEGIN
+            PERFORM set_config('app.city', '1', true); PERFORM set_config('app.city', old, true); RETURN old; END $$;
+         CREATE FUNCTION sum_and_enter() RETURNS int LANGUAGE plpgsql AS $$ DECLARE it int; BEGIN
+            it := (SELECT sum(balance) FROM wallets); PERFORM {ENTER}; RETURN it; END $$;
+         CREATE FUNCTION enter_and_sum() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM {ENTER}; RETURN (SELECT sum(balance) FROM wallets); END $$;
+         CREATE FUNCTION tally() RETURNS int LANGUAGE sql AS $$
+            SELECT set_config('app.n', (coalesce(nullif(current_setting('app.n', true), ''), '0')::int + 1)::text, true)::int $$;
+         CREATE FUNCTION twice() RETURNS int LANGUAGE plpgsql AS $$ DECLARE it int; BEGIN
+            FOR n IN 1..2 LOOP
+                SELECT count(*) INTO it FROM named('app.' || (ARRAY['city', 'x'])[n]), set_config('app.' || (ARRAY['x', 'city'])[n], '2', true);
+            END LOOP; RETURN it; END $$;
+         CREATE TRIGGER mark BEFORE UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION mark()"
+    );
+    assert_eq!(ask(&mut admin, &setup), "");
+    let mut check = |sql: &str, answer: &str| {
+        assert_eq!(ask(&mut tenant, &format!("BEGIN; {sql}")), answer, "{sql}");
+        ask(&mut tenant, "ROLLBACK");
+    };
+    let other = "set_config('app.city', '3', true)";
+    for (sql, answer) in [
+        (format!("SELECT old FROM as_first() old, {ENTER}"), "0A000"),
+        (format!("SELECT old FROM {ENTER}, as_first() old"), "0A000"),
+        (format!("SELECT it FROM sum_and_enter() it, {other}"), "0A000"),
+        (format!("SELECT it FROM run('SELECT sum(balance) FROM wallets') it, {ENTER}"), "0A000"),
+        ("SELECT it FROM run('SELECT current_user') it, set_config('role', 'tenant', true)".into(), "0A000"),
+        ("SELECT it FROM run('SELECT min(id) FROM wallets') it, run('SELECT set_config(''app.city'', ''2'', true)')".into(), "0A000"),
+        (format!("SELECT it FROM enter_and_sum() it, {other}"), "777"),
+        (format!("SELECT {ENTER}, as_first()"), "2|2"),
+        ("SELECT a + b FROM tally() a, tally() b".into(), "3"),
+        ("SELECT twice()".into(), "1"),
+    ] {
+        check(&sql, answer);
+    }
+    for city in [
+        "named('app.city')",
+        "run('SELECT current_setting(''app.city'')')",
+        "current_setting('app.' || CASE WHEN id > 0 THEN 'city' END)",
+    ] {
+        let policy = format!("ALTER POLICY own ON wallets USING (city = {city}::int)");
+        assert_eq!(ask(&mut admin, &policy), "");
+        check("UPDATE wallets SET holder = 'audit.dirty' WHERE id = 1 RETURNING id", "1");
+        check("UPDATE wallets SET holder = 'audit.dirty' RETURNING id", "1");
+        check("UPDATE wallets SET holder = 'App.City' RETURNING id", "0A000");
+    }
+}

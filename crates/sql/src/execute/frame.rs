@@ -7,6 +7,7 @@ use std::rc::Rc;
 use shardline_value::{Context, Value};
 
 use super::operators::lazy::CommonTables;
+use super::setting_watch::SettingUses;
 use crate::plan::{Evaluator, Slot};
 
 /// Its variables, and what the operators keep beside them.
@@ -21,7 +22,14 @@ pub struct Frame<'a> {
     pub(super) common_tables: Option<&'a dyn CommonTables>,
     pub(super) kept: Option<&'a Kept>,
     /// The values of its [`Op::Once`]s, which it shares with its forks.
-    once: RefCell<Vec<(Slot, Rc<OnceCell<Value>>)>>,
+    once: RefCell<Vec<(Slot, Rc<Once>)>>,
+}
+
+/// What lasts for one run of the `Let` that sets a slot to NULL.
+#[derive(Default)]
+pub(super) struct Once {
+    pub value: OnceCell<Value>,
+    pub settings: RefCell<SettingUses>,
 }
 
 /// The values of a cursor's [`Op::Once`]s, which must outlast the frame of one fetch.
@@ -74,7 +82,7 @@ impl<'a> Frame<'a> {
         once.push((slot, Rc::default()));
     }
 
-    pub(super) fn once(&self, slot: Slot) -> Rc<OnceCell<Value>> {
+    pub(super) fn once(&self, slot: Slot) -> Rc<Once> {
         let known = self.once.borrow().iter().find(|it| it.0 == slot).map(|it| it.1.clone());
         known.unwrap_or_else(|| {
             self.renew_once(slot);

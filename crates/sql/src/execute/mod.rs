@@ -22,6 +22,7 @@ mod script;
 mod sequence;
 mod serve;
 mod session;
+mod setting_watch;
 mod statement;
 mod turns;
 mod validate;

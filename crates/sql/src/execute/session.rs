@@ -23,6 +23,7 @@ pub struct SessionState {
     assigned: RefCell<Assigned>,
     /// Present while a function's `SET` clauses are in force: those outside the outermost.
     callers_settings: RefCell<Option<Rc<crate::settings::Settings>>>,
+    pub(super) watched: super::setting_watch::Watched,
 }
 
 impl SessionState {
@@ -37,6 +38,7 @@ impl SessionState {
             context: RefCell::new(context),
             assigned: RefCell::new(Assigned { current, lasting: Vec::new() }),
             callers_settings: RefCell::default(),
+            watched: Default::default(),
         }
     }
 
@@ -199,7 +201,9 @@ impl Run {
         crate::check_as_expiry(name)?;
         crate::check_snapshot_tables((name, value), is_local)?;
         let assignment = self.settings().assignment(&self.database().schema.access, name, value)?;
-        self.assign_setting(assignment, is_local)
+        self.assign_setting(assignment, is_local)?;
+        self.note_setting_set(name);
+        Ok(())
     }
 
     pub fn assign_setting(&self, assignment: Assignment, is_local: bool) -> Result<()> {

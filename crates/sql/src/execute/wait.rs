@@ -5,6 +5,7 @@ use shardline_value::{Result, SqlError, Value};
 use super::{Boxed, Buffer, Flow, Frame, Row, Run, breathe};
 use crate::bail;
 use crate::plan::{Expr, Lazy, Op, SortKey, Subquery, SubqueryKind};
+use crate::system::Builtin;
 
 impl Run {
     #[inline]
@@ -80,7 +81,7 @@ impl Run {
             Op::Once(slot) => Box::pin(async move {
                 let own = frame.once(*slot);
                 let kept = frame.kept.into_iter().flatten().find(|it| it.0 == *slot);
-                let place = kept.map_or(&*own, |it| &it.1);
+                let place = kept.map_or(&own.value, |it| &it.1);
                 if let Some(known) = place.get() {
                     return Ok(known.clone());
                 }
@@ -92,6 +93,9 @@ impl Run {
                 subquery.slots.iter().zip(values).for_each(|(&slot, value)| frame.set(slot, value));
                 self.subquery(frame, subquery).await
             }),
+            &Op::Builtin(Builtin::Watch(watch)) => {
+                Box::pin(self.evaluate_watched(frame, watch, &arguments[0], row))
+            }
             Op::Builtin(builtin) => Box::pin(async move {
                 let arguments = self.evaluate_all(frame, arguments, row).await?;
                 shardline_fiber::step(super::ITEM_STEPS);

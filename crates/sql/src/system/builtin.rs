@@ -71,14 +71,21 @@ pub async fn call(builtin: Builtin, run: &Run, arguments: &[Value]) -> Flow<Valu
         }
         Builtin::CurrentUser => run.role_name(run.current_role())?.into(),
         Builtin::SessionUser => run.role_name(run.settings().user().id)?.into(),
-        Builtin::CurrentSetting if flag(2).is_some() => {
+        Builtin::CurrentSetting if flag(2) == Some(true) => {
             let hasher = BuildHasherDefault::<DefaultHasher>::default();
             (hasher.hash_one(run.settings().bytes()) as i64).into()
         }
-        Builtin::CurrentSetting => match run.settings().show(text(0), run.modes) {
-            Err(_) if flag(1) == Some(true) => Value::Null,
-            shown => shown?.1.into(),
-        },
+        Builtin::CurrentSetting => {
+            // The planner's own look at a setting is no read.
+            if arguments.len() < 3 {
+                run.note_setting_read(text(0));
+            }
+            match run.settings().show(text(0), run.modes) {
+                Err(_) if flag(1) == Some(true) => Value::Null,
+                shown => shown?.1.into(),
+            }
+        }
+        Builtin::Watch(_) => unreachable!("it evaluates its own argument"),
         Builtin::SetConfig => {
             if arguments[0].is_null() {
                 bail!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");

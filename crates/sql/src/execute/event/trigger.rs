@@ -9,7 +9,7 @@ use super::{Cause, Event};
 use crate::cache::Relation;
 use crate::catalog::{Oid, Operation, Timing};
 use crate::execute::{Change, Flow, Frame, Row, Run, Sink, breathe};
-use crate::plan::{FixedSetting, Plan, StatementTriggers, Write};
+use crate::plan::{Plan, SettingGuards, StatementTriggers, Write};
 use crate::plpgsql::Firing;
 
 /// Triggers fire in the order of their names, and in PostgreSQL a foreign key's begin with this.
@@ -74,14 +74,17 @@ impl Run {
     pub(crate) async fn with_fixed<T>(
         &self,
         frame: &Frame<'_>,
-        settings: &[FixedSetting],
+        SettingGuards { fixed: settings, watch }: &SettingGuards,
         triggers: impl Future<Output = Flow<T>>,
     ) -> Flow<T> {
         let mut values = Vec::new();
         for setting in settings {
             values.push(Box::pin(self.evaluate(frame, &setting.read, &[])).await?);
         }
-        let result = triggers.await?;
+        let result = match watch {
+            Some(watch) => Box::pin(self.watch(frame, *watch, triggers)).await?,
+            None => triggers.await?,
+        };
         for (setting, value) in settings.iter().zip(values) {
             if Box::pin(self.evaluate(frame, &setting.read, &[])).await? != value {
                 return Err(setting.violation.clone().into());

@@ -95,6 +95,7 @@ impl<'a> Machine<'a> {
         }
         self.run.check_asked_for(planned.plan.as_ref(), is_stable)?;
         self.run.note_dynamic(&self.function().routine, &planned);
+        self.run.note_dynamic_reads(&planned);
         Ok(planned)
     }
 

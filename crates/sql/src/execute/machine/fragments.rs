@@ -141,6 +141,7 @@ impl Machine<'_> {
         self.run.require(&unit.needs)?;
         self.run.note_uses(&unit.needs);
         self.run.note_needs(&unit.needs);
+        self.run.note_policies(unit.plan.as_ref());
         Ok(unit)
     }
 

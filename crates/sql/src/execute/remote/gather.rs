@@ -528,6 +528,7 @@ impl Run {
             return result;
         }
         self.note_sent_work(&function.footprint);
+        self.note_settings_of(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         let only_adds = !function.footprint.clock_order().locks;
         if !is_result_needed

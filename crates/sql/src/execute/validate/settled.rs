@@ -58,10 +58,12 @@ impl Run {
         frame.schema_changes.get() == self.view.schema_changes.get()
     }
 
-    /// Whether a cursor may have to know of each statement that runs.
+    /// Whether a cursor, or a watch on the settings, may have to know of each statement that runs.
     #[inline]
     pub(crate) fn is_watched(&self) -> bool {
-        self.cursors.are_in_use() || self.session.backend().is_some() && self.has_reads_ahead()
+        self.cursors.are_in_use()
+            || self.session.watched.is_any()
+            || self.session.backend().is_some() && self.has_reads_ahead()
     }
 
     /// [Requires](Run::require) all of some code's certain needs at once, if the role has them. Not in

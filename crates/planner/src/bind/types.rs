@@ -8,7 +8,7 @@ use shardline_value::{Coercion, Context, Kind, NoOverload, Result, SqlError, Typ
 use super::definition::as_check;
 use super::{Binder, Precedence, Shape, Typed, Variable};
 use crate::access::Privilege;
-use crate::catalog::{Binding, Definition, Object, Oid, named_by};
+use crate::catalog::{Binding, Definition, LABEL_FUNCTIONS, LABELS, Object, Oid, named_by, trace};
 use crate::error;
 use crate::parse::tree;
 use crate::plan::{DomainConstraint, Evaluator, Expr, Op, Slot};
@@ -287,13 +287,14 @@ impl Binder<'_> {
 
     /// `enum_first`, `enum_last` and `enum_range`, if that is what is called.
     pub(super) fn enum_function(&mut self, name: &str, values: &[Typed]) -> Result<Option<Typed>> {
-        if !matches!(name, "enum_first" | "enum_last" | "enum_range") {
+        if !LABEL_FUNCTIONS.contains(&name) {
             return Ok(None);
         }
         let types: Vec<Type> = values.iter().map(|value| value.ty).collect();
         let ty = types.iter().find(|ty| ty.kind() == Kind::Enum);
         let missing = || NoOverload::Missing.for_function(name, &types);
         let ty = *ty.ok_or_else(missing)?;
+        self.needs.push((trace::found(LABELS), Privilege::Nothing));
         let labels = self.database.schema.labels(ty).unwrap_or_default();
         let labels: Vec<Value> = labels.iter().cloned().map(Value::Enum).collect();
         let empty = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "enum {ty} contains no values");

@@ -40,6 +40,11 @@ pub enum Definer<'a> {
     CurrentNamespace,
 }
 
+/// Stands for the lists of all enums' labels, as `pg_enum` does. Only that list is changed by a new label.
+pub const LABELS: Oid = Oid(3501);
+/// The functions that read it.
+pub const LABEL_FUNCTIONS: [&str; 3] = ["enum_first", "enum_last", "enum_range"];
+
 impl Definer<'_> {
     /// What every role may do with an object, apart from what the object is.
     pub fn public_right(object: Oid) -> Self {

@@ -41,7 +41,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 pub use bucket::{BucketWidth, Unit, ordinal, with_ordinal};
-pub use definers::Definer;
+pub use definers::{Definer, LABEL_FUNCTIONS, LABELS};
 pub use definition::*;
 pub use dependency::{Dependency, Object};
 pub use extension::{Installed, PLPGSQL};

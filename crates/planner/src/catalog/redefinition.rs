@@ -9,7 +9,10 @@ use std::mem::take;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 
-use super::{Definer, Index, Oid, Presence, Schema, Table, named_by};
+use super::{
+    Definer, Definition, Index, LABEL_FUNCTIONS, LABELS, Oid, Presence, Schema, Table, TypeBody,
+    UserType, named_by,
+};
 use crate::access::{Access, Grant, PUBLIC, Privilege, Rights, Role};
 use crate::{codec, system};
 
@@ -21,15 +24,17 @@ struct Redefinition<'a> {
     objects: Vec<Oid>,
     /// The same, but these have another [definition](Definer::Definition) too.
     definitions: Vec<Oid>,
+    /// Enums that have only gained labels.
+    extended: Vec<Oid>,
     numbers: BTreeSet<u32>,
 }
 
 impl Schema {
     /// The numbers of the definitions that could mean something else under a later schema.
     pub fn redefined_by(&self, later: &Schema) -> BTreeSet<u32> {
-        let (objects, definitions, numbers) = Default::default();
+        let (objects, definitions, extended, numbers) = Default::default();
         let mut redefinition =
-            Redefinition { old: self, new: later, objects, definitions, numbers };
+            Redefinition { old: self, new: later, objects, definitions, extended, numbers };
         redefinition.add_changed_objects();
         redefinition.add_catalog_entries();
         redefinition.add_to_lists();
@@ -117,11 +122,16 @@ impl Redefinition<'_> {
                 || old.views.get(id).is_some_and(|it| !it.is_invoker)
                 || old.routines.get(id).is_some_and(|it| it.is_definer)
         });
+        let (extended, retyped): (Vec<_>, Vec<_>) =
+            changed(&old.types, &new.types).partition(|id| {
+                new.types.get(id).is_some_and(|it| only_gains_labels(&old.types[id], it))
+            });
+        self.add_new_labels(extended);
         let definitions = (old.tables_apart_from(new).filter(is_reshaped).map(|it| it.id))
             .chain(changed(&old.views, &new.views))
             .chain(old.sequences.keys().copied().filter(|id| !new.sequences.contains_key(id)))
             .chain(changed(&old.routines, &new.routines))
-            .chain(changed(&old.types, &new.types))
+            .chain(retyped)
             .chain(changed(&old.extensions, &new.extensions))
             .chain(relations.map(|it| it.relation).filter(|id| old.views.contains_key(id)))
             .chain(casts.flat_map(|cast| [cast.from, cast.to]).filter_map(named_by))
@@ -164,6 +174,25 @@ impl Redefinition<'_> {
             };
             self.objects.extend(table.all_indexes().filter(|it| !is_kept(it)).map(|it| it.id));
         }
+    }
+
+    /// They make a difference only to whoever has listed the labels, or has had a value refused and so
+    /// relies on the type as an object.
+    fn add_new_labels(&mut self, mut enums: Vec<Oid>) {
+        let old = self.old;
+        enums.retain(|&id| !old.is_temporary(id));
+        if enums.is_empty() {
+            return;
+        }
+        self.extended = enums;
+        self.add(Definer::Object(LABELS));
+        self.add(Definer::Definition(LABELS));
+        // What a check or the like reads is not among its statement's needs.
+        let listers = old.definitions().into_iter().filter(|(_, it)| may_list_labels(it));
+        let listers = BTreeSet::from_iter(listers.map(|(object, _)| object.oid()));
+        let has_one = |table: &&Table| table.constraints().any(|(id, _)| listers.contains(&id));
+        self.definitions.extend(old.tables.values().filter(has_one).map(|it| it.id));
+        self.definitions.extend(listers);
     }
 
     /// What nothing is made of shows only in the catalog, or by no longer being missing.
@@ -356,7 +385,9 @@ impl Redefinition<'_> {
         objects.retain(is_shared);
         definitions.retain(is_shared);
         objects.extend(&definitions);
-        let users = if objects.is_empty() { BTreeMap::new() } else { users(old) };
+        let extended = take(&mut self.extended);
+        let users =
+            if objects.is_empty() && extended.is_empty() { BTreeMap::new() } else { users(old) };
         let closure = |mut unseen: Vec<Oid>, leads_to: &dyn Fn(Oid, Oid) -> bool| {
             let mut seen = BTreeSet::new();
             while let Some(id) = unseen.pop() {
@@ -369,6 +400,12 @@ impl Redefinition<'_> {
             seen
         };
         closure(objects, &|_, _| true).into_iter().for_each(|id| self.add(Definer::Object(id)));
+        // A routine's statements rely on the types that they read values of.
+        for id in
+            closure(extended, &|_, _| true).into_iter().filter(|id| !old.routines.contains_key(id))
+        {
+            self.add(Definer::Object(id));
+        }
         // A trigger's function is relied on by those for whom it has fired.
         let is_part = |id, user| old.triggers.get(&user).is_none_or(|it| it.routine != id);
         closure(definitions, &is_part).into_iter().for_each(|id| self.add(Definer::Definition(id)));
@@ -377,6 +414,21 @@ impl Redefinition<'_> {
         }
         self.numbers
     }
+}
+
+fn only_gains_labels(old: &UserType, new: &UserType) -> bool {
+    let (TypeBody::Enum(had), TypeBody::Enum(has)) = (&old.body, &new.body) else { return false };
+    let has = BTreeSet::from_iter(has.iter().map(codec::encode));
+    (&old.name, old.namespace) == (&new.name, new.namespace)
+        && had.iter().all(|label| has.contains(&codec::encode(label)))
+}
+
+/// A name in Unicode escapes may be any.
+fn may_list_labels(definition: &Definition) -> bool {
+    let source = definition.source.to_ascii_lowercase();
+    shardline_fiber::step(source.len());
+    LABEL_FUNCTIONS.iter().chain(&["u&\""]).any(|name| source.contains(name))
+        || definition.inlined.values().any(may_list_labels)
 }
 
 /// For each object, those that cannot be used without using it. A sequence is relied on when it is

@@ -614,8 +614,15 @@ fn a_value_that_a_table_has_refused_is_a_read_of_that_table() {
     let mut missed = Vec::new();
     for (refused, change) in [
         ("SELECT FROM t WHERE x = 'x'", &format!("DROP VIEW w; {retype}")[..]),
-        ("SELECT FROM t WHERE e = 'b'", "ALTER TYPE e ADD VALUE 'b'"),
-        ("SELECT FROM w WHERE e = 'b'", "ALTER TYPE e ADD VALUE 'b'"),
+        // A value is refused only if a row needs it.
+        (
+            "INSERT INTO t (id, e) VALUES (1, 'a'); SELECT FROM t WHERE e = 'b'",
+            "ALTER TYPE e ADD VALUE 'b'",
+        ),
+        (
+            "INSERT INTO w (id, e) VALUES (1, 'a'); SELECT FROM w WHERE e = 'b'",
+            "ALTER TYPE e ADD VALUE 'b'",
+        ),
         ("SELECT 'b'::e", "ALTER TYPE e ADD VALUE 'b'"),
         (caught, "ALTER TYPE e ADD VALUE 'b'"),
         ("INSERT INTO t (id, x) VALUES (1, NULL)", allow_null),

@@ -307,3 +307,54 @@ fn a_new_label_fails_the_blocks_that_have_seen_its_absence() {
         ],
     );
 }
+
+#[test]
+fn a_new_label_fails_only_the_blocks_that_have_seen_its_absence() {
+    let setup = "CREATE TYPE e AS ENUM ('a', 'z');
+        CREATE TABLE cards (id int PRIMARY KEY, n int, kind e DEFAULT 'a'); INSERT INTO cards VALUES (1, 0);
+        CREATE FUNCTION pay(k e) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE cards SET n = n + 1 WHERE id = 1 AND kind IN (k, 'z'); END $$;
+        CREATE FUNCTION size() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT cardinality(enum_range(NULL::e))';
+        CREATE FUNCTION inner_size(e) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN cardinality(enum_range($1)); END';
+        CREATE FUNCTION outer_size(e) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN inner_size($1); END';
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE FUNCTION parsed(text) RETURNS e LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE DOMAIN few AS e CHECK (cardinality(enum_range(VALUE)) = 2);
+        CREATE TABLE checked (kind e CHECK (cardinality(ENUM_RANGE(kind)) = 2));
+        CREATE TABLE inlined (n int CHECK (n = size()));
+        CREATE TABLE called (kind e CHECK (outer_size(kind) = 2));
+        CREATE TABLE defaulted (n int, kind e DEFAULT enum_last(NULL::e));
+        CREATE TABLE typed (kind few);
+        CREATE TABLE fired (kind e);
+        CREATE TRIGGER t BEFORE INSERT ON fired FOR EACH ROW WHEN (NEW.kind = enum_last(NEW.kind)) EXECUTE FUNCTION pass();
+        CREATE VIEW lasts AS SELECT enum_last(kind) FROM cards";
+    let add = "ALTER TYPE e ADD VALUE 'b'";
+    let pay = "UPDATE cards SET n = n + 1 WHERE id = 1";
+    let spared = [
+        pay,
+        "UPDATE cards SET kind = 'z' WHERE id = 1 AND kind = 'a'",
+        "INSERT INTO cards VALUES (2, 0)",
+        "SELECT pay('a')",
+    ];
+    check_blocks(true, &spared.map(|it| (setup, it, add)));
+    let caught = |sql| format!("DO $$BEGIN {sql}; EXCEPTION WHEN others THEN END$$");
+    let failed = [
+        "SELECT enum_range(kind) FROM cards",
+        "TABLE lasts",
+        "SELECT outer_size(kind) FROM cards",
+        "INSERT INTO checked VALUES ('a')",
+        "INSERT INTO inlined VALUES (2)",
+        "INSERT INTO called VALUES ('a')",
+        "INSERT INTO defaulted VALUES (1)",
+        "INSERT INTO typed VALUES ('a')",
+        "INSERT INTO fired VALUES ('z')",
+        &caught("PERFORM parsed('b')"),
+        "DO $$BEGIN EXECUTE 'SELECT enum' || '_last(NULL::e)'; END$$",
+        &caught("UPDATE cards SET kind = 'b'"),
+        &caught("PERFORM chr(98)::e"),
+        "DO $$DECLARE k e; BEGIN k := chr(98); EXCEPTION WHEN others THEN END$$",
+        &caught("PERFORM json_populate_record(cards, '{\"kind\": \"b\"}') FROM cards"),
+    ];
+    check_blocks(false, &failed.map(|it| (setup, it, add)));
+    check_blocks(false, &[(setup, pay, "ALTER TYPE e RENAME TO f")]);
+}

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use shardline_transaction::replication::ClusterVersion;
 use shardline_value::codec::Put;
 
 use super::names::UsedNames;
@@ -76,11 +77,11 @@ impl UsedObjects {
             let objects = numbers.iter().map(|&number| Oid(number));
             for object in objects.filter(|&id| id != Oid(0) && !schema.is_newer(id)) {
                 next.add_object(run, schema, object);
-                let Schema { tables, views, sequences, .. } = schema;
+                let Schema { tables, views, sequences, types, .. } = schema;
                 let is_relation = tables.contains_key(&object)
                     || views.contains_key(&object)
                     || sequences.contains_key(&object);
-                if is_refused && is_relation {
+                if is_refused && (is_relation || types.contains_key(&object)) {
                     next.add_fact(Definer::Object(object), object);
                 }
                 let contents = [GrantKind::Table, GrantKind::Sequence, GrantKind::Routine]
@@ -104,8 +105,10 @@ impl UsedObjects {
             let committed = (run.txn.catalog_changes().0 > 0).then(|| {
                 run.engine.merged_database(&run.txn.committed_catalog(), schema.database).ok()
             });
+            let committed = committed.flatten();
+            let is_mixed = run.txn.cluster_version() < ClusterVersion::RELEASE_0_7;
             let definers =
-                next.list_definers(schema, committed.flatten().as_ref().map(|it| &it.schema));
+                next.list_definers(schema, committed.as_ref().map(|it| &it.schema), is_mixed);
             std::mem::replace(&mut next.definers, definers) != next.definers || has_new_schema
         })
     }
@@ -146,7 +149,12 @@ impl UsedObjects {
         self.facts.len() + self.empowered.len() + self.rights.len() + self.names.count()
     }
 
-    fn list_definers(&mut self, schema: &Schema, committed: Option<&Schema>) -> Rc<[u32]> {
+    fn list_definers(
+        &mut self,
+        schema: &Schema,
+        committed: Option<&Schema>,
+        is_mixed: bool,
+    ) -> Rc<[u32]> {
         let rights = self.rights.iter().flat_map(|&(role, object)| {
             [Definer::Object(role), Definer::Right { object, role }, Definer::public_right(object)]
         });
@@ -155,9 +163,10 @@ impl UsedObjects {
         let Schema { views, routines, types, .. } = schema;
         for (&number, id) in self.facts.iter() {
             // An object's own number covers its definition, and is all that release 0.6 announces.
+            // But a type's is also announced for a new label.
             let is_covered = views.contains_key(id)
                 || routines.contains_key(id)
-                || types.contains_key(id)
+                || is_mixed && types.contains_key(id)
                 || all.contains(&id.0) && number == Definer::Definition(*id).number();
             all.insert(if is_covered { id.0 } else { number });
         }

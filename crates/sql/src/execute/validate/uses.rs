@@ -12,7 +12,7 @@ use super::catalog_reads::CatalogReads;
 use super::objects::UsedObjects;
 use crate::access::{Need, Privilege, Rights};
 use crate::bail;
-use crate::catalog::{Definer, Oid};
+use crate::catalog::{Definer, LABELS, Oid};
 use crate::execute::{Database, Flow, Run};
 
 #[derive(Clone)]
@@ -201,7 +201,7 @@ impl Run {
         let changed = if let Some(&id) = fact.map(|it| it.1).or_else(policed) {
             let role = before.schema.access.role(id).map(|(name, _)| ("role", name));
             let (kind, name) = role.unwrap_or_else(|| before.schema.kind_and_name(id));
-            format!("{kind} \"{name}\"")
+            if id == LABELS { "an enum's labels".into() } else { format!("{kind} \"{name}\"") }
         } else if let Some(name) = hidden() {
             format!("what \"{name}\" means")
         } else if Box::pin(self.is_outdated(&used.catalogs, &used.database, &now)).await? {

@@ -73,8 +73,12 @@ impl<'a> Pipeline<'a> {
 
     /// What to run in a statement's place, if `TimeZone` or `DateStyle` may have changed since it was prepared.
     pub fn for_another_zone(&mut self, prepared: &Prepared) -> Option<Prepared> {
-        let (then, now) = (prepared.time_settings()?, self.session.context());
-        let differs = then != (now.time_zone.name(), now.date_order);
+        prepared.time_settings()?;
+        let Session { frontend, transaction, settings, .. } = &self.session;
+        let catalog = transaction.catalog().unwrap_or_else(|| frontend.client.catalog());
+        frontend.engine.renew_literals(&catalog, &settings.current, prepared);
+        let ((zone, order), now) = (prepared.time_settings()?, self.session.context());
+        let differs = (&*zone, order) != (now.time_zone.name(), now.date_order);
         (differs || self.batch.settings_use(&self.session).may_change)
             .then(|| prepared.with_offsets())
     }

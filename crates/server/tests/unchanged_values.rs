@@ -73,3 +73,49 @@ fn a_float_keeps_its_type_under_stored_arithmetic() {
         assert_eq!(ask(client, "ALTER TABLE t ALTER v TYPE numeric"), expected, "{schema}");
     }
 }
+
+#[test]
+fn a_prepared_literal_is_read_anew_after_a_change_of_its_table() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let query = "SELECT extract(epoch FROM timestamptz '1970-01-02')::int / 3600 FROM t";
+    assert_eq!(ask(client, "CREATE TABLE t AS SELECT 1 n; SET TIME ZONE 0"), "");
+    assert_eq!(ask(client, &format!("PREPARE p AS {query}")), "");
+    let parsed = client.prepare(query).unwrap();
+    for (change, hours) in [
+        ("SET TIME ZONE 9", 24),
+        ("CREATE TABLE other ()", 24),
+        ("ALTER TABLE t ADD m int", 15),
+        ("SET TIME ZONE 0", 15),
+        ("CREATE INDEX ON t (n)", 24),
+        ("SET TIME ZONE 2", 24),
+        ("SET search_path = pg_catalog, public", 22),
+    ] {
+        assert_eq!(ask(client, change), "");
+        assert_eq!(ask(client, "EXECUTE p"), hours.to_string(), "{change}");
+        assert_eq!(client.query_one(&parsed, &[]).unwrap().get::<_, i32>(0), hours, "{change}");
+    }
+}
+
+#[test]
+fn a_write_that_postgresql_would_hide_from_a_stable_deferred_trigger_is_refused() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE p (k int PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE t (k int);
+        CREATE FUNCTION few() RETURNS trigger LANGUAGE plpgsql STABLE
+            AS $$ BEGIN ASSERT NOT EXISTS (TABLE t); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER few AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION few();
+        CREATE CONSTRAINT TRIGGER few AFTER INSERT ON p INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION few()";
+    assert_eq!(ask(client, setup), "");
+    for (sql, answer) in [
+        ("INSERT INTO t VALUES (1)", "0A000"),
+        ("INSERT INTO p VALUES (2); INSERT INTO t VALUES (1)", "0A000"),
+        ("INSERT INTO p VALUES (2)", ""),
+        ("INSERT INTO t VALUES (1); SELECT 1", "P0004"),
+        ("BEGIN; INSERT INTO t VALUES (1); COMMIT", "P0004"),
+        ("ALTER TABLE t ADD FOREIGN KEY (k) REFERENCES p", ""),
+        ("INSERT INTO t VALUES (1)", "P0004"),
+    ] {
+        assert_eq!(ask(client, sql), answer, "{sql}");
+    }
+}

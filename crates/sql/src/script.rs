@@ -1,5 +1,6 @@
 //! What a connection sends: statements that run as one job, with the session that they run in.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use shardline_value::{DateOrder, Result, Type, Value};
 use smallvec::SmallVec;
 
 use crate::bind::{Digest, Origin, count_parameters};
+use crate::engine::zoned::Zoned;
 use crate::erasure::Clearing;
 use crate::expiry::ExpiryStep;
 use crate::job::{self, CopyPiece, Header, Step};
@@ -35,9 +37,8 @@ pub struct Prepared {
     pub uses_session: bool,
     /// The parameters as the client declared them, with `unknown` for those that it did not.
     pub(crate) declared: Rc<[Type]>,
-    /// If it has literals that are read by a time zone or a `DateStyle`: those of its preparation, and a
-    /// query in which they mean the same under any others.
-    pub(crate) zoned: Option<((Rc<str>, DateOrder), Query)>,
+    /// Present if it has literals that are read by a time zone or a `DateStyle`.
+    pub(crate) zoned: Option<Rc<RefCell<Zoned>>>,
 }
 
 /// How statements bear on the work that a connection does itself: preparing statements, reading
@@ -71,7 +72,7 @@ impl PartialEq for Prepared {
         Rc::ptr_eq(&self.query.source, &other.query.source)
             && Rc::ptr_eq(&self.origins, &other.origins)
             && (self.shape, &self.parameters) == (other.shape, &other.parameters)
-            && self.time_settings() == other.time_settings()
+            && self.zoned.as_ref().map(Rc::as_ptr) == other.zoned.as_ref().map(Rc::as_ptr)
     }
 }
 
@@ -81,19 +82,20 @@ impl Prepared {
         let Query { source, literals } = &self.query;
         let values =
             size_of_val(&literals[..]) + literals.iter().map(Value::heap_size).sum::<usize>();
-        let zoned = self.zoned.as_ref().map_or(0, |(_, query)| query.source.key.len());
+        let zoned = self.zoned.as_ref().map_or(0, |it| it.borrow().query.source.key.len());
         2 * (source.key.len() + zoned) + values
     }
 
     /// The zone and the order of dates that it was prepared with, if they decide what its literals mean.
     #[inline]
-    pub fn time_settings(&self) -> Option<(&str, DateOrder)> {
-        self.zoned.as_ref().map(|((zone, order), _)| (&**zone, *order))
+    pub fn time_settings(&self) -> Option<(Rc<str>, DateOrder)> {
+        self.zoned.as_ref().map(|it| it.borrow().settings.clone())
     }
 
     /// The same statement, with literals that keep their meaning under another time zone or `DateStyle`.
     pub fn with_offsets(&self) -> Prepared {
-        let query = self.zoned.as_ref().map_or(&self.query, |(_, query)| query).clone();
+        let query =
+            self.zoned.as_ref().map_or_else(|| self.query.clone(), |it| it.borrow().query.clone());
         Prepared { query, zoned: None, ..self.clone() }
     }
 
@@ -109,9 +111,9 @@ impl Prepared {
     /// The same statement, but it takes those parameters as text, and infers their types anew where
     /// it runs.
     pub fn uninferred(&self) -> Prepared {
-        let uninferred = |query: &Query| Query::new(query.text(), &self.declared);
-        let zoned = self.zoned.as_ref().map(|(zone, query)| (zone.clone(), uninferred(query)));
-        Prepared { query: uninferred(&self.query), zoned, ..self.clone() }
+        let zoned = self.zoned.as_ref().map(|it| it.borrow().with_types(self.declared.clone()));
+        let query = Query::new(self.query.text(), &self.declared);
+        Prepared { query, zoned: zoned.map(|it| Rc::new(it.into())), ..self.clone() }
     }
 
     pub fn parameters(&self) -> &[Type] {

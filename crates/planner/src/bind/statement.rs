@@ -82,6 +82,8 @@ pub struct Planned {
     pub routing: Option<Routing>,
     /// See [`Plan::calls_for_each_row`].
     pub calls_for_each_row: bool,
+    /// See [`Plan::has_stable_deferred_reader`].
+    pub has_stable_deferred_reader: bool,
     /// One that its plan does not use.
     pub free_slot: Slot,
     pub needs: Vec<Need>,
@@ -337,6 +339,9 @@ fn plan(
         bookmark: Default::default(),
         code,
         text: text.into(),
+        has_stable_deferred_reader: plan
+            .as_ref()
+            .is_some_and(|it| it.has_stable_deferred_reader(database)),
         calls_for_each_row: fetched.is_some()
             || plan.as_ref().is_some_and(Plan::calls_for_each_row),
         plan,

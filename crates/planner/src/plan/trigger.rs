@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use shardline_value::Result;
 
 use super::{Operator, Plan, SettingGuards};
-use crate::catalog::{Oid, Operation, Schema};
+use crate::cache::Database;
+use crate::catalog::{Deferral, ForeignKey, Oid, Operation, Schema};
 use crate::refuse;
 
 /// Triggers in the order in which they fire, each with the operation that it fires for.
@@ -100,5 +101,46 @@ impl Operator {
             _ => Vec::new(),
         };
         lists.into_iter().flatten().map(|&(_, trigger)| trigger)
+    }
+}
+
+impl Plan {
+    /// Whether it writes a table that a stable deferred trigger then reads, and runs no check or volatile
+    /// trigger in between. PostgreSQL may commit such a statement without showing the trigger its rows.
+    pub fn has_stable_deferred_reader(&self, database: &Database) -> bool {
+        let (schema, mut written, mut read, mut is_shown) =
+            (&database.schema, vec![], vec![], false);
+        self.visit_plans(&mut |plan| {
+            let writes = match &plan.operator {
+                Operator::Write(write) => write.parts(),
+                other => {
+                    return is_shown |=
+                        matches!(other, Operator::Triggers(it) if !it.after.is_empty());
+                }
+            };
+            for write in writes {
+                written.push(write.table);
+                let own =
+                    schema.tables.get(&write.table).into_iter().flat_map(|it| &it.foreign_keys);
+                let is_checked =
+                    |key: &&ForeignKey| write.inserts() || write.assigns_any(&key.columns);
+                let others = schema.references_to(write.table).map(|it| it.1);
+                let mut keys = own
+                    .filter(is_checked)
+                    .chain(others.filter(|it| write.removes(&it.parent_columns)));
+                is_shown |= keys.any(|it| schema.deferral_of(it.id) != Deferral::InitiallyDeferred);
+                for &(_, trigger) in &write.triggers.after {
+                    let Ok(function) = database.function(trigger) else { continue };
+                    match (schema.deferral_of(trigger), function.routine.is_stable) {
+                        (Deferral::InitiallyDeferred, true) => {
+                            read.extend(function.footprint.tables.clone())
+                        }
+                        (Deferral::InitiallyDeferred, false) | (_, true) => {}
+                        (_, false) => is_shown = true,
+                    }
+                }
+            }
+        });
+        !is_shown && written.iter().any(|table| read.contains(table))
     }
 }

@@ -29,6 +29,15 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
         }
         match statement {
             Statement::Query(query) => {
+                let session = &pipeline.session;
+                if position + 1 == statements.len() && session.transaction.status == Status::Idle {
+                    let (frontend, settings) = (session.frontend, &session.settings.current);
+                    frontend.engine.check_last_statement(
+                        &frontend.client.catalog(),
+                        settings,
+                        query,
+                    )?;
+                }
                 if pipeline.batch.must_run_before(&pipeline.session, query) {
                     Box::pin(pipeline.run_batch(Then::Continue)).await?;
                 }

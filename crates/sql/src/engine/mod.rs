@@ -6,6 +6,7 @@ mod roles;
 mod routing;
 mod schemas;
 mod statements;
+pub(crate) mod zoned;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};

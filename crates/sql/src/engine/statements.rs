@@ -6,9 +6,10 @@ use std::rc::Rc;
 use pg_raw_parse::Node;
 use shardline_fiber::guard;
 use shardline_transaction::Catalog;
-use shardline_value::{Context, Result, Type, Value};
+use shardline_value::{Context, Result, SqlError, Type, Value};
 
 use super::SqlEngine;
+use super::zoned::Zoned;
 use crate::execute::Frame;
 use crate::plan::{Expr, Op, Slot};
 use crate::script::Entry;
@@ -85,12 +86,7 @@ impl SqlEngine {
             let declared = resolved.collect::<Result<Vec<_>>>()?;
             let planned = database.plan_with_inference(query.text(), &declared)?;
             let has_pages = crate::execute::portal_has_pages(&database, &planned);
-            Ok((
-                planned.ambiguity.clone().map_or(Ok(planned), Err)?,
-                declared,
-                database.number,
-                has_pages,
-            ))
+            Ok((planned.ambiguity.clone().map_or(Ok(planned), Err)?, declared, database, has_pages))
         })??;
         declared.resize(planned.parameters.len(), Type::UNKNOWN);
         let query = Query::new(query.text(), &planned.parameters);
@@ -101,18 +97,12 @@ impl SqlEngine {
             Some(copied) => copied.iter().map(|column| (column.name.clone(), column.ty)).unzip(),
             None => (Vec::new(), planned.parameters.clone()),
         };
-        let mut context = Context::default();
-        settings.configure(&mut context);
-        let zoned = guard(|| planned.text_with_offsets(&context))?.map(|text| {
-            (
-                (context.time_zone.name().into(), context.date_order),
-                Query::new(&text, &planned.parameters),
-            )
-        });
+        let types = planned.parameters[..].into();
+        let zoned = guard(|| Zoned::new(&database, &planned, types, settings))?;
         Ok(Prepared {
             query,
-            database,
-            zoned,
+            database: database.number,
+            zoned: zoned.map(|it| Rc::new(it.into())),
             parameters: parameters.into(),
             columns,
             origins,
@@ -185,6 +175,29 @@ impl SqlEngine {
     pub fn may_change_rows(&self, catalog: &Catalog, settings: &Settings, query: &Query) -> bool {
         let plan = || self.database_for(catalog, settings)?.plan(&query.source.key);
         !matches!(guard(plan), Ok(Ok(it)) if it.plan.is_some() && !it.footprint.changes_rows)
+    }
+
+    /// For the last statement of a simple query that commits it. The catalog may be stale.
+    #[inline]
+    pub fn check_last_statement(
+        &self,
+        catalog: &Catalog,
+        settings: &Settings,
+        query: &Query,
+    ) -> Result<()> {
+        let is_unseen = || {
+            let database = self.database_for(catalog, settings).ok()?;
+            database.schema.triggers.first_key_value().filter(|_| !settings.is_replica)?;
+            Some(database.plan(&query.source.key).ok()?.has_stable_deferred_reader)
+        };
+        if let Ok(Some(true)) = guard(is_unseen) {
+            let what =
+                "a write outside a transaction block, if a stable deferred trigger reads its table";
+            return Err(SqlError::unsupported(what)
+                .with_detail("PostgreSQL would hide the statement's rows from the trigger.")
+                .with_hint("Make the trigger's function VOLATILE, or use BEGIN and COMMIT."));
+        }
+        Ok(())
     }
 
     /// Whether a portal over a query reads tables as they were at its Bind, as in PostgreSQL all do

@@ -95,6 +95,10 @@ fn aborted(abort: Abort) -> SqlError {
             "the transaction has over a million changes of published tables",
         )
         .with_hint("Make them in batches, or set real_time_order = true on some publication."),
+        Abort::HeldHiddenRow => {
+            retry("could not serialize access because the transaction held up hidden rows")
+                .with_detail("It has named or scanned rows that a policy hides from it.")
+        }
         Abort::WroteInput => shardline_sql::wrote_snapshot_table(),
         Abort::TooManyColdRows => SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
             .with_detail("The transaction has locked more cold rows than fit in memory.")

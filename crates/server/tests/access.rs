@@ -4,6 +4,7 @@ mod audit;
 mod audit_outcomes;
 mod columns;
 mod escalation;
+mod hidden_locks;
 mod leaks;
 mod orders;
 mod policies;

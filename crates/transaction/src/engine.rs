@@ -150,6 +150,8 @@ pub enum Abort {
     WroteInput,
     /// It needs a file of cold rows whose holder does not answer. Since cluster version 6.
     FileAway(PartitionId),
+    /// It has kept another waiting for a row that it cannot see. Since cluster version 7.
+    HeldHiddenRow,
 }
 
 /// Why a client's transaction, or a step of one, did not succeed.

@@ -87,6 +87,9 @@ impl Run {
         if self.may_have_old_rights() {
             Box::pin(self.follow_rights()).await?;
         }
+        if self.may_have_screens() {
+            self.txn.expect_screens();
+        }
         let (mut reply, mut has_events) = (Vec::new(), true);
         if let Some(&(job::PIECE | job::NAMED_PIECE | job::AMENDING_PIECE)) = job.0.first() {
             self.check_room_to_hold(self.txn.bytes_held_by_big_transactions())?;

@@ -130,7 +130,8 @@ impl State {
                 ToCoordinator::IsRunning
                 | ToCoordinator::HoldsUpWriter
                 | ToCoordinator::MustGiveWay
-                | ToCoordinator::HoldsUpChange,
+                | ToCoordinator::HoldsUpChange
+                | ToCoordinator::HoldsUpRow(_),
                 _,
             )
             | (_, None) => {}

@@ -80,6 +80,7 @@ pub(crate) struct Rare {
     pub long_run: LongRun,
     pub slices: super::long_turns::Slices,
     pub giving_way: GivingWay,
+    pub screens: crate::participant::hidden_rows::Screens,
     pub inputs: Option<crate::snapshot::inputs::Inputs>,
 }
 

@@ -103,6 +103,7 @@ impl Rare {
             asking: _,
             carriage: _,
             is_last_awaited: _,
+            asked_rows: _,
         } = self;
         change.is_unused() && inputs.is_none()
     }

@@ -7,6 +7,7 @@ pub mod bulk;
 mod busy_rows;
 pub mod carry;
 pub mod deadlock;
+pub mod hidden_rows;
 pub mod key_times;
 pub mod lock_wait;
 pub mod orphans;

@@ -46,6 +46,7 @@ impl Primary {
         node: &mut Replication,
         waiter: AttemptId,
     ) -> Option<Duration> {
+        self.ask_about_hidden_rows(node, waiter);
         let (target, mode) = self.locks.wanted_by(waiter)?;
         let just_waits = self.branches[&waiter].rare().is_some_and(|it| {
             it.split.has_shadows || it.asking.is_for_catalog && target.is_whole_spaces()

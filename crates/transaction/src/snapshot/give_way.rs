@@ -116,6 +116,10 @@ impl State {
 
     /// As `on_holding_up_writer`, but one that cannot give way is aborted.
     pub fn on_holding_up_change(&mut self, id: AttemptId) -> bool {
+        self.evict(id, Abort::StaleCatalog, "evicted_for_change")
+    }
+
+    pub fn evict(&mut self, id: AttemptId, why: Abort, event: &'static str) -> bool {
         let Some(attempt) = self.attempts.get(&id) else { return false };
         let stage = attempt.rare().map(|it| &it.giving_way.stage);
         let is_going = matches!(stage, Some(Stage::UnderWay(_) | Stage::Done))
@@ -125,8 +129,8 @@ impl State {
         } else if self.on_holding_up_writer(id, true) {
             return true;
         }
-        self.replication.count("evicted_for_change");
-        self.abort(id, Abort::StaleCatalog);
+        self.replication.count(event);
+        self.abort(id, why);
         false
     }
 

@@ -8,6 +8,7 @@ pub(super) mod long_scan;
 mod queue_turns;
 pub(super) mod reservations;
 pub(super) mod scan;
+mod screens;
 mod sieve;
 pub(super) mod size;
 mod skip_locked;

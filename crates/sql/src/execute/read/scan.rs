@@ -163,6 +163,7 @@ impl Run {
                 self.check_writable("SELECT FOR KEY SHARE")?;
             }
             let relation = self.relation(frame, scan.table)?;
+            self.note_screen(frame, scan);
             if scan.declared_lock().is_some() {
                 self.begin_locking_clause(relation.table.space)?;
             }

@@ -192,7 +192,7 @@ impl Fold {
 }
 
 /// With constants for the parts that are the same for every row. An error is left for a row that needs the value.
-fn settled(evaluator: &Evaluator, exprs: &[Expr]) -> Vec<Expr> {
+pub(super) fn settled(evaluator: &Evaluator, exprs: &[Expr]) -> Vec<Expr> {
     let mut value_of = |expr: &Expr| {
         expr.is_steady().then(|| evaluator.eval(expr, &[]).ok()).flatten().map(Expr::Constant)
     };

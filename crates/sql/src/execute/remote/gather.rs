@@ -528,6 +528,7 @@ impl Run {
             return result;
         }
         self.note_sent_work(&function.footprint);
+        self.note_unscreened(&function.footprint.tables);
         self.note_settings_of(&function.footprint);
         let job = Job::Call { function: routine, arguments: frame.into_variables() };
         let only_adds = !function.footprint.clock_order().locks;
@@ -579,6 +580,7 @@ impl Run {
     fn parcel<'a>(&self, frame: &Frame, gather: &'a Gather, input: &Plan) -> Result<&'a Parcel> {
         self.check_plan_current(frame, input)?;
         self.note_sent_piece(gather, input);
+        self.note_screens(frame, input);
         Ok(gather.parcel(&self.view.unscoped().schema, input, &frame.registers()))
     }
 

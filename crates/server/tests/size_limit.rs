@@ -225,3 +225,13 @@ fn a_resend_is_a_duplicate_even_if_its_key_is_deferrable() {
     }
     assert_eq!(ask(&mut owner, "SELECT count(*) FROM paid"), "1");
 }
+
+#[test]
+fn a_new_limit_holds_from_its_commit() {
+    let cluster = Cluster::start(1);
+    let mut admin = cluster.connect(0);
+    assert_eq!(ask(&mut admin, "CREATE TABLE taps (id int PRIMARY KEY, card int, note text)"), "");
+    assert_eq!(ask(&mut admin, &insert("1, 3000")), "");
+    assert_eq!(ask(&mut admin, "ALTER DATABASE shardline SET shardline.max_size = '4MB'"), "");
+    assert_eq!(ask(&mut admin, &insert("3001, 6000")), FULL);
+}

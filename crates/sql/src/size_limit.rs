@@ -6,8 +6,8 @@
 //! the leader before it ends. So the limit can be passed only by the shares, however many shards there are.
 //! The size has the growth of open transactions too, or one of them could fill the nodes unseen.
 //!
-//! Nothing here is saved. A shard that has not been told a size takes the database for empty, and one whose
-//! leader does not answer goes by the last size alone.
+//! Nothing here is saved. A shard that has not been told a size lets in only a share, and then waits for
+//! a round. One whose leader does not answer goes by the last size alone.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -37,6 +37,9 @@ const LEAST_SLACK: u64 = 1 << 20;
 /// All the shares together are at most this part of the limit.
 const SHARES_PART: u64 = 16;
 const LONGEST_ASKING: Duration = Duration::from_millis(500);
+/// How long a job waits for its shard's first round, and how often it looks.
+const LONGEST_WAIT_FOR_ROUND: Duration = Duration::from_secs(3);
+const LOOK_PERIOD: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Growth {
@@ -93,6 +96,8 @@ struct Ledger {
 
 #[derive(Default)]
 struct Usage {
+    /// The limit under which it was last told a size, or has given up waiting for one.
+    told_under: Option<u64>,
     /// As of this shard's last measurement.
     size: u64,
     /// What this shard has let in since then. It may have been rolled back.
@@ -126,7 +131,7 @@ impl Usage {
     }
 
     fn learn(&mut self, size: u64, limit: u64) {
-        self.size = size;
+        (self.size, self.told_under) = (size, Some(limit));
         self.overdrafts.values_mut().for_each(|it| it.measured = 0);
         let least = self.least_while_full.map_or(size, |it| it.min(size));
         self.least_while_full = (size > limit).then_some(least);
@@ -286,7 +291,14 @@ impl Run {
         let usage = all.entry(id).or_default();
         if usage.admit(bytes, growth, limit) {
             *usage.open.entry(self.txn.attempt_id()).or_default() += bytes;
-            if growth == Growth::NewData && self.engine.size_limits().leader.get().is_some() {
+            if self.awaits_round(usage, limit) {
+                // No shard has less than a partition.
+                let share = share_of(0, limit, self.map.partitions().count() as u64);
+                self.writes
+                    .is_overdrawn
+                    .update(|it| it || growth == Growth::NewData && usage.added > share);
+            } else if growth == Growth::NewData && self.engine.size_limits().leader.get().is_some()
+            {
                 let lacking = bytes.saturating_sub(usage.share);
                 usage.share -= bytes - lacking;
                 if lacking > 0 {
@@ -302,14 +314,37 @@ impl Run {
         if self.is_restoring() { Ok(()) } else { Err(self.full_database(size, limit)) }
     }
 
+    fn awaits_round(&self, usage: &Usage, limit: u64) -> bool {
+        usage.told_under != Some(limit) && self.txn.cluster_version() >= ClusterVersion::RELEASE_0_7
+    }
+
+    /// The size that a round finds has this job's writes.
+    async fn wait_for_round(&self, id: Oid, limit: u64) -> Flow<()> {
+        let usages = &self.engine.size_limits().usages;
+        let mut left = LONGEST_WAIT_FOR_ROUND;
+        while !left.is_zero()
+            && self.awaits_round(usages.borrow_mut().entry(id).or_default(), limit)
+        {
+            self.txn.rest(LOOK_PERIOD).await?;
+            left = left.saturating_sub(LOOK_PERIOD);
+        }
+        let mut usages = usages.borrow_mut();
+        let usage = usages.entry(id).or_default();
+        usage.told_under = Some(limit);
+        let size = usage.size + usage.added;
+        if size > limit { Err(self.full_database(size, limit).into()) } else { Ok(()) }
+    }
+
     /// Ends a job that has written more than its shard's share.
     pub(crate) async fn ask_for_size(&self) -> Flow<()> {
         let limits = self.engine.size_limits();
-        let (Some((id, limit)), Some((leader, shards)), false) =
-            (self.max_size(), limits.leader.get(), self.is_restoring())
-        else {
+        let Some((id, limit)) = self.max_size().filter(|_| !self.is_restoring()) else {
             return Ok(());
         };
+        if self.awaits_round(limits.usages.borrow_mut().entry(id).or_default(), limit) {
+            return self.wait_for_round(id, limit).await;
+        }
+        let Some((leader, shards)) = limits.leader.get() else { return Ok(()) };
         // Some jobs may not wait, and are run again in a way that may.
         self.txn.rest(Duration::ZERO).await?;
         let attempt = self.txn.attempt_id();

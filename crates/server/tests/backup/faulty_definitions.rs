@@ -126,6 +126,24 @@ fn a_definition_that_calls_two_overloads_keeps_both() {
 }
 
 #[test]
+fn a_polymorphic_call_beside_an_inlined_call_of_its_overload_is_kept() {
+    let (source, target) = (small(), small());
+    let setup = "CREATE FUNCTION fare(anyelement) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION newer(int) RETURNS int IMMUTABLE RETURN $1 * 10;
+        CREATE FUNCTION total(int) RETURNS int IMMUTABLE RETURN newer($1) + 100;
+        CREATE TABLE taps (a int CHECK (fare(a) + total(a) = 121));
+        CREATE INDEX priced ON taps ((fare(a) + total(a)));
+        ALTER FUNCTION newer RENAME TO fare";
+    ask(&source, setup);
+    let dir = source.dir().join("backup");
+    succeed(&mut backup(&source, &dir));
+    succeed(&mut restore(&target, &dir));
+    assert_eq!(ask(&target, "INSERT INTO taps VALUES (2) RETURNING a"), "2");
+    let polymorphic = "SELECT count(*) FROM pg_depend JOIN pg_proc p ON p.oid = refobjid WHERE prosrc = 'SELECT 1'";
+    assert_eq!([&source, &target].map(|it| ask(it, polymorphic)), ["2", "2"]);
+}
+
+#[test]
 fn a_routine_or_a_view_that_is_lost_gives_no_answer() {
     let setup = "CREATE ROLE app;  CREATE TABLE cards AS SELECT 4242 id;
         CREATE FUNCTION hidden() RETURNS SETOF int STABLE BEGIN ATOMIC SELECT 4242; END;

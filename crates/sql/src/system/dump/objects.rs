@@ -226,8 +226,11 @@ pub fn rivals<'a, 'd>(
         let mut namesakes = called.iter().filter(|it| {
             it.id != other.id && (it.namespace, &it.name) == (other.namespace, &other.name)
         });
-        namesakes.any(|it| it.is_polymorphic() || has_default(it) || has_default(other))
-            && can_be_renamed(other.id)
+        // If the overload must keep its name, the polymorphic routine steps aside instead.
+        let steps_aside = |it: &Routine| other.is_polymorphic() && !can_be_renamed(it.id);
+        namesakes.any(|it| {
+            it.is_polymorphic() || steps_aside(it) || has_default(it) || has_default(other)
+        }) && can_be_renamed(other.id)
     };
     if called.is_empty() { Vec::new() } else { schema.routines.values().filter(is_rival).collect() }
 }

@@ -119,3 +119,17 @@ fn a_write_that_postgresql_would_hide_from_a_stable_deferred_trigger_is_refused(
         assert_eq!(ask(client, sql), answer, "{sql}");
     }
 }
+
+#[test]
+fn a_call_does_not_round_its_variable_on_the_way_in() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    assert_eq!(
+        ask(client, "CREATE PROCEDURE p(INOUT n float8) LANGUAGE plpgsql AS 'BEGIN END'"),
+        ""
+    );
+    for (value, answer) in [("9007199254740993", "42601"), ("5", ""), ("NULL", "")] {
+        let sql = format!("DO 'DECLARE v bigint := {value}; BEGIN CALL p(v); END'");
+        assert_eq!(ask(client, &sql), answer, "{value}");
+    }
+}

@@ -15,6 +15,14 @@ pub fn result_mismatch(given: Type, wanted: Type) -> SqlError {
         .with_detail(format!("Returned type {given} does not match expected type {wanted}."))
 }
 
+/// PostgreSQL's error for a `CALL` whose variable needs a cast.
+pub fn unwritable_argument(given: Type, wanted: Type) -> SqlError {
+    error!(SYNTAX_ERROR, "a procedure's output parameter needs a variable of its own type")
+        .with_detail(format!(
+            "The value of type {given} would change in a variable of type {wanted}."
+        ))
+}
+
 fn scalar(ty: Type) -> Type {
     ty.element().unwrap_or(ty)
 }

@@ -51,7 +51,7 @@ pub use definition::{
 };
 pub use expiry::{EXPIRY, as_expiry, delete_rows, expiry};
 pub use expression::{column_name, numbered};
-pub use lossless::result_mismatch;
+pub use lossless::{result_mismatch, unwritable_argument};
 pub use partition::{
     PARTITION_KEY, has_outdated_key, partition_condition, partition_key, partition_levels,
 };

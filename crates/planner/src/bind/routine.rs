@@ -95,7 +95,7 @@ impl<'a> Binder<'a> {
         let (bound, _) = self.in_level(|binder| {
             binder.level().clause = Some("CALL arguments");
             let name = tree::qualified(call.funcname())?;
-            let arguments = binder.arguments(call)?;
+            let mut arguments = binder.arguments(call)?;
             let Some((routine, positions)) = binder.choose_routine(call, &arguments)? else {
                 let types: Vec<_> = arguments.types().iter().map(Type::to_string).collect();
                 bail!(UNDEFINED_FUNCTION, "procedure {name}({}) does not exist", types.join(", "))
@@ -108,6 +108,18 @@ impl<'a> Binder<'a> {
                 && binder.database.function(routine.function_id()).is_ok_and(|it| it.rolls_back())
             {
                 refuse!("an argument that writes, for a procedure that has ROLLBACK,");
+            }
+            // A variable would come back as it was rounded on its way in.
+            for (value, &position) in arguments.values.iter_mut().zip(&positions) {
+                if let Some(own) = routine.arguments().nth(position)
+                    && binder.is_in_function
+                    && own.is_input
+                    && own.is_output
+                    && value.ty != Type::UNKNOWN
+                    && value.ty.base() != own.ty.base()
+                {
+                    *value = binder.lossless(value.clone(), own.ty, super::unwritable_argument)?;
+                }
             }
             let outputs = routine.arguments().enumerate().filter(|(_, p)| p.is_output);
             let outputs = outputs.map(|(position, _)| {

@@ -783,7 +783,8 @@ impl<'a> Compiler<'a> {
             let Some(ty) = self.type_of(target).filter(|ty| ty.base() != output.ty.base()) else {
                 continue;
             };
-            let checked = binder.lossless(output.clone(), ty, unwritable_argument)?.expr;
+            let checked =
+                binder.lossless(output.clone(), ty, crate::bind::unwritable_argument)?.expr;
             if checked != output.expr {
                 let both = Expr::Apply(Op::Array, vec![checked, store.clone()]);
                 *store = Expr::Apply(Op::Element, vec![both, Expr::constant(2_i64)]);
@@ -972,14 +973,6 @@ pub fn unchanged(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
 /// The same for the fields of a row that `RETURN` or `RETURN NEXT` gives. Other values are assigned.
 fn with_unchanged_fields(binder: &mut Binder, value: Typed, ty: Type) -> Result<Expr> {
     if value.ty.is_row() { unchanged(binder, value, ty) } else { assigned(binder, value, ty) }
-}
-
-/// PostgreSQL's error for a `CALL` whose variable needs a cast.
-fn unwritable_argument(given: Type, wanted: Type) -> SqlError {
-    error!(SYNTAX_ERROR, "a procedure's output parameter needs a variable of its own type")
-        .with_detail(format!(
-            "The value of type {given} would change in a variable of type {wanted}."
-        ))
 }
 
 fn converted(binder: &mut Binder, rows: Rows, types: &[Type], convert: Convert) -> Result<Rows> {

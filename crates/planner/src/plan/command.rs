@@ -73,7 +73,7 @@ impl Effects {
             Operator::CommonTable(slot) => self.common_tables.push(*slot),
             Operator::Write(whole) => {
                 // Its leaves are written in turn, and must know the rows that it has changed.
-                self.has_parts |= whole.leaves.is_some();
+                self.has_parts |= whole.leaves.is_some() || whole.is_row_by_row;
                 for write in whole.parts() {
                     self.written.push(write.table);
                     let keys = database.schema.references_to(write.table).map(|(_, key)| key);
@@ -194,7 +194,7 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
         if let Operator::Write(write) = &mut plan.operator {
             write.is_shared = is_shared(write.table);
             let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
-            write.is_row_by_row = is_watched
+            write.is_row_by_row |= is_watched
                 || statement.cascades_to(database, write.table)
                 || statement.reads_sequences && statement.draws;
         }

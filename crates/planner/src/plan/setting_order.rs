@@ -6,6 +6,8 @@
 //!
 //! Some reads show only as the statement runs: those of a computed name, of dynamic SQL, and of a routine
 //! that may have set the value itself. Then the calls on both sides get a [`Watch`].
+//!
+//! A write takes its rows one by one if a setting that is made for one row could be read for another.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -110,6 +112,9 @@ struct Survey<'a> {
     watched_sets: NameSet,
     /// How often it names each routine.
     calls: BTreeMap<Oid, usize>,
+    /// All that its expressions read.
+    reads: NameSet,
+    row_by_row: BTreeSet<*const Write>,
 }
 
 pub fn guard_settings(
@@ -118,7 +123,8 @@ pub fn guard_settings(
     plan: &mut Plan,
     policies: &PolicyFacts,
 ) {
-    let (own_slots, variables, contested, watched_reads, watched_sets, calls) = Default::default();
+    let (own_slots, variables, contested, watched_reads, watched_sets, calls, reads, row_by_row) =
+        Default::default();
     let mut survey = Survey {
         database,
         policies,
@@ -128,10 +134,12 @@ pub fn guard_settings(
         watched_reads,
         watched_sets,
         calls,
+        reads,
+        row_by_row,
     };
     let mut sets_any = false;
     plan.visit_exprs(&mut |it| sets_any |= !survey.call(it).sets.is_empty());
-    plan.visit_plans(&mut |it| sets_any |= !survey.set_by(before(&it.operator)).is_empty());
+    plan.visit_plans(&mut |it| sets_any |= !survey.triggers(before(&it.operator)).sets.is_empty());
     if !sets_any {
         return;
     }
@@ -139,6 +147,8 @@ pub fn guard_settings(
     plan.visit_exprs(&mut |it| {
         routine_of(it).into_iter().for_each(|id| *survey.calls.entry(id).or_default() += 1)
     });
+    // The first pass finds what a write's `RETURNING` may read.
+    survey.reads = survey.plan(plan).reads;
     survey.plan(plan);
     let (slot, mut places) = ((!survey.watched_reads.is_empty()).then(|| slots.take()), 0..);
     let mut guards = |uses: Uses, routine| {
@@ -163,10 +173,12 @@ pub fn guard_settings(
                 }
             });
         }
-        let sets = survey.set_by(before(&plan.operator));
-        let fixed = guards(Uses { sets, ..Uses::default() }, None);
+        let fixed = guards(survey.triggers(before(&plan.operator)), None);
         match &mut plan.operator {
-            Operator::Write(write) => fix_in(write, &fixed),
+            Operator::Write(write) => {
+                write.is_row_by_row |= survey.row_by_row.contains(&std::ptr::from_ref(&**write));
+                fix_in(write, &fixed)
+            }
             Operator::Triggers(triggers) => triggers.fixed_settings = fixed,
             _ => {}
         }
@@ -331,8 +343,40 @@ impl Survey<'_> {
         Uses { sets, reads, ..Uses::default() }
     }
 
-    fn set_by(&self, triggers: Vec<&Triggers>) -> NameSet {
-        triggers.into_iter().flatten().flat_map(|&(_, id)| self.routine(id.into()).sets).collect()
+    fn triggers(&self, triggers: Vec<&Triggers>) -> Uses {
+        let mut uses = Uses::default();
+        triggers.into_iter().flatten().for_each(|&(_, id)| uses.add(self.routine(id.into())));
+        uses
+    }
+
+    /// Those of the conditions of a write's triggers, and of its checks.
+    fn unlisted_reads(&mut self, write: &Write) -> NameSet {
+        let mut exprs = Vec::new();
+        for part in write.parts() {
+            exprs.extend(part.calling_checks(self.database).iter().cloned());
+            for &(_, id) in part.triggers.before.iter().chain(&part.triggers.after) {
+                let firing = self.database.function(id).ok().and_then(|it| it.firing.clone());
+                exprs.extend(firing.and_then(|it| it.condition.clone()));
+            }
+        }
+        self.exprs(&exprs).reads
+    }
+
+    /// For a write of several rows, which would otherwise take each step for them all before the next.
+    fn order_rows(&mut self, write: &Write, below: &Uses, own: &Uses, triggers: &Uses) {
+        let unlisted = self.unlisted_reads(write);
+        let of_table = &triggers.reads | &unlisted;
+        let mut ahead = below.sets_ahead.clone();
+        ahead.retain(|it| !matches!(it, Name::Among(Sharers::Caches, _)));
+        self.contest(&ahead, &of_table);
+        let meet = |sets: &NameSet, reads: &NameSet| {
+            sets.iter().any(|set| reads.iter().any(|read| self.may_upset(set, read)))
+        };
+        if meet(&(&below.sets | &own.sets), &(&self.reads | &of_table))
+            || meet(&triggers.sets, &unlisted)
+        {
+            self.row_by_row.insert(write);
+        }
     }
 
     fn fixed_among(&self, sets: &NameSet) -> Vec<FixedSetting> {
@@ -342,11 +386,10 @@ impl Survey<'_> {
 
     fn contest(&mut self, sets: &NameSet, reads: &NameSet) {
         for read in reads {
-            for set in sets.iter().filter(|it| it.may_be(read)) {
-                match (set, read) {
-                    (Name::Among(one, _), Name::Among(other, _))
-                        if one == other && self.agree(*one) => {}
-                    (_, Name::Among(..)) => {
+            for set in sets {
+                match read {
+                    _ if !self.may_upset(set, read) => {}
+                    Name::Among(..) => {
                         self.watched_reads.insert(read.clone());
                         self.watched_sets.insert(set.clone());
                     }
@@ -356,12 +399,14 @@ impl Survey<'_> {
         }
     }
 
-    fn agree(&self, sharers: Sharers) -> bool {
-        match sharers {
+    fn may_upset(&self, set: &Name, read: &Name) -> bool {
+        let agree = |sharers| match sharers {
             Sharers::Caches => true,
             Sharers::CallsOf(routine) => self.calls.get(&routine).is_none_or(|&count| count < 2),
             Sharers::Nobody => false,
-        }
+        };
+        set.may_be(read)
+            && !matches!((set, read), (Name::Among(one, _), Name::Among(other, _)) if one == other && agree(*one))
     }
 
     /// For two parts that may run in either order.
@@ -481,7 +526,11 @@ impl Survey<'_> {
                     let checks = self.exprs(&write.conditions);
                     self.contest(&below.sets, &checks.reads);
                 }
-                let by_triggers = self.set_by(before(&plan.operator));
+                let triggers = self.triggers(before(&plan.operator));
+                if below.has_several_rows {
+                    self.order_rows(write, &below, &own, &triggers);
+                }
+                let by_triggers = triggers.sets;
                 if below.has_several_rows {
                     self.contest(&by_triggers, &(&below.reads | &own.reads));
                     own.sets_ahead.extend(by_triggers.clone());
@@ -492,7 +541,7 @@ impl Survey<'_> {
             }
             // They run before their input, but for what is worked out ahead of that.
             Operator::Triggers(_) => {
-                own.sets = self.set_by(before(&plan.operator));
+                own.sets = self.triggers(before(&plan.operator)).sets;
                 below.early.values().for_each(|reads| self.contest(&own.sets, reads));
                 self.contest(&own.sets, &(&below.reads & &role));
             }

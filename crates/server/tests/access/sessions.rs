@@ -225,3 +225,52 @@ fn only_a_setting_that_is_really_read_must_not_change() {
         check("UPDATE wallets SET holder = 'App.City' RETURNING id", "0A000");
     }
 }
+
+#[test]
+fn each_row_of_a_write_goes_by_the_setting_that_was_made_for_it() {
+    let cluster = crate::harness::Cluster::start_with(1, &["--partitions", "7"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1), (2), (3);
+        CREATE TABLE entries (id int PRIMARY KEY, source text, city int); SET app.city = 0;
+        CREATE FUNCTION city() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.city'); END $$;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.city := city(); RETURN NEW; END $$;
+        CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM set_config('app.city', NEW.id::text, true); RETURN NEW; END $$;
+        CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE entries SET city = id WHERE id = NEW.id; RETURN NULL; END $$";
+    assert_eq!(ask(client, setup), "");
+    let enter = "set_config('app.city', id::text, true)";
+    let stamp =
+        "CREATE TRIGGER t BEFORE INSERT OR UPDATE ON entries FOR EACH ROW EXECUTE FUNCTION stamp()";
+    let (fill, load) = (
+        "INSERT INTO entries TABLE staging",
+        format!("INSERT INTO entries SELECT id, {enter} FROM staging"),
+    );
+    let values = [1, 2, 3].map(|id| format!("({id}, {})", enter.replace("id", &id.to_string())));
+    let all = "1|1\n2|2\n3|3";
+    for (sql, answer) in [
+        (format!("{stamp}; {load}"), all),
+        (format!("{stamp}; INSERT INTO entries VALUES {}", values.join(", ")), all),
+        (format!("{stamp}; {fill}; UPDATE entries SET source = {enter}"), all),
+        (format!("{stamp}; INSERT INTO entries SELECT id FROM staging WHERE {enter} <> ''"), all),
+        (format!("{fill}; UPDATE entries SET city = city() WHERE {enter} <> ''"), all),
+        (format!("{fill}; {load} ON CONFLICT (id) DO UPDATE SET city = city()"), all),
+        (format!("ALTER TABLE entries ADD CHECK (id = city()); {load}"), "1|\n2|\n3|"),
+        (format!("{load} RETURNING id = current_setting('app.city')::int"), "t\nt\nt\n1|\n2|\n3|"),
+        (
+            format!("{stamp}; {fill}; INSERT INTO entries SELECT -id, {enter} FROM entries; DELETE FROM entries WHERE id > 0"),
+            "-3|3\n-2|2\n-1|1",
+        ),
+        (
+            format!(
+                "CREATE TRIGGER a BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION enter();
+                 CREATE TRIGGER b AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.id = city()) EXECUTE FUNCTION mark(); {fill}"
+            ),
+            all,
+        ),
+        (format!("{stamp}; INSERT INTO entries SELECT * FROM (SELECT id, {enter} FROM staging) s ORDER BY 2"), "0A000"),
+    ] {
+        assert_eq!(ask(client, &format!("BEGIN; {sql}; SELECT id, city FROM entries ORDER BY id")), answer, "{sql}");
+        ask(client, "ROLLBACK");
+    }
+}

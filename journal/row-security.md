@@ -82,4 +82,4 @@ So a stream is refused if policies bind its role on a table whose rows it is abo
 
 ## Not built
 
-A row is locked before its policy is tested, so a tenant can hold up another's row by naming its key. To release that lock would need a rule for rows whose tenant changes.
+A row is locked before its policy is tested, so a tenant can hold up another's row by naming its key. To release that lock would need a rule for rows whose tenant changes. [Its holder is ended instead](bugs/a-tenant-held-up-a-hidden-row.md).

@@ -16,3 +16,4 @@ The guess is gone. A dump sets aside the overloads that a statement calls too, a
 ## Cost
 An ambiguous call in a backup of 0.6 is named and left out, as 0.6 did, but costs no row. A dump copies the schema for each statement that has rivals.
 An overload that an inlined body calls keeps its name, since that body is bound by name.
+A polymorphic routine beside it is then set aside instead, which `a_polymorphic_call_beside_an_inlined_call_of_its_overload_is_kept` tests.

@@ -14,10 +14,8 @@ Found by a tester of the listed bugs, listed-15 of 0.6.
 `sql/whole_values.slt`, and `sql::updates_in_one_statement_that_call_for_different_statement_triggers_are_refused`.
 
 ## Cost
-None.
+None. [Two others](three-more-differences-gave-other-values.md) were fixed later.
 
 ## Still open
 - A rollback undoes a `setval` backwards. [Two fixes were worse](sql-two-differences-left.md).
-- A prepared literal keeps its zone after a change of schema. PostgreSQL reads it anew whenever it drops the plan, as after any `ANALYZE`.
-- A stable deferred trigger sees the last statement's rows.
 - An element that reaches `CREATE TABLE AS` through a view's array, or through a polymorphic function, has no domain.

@@ -29,31 +29,11 @@ The causes were read, and no fix has been tried unless an entry says so. Their o
 - **Cause:** an unfit node is treated as a slow one. That failover is optional, and needs a healthy partner that is not crowded, and a healthy arbiter (`degraded_partner` in `crates/replication/src/replica/failover.rs`).
 - [Its case](../../tests/known-issues/cases/limits/two-nodes-that-cannot-audit-keep-their-partitions.py).
 
-## restores-2: `ALTER TYPE … ADD VALUE` aborts every open payment on a table with such a column (a regression)
-- **Class:** needless 40001. **Promise:** 5 (a change of schema holds up only those who need its rows). The new text of schema.md ("or anything that is made of it") does allow it, so this may be a choice.
-- **0.6:** no; all commit.
-- **Takes:** a new enum label, the most common online migration, beside open blocks that touch only other columns.
-- **Seen:** 10 of 10 blocks fail at `COMMIT`, in every run; the control and 0.6 pass. A matrix of 488 pairs (block, change) against 0.6 found these other new aborts:
-  `ALTER TYPE … RENAME TO` and `ALTER DOMAIN … SET DEFAULT` (the same payments); `ALTER TABLE … OWNER` on the table or on a sibling partition, with no row security;
-  a migration with `CREATE TABLE IF NOT EXISTS t` beside `TRUNCATE t`, `ALTER TABLE t ADD` or a rename of its index; one with a SQL function that reads `t` beside `CREATE INDEX CONCURRENTLY ON t`;
-  a block that makes a temporary *table* beside `ALTER DEFAULT PRIVILEGES … ON SEQUENCES` for its role.
-- **Cause:** 7fa66281, `redefinition.rs`: any `changed(&old.types, &new.types)` goes in `definitions`, and `finish` closes that over all tables with such a column.
-- **Fix:** an enum that has only gained labels should redefine the type itself, but not the tables that are made of it.
-  First record the reads of labels that name no type, as by `enum_range(t.e)` or a caught 22P02. Only the table covers those now.
-- **Tried, and undone:** 847d1a1c did that. A tester of the fixes showed that a block then committed a row which a `CHECK` on the labels refuses, since a check's needs are not the statement's. Blocks with a literal or a default of the enum still failed.
-- [Its case](../../tests/known-issues/cases/core/a-new-label-aborts-open-payments.py).
-
 ## Waiters behind one open block are refused as overload
 Found by a tester of the work on speed, at f1238e65. 892cd5f3 has it too.
 - **It takes:** eight blocks that take turns at a row, 0.12 s each. One then keeps it for 2.5 s while 250 others arrive. About 120 get `40001`, 3 of 3, though overload.md says that such a wait is no overload.
 - **Cause (read):** `admit_waiters` in `row_turns.rs` calls a row blocked only after four usual turns, up to 3 s. Waiters are refused after 1 s.
 - [Its case](../../tests/known-issues/cases/overload/waiters-behind-one-open-block-are-refused.py).
-
-## A trigger's unread setting refuses updates (a regression, 74e60977)
-Found by a tester of the fixes, at f1238e65. The fix stays, since without it a policy could go by another tenant.
-- **It takes:** a `BEFORE` trigger that sets any setting, and a policy whose helper calls `current_setting(name)`, or a function with `EXECUTE`. Every update gets `0A000`.
-- **Cause (read):** such a routine reads `Name::Any` in `setting_order.rs`, which contests whatever a trigger sets. **Fix:** record the names that are really read, and compare only those.
-- [Its case](../../tests/known-issues/cases/core/a-triggers-unread-setting-refuses-updates.py).
 
 ## Readers of large rows lose their connections
 A lead of a tester of stress, on 0.6.

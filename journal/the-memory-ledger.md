@@ -88,6 +88,21 @@ The fill goes by resident memory, so the runs differ in their rows. They show th
 
 The second row was a wrong guess. The replayed node was smaller, but its first writes moved its heap onto huge pages, which filled every hole. Now that is done only below half of the limit.
 
+### With everything at once
+
+Three nodes ran payments from many idle clients, rows of 200 kB and of 4 MB, reports, bulk updates, a slot that nobody read and an absent store. Each row is one run on a crowded host.
+
+| Build | Limit, MiB | Clients | Faults | Seconds | Peak, MiB | Payments that got `53200` |
+|---|---|---|---|---|---|---|
+| ccc1c725, optimised | 512 | 1,500 | Five kills | 90 | 483 | 2,502 |
+| The same, filled to 65% first | 400 | 4,000 | Four pauses of 6 s | 70 | **410** | 32,663 |
+| 19a77a81, debug | 512 | 1,500 | Nine kills | 150 | 502 | 3,866 |
+
+The books were right, no node ended by itself, and an insert went through 10 s after the load. The second run dropped backlogs. No run had a small disk or a hard cap.
+In the others, rows took under half of the limit, and many rebuilds waited for room. By reading, the memory that bulk work keeps resident lowers the capacity, and the retained log then refuses writes.
+
+`ALTER COLUMN … TYPE text` on 400,000 rows of 340 bytes, on three nodes of 1 GiB, passed 15 runs of 15 at ccc1c725. Release 0.6 was refused in one of three, for its backup replica's room for commits.
+
 ## Replay
 
 A copy that was given up stayed in a replay's memory to the end, since the log did not say so. Now it does. A replay also took huge pages whatever the limit, and kept free pages unless there was an archive.

@@ -72,9 +72,38 @@ That can refuse a block halfway, which the manual had ruled out. The only other 
 
 Beyond 32, the waiters for an exclusive lock wait for the row's turn in place, and a probe that reaches one lets it in. That needs no message and no abort. In 5 s, 3,000 blocks sent 14,000 probes.
 
+## Later rows that are hot
+
+One-shot transactions speculate at such rows, prepare, and then wait for loans and last agents. None of those waits took a turn, so the figures above for "two of four busy rows" are from before this rule.
+
+| Option | Verdict |
+|---|---|
+| The row's turns, before a loan | Those allow about 160 ms. A hot row on 200 slow machines takes longer with no crowd at all. And a payment with two such rows would hold one turn while it waited for the other. Reasoned only |
+| **Turns for each agent at each coordinator, which follow lost deadlocks** | Chosen. A row that wastes no work has no limit, however slow it is. A waiter holds nothing, at the price of one wasted first run |
+
+Commits a second in the scale simulator, one run each, with clients that do not resend:
+
+    scale run --nodes 3 -w crates/scale-simulator/tests/busy-ledger --clients 1000 --rate 4000 --no-backlog --tries 1 \
+      --seconds 8 --warmup 4 --timeout-ms 30000 --median-steal 0 --max-steal 0 --tunnel-us 5
+
+| Turns that a success adds; the fewest | Commits | Probes | p50 of those served |
+|---|--:|--:|--:|
+| 33 clients, with no turns | 189 | 3,400 | 0.2 s |
+| 3,000, with no turns | 139, and falling | 153,000 | |
+| 1; 4 (clients resend) | 208 | 109,000 | 6 s |
+| A third; 4 | 258 | 5,700 | 0.5 s |
+| **A quarter; 4** | 226 | 2,500 | 0.35 s |
+| A quarter; 8 | 247 | 3,700 | 0.4 s |
+| A tenth; 4 | 169 | 1,900 | 0.35 s |
+
+On 12 nodes the crowd got 288 done, against 221 for 36 clients. With 20 busy rows it got **441**, against 620 for 60 clients.
+
+**A wrong guess:** that turns could be capped at 32 above those in use. Groups end together, so a healthy row without serial ids lost its turns with each, and its p50 went from 36 to 133 ms. Unused turns now only stop growing, and a second with no deadlock or queue ends the limit.
+
+The rate is low with any number of clients, since most groups here commit one member. That is not mended.
+
 ## What is missed
 
-- **The second row, for one-shot transactions.** Those rows turn hot, so their crowd speculates, prepares, and then waits for loans and last agents. None of those waits takes a turn: 5 s gave 1.7 million probes, and no wait for a turn.
   The next thing to try is the same turn before `Txn::lend`, and in the counters' turns.
 - **Impatient blocks at a second row.** A begun block is refused only once 32 have left the queue. Here the wait is about 1.2 s, and a statement may run on for a second after its client has hung up. So presumably nobody leaves the queue, and all are late.
   On a slower host refusals began, and 62% was served. Refusing without that evidence should meet the target, but would abort patient blocks at a lock.

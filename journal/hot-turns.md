@@ -59,5 +59,7 @@ A second run of `wallet`, for its counts, made 914. Nearly every payment committ
 
 **Both are still slower than in 0.6.** An ordered payment runs twice, and waits for its group's turn and trips. In `wallet` it also fetches read sets from about six partitions. 0.6 did none of that, and gave no order.
 
-A function that draws between two additions is slow beside the block. Its first run stops at the draw, so the second account is a late key, which a group can lock only alone.
+A function that draws between two additions stops at the draw in its first run. So the second account is a late key, which a group can lock only alone, and beside the block it made 0.2 and 0.1.
 We tried having first runs go on past the draw once such a retry had fallen back to locks. That gave 0.1 again: the transactions that still locked deadlocked with the loans, 875 times, and each victim locked in turn.
+Now they go on past it from the first divergence, and that retry keeps its escrow locks, so nobody falls back. The two shapes make 10.2 and 8.8 beside the block.
+Where the CPU is the limit, as for a debug build on a crowded host, the rate is still halved: each payment then prepares a loan, and wastes a draw. A group that locked late keys in escrow would spare both.

@@ -29,11 +29,6 @@ The causes were read, and no fix has been tried unless an entry says so. Their o
 - **Cause:** an unfit node is treated as a slow one. That failover is optional, and needs a healthy partner that is not crowded, and a healthy arbiter (`degraded_partner` in `crates/replication/src/replica/failover.rs`).
 - [Its case](../../tests/known-issues/cases/limits/two-nodes-that-cannot-audit-keep-their-partitions.py).
 
-## Waiters behind one open block are refused as overload
-Found by a tester of the work on speed, at f1238e65. 892cd5f3 has it too.
-- **It takes:** eight blocks that take turns at a row, 0.12 s each. One then keeps it for 2.5 s while 250 others arrive. About 120 get `40001`, 3 of 3, though overload.md says that such a wait is no overload.
-- **Cause (read):** `admit_waiters` in `row_turns.rs` calls a row blocked only after four usual turns, up to 3 s. Waiters are refused after 1 s.
-- [Its case](../../tests/known-issues/cases/overload/waiters-behind-one-open-block-are-refused.py).
 
 ## Readers of large rows lose their connections
 A lead of a tester of stress, on 0.6.
@@ -41,3 +36,10 @@ A lead of a tester of stress, on 0.6.
 - **Cause:** `write_guarded` in `postgres/src/answers.rs` is refused the memory for the row's text. It cannot give `53200`, since the transaction may have committed.
 - **Fix:** the reply must say that its transaction wrote nothing. The connection's own `only_reads` goes by a catalog that may be stale, so it could call a commit refused.
 - [Its case](../../tests/known-issues/cases/overload/readers-of-large-rows-lose-their-connections.py).
+
+## Payments that notify commit one at a time (a regression)
+Found by a tester of the core, core-1.
+- **It takes:** one-shot payments that add to a busy account, take a serial id, and also notify or take an advisory lock. They made a tenth of 0.6's rate.
+- **Cause (read):** they run on the client's node, so they have no last agent, and hold the account's [turn](../turns-to-draw.md) across the network as blocks do. 0.6 kept no order of ids.
+- **Fix:** a notification would have to travel with a one-shot transaction's reply. Not tried.
+- [Its case](../../tests/known-issues/cases/core/payments-that-notify-commit-one-at-a-time.py).

@@ -1,8 +1,10 @@
-# A crowd at its second row stalls the cluster
+# A crowd at its second row stalled the cluster
 
-Found by a tester of size and load, stress-3 of 0.6. It is **open**.
+Found by a tester of size and load, stress-3 of 0.6.
 
-- **How it shows:** 3,000 clients whose payments meet at their second and third rows get a few percent of the capacity, and healthy nodes are failed over.
-- **Cause:** thousands wait at four rows, and each probes for deadlocks through the others.
-- **What is done:** a long queue for a row's exclusive lock now takes turns. This crowd waits for loans and last agents instead, which take none. [The design](../crowds.md#what-is-missed) has the figures, and the next step.
-- **Test:** `patient_blocks_take_turns_at_their_second_row_and_none_is_refused`. The case `overload/a-crowd-at-a-second-row-stalls-the-cluster.py` is still expected to fail.
+- **How it showed:** 3,000 clients whose payments meet at their second and third rows got a few percent of the capacity, and healthy nodes were failed over.
+- **Cause:** thousands waited at four rows, for locks, loans and last agents. Each probed for deadlocks through the others, and none was refused.
+- **Fix:** a long queue for a row's exclusive lock takes turns. So do requests that lose deadlocks at a last agent. [The design](../crowds.md#later-rows-that-are-hot) has the figures.
+- **Tests:** `patient_blocks_take_turns_at_their_second_row_and_none_is_refused`, `a_last_agent_refuses_its_crowd_only_while_others_succeed_there`, and the scale simulator's
+  `a_crowd_whose_hot_rows_come_after_its_first_is_served_in_part_and_refused_in_part`.
+- **Cost:** one that finds no turn free wastes a first run, with its prepares and sequence numbers. A crowd that comes all at once is inside before the first deadlock, and takes seconds to drain.

@@ -58,3 +58,18 @@ fn blocks_that_all_read_and_then_write_busy_rows_go_on_committing() {
     let rate = report.throughput(report.measured());
     assert!(rate > 50.0, "{rate}");
 }
+
+/// 33 clients get about 190 a second done.
+#[test]
+fn a_crowd_whose_hot_rows_come_after_its_first_is_served_in_part_and_refused_in_part() {
+    let words = "run --nodes 3 --clients 1000 --rate 4000 --no-backlog --tries 1 --timeout-ms 30000 \
+                 --seconds 5 --warmup 3 --median-steal 0 --max-steal 0 --tunnel-us 5 -w";
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/busy-ledger");
+    let experiment: Experiment =
+        clap::Parser::parse_from(words.split_whitespace().chain([workload]));
+    let report = experiment.run().unwrap();
+    assert_eq!(report.violations, [""; 0]);
+    let (rate, events) = (report.throughput(report.measured()), report.events());
+    assert!(rate > 170.0 && events.contains_key("refused_for_agent_turn"), "{rate}");
+    assert!(events["deadlock_probe"] < 50_000, "{events:?}");
+}

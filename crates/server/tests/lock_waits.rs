@@ -144,3 +144,20 @@ fn a_panic_in_an_operators_report_costs_only_that_request() {
     assert!(cluster.metrics(0).contains("shardline_oldest_lock_wait_seconds"));
     assert_eq!(ask(&mut client, "SELECT 1"), "1");
 }
+
+#[test]
+fn a_wait_for_a_turn_to_draw_shows_its_row() {
+    let cluster = Cluster::start(2);
+    let [mut holder, waiter, mut observer] = [0, 1, 1].map(|node| cluster.connect(node));
+    let setup = "CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE SEQUENCE ids;
+        INSERT INTO accounts VALUES (7, 0)";
+    holder.batch_execute(setup).unwrap();
+    let post =
+        "BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 7; SELECT nextval('ids')";
+    holder.batch_execute(post).unwrap();
+    let waiter = wait_in(waiter, post, "tuple", &mut observer);
+    let waits = "SELECT table_name, key, holder_state FROM shardline_lock_waits";
+    assert_eq!(ask(&mut observer, waits), "accounts|id = 7|idle in transaction");
+    holder.batch_execute("COMMIT").unwrap();
+    waiter();
+}

@@ -52,3 +52,24 @@ fn a_block_keeps_its_locks_though_its_clause_finds_nothing() {
         }
     }
 }
+
+#[test]
+fn nowait_fails_on_a_row_lock_though_other_partitions_are_only_read() {
+    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
+    let [holder, other] = &mut [0, 1].map(|node| cluster.connect(node));
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n);
+        INSERT INTO t VALUES (1, 0), (2, 0)";
+    holder.batch_execute(table).unwrap();
+    ask(other, "SET statement_timeout = '10s'");
+    for lock in ["SELECT FROM t FOR UPDATE", "UPDATE t SET n = n * 2", "SELECT FROM t FOR SHARE"] {
+        holder.batch_execute(&format!("BEGIN; {lock}")).unwrap();
+        for condition in ["true", "id IN (1, 11, 12, 13, 14, 15, 16)", "n = 0"] {
+            let query = format!("SELECT FROM t WHERE {condition} FOR UPDATE NOWAIT");
+            assert_eq!(ask(other, &query), "55P03", "{lock}; {query}");
+            other.batch_execute("BEGIN; SELECT 1; SAVEPOINT s").unwrap();
+            assert_eq!(ask(other, &query), "55P03", "{lock}; BEGIN; {query}");
+            other.batch_execute("ROLLBACK TO s; COMMIT").unwrap();
+        }
+        holder.batch_execute("ROLLBACK").unwrap();
+    }
+}

@@ -35,6 +35,7 @@ mod health;
 mod hot_rows;
 mod kept;
 mod kestrel;
+mod late_advisory_locks;
 mod limits;
 mod lock_waits;
 mod locking_clauses;

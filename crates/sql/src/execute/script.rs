@@ -158,6 +158,9 @@ impl Run {
                 return Err(halt(error!(SERIALIZATION_FAILURE, "{message}")));
             }
             backend.note_attempt(self.txn.name());
+            if backend.has_left_wait() {
+                Box::pin(backend.resume_wait(&self.txn)).await?;
+            }
         }
         self.txn.set_label(job.pid);
         let reply = self.run_steps(job).await;

@@ -7,10 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use shardline_transaction::{EngineWaiter, Txn, TxnName};
+use shardline_transaction::{Abort, EngineWaiter, Txn, TxnName};
 use shardline_value::Result;
 
 use super::backend::{Effect, State, now};
@@ -19,12 +20,14 @@ use super::queue::{Entry, KeyKind, Lock};
 use super::registry::Request;
 use super::rows::Operation;
 use super::{Backend, Sessions};
-use crate::execute::Flow;
+use crate::execute::{Flow, Stop};
 use crate::settings::Settings;
 use crate::{bail, error};
 
 /// How often a waiter looks again if nobody wakes it.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between its first two searches for a deadlock. It doubles with each.
+const FIRST_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const MOST_LOCKS: usize = 50_000;
 
 /// What a session says of itself to one that waits for it.
@@ -50,6 +53,14 @@ pub(super) struct Claims {
     unused: BTreeSet<Lock>,
     /// That of the first lock which the current transaction has released. Its writes still rely on it.
     earlier_lease: Option<Lease>,
+    /// The wait that the current step has left to end a deadlock, with what was left of its limits.
+    left_wait: Option<(Lock, Timeouts)>,
+}
+
+#[derive(Clone, Copy)]
+struct Timeouts {
+    lock: Option<Duration>,
+    deadlock: Duration,
 }
 
 struct Held {
@@ -67,6 +78,7 @@ impl Claims {
             || !self.before_step.is_empty()
             || !self.unused.is_empty()
             || self.earlier_lease.is_some()
+            || self.left_wait.is_some()
     }
 
     pub fn list(&self) -> Vec<(Lock, bool)> {
@@ -100,6 +112,7 @@ impl Claims {
 
     pub fn keep(&mut self) {
         self.before_step.clear();
+        self.left_wait = None;
         self.is_undone_if_lost = false;
     }
 
@@ -144,7 +157,9 @@ impl Backend {
     ) -> Flow<bool> {
         if !self.claims.borrow().held.contains_key(&lock) {
             self.release_unused();
-            if !self.acquire(txn, lock, may_wait, settings).await? {
+            let timeouts =
+                Timeouts { lock: settings.lock_timeout, deadlock: settings.deadlock_timeout };
+            if !self.acquire(txn, lock, may_wait, timeouts).await? {
                 return Ok(false);
             }
         }
@@ -156,6 +171,25 @@ impl Backend {
             self.add_effect(Effect::Lock(lock));
         }
         Ok(true)
+    }
+
+    #[inline]
+    pub(crate) fn has_left_wait(&self) -> bool {
+        self.claims.borrow().left_wait.is_some()
+    }
+
+    /// Before a step is run again: goes on with the wait that it has left, while it has no rows. It would
+    /// otherwise lock them again, and close the same cycle. The step keeps the lock only if it asks for it.
+    pub(crate) async fn resume_wait(&self, txn: &Txn) -> Result<(), Abort> {
+        let left = self.claims.borrow_mut().left_wait.take();
+        let Some((lock, timeouts)) = left else { return Ok(()) };
+        match self.acquire(Some(txn), lock, true, timeouts).await {
+            Ok(_) => _ = self.claims.borrow_mut().unused.insert(lock),
+            Err(Stop::Abort(why)) => return Err(why),
+            // Only the step can make an error of that, when it waits for the lock itself.
+            Err(_) => {}
+        }
+        Ok(())
     }
 
     pub(super) fn entry_for(&self, lock: Lock) -> Option<Entry> {
@@ -219,7 +253,7 @@ impl Backend {
         txn: Option<&Txn>,
         lock: Lock,
         may_wait: bool,
-        settings: &Settings,
+        timeouts: Timeouts,
     ) -> Flow<bool> {
         if self.claims.borrow().held.len() >= MOST_LOCKS {
             bail!(OUT_OF_MEMORY, "a session cannot hold more than {MOST_LOCKS} advisory locks");
@@ -230,6 +264,8 @@ impl Backend {
         self.claims.borrow_mut().wanted = Some((entry, Vec::new()));
         let (_wanting, _waiting) = (Wanting(self), self.report_wait(State::WaitingForLock));
         let waiter = txn.map(Txn::wait_for_engine_lock);
+        let is_check_due = |waker: &Waker| waiter.as_ref().is_some_and(|it| it.is_check_due(waker));
+        let mut check_interval = FIRST_CHECK_INTERVAL;
         loop {
             self.claims.borrow_mut().may_be_granted = false;
             let enqueue = Operation::Enqueue { key: lock.key, entry, may_wait };
@@ -249,17 +285,29 @@ impl Backend {
                 self.claims.borrow_mut().wanted = None;
                 return Ok(false);
             }
-            let left = settings.lock_timeout.map(|limit| limit.saturating_sub(start.elapsed()));
+            let left = timeouts.lock.map(|limit| limit.saturating_sub(start.elapsed()));
             if left == Some(Duration::ZERO) {
                 bail!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-            } else if start.elapsed() >= settings.deadlock_timeout {
-                self.check_deadlock(waiter.as_ref(), entry, blockers).await?;
             }
-            let pause = sessions.client.rest(left.unwrap_or(Duration::MAX).min(RECHECK_INTERVAL));
-            unless(pause, |cx| {
+            let is_woken = |cx: &mut Context| {
                 self.poll_termination(cx).is_pending() && self.claims.borrow().may_be_granted
-            })
-            .await;
+            };
+            let mut pause = left.unwrap_or(Duration::MAX).min(RECHECK_INTERVAL);
+            if start.elapsed() >= timeouts.deadlock || is_check_due(Waker::noop()) {
+                let checked = self.check_deadlock(waiter.as_ref(), entry, blockers).await;
+                if matches!(checked, Err(Stop::Abort(Abort::Deadlock)))
+                    && waiter.as_ref().is_some_and(EngineWaiter::is_retried_unseen)
+                {
+                    let timeouts = Timeouts { lock: left, ..timeouts };
+                    self.claims.borrow_mut().left_wait = Some((lock, timeouts));
+                }
+                checked?;
+                let least = check_interval.min(pause);
+                unless(sessions.client.rest(least), is_woken).await;
+                (pause, check_interval) = (pause - least, RECHECK_INTERVAL.min(2 * check_interval));
+            }
+            unless(sessions.client.rest(pause), |cx| is_woken(cx) || is_check_due(cx.waker()))
+                .await;
         }
     }
 

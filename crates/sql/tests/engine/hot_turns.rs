@@ -57,22 +57,11 @@ fn an_open_block_that_has_only_added_slows_no_payment() {
         format!("PERFORM currency FROM accounts WHERE id = 1; {credit}; {ENTER}"),
         format!("{credit}; IF n % 2 = 0 THEN {ENTER}; END IF"),
         format!("{from}; {to}; {ENTER}; {ENTER}"),
-    ] {
-        let (alone, beside) = rates(&body);
-        assert!(alone > 3.0 && beside > 0.7 * alone, "{alone}, then {beside} for {body}");
-    }
-}
-
-/// Their first runs stop before the second account, and no group can lock that. So they take turns by themselves.
-#[test]
-fn nor_does_it_stop_those_that_draw_between_two_additions() {
-    let [from, to] = [add("(1 + n % 2)::int", -1), add("(2 - n % 2)::int", 1)];
-    for body in [
         format!("{}; {ENTER}; {}; {ENTER}", add("1", -1), add("2", 1)),
         format!("{from}; {ENTER}; {to}; {ENTER}"),
     ] {
         let (alone, beside) = rates(&body);
-        assert!(alone > 3.0 && beside > 0.0, "{alone}, then {beside} for {body}");
+        assert!(alone > 3.0 && beside > 0.7 * alone, "{alone}, then {beside} for {body}");
     }
 }
 

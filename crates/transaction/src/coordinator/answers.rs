@@ -131,7 +131,8 @@ impl State {
                 | ToCoordinator::HoldsUpWriter
                 | ToCoordinator::MustGiveWay
                 | ToCoordinator::HoldsUpChange
-                | ToCoordinator::HoldsUpRow(_),
+                | ToCoordinator::HoldsUpRow(_)
+                | ToCoordinator::MetRowLock,
                 _,
             )
             | (_, None) => {}

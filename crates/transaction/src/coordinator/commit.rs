@@ -9,6 +9,7 @@ use std::cell::RefCell;
 
 use shardline_replication::{Barrier, PartitionId};
 
+use super::agent_turns::AgentTurn;
 use super::attempt::Attempt;
 use super::decision::{Awaited, Decision};
 use super::participants::Participant;
@@ -51,7 +52,7 @@ impl Txn {
     pub(crate) async fn complete(
         &self,
         result: Result<Vec<u8>, Vec<u8>>,
-        job: &[u8],
+        (job, turn): (&[u8], Option<&AgentTurn<'_>>),
         request: RequestId,
         stopwatch: &RefCell<Stopwatch>,
     ) -> Result<Ending, Abort> {
@@ -101,7 +102,8 @@ impl Txn {
             if uses_shares && is_speculative {
                 return Err(Abort::Mispredicted);
             } else if is_speculative
-                && let Some(ending) = Box::pin(self.commit_by_last_agent(job, request)).await?
+                && let Some(ending) =
+                    Box::pin(self.commit_by_last_agent(job, request, turn)).await?
             {
                 end(Phase::LastAgent);
                 return Ok(ending);

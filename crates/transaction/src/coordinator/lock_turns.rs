@@ -62,6 +62,9 @@ impl Txn {
     #[inline(never)]
     fn needs_turn_among_waiters(&self, target: &Target, mode: Mode) -> Option<Newcomer> {
         let (row, timeout) = (target.start(), self.lock_timeout.get());
+        if self.with_branch(|it| it.skips_locked_rows()).ok()? {
+            return None;
+        }
         let is_new = |it: &Primary| it.is_new_block_in_crowd(self, target, mode);
         if timeout.is_none() && self.with_primary(|it, _| is_new(it)).ok()? {
             return Some(Newcomer::Block);
@@ -111,6 +114,7 @@ impl Txn {
             } else if !may_wait()? {
                 break false;
             } else if turn.others_waiting() > PATIENT
+                && !turn.has_met_standstill()
                 && (!has_shown || turn.given_up() >= MANY_GIVEN_UP)
             {
                 turn.note_refusal();

@@ -1,5 +1,6 @@
 //! The side that runs a transaction: its attempts, their commit, and their retries.
 
+pub mod agent_turns;
 pub mod answers;
 pub mod attempt;
 pub mod commit;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Replication, Time};
+use shardline_store::Space;
 
 use super::adders::Upgrade;
 use super::new_locks::Review;
@@ -34,6 +35,13 @@ pub(crate) fn turn_of(row: &Key) -> Target {
 
 pub(crate) fn is_turn(key: &Key) -> bool {
     key.space() == LOANS && key.bytes().starts_with(&PREFIX)
+}
+
+/// The row that a key is the turn of, if any.
+pub(crate) fn row_of_turn(key: &Key) -> Option<Key> {
+    let (space, row) =
+        key.bytes().get(PREFIX.len()..).filter(|_| is_turn(key))?.split_first_chunk()?;
+    Some(Key::new(Space(u32::from_be_bytes(*space)), row))
 }
 
 /// An attempt's part.
@@ -89,6 +97,17 @@ impl Primary {
         let mut held = self.locks.targets_of(waiter).map(Target::start);
         if let Some(row) = held.find(|row| turn_of(row) == *turn) {
             self.counters.upgraded.note(row, true, now);
+        }
+    }
+
+    /// The same, if the waiter needs a row that both have added to. In PostgreSQL only one could have.
+    pub fn note_adders_in_cycle(&mut self, [waiter, holder]: [AttemptId; 2], now: Time) {
+        let Some((wanted, _)) = self.locks.wanted_by(waiter) else { return };
+        let added = self.locks.held_by(holder).filter(|it| it.1 == LockMode::Escrow);
+        for row in added.map(|it| it.0.start()).filter(|row| wanted.contains(row)) {
+            if self.locks.mode_of(waiter, row) == Some(LockMode::Escrow) {
+                self.counters.upgraded.note(row, true, now);
+            }
         }
     }
 }

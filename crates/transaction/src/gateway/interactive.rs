@@ -153,6 +153,7 @@ impl Interactive {
                     (attempt.phase, attempt.policy.is_read_only) = (Phase::Running, false);
                     attempt.snapshot.allow(first && retries.may_snapshot);
                     attempt.make_rare().slices.is_first_step = first_job.is_some();
+                    attempt.make_rare().engine_locks.is_retried_unseen = first;
                 })?;
                 if let Some(scope) = &retries.snapshot {
                     Box::pin(txn.begin_snapshot(scope)).await?;

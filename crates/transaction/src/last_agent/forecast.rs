@@ -7,6 +7,7 @@
 use rustc_hash::FxHashMap;
 use shardline_replication::{PartitionId, Time};
 
+use crate::coordinator::attempt::Attempt;
 use crate::coordinator::participants::Participant;
 use crate::message::{Finish, HotRows};
 use crate::state::State;
@@ -26,6 +27,14 @@ impl Forecast {
         self.speculated.insert(partition, now);
     }
 
+    /// For an attempt that has diverged. If it had stopped at a draw, its group may only have lacked a later row,
+    /// and so first runs are to go on past that. Returns whether they are.
+    pub fn note_divergence(&mut self, attempt: &Attempt, now: Time) -> bool {
+        let counter = attempt.rare().and_then(|it| it.last_agent.stopped_at);
+        self.retried.extend(counter.map(|it| (it, now)));
+        counter.is_some()
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.speculated.retain(|_, at| now - *at < FAILOVER);
         self.retried.retain(|_, at| now - *at < GIVE_UP);
@@ -40,9 +49,13 @@ impl Txn {
             attempt.note_postponement();
             attempt.tries != Some(0) && attempt.policy.hot_rows == HotRows::SpeculateWithoutEscrow
         })?;
-        let State { forecast, replication, .. } = &mut *self.shared.state();
+        let State { attempts, forecast, replication, .. } = &mut *self.shared.state();
         forecast.retried.extend(is_retry.then(|| (counter, replication.now())));
-        Ok(forecast.retried.contains_key(&counter))
+        let runs_past = forecast.retried.contains_key(&counter);
+        if !runs_past && let Some(attempt) = attempts.get_mut(&self.attempt) {
+            attempt.make_rare().last_agent.stopped_at = Some(counter);
+        }
+        Ok(runs_past)
     }
 
     /// Comes before participants are told to prepare early.

@@ -21,6 +21,8 @@ pub(crate) struct Handover {
     has_speculated: bool,
     has_held_up_older: bool,
     is_postponed: bool,
+    /// The counter at whose draw its first run has stopped.
+    pub(super) stopped_at: Option<u64>,
     /// See `Txn::remember`.
     pub(super) memo: Vec<(u64, i64)>,
     pub(super) verdict: Option<Verdict>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardline_replication::{PartitionId, Time};
 use shardline_store::Space;
 
-use crate::counter::turns::is_turn;
+use crate::counter::turns::{is_turn, row_of_turn};
 use crate::ids::{AttemptId, Key};
 use crate::locks::Target;
 use crate::participant::primary::Primary;
@@ -166,8 +166,8 @@ impl Primary {
         let holders = self.locks.holders_blocking(id).take(usize::from(target.is_run()));
         let held = holders.flat_map(|it| self.locks.targets_of(it).take(LOCKS_SEARCHED));
         let used = held.map(Target::start).find(|it| target.contains(it));
-        let (space, key) =
-            (used.unwrap_or(target.start()).space(), target.start().bytes().to_vec());
+        let row = row_of_turn(target.start()).unwrap_or_else(|| target.start().clone());
+        let (space, key) = (used.unwrap_or(&row).space(), row.bytes().to_vec());
         let (mode, waited_micros) = (mode.access(), (now - wait.since).as_micros() as u64);
         Some(LockWait { attempt: format!("{id:?}"), space, key, mode, waited_micros })
     }

@@ -198,10 +198,10 @@ impl Branch {
             && (!self.policy.is_cheap_to_retry || self.rare().is_some_and(|it| it.is_last_awaited))
     }
 
-    /// A limit such as `lock_timeout` must not run out beside a free lock.
+    /// A limit such as `lock_timeout` must not run out beside a free lock, nor may `SKIP LOCKED` wait.
     fn may_park(&self, mode: LockMode) -> bool {
         let has_limit = self.wait.as_ref().is_some_and(|it| it.has_limit);
-        self.is_newcomer() && mode.is_exclusive() && !has_limit
+        self.is_newcomer() && mode.is_exclusive() && !has_limit && !self.skips_locked_rows()
     }
 }
 

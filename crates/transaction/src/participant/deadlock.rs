@@ -247,6 +247,7 @@ impl State {
         }
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         attempt.note_waiter(probe.initiator);
+        attempt.nudge_engine_wait();
         if attempt.note_busy_row(&self.replication) {
             attempt.tell_last_awaited(&mut self.replication);
         }

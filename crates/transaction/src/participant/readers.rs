@@ -20,6 +20,8 @@ pub(crate) struct Asking {
     next_at: Time,
     /// Whether it waits on behalf of a change of the catalog.
     pub is_for_catalog: bool,
+    /// When it got the work of the last step that asked whether a row is locked.
+    pub skips_in_step_of: Option<Time>,
     /// So many of its first steps are to stop.
     interrupted_steps: u32,
 }

@@ -118,6 +118,21 @@ fn a_resting_row_holds_up_no_whole_transaction_and_no_wait_with_a_limit() {
 }
 
 #[test]
+fn nor_one_that_would_skip_it_if_it_were_locked() {
+    let cluster = &mut Cluster::start();
+    let partitions @ [_, at] = [1, 2].map(|rank| cluster.partition_on(rank));
+    let newcomer = resting_row(cluster, partitions);
+    let job = cluster.job(async |txn| {
+        txn.get_unless_taken(SPACE, b"row", Mode::Exclusive, false).await?;
+        assert!(txn.is_exclusive(SPACE, b"row"));
+        Ok(Vec::new())
+    });
+    let skipper = cluster.send_step(None, at, job);
+    drop(granted(cluster, skipper));
+    assert!(!newcomer.is_done());
+}
+
+#[test]
 fn newcomers_behind_an_idle_block_seldom_probe() {
     let cluster = &mut Cluster::start();
     let at = cluster.partition_on(1);

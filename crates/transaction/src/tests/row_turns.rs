@@ -362,3 +362,57 @@ fn blocks_of_low_priority_take_their_turns_last() {
     cluster.until(PATIENT, |_| normal.iter().filter(|it| it.is_done()).count() >= 20);
     assert!(low.iter().filter(|it| it.is_done()).count() < 40);
 }
+
+#[test]
+fn nobody_is_refused_behind_an_idle_block_at_a_row_whose_turns_were_slow() {
+    for are_blocks in [false, true] {
+        let cluster = &mut Cluster::start();
+        let (home, put_row) = (cluster.partition_on(HOME), cluster.putter(b"row", b""));
+        let slow = cluster.job(async |txn| {
+            put(txn, b"row", b"").await?;
+            txn.shared.sleep(millis(120)).await;
+            Ok(Vec::new())
+        });
+        let step = cluster.calls(&[(home, slow.clone())]);
+        let _clerks = match are_blocks {
+            true => Vec::from_iter((0..20).map(|_| send_steps(cluster, vec![step.clone()]))),
+            false => rush(cluster, 20, &slow, PATIENT),
+        };
+        cluster.run(millis(2000));
+        let idle = cluster.begin(home, put_row.clone());
+        let all = match are_blocks {
+            true => Vec::from_iter((0..250).map(|own| {
+                let step = cluster.calls(&pieces_to_second_row(cluster, own));
+                send_steps(cluster, vec![step])
+            })),
+            false => rush(cluster, 250, &put_row, millis(1000)),
+        };
+        cluster.run(millis(2500));
+        cluster.commit(idle).unwrap();
+        assert!(replies(cluster, all).iter().all(Result::is_ok), "{are_blocks}");
+    }
+}
+
+#[test]
+fn a_last_agent_refuses_its_crowd_only_while_others_succeed_there() {
+    use crate::coordinator::agent_turns::AgentTurn;
+    for (holds_for, refuses) in [(millis(400), true), (millis(2500), false)] {
+        let cluster = &mut Cluster::start();
+        let agent = cluster.partition_on(HOME);
+        let all = Vec::from_iter((0..300).map(|number| {
+            let shared = cluster.client(0).0.clone();
+            cluster.spawn(async move {
+                let age = shared.state().new_age();
+                let turn = AgentTurn::new(&shared, age);
+                if turn.take(agent).is_ok() && number == 0 {
+                    turn.note_deadlock();
+                }
+                turn.wait(millis(1000), false, || true).await.map_err(Failure::Aborted)?;
+                shared.sleep(holds_for).await;
+                turn.note_success();
+                Ok(Vec::new())
+            })
+        }));
+        assert_eq!(replies(cluster, all).iter().any(Result::is_err), refuses);
+    }
+}

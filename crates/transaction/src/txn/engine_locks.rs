@@ -4,6 +4,12 @@
 //! *trace* then follows those edges and the lock tables' own, and one that comes back has found a cycle.
 //! The victim is always such a waiter. To abort another would free nothing, since the engine's locks
 //! outlive transactions.
+//!
+//! A waiter whose client would not see a retry looks for a cycle as soon as another's probe reaches it. The
+//! engine then has that retry wait for its lock first, with no rows. Any other waits for `deadlock_timeout`,
+//! and its client's retry could close the same cycle. So the one that needs its rows stops yielding.
+
+use std::task::Waker;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -21,6 +27,8 @@ use crate::{Abort, Client, Txn};
 
 /// The edges are a moment old, so one trace that comes back may have met some that are gone.
 const TRACES_FOR_DEADLOCK: u32 = 2;
+/// Set in the number of a trace whose initiator's client would hear of a deadlock. Only those that know it heed it.
+const OF_SEEN_WAITER: u64 = 1 << 63;
 
 /// Names a transaction to other nodes. Since cluster version 3.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -62,9 +70,19 @@ impl TxnName {
 pub(crate) struct EngineLocks {
     wait: Option<Box<EngineWait>>,
     has_given_way: bool,
+    /// Whether its step would be run again, with no client the wiser.
+    pub is_retried_unseen: bool,
 }
 
 impl Attempt {
+    /// Another waits for one of its rows.
+    pub fn nudge_engine_wait(&mut self) {
+        if let Some(wait) = self.rare_mut().and_then(|it| it.engine_locks.wait.as_mut()) {
+            wait.is_awaited = true;
+            wait.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
     /// Whether its transaction is to go to the back of the queues when it is tried again.
     pub fn forfeits_age(&self) -> bool {
         self.rare().is_some_and(|it| it.engine_locks.has_given_way)
@@ -78,6 +96,9 @@ struct EngineWait {
     passed: FxHashSet<(AttemptId, u64)>,
     returned: u32,
     last_returned: u64,
+    /// Whether a probe has reached it since it last looked for a cycle.
+    is_awaited: bool,
+    waker: Option<Waker>,
 }
 
 /// A wait for a lock of the engine's, until it is dropped.
@@ -103,9 +124,28 @@ impl Client {
 }
 
 impl EngineWaiter<'_> {
+    /// Whether its step is run again if it gives way.
+    pub fn is_retried_unseen(&self) -> bool {
+        self.0.with_attempt(|it, _| it.make_rare().engine_locks.is_retried_unseen) == Ok(true)
+    }
+
+    /// Whether it is to [`check`](Self::check) at once, since it holds up another and is cheap to run again.
+    /// If not, `waker` hears when that changes.
+    pub fn is_check_due(&self, waker: &Waker) -> bool {
+        let is_due = self.0.with_attempt(|attempt, _| {
+            let EngineLocks { wait, is_retried_unseen, .. } = &mut attempt.make_rare().engine_locks;
+            let wait = wait.as_mut().filter(|_| *is_retried_unseen)?;
+            wait.waker = Some(waker.clone());
+            Some(wait.is_awaited || wait.returned > 0)
+        });
+        is_due == Ok(Some(true))
+    }
+
     /// Says who is now in its way, and fails if they wait for it in turn. Call it again and again.
     pub fn check(&self, holders: Vec<TxnName>) -> Result<(), Abort> {
+        let is_unseen = self.is_retried_unseen();
         let number = self.0.shared.state().next_number();
+        let number = if is_unseen { number } else { number | OF_SEEN_WAITER };
         let is_deadlocked = self.0.with_attempt(|attempt, replication| {
             let initiator = Owner { age: attempt.age, attempt: attempt.id };
             let has_locks = !attempt.participants.is_empty();
@@ -115,8 +155,8 @@ impl EngineWaiter<'_> {
                 holder.send_trace(replication, Trace { initiator, number });
             }
             wait.passed.clear();
-            wait.holders = holders;
-            wait.returned >= TRACES_FOR_DEADLOCK
+            (wait.holders, wait.is_awaited) = (holders, false);
+            wait.returned >= if is_unseen { 1 } else { TRACES_FOR_DEADLOCK }
         })?;
         self.0.shared.state().nudge();
         if is_deadlocked { Err(self.give_way()) } else { Ok(()) }
@@ -164,6 +204,7 @@ impl State {
             } else if initiator.attempt == id {
                 wait.returned += u32::from(number > wait.last_returned);
                 wait.last_returned = wait.last_returned.max(number);
+                wait.waker.take().into_iter().for_each(Waker::wake);
                 return;
             }
             // Only the youngest of a cycle's such waiters gives way.
@@ -186,6 +227,7 @@ impl State {
 
     /// Passes a trace from a branch to all the holders that it waits for.
     pub fn on_trace(&mut self, partition: PartitionId, attempt: AttemptId, trace: Trace) {
+        self.row_turns.note_awaited((attempt, partition));
         let Some(primary) = self.primaries.get_mut(&partition) else { return };
         // One that waits in a queue has found a cycle through that; see `participant::deadlock`.
         if attempt == trace.initiator.attempt {
@@ -201,7 +243,12 @@ impl State {
         }
         let holders = FxHashSet::from_iter(primary.locks.holders_blocking(attempt));
         if holders.contains(&trace.initiator.attempt) {
-            primary.note_cycle_through_advisory_lock(attempt, self.replication.now());
+            let now = self.replication.now();
+            primary.note_cycle_through_advisory_lock(attempt, now);
+            if trace.number & OF_SEEN_WAITER != 0 {
+                primary.note_adders_in_cycle([attempt, trace.initiator.attempt], now);
+                primary.stop_yielding(attempt, now);
+            }
         } else if holders.is_empty() {
             let ahead = Vec::from_iter(primary.locks.waiters_blocking(attempt).take(FAN_OUT));
             return ahead.into_iter().for_each(|waiter| self.on_trace(partition, waiter, trace));

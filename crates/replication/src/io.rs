@@ -244,6 +244,11 @@ pub enum Refusal {
     LastNode,
     #[error("no partition could have a backup; add a node on another machine first")]
     LastBackup,
+    #[error(
+        "{0} is drained, and would have to take partitions again; restart it, remove it first, \
+         or add a node on another machine"
+    )]
+    EndsDrain(String),
     #[error("the node still holds replicas")]
     InUse,
     #[error("{node} still runs release {release}; upgrade it first, or remove it")]

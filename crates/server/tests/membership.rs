@@ -79,6 +79,21 @@ fn a_node_rejoins_through_a_member_that_its_disk_lists_as_removed() {
 }
 
 #[test]
+fn no_command_ends_another_nodes_drain_in_silence() {
+    let cluster = Cluster::start_with(3, &["--partitions", "4"]);
+    cluster.run(&["drain", "--node", "0"]);
+    let refusal = harness::fail(&mut cluster.command(&["remove", "--node", "1"]));
+    assert!(refusal.contains("node-0 is drained"), "{refusal}");
+    let mut client = cluster.connect(2);
+    let held = "SELECT primaries + backups FROM shardline_nodes WHERE name = 'node-0'";
+    assert_eq!(harness::ask(&mut client, held), "0");
+
+    cluster.kill(1);
+    let warning = cluster.run(&["forget", "--node", "1"]);
+    assert!(warning.contains("node-0 is no longer drained"), "{warning}");
+}
+
+#[test]
 fn an_idle_reader_does_not_hold_up_a_drain() {
     let cluster = Cluster::start_with(4, &["--partitions", "8"]);
     let mut reader = cluster.connect(0);

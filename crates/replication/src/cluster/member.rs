@@ -91,6 +91,13 @@ pub fn roles_needed<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> us
     active_machines(members).min(3).max(kept.len().min(2))
 }
 
+/// The member whose drain or removal is to be called off, since too few machines would be left.
+pub fn needed_leaver<'a>(members: impl Iterator<Item = &'a Member> + Clone) -> Option<&'a Member> {
+    let is_short = active_machines(members.clone()) < roles_needed(members.clone()).max(1);
+    let leaving = members.filter(|member| is_short && member.is_present() && !member.is_active());
+    leaving.min_by_key(|member| member.state)
+}
+
 /// What each end of a new connection says first.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Hello {

@@ -21,7 +21,7 @@ use crate::shard::notices::Notice;
 use crate::timeouts::REFRESH;
 use crate::{
     ClusterId, EpochNumber, Hello, Incarnation, Member, MemberState, NodeId, Packet, Peer, Profile,
-    Refusal, Replication, Time, active_machines, roles_needed,
+    Refusal, Replication, Time, active_machines, needed_leaver,
 };
 
 /// How many directory items a node hands out in a tick. Joiners that are turned away ask again, by
@@ -235,8 +235,14 @@ impl Control<'_> {
         let others = members.values().filter(|other| other.profile.id() != node);
         let is_in_use = || self.cx.directory.replicated().iter().any(|it| it.has_copy_on(node));
         match state {
-            MemberState::Draining if active_machines(others) < 2 => {
+            MemberState::Draining if active_machines(others.clone()) < 2 => {
                 return Err(Refusal::LastBackup);
+            }
+            MemberState::Removing if member.is_active() => {
+                let leaver = Member { state, ..member.clone() };
+                if let Some(needed) = needed_leaver(others.chain([&leaver])) {
+                    return Err(Refusal::EndsDrain(needed.profile.name.clone()));
+                }
             }
             MemberState::Removed if is_in_use() => return Err(Refusal::InUse),
             _ => {}
@@ -253,11 +259,7 @@ impl Control<'_> {
     /// Orders that were given to different nodes can each pass the check above. The placement driver
     /// moves nothing for them, and calls one off.
     fn call_off_drain(&mut self) {
-        let members = self.cx.directory.members().values();
-        let machines = active_machines(members.clone());
-        if machines < roles_needed(members.clone()).max(1) {
-            let leaving = members.filter(|member| member.is_present() && !member.is_active());
-            let Some(member) = leaving.min_by_key(|member| member.state) else { return };
+        if let Some(member) = needed_leaver(self.cx.directory.members().values()) {
             tracing::warn!(node = member.profile.name, "too few would be left, so a node stays");
             let (version, state) = (member.version + 1, MemberState::Active);
             self.publish(Member { version, state, ..member.clone() });

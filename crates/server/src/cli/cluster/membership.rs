@@ -3,7 +3,7 @@
 use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
-use shardline_replication::MemberState;
+use shardline_replication::{MemberState, needed_leaver};
 
 use super::survey::Survey;
 use super::target::{Selection, Target};
@@ -142,6 +142,13 @@ pub fn forget(mut target: Target, nodes: &Selection, accept_data_loss: bool) -> 
         );
     }
     println!("{}", risk(&names.join(" or "), accept_data_loss));
+    let others = survey.members.values().filter(|it| !names.contains(&it.profile.name));
+    if let Some(name) = needed_leaver(others).map(|it| &it.profile.name) {
+        println!(
+            "Too few machines are left, so {name} is no longer drained, and takes partitions \
+             again. Keep it running."
+        );
+    }
 
     // The partition that spreads such news may be among those that wait, so all are told.
     let orders = Vec::from_iter(names.iter().map(|it| Order::SetState { node: it.clone(), state }));

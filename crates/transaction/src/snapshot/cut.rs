@@ -65,6 +65,10 @@ impl Cut {
         self.pins.borrow().get(&partition).copied()
     }
 
+    pub fn oldest_partition(&self) -> Option<PartitionId> {
+        self.pins.borrow().keys().copied().min()
+    }
+
     fn places(&self) -> Vec<(PartitionId, Address)> {
         let (pins, spares) = (self.pins.borrow(), self.spares.borrow());
         pins.iter().chain(spares.iter().flatten()).map(|(&it, &at)| (it, at)).collect()

@@ -250,7 +250,10 @@ impl Txn {
             drop(cut);
             cut = self.request_cut(scope).await?;
         }
-        self.read_cut(cut, scope).await?;
+        let nearby = self.here().unwrap_or_else(|| self.shared.state().nearby());
+        let is_readable = self.here().is_some() || cut.holder_of(nearby).is_some();
+        let partition = if is_readable { nearby } else { cut.oldest_partition().unwrap_or(nearby) };
+        self.read_cut(cut, scope, partition).await?;
         self.with_attempt(|attempt, _| attempt.snapshot.is_fresh = true)
     }
 
@@ -276,8 +279,11 @@ impl Txn {
 
     /// Like `begin_snapshot`, with a cut that this shard has joined. This attempt can then outlive the exporter's.
     pub(crate) async fn join_snapshot(&mut self, cut: Rc<Cut>) -> Result<(), Abort> {
-        let partitions = cut.pins();
-        self.read_cut(cut, &Scope::All).await?;
+        // A split's child has a pin even if the split is after the cut, and must not be asked then.
+        let (mut partitions, oldest) = (cut.pins(), cut.oldest_partition());
+        self.read_cut(cut, &Scope::All, oldest.ok_or(Abort::Canceled)?).await?;
+        let map = self.partition_map();
+        partitions.retain(|&it, _| map.contains(it));
         // These follow the joins, so those have arrived before the other can let go.
         let calls = partitions.into_keys().map(|it| (it, self.do_op(it, Op::CatalogAtCut)));
         for (partition, call) in Vec::from_iter(calls) {
@@ -286,13 +292,13 @@ impl Txn {
         Ok(())
     }
 
-    async fn read_cut(&mut self, cut: Rc<Cut>, scope: &Scope) -> Result<(), Abort> {
-        let partition = self.here().unwrap_or_else(|| {
-            // An imported cut may be older than that partition.
-            let nearby = self.shared.state().nearby();
-            let other = || cut.pins().into_keys().min().unwrap_or(nearby);
-            if cut.holder_of(nearby).is_some() { nearby } else { other() }
-        });
+    /// Gets the catalog from that partition.
+    async fn read_cut(
+        &mut self,
+        cut: Rc<Cut>,
+        scope: &Scope,
+        partition: PartitionId,
+    ) -> Result<(), Abort> {
         let pin = self.shared.state().cuts.member.pin(cut.id, partition).cloned();
         self.with_attempt(|attempt, replication| {
             replication.count("snapshot");

@@ -1,6 +1,6 @@
 //! An exported snapshot outlives the node that made a pin.
 
-use super::cluster::{Cluster, NODES, Reply, SPACE, millis, put};
+use super::cluster::{Cluster, NODES, PARTITIONS, Reply, SPACE, millis, put};
 use crate::{Interactive, Mode, PartitionId};
 
 impl Cluster {
@@ -90,4 +90,23 @@ fn spares_go_with_the_last_reader() {
     cluster.run(millis(20));
     let pinned = |rank| cluster.client(rank).0.state().cuts.member.pinned_partitions();
     assert_eq!((0..NODES).map(pinned).sum::<u32>(), 0);
+}
+
+/// An open block holds up the splits, so the cut has pins of children that its map lacks.
+#[test]
+fn a_snapshot_from_amid_splits_is_imported_then_and_afterwards() {
+    let cluster = &mut Cluster::start();
+    let (parent, _, _) = cluster.client(0).0.state().map().next_split();
+    cluster.transact(parent, cluster.putter(b"a", b"1"));
+    let block = cluster.begin(parent, cluster.putter(b"b", b"2"));
+    super::splits::begin_splits(cluster);
+    let exporter = cluster.freeze_on(0);
+    let (_exporter, snapshot) = cluster.export(exporter);
+    assert_eq!(cluster.read_exported(1, snapshot.clone(), parent), Ok(b"1".into()));
+
+    cluster.commit(block).unwrap();
+    cluster.until(millis(60_000), |it| it.client(0).partition_count() == 2 * PARTITIONS);
+    for rank in (0..NODES).cycle().take(8 * NODES) {
+        assert_eq!(cluster.read_exported(rank, snapshot.clone(), parent), Ok(b"1".into()));
+    }
 }

@@ -47,7 +47,7 @@ fn double_with(cluster: &Cluster, change: impl FnOnce(&mut [Placement])) {
     node.add_partitions(PartitionId(PARTITIONS), &placements, Some(founders));
 }
 
-fn begin_splits(cluster: &mut Cluster) {
+pub(super) fn begin_splits(cluster: &mut Cluster) {
     double(cluster);
     cluster.until(millis(60_000), |it| it.count("split_begun") > 0);
 }
